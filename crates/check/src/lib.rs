@@ -1,0 +1,1 @@
+//! Checkers that are independent of the merge code.

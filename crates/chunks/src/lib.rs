@@ -1,0 +1,1 @@
+//! Immutable, checksummed file data and its manifests.

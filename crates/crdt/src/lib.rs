@@ -1,0 +1,1 @@
+//! Replicated records, merge rules and pins, as pure functions.

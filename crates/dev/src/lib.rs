@@ -1,0 +1,1 @@
+//! The local cluster launcher and WAN emulator.

@@ -1,0 +1,1 @@
+//! Ordered tables with a write-back layer over a key-value engine.

@@ -1,0 +1,1 @@
+//! Production runtime, disk and mutual-TLS network.

@@ -1,0 +1,1 @@
+//! File system calls and merges, as store transactions.

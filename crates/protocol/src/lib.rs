@@ -1,0 +1,1 @@
+//! Requests and replies between file system clients and nodes.

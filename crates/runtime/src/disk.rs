@@ -1,0 +1,42 @@
+//! The disk interface. Its methods block, so callers invoke them through `Runtime::run_blocking`.
+
+use std::io;
+use std::sync::Arc;
+
+/// One flat directory of files. Creation, renaming and removal are durable after [`Disk::sync_directory`].
+pub trait Disk: Send + Sync {
+    /// Opens `name` for reading and writing, and creates it if it does not exist.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// File names in ascending order.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()>;
+
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    fn sync_directory(&self) -> io::Result<()>;
+
+    fn get_usage(&self) -> io::Result<DiskUsage>;
+}
+
+/// After a power loss, each write since the last [`File::sync_data`] may be kept, dropped or torn.
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Writes all of `buffer`.
+    fn write_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+
+    fn get_length(&self) -> io::Result<u64>;
+
+    fn set_length(&self, length: u64) -> io::Result<()>;
+
+    fn sync_data(&self) -> io::Result<()>;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct DiskUsage {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}

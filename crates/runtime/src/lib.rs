@@ -1,0 +1,81 @@
+//! Time, randomness, task and disk interfaces that simulation replaces.
+//!
+//! Nodes and clients are single-threaded asynchronous programs that reach the outside world only through [`Runtime`],
+//! [`disk::Disk`] and the network interface of the transport crate. To stay replayable from a seed they use no other
+//! clock, thread or random source, and no hash table with a random state.
+
+mod clock;
+pub mod codec;
+pub mod disk;
+
+use std::future::Future;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub use clock::HybridClock;
+pub use futures_util::future::LocalBoxFuture;
+use futures_util::future::{Either, select};
+/// Hash tables whose iteration order is a function of their history.
+pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
+use tokio::sync::oneshot;
+
+/// The executor of one process, as seen from its thread.
+pub trait Runtime {
+    /// Monotonic time since an arbitrary origin.
+    fn get_monotonic_time(&self) -> Duration;
+
+    /// Nanoseconds since the Unix epoch. It can be skewed and can jump in either direction.
+    fn get_wall_time(&self) -> u64;
+
+    /// A uniformly distributed value. Different processes draw different sequences.
+    fn generate_random(&self) -> u64;
+
+    fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()>;
+
+    /// Resumes after the other runnable tasks and pending network input have had a turn.
+    fn yield_now(&self) -> LocalBoxFuture<'static, ()>;
+
+    /// Runs `task` on this thread until it completes or the process stops.
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>);
+
+    /// Runs `job`, which may block on the disk, on another thread. Jobs run in no particular order.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+}
+
+pub type SharedRuntime = Rc<dyn Runtime>;
+
+/// The timeout of [`Runtime::run_with_timeout`](trait.Runtime.html#method.run_with_timeout) elapsed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("timed out")]
+pub struct TimedOut;
+
+impl dyn Runtime {
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.spawn_boxed(Box::pin(task));
+    }
+
+    /// Starts `job` at once, off this thread, and returns a future of its result.
+    pub fn run_blocking<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        async move { receiver.await.expect("a blocking job panicked") }
+    }
+
+    /// Drops `future` if it has not completed after `timeout`. A future that is ready at once creates no timer.
+    pub async fn run_with_timeout<T>(&self, timeout: Duration, future: impl Future<Output = T>) -> Result<T, TimedOut> {
+        match select(pin!(future), pin!(async { self.sleep(timeout).await })).await {
+            Either::Left((output, _)) => Ok(output),
+            Either::Right(_) => Err(TimedOut),
+        }
+    }
+
+    /// Sleeps for a random duration of at most `maximum`.
+    pub fn sleep_with_jitter(&self, maximum: Duration) -> LocalBoxFuture<'static, ()> {
+        self.sleep(Duration::from_nanos(self.generate_random() % (maximum.as_nanos() as u64 + 1)))
+    }
+}

@@ -1,0 +1,1 @@
+//! One node, assembled from the layers.

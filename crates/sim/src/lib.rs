@@ -1,0 +1,1 @@
+//! Deterministic runtime, network and disk with fault injection.

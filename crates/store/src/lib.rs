@@ -1,0 +1,1 @@
+//! Sharded transactions, snapshot reads and causal replication between sites.

@@ -1,0 +1,111 @@
+//! Sites, nodes and shards, and the nodes that hold each shard.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Replicas of each shard and each chunk within a site.
+pub const REPLICA_COUNT: usize = 3;
+
+/// An index into [`Layout::sites`]. It also identifies the origin of a replicated operation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SiteId(pub u16);
+
+impl SiteId {
+    pub fn to_index(self) -> usize {
+        self.0.into()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    pub site: SiteId,
+    /// An index into [`SiteLayout::node_names`].
+    pub index: u16,
+}
+
+/// One Raft group at each site. Data shards are numbered from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId(pub u16);
+
+impl ShardId {
+    /// The shard whose leader coordinates merges.
+    pub const TOPOLOGY: Self = Self(0);
+
+    pub fn to_index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::TOPOLOGY => write!(formatter, "topology shard"),
+            Self(number) => write!(formatter, "shard {number}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteLayout {
+    pub name: String,
+    /// At least [`REPLICA_COUNT`] names.
+    pub node_names: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub sites: Vec<SiteLayout>,
+    /// Fixed at initialisation and equal at all sites.
+    pub data_shard_count: u16,
+}
+
+impl Layout {
+    /// A layout in which each site has `node_count` nodes, named `SITE-INDEX`.
+    pub fn create_uniform(site_names: &[&str], node_count: u16, data_shard_count: u16) -> Self {
+        let create_site = |name: &&str| SiteLayout {
+            name: name.to_string(),
+            node_names: (0..node_count).map(|index| format!("{name}-{index}")).collect(),
+        };
+        Self { sites: site_names.iter().map(create_site).collect(), data_shard_count }
+    }
+
+    pub fn list_sites(&self) -> impl Iterator<Item = SiteId> + Clone + use<> {
+        (0..self.sites.len() as u16).map(SiteId)
+    }
+
+    pub fn list_nodes(&self, site: SiteId) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        (0..self.get_node_count(site)).map(move |index| NodeId { site, index })
+    }
+
+    /// The topology shard, then the data shards.
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + Clone + use<> {
+        (0..=self.data_shard_count).map(ShardId)
+    }
+
+    pub fn get_node_count(&self, site: SiteId) -> u16 {
+        self.sites[site.to_index()].node_names.len() as u16
+    }
+
+    pub fn get_site_name(&self, site: SiteId) -> &str {
+        &self.sites[site.to_index()].name
+    }
+
+    pub fn get_node_name(&self, node: NodeId) -> &str {
+        &self.sites[node.site.to_index()].node_names[usize::from(node.index)]
+    }
+
+    pub fn find_site(&self, name: &str) -> Option<SiteId> {
+        self.list_sites().find(|&site| self.get_site_name(site) == name)
+    }
+
+    pub fn find_node(&self, name: &str) -> Option<NodeId> {
+        self.list_sites().flat_map(|site| self.list_nodes(site)).find(|&node| self.get_node_name(node) == name)
+    }
+
+    /// The nodes that hold `shard` at `site`. The first is the preferred leader.
+    pub fn get_replicas(&self, site: SiteId, shard: ShardId) -> [NodeId; REPLICA_COUNT] {
+        let node_count = self.get_node_count(site);
+        std::array::from_fn(|offset| NodeId { site, index: (shard.0 + offset as u16) % node_count })
+    }
+}

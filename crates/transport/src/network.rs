@@ -1,0 +1,118 @@
+//! The network interface that production and simulation implement.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_runtime::LocalBoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// The largest request or reply payload.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// A node has one listener and one event loop per plane, so that file data never delays metadata.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Plane {
+    Metadata,
+    Data,
+}
+
+/// The rights that a certificate grants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Node(NodeId),
+    Client { is_root_trusted: bool },
+    Administrator,
+}
+
+/// A handler's address within a node. The discriminants are part of the wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Service {
+    Raft,
+    RaftTransfer,
+    Transaction,
+    Merge,
+    Stream,
+    /// Replication progress and health.
+    Progress,
+    /// Raw rows of a snapshot, for `fsck`.
+    Snapshot,
+    Namespace,
+    /// Chunk reads and writes by clients.
+    Chunk,
+    /// Chunk replication and shipping.
+    ChunkPeer,
+    NodeStatus,
+}
+
+impl Service {
+    pub fn get_plane(self) -> Plane {
+        match self {
+            Self::Chunk | Self::ChunkPeer => Plane::Data,
+            _ => Plane::Metadata,
+        }
+    }
+
+    pub fn is_allowed_for(self, role: Role) -> bool {
+        match self {
+            Self::Namespace | Self::Chunk | Self::Progress => true,
+            Self::Snapshot | Self::NodeStatus => !matches!(role, Role::Client { .. }),
+            Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {
+                matches!(role, Role::Node(_))
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("the node is unreachable; the request was not sent")]
+    NotSent,
+    #[error("no reply arrived; the request may have been executed")]
+    NoReply,
+    #[error("the node rejected the request: it is malformed, too large, or not allowed for this certificate")]
+    Rejected,
+}
+
+/// The authenticated sender of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    pub role: Role,
+}
+
+/// Sends the reply to one request. Dropping it without a call gives the caller [`CallError::NoReply`].
+pub type Responder = Box<dyn FnOnce(Result<Bytes, CallError>)>;
+
+pub struct Request {
+    pub caller: Caller,
+    pub payload: Bytes,
+    /// Does nothing for a message from [`Network::send_message`].
+    pub responder: Responder,
+}
+
+/// Runs on the event loop, once per request in arrival order, and must not block.
+pub type Handler = Rc<dyn Fn(Request)>;
+
+/// Authenticated, multiplexed RPC. Messages can be lost, delayed, duplicated or reordered; between failures, those
+/// from one sender to one plane of one node arrive in order. A handler is never invoked from within `call` or
+/// `send_message`, even if the destination is the sender.
+pub trait Network {
+    /// Queues the request at once, before the returned future is polled.
+    fn call(
+        &self,
+        node: NodeId,
+        service: Service,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> LocalBoxFuture<'static, Result<Bytes, CallError>>;
+
+    /// Queues a message that has no reply. It is dropped if the node is unreachable or the send queue is full.
+    fn send_message(&self, node: NodeId, service: Service, payload: Bytes);
+
+    /// Requests for a service without a handler fail with [`CallError::NotSent`].
+    fn register_handler(&self, service: Service, handler: Handler);
+}
+
+pub type SharedNetwork = Rc<dyn Network>;

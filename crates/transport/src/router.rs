@@ -1,0 +1,180 @@
+//! Typed calls to shard leaders, which carry the hybrid clock in both directions.
+
+use std::cell::RefCell;
+use std::future::Future;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::{HashMap, HybridClock, SharedRuntime};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{CallError, Caller, Layout, NodeId, REPLICA_COUNT, Request, Service, ShardId, SharedNetwork, SiteId};
+
+/// A timestamp from this value on (the year 2262) is rejected, so that no sender can overflow a clock.
+const TIMESTAMP_LIMIT: u64 = 1 << 63;
+const RETRY_DELAY: Duration = Duration::from_millis(40);
+
+/// A message body with its shard and the sender's highest timestamp.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<T> {
+    pub shard: ShardId,
+    pub timestamp: u64,
+    pub body: T,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RouteError {
+    /// The request had no effect. `leader_index` is the node of the same site that is believed to lead.
+    #[error("the shard has no reachable leader")]
+    NotLeader { leader_index: Option<u16> },
+    #[error("no reply arrived; the request may have been executed")]
+    NoReply,
+    #[error("the node rejected the request: it is malformed, too large, or not allowed for this certificate")]
+    Rejected,
+}
+
+/// Remembers the last known leader of each shard.
+pub struct ShardRouter {
+    pub runtime: SharedRuntime,
+    pub network: SharedNetwork,
+    pub layout: Rc<Layout>,
+    pub clock: Rc<HybridClock>,
+    leaders: RefCell<HashMap<(SiteId, ShardId), NodeId>>,
+}
+
+impl ShardRouter {
+    pub fn new(runtime: SharedRuntime, network: SharedNetwork, layout: Rc<Layout>) -> Rc<Self> {
+        let clock = Rc::new(HybridClock::new(runtime.clone()));
+        Rc::new(Self { runtime, network, layout, clock, leaders: RefCell::default() })
+    }
+
+    pub fn get_leader(&self, site: SiteId, shard: ShardId) -> NodeId {
+        let known = self.leaders.borrow().get(&(site, shard)).copied();
+        known.unwrap_or_else(|| self.layout.get_replicas(site, shard)[0])
+    }
+
+    /// Sends `body` to the last known leader, before the returned future is polled. A failure selects another replica
+    /// for the next call.
+    pub fn call_once<Q: Serialize, R: DeserializeOwned>(
+        self: &Rc<Self>,
+        site: SiteId,
+        shard: ShardId,
+        service: Service,
+        body: &Q,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<R, RouteError>> + use<Q, R> {
+        let node = self.get_leader(site, shard);
+        let payload = encode(&Envelope { shard, timestamp: self.clock.get_highest_timestamp(), body });
+        let reply = self.network.call(node, service, payload, timeout);
+        let router = self.clone();
+        async move {
+            let result = match reply.await.map(|payload| decode::<Envelope<Result<R, RouteError>>>(&payload)) {
+                Ok(Ok(envelope)) => {
+                    router.clock.observe_timestamp(envelope.timestamp);
+                    envelope.body
+                }
+                Ok(Err(_)) | Err(CallError::Rejected) => return Err(RouteError::Rejected),
+                Err(CallError::NotSent) => Err(RouteError::NotLeader { leader_index: None }),
+                Err(CallError::NoReply) => Err(RouteError::NoReply),
+            };
+            if let Err(error) = result {
+                router.replace_leader(shard, node, error);
+            }
+            result
+        }
+    }
+
+    /// Like [`Self::call_once`], but tries each replica while the request is known to have had no effect.
+    pub async fn call_leader<Q: Serialize, R: DeserializeOwned>(
+        self: &Rc<Self>,
+        site: SiteId,
+        shard: ShardId,
+        service: Service,
+        body: &Q,
+        timeout: Duration,
+    ) -> Result<R, RouteError> {
+        for _ in 1..REPLICA_COUNT {
+            match self.call_once(site, shard, service, body, timeout).await {
+                Err(RouteError::NotLeader { .. }) => {}
+                result => return result,
+            }
+        }
+        self.call_once(site, shard, service, body, timeout).await
+    }
+
+    /// Repeats an idempotent request until it succeeds or `total_timeout` has elapsed. The timeout of an attempt starts
+    /// at `attempt_timeout` and doubles after each attempt that exceeded it.
+    pub async fn call_with_retries<Q: Serialize, R: DeserializeOwned>(
+        self: &Rc<Self>,
+        site: SiteId,
+        shard: ShardId,
+        service: Service,
+        body: &Q,
+        mut attempt_timeout: Duration,
+        total_timeout: Duration,
+    ) -> Result<R, RouteError> {
+        let deadline = self.runtime.get_monotonic_time() + total_timeout;
+        loop {
+            let start = self.runtime.get_monotonic_time();
+            let timeout = attempt_timeout.min(deadline.saturating_sub(start)).max(RETRY_DELAY);
+            let result = self.call_leader(site, shard, service, body, timeout).await;
+            let now = self.runtime.get_monotonic_time();
+            if matches!(result, Ok(_) | Err(RouteError::Rejected)) || now >= deadline {
+                return result;
+            }
+            if now - start >= attempt_timeout {
+                attempt_timeout *= 2;
+            }
+            self.runtime.sleep_with_jitter(RETRY_DELAY).await;
+        }
+    }
+
+    fn replace_leader(&self, shard: ShardId, failed: NodeId, error: RouteError) {
+        if self.get_leader(failed.site, shard) != failed {
+            return;
+        }
+        let replicas = self.layout.get_replicas(failed.site, shard);
+        let hint = match error {
+            RouteError::NotLeader { leader_index } => leader_index,
+            _ => None,
+        };
+        let hinted = replicas.iter().find(|replica| Some(replica.index) == hint);
+        let next_index = replicas.iter().position(|&replica| replica == failed).map_or(0, |index| index + 1);
+        let next = *hinted.unwrap_or(&replicas[next_index % REPLICA_COUNT]);
+        self.leaders.borrow_mut().insert((failed.site, shard), next);
+    }
+}
+
+pub struct ShardRequest<Q> {
+    pub caller: Caller,
+    pub shard: ShardId,
+    pub body: Q,
+}
+
+/// Serves the calls of [`ShardRouter`]. `handle` is invoked in arrival order, and its future runs as a task.
+pub fn register_shard_service<Q, R, F>(
+    router: &Rc<ShardRouter>,
+    service: Service,
+    handle: impl Fn(ShardRequest<Q>) -> F + 'static,
+) where
+    Q: DeserializeOwned,
+    R: Serialize,
+    F: Future<Output = Result<R, RouteError>> + 'static,
+{
+    let (runtime, clock, last_shard) = (router.runtime.clone(), router.clock.clone(), router.layout.data_shard_count);
+    let handler = move |Request { caller, payload, responder }| {
+        let Envelope { shard, timestamp, body } = match decode::<Envelope<Q>>(&payload) {
+            Ok(envelope) if envelope.shard.0 <= last_shard && envelope.timestamp < TIMESTAMP_LIMIT => envelope,
+            _ => return responder(Err(CallError::Rejected)),
+        };
+        clock.observe_timestamp(timestamp);
+        let (reply, clock) = (handle(ShardRequest { caller, shard, body }), clock.clone());
+        runtime.spawn(async move {
+            let body = reply.await;
+            responder(Ok(encode(&Envelope { shard, timestamp: clock.get_highest_timestamp(), body })));
+        });
+    };
+    router.network.register_handler(service, Rc::new(handler));
+}

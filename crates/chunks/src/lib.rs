@@ -67,6 +67,10 @@ pub struct ChunkOptions {
 pub struct ChunkClient;
 
 impl ChunkClient {
+    /// The capacity of the reachable nodes of this site, divided by the replica count.
+    pub async fn get_site_usage(&self) -> Result<pandofs_runtime::disk::DiskUsage, ChunkError> {
+        todo!()
+    }
     pub fn new(
         runtime: SharedRuntime,
         network: SharedNetwork,
@@ -102,6 +106,10 @@ impl ChunkClient {
 pub struct FileEditor;
 
 impl FileEditor {
+    /// Bytes written since the last commit.
+    pub fn get_dirty_bytes(&self) -> u64 {
+        todo!()
+    }
     pub fn new(client: Rc<ChunkClient>, base: Manifest) -> Self {
         todo!()
     }

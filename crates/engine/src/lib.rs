@@ -1,1 +1,35 @@
 //! Ordered tables with a write-back layer over a key-value engine.
+//!
+//! A [`Database`] has one [`Table`] per shard. Writes go to memory, and the [`Engine`] changes only by atomic, durable
+//! checkpoints of all tables. After a crash the engine therefore holds exactly one checkpoint, and the caller replays
+//! its log from the applied indexes that it stored in that checkpoint.
+//!
+//! A read takes the first answer of:
+//!
+//! 1. the *active* layer: the writes since the last call of [`Database::write_checkpoint`];
+//! 2. the *frozen* layer: the writes of a checkpoint that is in progress or has failed;
+//! 3. the caches of clean rows;
+//! 4. the engine.
+//!
+//! A layer applied twice equals the layer applied once, so reads do not depend on the instant at which the engine
+//! starts to show the frozen layer.
+
+mod cache;
+mod database;
+mod engine;
+mod gaps;
+mod key;
+mod layer;
+mod memory;
+mod range;
+mod scan;
+mod snapshot;
+mod table;
+
+pub use database::Database;
+pub use engine::{Engine, EngineReader, RowVisitor, TableChanges};
+pub use memory::MemoryEngine;
+pub use range::KeyRange;
+pub use scan::ScanLimit;
+pub use snapshot::TableSnapshot;
+pub use table::Table;

@@ -1,0 +1,79 @@
+//! The engine for simulation and tests.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use pandofs_transport::ShardId;
+
+use crate::{Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
+
+/// Snapshots share tables, which are copied on write.
+type Tables = BTreeMap<ShardId, Arc<BTreeMap<Bytes, Bytes>>>;
+
+/// Holds only completed checkpoints, so a new [`crate::Database`] on the same engine simulates a crash and restart.
+#[derive(Default)]
+pub struct MemoryEngine {
+    tables: Mutex<Tables>,
+    is_full: AtomicBool,
+}
+
+impl MemoryEngine {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// While `is_full` is set, checkpoints fail with [`io::ErrorKind::StorageFull`].
+    pub fn set_full(&self, is_full: bool) {
+        self.is_full.store(is_full, Ordering::Relaxed);
+    }
+
+    /// An independent engine with the same rows, like a backup of a disk.
+    pub fn create_copy(&self) -> Self {
+        Self { tables: Mutex::new(self.lock_tables().clone()), ..Self::default() }
+    }
+
+    fn lock_tables(&self) -> MutexGuard<'_, Tables> {
+        self.tables.lock().expect("no thread panicked while holding the tables")
+    }
+}
+
+impl EngineReader for MemoryEngine {
+    fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(self.lock_tables().get(&shard).and_then(|rows| rows.get(key).cloned()))
+    }
+
+    fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
+        let rows = self.lock_tables().get(&shard).cloned().unwrap_or_default();
+        let _ = rows.range::<[u8], _>(range.get_bounds()).try_for_each(|(key, value)| visitor(key, value));
+        Ok(())
+    }
+}
+
+impl Engine for MemoryEngine {
+    fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
+        Box::new(self.create_copy())
+    }
+
+    fn write_checkpoint(&self, changed_tables: &[TableChanges]) -> io::Result<()> {
+        if self.is_full.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let mut tables = self.lock_tables();
+        for changes in changed_tables {
+            if changes.is_cleared() {
+                tables.remove(&changes.get_shard());
+            }
+            let rows = Arc::make_mut(tables.entry(changes.get_shard()).or_default());
+            for (key, value) in changes.iter_rows() {
+                match value {
+                    Some(value) => rows.insert(Bytes::copy_from_slice(key), value.clone()),
+                    None => rows.remove(key),
+                };
+            }
+        }
+        Ok(())
+    }
+}

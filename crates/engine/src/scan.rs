@@ -1,0 +1,100 @@
+//! Merges layers with the rows below them, in key order.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::expect_read;
+use crate::layer::Layer;
+use crate::{EngineReader, KeyRange, RowVisitor};
+
+/// A scan stops once it has `row_count` rows, or at least `byte_count` bytes of keys and values. The last row may
+/// exceed `byte_count`, so with non-zero limits an empty result means an empty range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanLimit {
+    pub row_count: usize,
+    pub byte_count: usize,
+}
+
+impl ScanLimit {
+    pub const UNLIMITED: Self = Self { row_count: usize::MAX, byte_count: usize::MAX };
+
+    pub const fn with_row_count(row_count: usize) -> Self {
+        Self { row_count, ..Self::UNLIMITED }
+    }
+
+    /// Whether the scan that returned `rows` stopped at this limit, so that its range may contain more rows.
+    pub fn is_reached(&self, rows: &[(Bytes, Bytes)]) -> bool {
+        self.is_reached_at(rows.len(), rows.iter().map(|(key, value)| key.len() + value.len()).sum())
+    }
+
+    fn is_reached_at(&self, row_count: usize, byte_count: usize) -> bool {
+        row_count >= self.row_count || byte_count >= self.byte_count
+    }
+}
+
+/// Collects the rows that `visit_rows` produces, up to `limit`.
+pub(crate) fn collect_rows(
+    limit: ScanLimit,
+    visit_rows: impl FnOnce(&mut RowVisitor) -> ControlFlow<()>,
+) -> Vec<(Bytes, Bytes)> {
+    let mut rows = Vec::new();
+    let mut byte_count = 0;
+    if !limit.is_reached_at(0, 0) {
+        let _ = visit_rows(&mut |key, value| {
+            rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            byte_count += key.len() + value.len();
+            if limit.is_reached_at(rows.len(), byte_count) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+    }
+    rows
+}
+
+/// Visits the rows in `range` that result from applying `layer` to the rows that `visit_lower` produces.
+pub(crate) fn visit_layer(
+    layer: &Layer,
+    range: &KeyRange,
+    visitor: &mut RowVisitor,
+    visit_lower: impl FnOnce(&mut RowVisitor) -> ControlFlow<()>,
+) -> ControlFlow<()> {
+    let mut rows = layer.iter_present_rows(range).peekable();
+    if !layer.is_cleared() {
+        visit_lower(&mut |lower_key, lower_value| {
+            while let Some((key, value)) = rows.next_if(|(key, _)| *key <= lower_key) {
+                visitor(key, value)?;
+            }
+            if layer.get(lower_key).is_some() { ControlFlow::Continue(()) } else { visitor(lower_key, lower_value) }
+        })?;
+    }
+    rows.try_for_each(|(key, value)| visitor(key, value))
+}
+
+/// The rows of one table below its active layer.
+pub(crate) struct LowerRows<'a> {
+    pub shard: ShardId,
+    pub frozen: Option<&'a Layer>,
+    pub engine: &'a dyn EngineReader,
+}
+
+impl LowerRows<'_> {
+    pub fn visit_rows(&self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
+        match self.frozen {
+            Some(frozen) => visit_layer(frozen, range, visitor, |visitor| self.visit_engine(range, visitor)),
+            None => self.visit_engine(range, visitor),
+        }
+    }
+
+    fn visit_engine(&self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
+        let mut flow = ControlFlow::Continue(());
+        if !range.is_empty() {
+            let result = self.engine.scan(self.shard, range, &mut |key, value| {
+                flow = visitor(key, value);
+                flow
+            });
+            expect_read(result, self.shard);
+        }
+        flow
+    }
+}

@@ -1,0 +1,116 @@
+//! The types that the users of [`Consensus`](crate::Consensus) see.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_transport::{RouteError, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// The largest command that fits in one network message together with a full append.
+pub const MAX_COMMAND_BYTES: usize = 48 << 20;
+
+/// The replicated state of the local shards, which must be a function of each shard's table.
+///
+/// Between `start_leading` and `stop_leading`, the applied commands are exactly this node's accepted proposals, in
+/// order. A proposal that is not applied by then may or may not be applied later. The callbacks may call any method of
+/// [`Consensus`](crate::Consensus).
+pub trait StateMachine {
+    /// Rebuilds the in-memory state of `shard` from its table, at start and after a snapshot has replaced the table.
+    fn load_shard(&self, shard: ShardId);
+
+    /// Applies one committed command. `command` shares the buffer of its whole log entry.
+    fn apply_entry(&self, shard: ShardId, command: Bytes);
+
+    /// This node leads `shard`, and has applied every command of earlier terms.
+    fn start_leading(&self, shard: ShardId, term: u64);
+
+    fn stop_leading(&self, shard: ShardId);
+}
+
+/// The request had no effect. `leader_index` is the node of this site that is believed to lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this node does not lead the shard")]
+pub struct NotLeader {
+    pub leader_index: Option<u16>,
+}
+
+impl From<NotLeader> for RouteError {
+    fn from(error: NotLeader) -> Self {
+        Self::NotLeader { leader_index: error.leader_index }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConsensusError {
+    #[error("log I/O failed: {0}")]
+    Io(#[from] io::Error),
+    #[error("the log is damaged: {0}; empty this node's data directory to rebuild it from its peers")]
+    Damaged(String),
+    #[error("{name} has format version {version}, but this program supports only version {supported_version}")]
+    UnsupportedVersion { name: String, version: u32, supported_version: u32 },
+    #[error("cannot write a checkpoint: {0}")]
+    Checkpoint(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct ConsensusOptions {
+    /// The heartbeat interval. A follower starts an election after 7 to 10 ticks without a message from its leader.
+    pub tick_interval: Duration,
+    /// The size at which the log continues in another segment file.
+    pub segment_bytes: u64,
+    /// A checkpoint starts at this many dirty database bytes. Back-pressure starts at three times this value.
+    pub checkpoint_dirty_bytes: u64,
+    /// A checkpoint starts when the log has grown by this many bytes since the previous one.
+    pub checkpoint_log_bytes: u64,
+    /// Memory for applied entries, over all groups. A follower that lags further receives a snapshot.
+    pub retained_log_bytes: u64,
+    /// Back-pressure starts at this many proposed bytes that are not yet applied, over all groups.
+    pub max_uncommitted_bytes: u64,
+    /// The size of one page of a snapshot transfer.
+    pub snapshot_page_bytes: usize,
+}
+
+impl Default for ConsensusOptions {
+    fn default() -> Self {
+        Self {
+            tick_interval: Duration::from_millis(100),
+            segment_bytes: 8 << 20,
+            checkpoint_dirty_bytes: 64 << 20,
+            checkpoint_log_bytes: 128 << 20,
+            retained_log_bytes: 64 << 20,
+            max_uncommitted_bytes: 32 << 20,
+            snapshot_page_bytes: 1 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsensusStatus {
+    /// The groups that have a replica on this node, in shard order.
+    pub groups: Vec<GroupStatus>,
+    /// Log bytes that a restart would read.
+    pub log_bytes: u64,
+    /// Entries held in memory.
+    pub entry_bytes: u64,
+    /// The counters start at zero with the process.
+    pub sync_count: u64,
+    pub checkpoint_count: u64,
+    pub installed_snapshot_count: u64,
+    /// The disk error that has stopped this node from taking part in any group.
+    pub failure: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub shard: ShardId,
+    pub term: u64,
+    pub leader_index: Option<u16>,
+    /// Whether this replica accepts proposals.
+    pub is_leading: bool,
+    /// False while a replica with an empty or old disk catches up.
+    pub is_voter: bool,
+    pub last_index: u64,
+    pub commit_index: u64,
+    pub applied_index: u64,
+}

@@ -1,0 +1,107 @@
+//! Delay, loss and partitions between locations.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pandofs_transport::{NodeId, SiteId};
+
+/// What happens to each message on a link. Loss, duplication and reordering are off by default.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LinkConditions {
+    /// The minimum one-way delay.
+    pub delay: Duration,
+    /// The maximum of a uniformly distributed additional delay, which does not reorder messages.
+    pub jitter: Duration,
+    pub loss_probability: f64,
+    /// The probability that a request is executed a second time. The second reply is discarded.
+    pub duplication_probability: f64,
+    /// The probability that later messages can overtake a message.
+    pub reordering_probability: f64,
+}
+
+impl LinkConditions {
+    /// The default within a site.
+    pub const LAN: Self = Self::with_delay(Duration::from_micros(100), Duration::from_micros(200));
+    /// The default between sites.
+    pub const WAN: Self = Self::with_delay(Duration::from_millis(60), Duration::from_millis(10));
+
+    pub const fn with_delay(delay: Duration, jitter: Duration) -> Self {
+        Self { delay, jitter, loss_probability: 0.0, duplication_probability: 0.0, reordering_probability: 0.0 }
+    }
+}
+
+/// A set of processes at one end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    /// Every process, including administrators.
+    Any,
+    /// The nodes and clients of a site.
+    Site(SiteId),
+    Node(NodeId),
+}
+
+impl From<SiteId> for Endpoint {
+    fn from(site: SiteId) -> Self {
+        Self::Site(site)
+    }
+}
+
+impl From<NodeId> for Endpoint {
+    fn from(node: NodeId) -> Self {
+        Self::Node(node)
+    }
+}
+
+impl Endpoint {
+    fn get_site(self) -> Option<SiteId> {
+        match self {
+            Self::Any => None,
+            Self::Site(site) | Self::Node(NodeId { site, .. }) => Some(site),
+        }
+    }
+
+    fn contains(self, other: Self) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Site(site) => other.get_site() == Some(site),
+            Self::Node(_) => self == other,
+        }
+    }
+}
+
+/// The state of all links. A process is identified by the smallest [`Endpoint`] that contains it.
+pub(crate) struct Links {
+    pub lan: LinkConditions,
+    pub wan: LinkConditions,
+    pub overrides: BTreeMap<(SiteId, SiteId), LinkConditions>,
+    /// Pairs of source and destination.
+    pub blocked: Vec<(Endpoint, Endpoint)>,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self { lan: LinkConditions::LAN, wan: LinkConditions::WAN, overrides: BTreeMap::new(), blocked: Vec::new() }
+    }
+}
+
+impl Links {
+    pub fn get_conditions(&self, source: Endpoint, destination: Endpoint) -> LinkConditions {
+        match source.get_site().zip(destination.get_site()) {
+            _ if is_loopback(source, destination) => {
+                LinkConditions::with_delay(Duration::from_micros(1), Duration::ZERO)
+            }
+            Some(sites) if self.overrides.contains_key(&sites) => self.overrides[&sites],
+            Some((source, destination)) if source != destination => self.wan,
+            _ => self.lan,
+        }
+    }
+
+    pub fn is_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {
+        !is_loopback(source, destination)
+            && self.blocked.iter().any(|blocked| blocked.0.contains(source) && blocked.1.contains(destination))
+    }
+}
+
+fn is_loopback(source: Endpoint, destination: Endpoint) -> bool {
+    matches!(source, Endpoint::Node(_)) && source == destination
+}

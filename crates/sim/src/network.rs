@@ -1,0 +1,164 @@
+//! The simulated [`Network`].
+//!
+//! A message is addressed to the process that runs a node when it is sent, as on a TCP connection: a restarted node
+//! receives nothing that was sent to its predecessor. A message is lost if its link is blocked on departure or arrival.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_runtime::LocalBoxFuture;
+use pandofs_transport::{
+    CallError, Caller, Handler, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Request, Responder, Service,
+};
+use tokio::sync::oneshot;
+
+use crate::process::Process;
+
+/// The time that a caller needs to learn that a request cannot be sent.
+const REFUSAL_DELAY: Duration = Duration::from_micros(200);
+/// The maximum additional delay of a reordered or duplicated message.
+const REORDERING_DELAY: Duration = Duration::from_millis(20);
+
+type Reply = Result<Bytes, CallError>;
+
+impl Network for Process {
+    fn call(
+        &self,
+        node: NodeId,
+        service: Service,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> LocalBoxFuture<'static, Reply> {
+        let (sender, receiver) = oneshot::channel();
+        let executor = &self.0.world.executor;
+        let deadline = executor.get_time().saturating_add(timeout);
+        match self.find_destination(node, service, &payload) {
+            Ok(destination) => self.send_request(destination, service, payload, Some(sender)),
+            Err(error) => {
+                executor.schedule_action(self.0.id, executor.get_time() + REFUSAL_DELAY, move || {
+                    drop(sender.send(Err(error)));
+                });
+            }
+        }
+        let runtime = self.get_runtime();
+        Box::pin(async move {
+            // The sender is dropped with a lost message, which the caller can detect only by its timeout.
+            let reply = async {
+                match receiver.await {
+                    Ok(reply) => reply,
+                    Err(_) => std::future::pending().await,
+                }
+            };
+            let timeout = deadline.saturating_sub(runtime.get_monotonic_time());
+            runtime.run_with_timeout(timeout, reply).await.unwrap_or(Err(CallError::NoReply))
+        })
+    }
+
+    fn send_message(&self, node: NodeId, service: Service, payload: Bytes) {
+        if let Ok(destination) = self.find_destination(node, service, &payload) {
+            self.send_request(destination, service, payload, None);
+        }
+    }
+
+    fn register_handler(&self, service: Service, handler: Handler) {
+        if self.is_alive() {
+            let _previous = self.0.handlers.borrow_mut().insert(service, handler);
+        }
+    }
+}
+
+impl Process {
+    fn find_destination(&self, node: NodeId, service: Service, payload: &Bytes) -> Result<Process, CallError> {
+        if payload.len() > MAX_MESSAGE_BYTES || !service.is_allowed_for(self.0.role) {
+            return Err(CallError::Rejected);
+        }
+        let world = &self.0.world;
+        // A sender may or may not have noticed that a link is down.
+        let is_known_blocked = world.links.borrow().is_blocked(self.0.endpoint, node.into())
+            && world.executor.borrow_random().generate_bool(0.5);
+        let destination = world.nodes.borrow().get(&node).cloned();
+        destination
+            .filter(|process| self.is_alive() && process.is_alive() && !is_known_blocked)
+            .ok_or(CallError::NotSent)
+    }
+
+    fn send_request(&self, callee: Process, service: Service, payload: Bytes, sender: Option<oneshot::Sender<Reply>>) {
+        self.0.world.executor.record_trace((payload.len() as u64) << 8 | service as u64);
+        let caller = self.clone();
+        self.transmit(&callee.clone(), service.get_plane(), move || {
+            let handler = callee.0.handlers.borrow().get(&service).cloned();
+            let mut reply_path = ReplyPath { caller, callee, plane: service.get_plane(), sender };
+            let Some(handler) = handler else { return reply_path.send_reply(Err(CallError::NotSent)) };
+            let caller = Caller { role: reply_path.caller.0.role };
+            reply_path.caller.duplicate_request(&reply_path.callee, &handler, &payload);
+            let responder: Responder = Box::new(move |reply| reply_path.send_reply(reply));
+            handler(Request { caller, payload, responder });
+        });
+    }
+
+    fn duplicate_request(&self, callee: &Process, handler: &Handler, payload: &Bytes) {
+        let executor = &self.0.world.executor;
+        let conditions = self.0.world.links.borrow().get_conditions(self.0.endpoint, callee.0.endpoint);
+        if executor.borrow_random().generate_bool(conditions.duplication_probability) {
+            let time = executor.get_time() + executor.borrow_random().generate_duration(REORDERING_DELAY);
+            let (caller, handler) = (Caller { role: self.0.role }, Rc::clone(handler));
+            let request = Request { caller, payload: payload.clone(), responder: Box::new(drop) };
+            executor.schedule_action(callee.0.id, time, move || handler(request));
+        }
+    }
+
+    /// Runs `deliver` in `receiver` after the link's delay, unless the message is lost.
+    fn transmit(&self, receiver: &Process, plane: Plane, deliver: impl FnOnce() + 'static) {
+        let (world, source, destination) = (self.0.world.clone(), self.0.endpoint, receiver.0.endpoint);
+        let executor = &self.0.world.executor;
+        let conditions = world.links.borrow().get_conditions(source, destination);
+        let is_lost = executor.borrow_random().generate_bool(conditions.loss_probability);
+        if is_lost || world.links.borrow().is_blocked(source, destination) {
+            return;
+        }
+        let arrival_time = {
+            let mut random = executor.borrow_random();
+            let earliest = executor.get_time() + conditions.delay + random.generate_duration(conditions.jitter);
+            if random.generate_bool(conditions.reordering_probability) {
+                earliest + random.generate_duration(REORDERING_DELAY)
+            } else {
+                let mut arrival_times = self.0.last_arrival_times.borrow_mut();
+                let last = arrival_times.entry((receiver.0.id, plane)).or_default();
+                *last = earliest.max(*last);
+                *last
+            }
+        };
+        executor.schedule_action(receiver.0.id, arrival_time, move || {
+            if !world.links.borrow().is_blocked(source, destination) {
+                deliver();
+            }
+        });
+    }
+}
+
+/// Answers with [`CallError::NoReply`] if it is dropped, like a connection that is reset.
+struct ReplyPath {
+    caller: Process,
+    callee: Process,
+    plane: Plane,
+    sender: Option<oneshot::Sender<Reply>>,
+}
+
+impl ReplyPath {
+    fn send_reply(&mut self, reply: Reply) {
+        let Some(sender) = self.sender.take() else { return };
+        let reply = match reply {
+            _ if !self.callee.is_alive() => Err(CallError::NoReply),
+            Ok(payload) if payload.len() > MAX_MESSAGE_BYTES => Err(CallError::Rejected),
+            reply => reply,
+        };
+        self.callee.transmit(&self.caller, self.plane, move || drop(sender.send(reply)));
+    }
+}
+
+impl Drop for ReplyPath {
+    fn drop(&mut self) {
+        self.send_reply(Err(CallError::NoReply));
+    }
+}

@@ -1,0 +1,145 @@
+//! A simulated process and its [`Runtime`].
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_runtime::{HashMap, LocalBoxFuture, Runtime, SharedRuntime};
+use pandofs_transport::{Handler, Layout, Plane, Role, Service, ShardRouter, SharedNetwork};
+
+use crate::executor::ProcessId;
+use crate::simulation::World;
+use crate::{Endpoint, SimulatedDisk};
+
+/// The wall time at which every simulation starts, in nanoseconds since the Unix epoch.
+const START_WALL_TIME: u64 = 1_800_000_000_000_000_000;
+const DEFAULT_BLOCKING_DELAY: Duration = Duration::from_millis(2);
+/// Yielding takes time, so that a task that yields in a loop cannot stop the clock.
+const YIELD_DELAY: Duration = Duration::from_micros(5);
+
+/// A handle to a node, client or administrator process. Dropping the handle does not stop the process.
+#[derive(Clone)]
+pub struct Process(pub(crate) Rc<ProcessData>);
+
+pub(crate) struct ProcessData {
+    pub world: Rc<World>,
+    pub id: ProcessId,
+    pub role: Role,
+    pub endpoint: Endpoint,
+    pub handlers: RefCell<BTreeMap<Service, Handler>>,
+    /// Keeps the messages to each receiver in order.
+    pub last_arrival_times: RefCell<HashMap<(ProcessId, Plane), Duration>>,
+    blocking_jobs: RefCell<BTreeMap<u64, Box<dyn FnOnce() + Send>>>,
+    maximum_blocking_delay: Cell<Duration>,
+    clock_offset_nanos: Cell<i64>,
+}
+
+impl Process {
+    pub(crate) fn start(world: &Rc<World>, role: Role, endpoint: Endpoint) -> Self {
+        let process = Self(Rc::new(ProcessData {
+            world: world.clone(),
+            id: world.executor.create_process(),
+            role,
+            endpoint,
+            handlers: RefCell::default(),
+            last_arrival_times: RefCell::default(),
+            blocking_jobs: RefCell::default(),
+            maximum_blocking_delay: Cell::new(DEFAULT_BLOCKING_DELAY),
+            clock_offset_nanos: Cell::new(0),
+        }));
+        world.processes.borrow_mut().push(process.clone());
+        process
+    }
+
+    pub fn get_runtime(&self) -> SharedRuntime {
+        Rc::new(self.clone())
+    }
+
+    /// A network that serves both planes.
+    pub fn get_network(&self) -> SharedNetwork {
+        Rc::new(self.clone())
+    }
+
+    pub fn create_router(&self, layout: Rc<Layout>) -> Rc<ShardRouter> {
+        ShardRouter::new(self.get_runtime(), self.get_network(), layout)
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.0.world.executor.is_alive(self.0.id)
+    }
+
+    /// Drops the tasks, handlers and pending blocking jobs of the process. Unsynchronized disk writes survive.
+    pub fn kill(&self) {
+        self.0.world.executor.kill_process(self.0.id);
+        drop(self.0.handlers.take());
+        drop(self.0.blocking_jobs.take());
+    }
+
+    /// Kills the process as a power loss does: pending blocking jobs get a random number of operations into their work
+    /// before `disks` start to fail, and then [`SimulatedDisk::lose_power`] applies.
+    pub fn kill_with_power_loss(&self, disks: &[&SimulatedDisk]) {
+        disks.iter().for_each(|disk| disk.schedule_power_loss());
+        self.0.blocking_jobs.take().into_values().for_each(|job| job());
+        self.kill();
+        disks.iter().for_each(|disk| disk.lose_power());
+    }
+
+    /// Defers the tasks, incoming messages and blocking jobs of the process. Its clocks keep running.
+    pub fn pause(&self) {
+        self.0.world.executor.pause_process(self.0.id);
+    }
+
+    pub fn resume(&self) {
+        self.0.world.executor.resume_process(self.0.id);
+    }
+
+    /// Makes the wall clock jump to the true time plus `offset_nanos`.
+    pub fn set_clock_offset(&self, offset_nanos: i64) {
+        self.0.clock_offset_nanos.set(offset_nanos);
+    }
+
+    /// Each blocking job runs after a uniformly distributed delay of at most `maximum`. The default is 2 ms.
+    pub fn set_blocking_delay(&self, maximum: Duration) {
+        self.0.maximum_blocking_delay.set(maximum);
+    }
+}
+
+impl Runtime for Process {
+    fn get_monotonic_time(&self) -> Duration {
+        self.0.world.executor.get_time()
+    }
+
+    fn get_wall_time(&self) -> u64 {
+        let true_time = START_WALL_TIME + self.get_monotonic_time().as_nanos() as u64;
+        true_time.saturating_add_signed(self.0.clock_offset_nanos.get())
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.0.world.executor.borrow_random().generate()
+    }
+
+    fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
+        Box::pin(self.0.world.executor.sleep(duration))
+    }
+
+    fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
+        let executor = self.0.world.executor.clone();
+        Box::pin(async move { executor.sleep(YIELD_DELAY).await })
+    }
+
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
+        self.0.world.executor.spawn_task(self.0.id, task);
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        let executor = &self.0.world.executor;
+        let (process, job_id) = (self.clone(), executor.generate_id());
+        let delay = executor.borrow_random().generate_duration(self.0.maximum_blocking_delay.get());
+        self.0.blocking_jobs.borrow_mut().insert(job_id, job);
+        executor.schedule_action(self.0.id, executor.get_time() + delay, move || {
+            let job = process.0.blocking_jobs.borrow_mut().remove(&job_id);
+            job.expect("the job of a live process is pending")();
+        });
+    }
+}

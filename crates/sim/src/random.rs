@@ -1,0 +1,28 @@
+//! The seeded generator. It is defined here so that no library upgrade changes what a seed replays.
+
+use std::time::Duration;
+
+/// SplitMix64.
+#[derive(Clone)]
+pub(crate) struct Random(pub u64);
+
+impl Random {
+    pub fn generate(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9E37_79B9_7F4A_7C15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+        mixed ^ (mixed >> 31)
+    }
+
+    pub fn generate_below(&mut self, limit: u64) -> u64 {
+        self.generate() % limit
+    }
+
+    pub fn generate_bool(&mut self, probability: f64) -> bool {
+        ((self.generate() >> 11) as f64) < probability * (1u64 << 53) as f64
+    }
+
+    pub fn generate_duration(&mut self, maximum: Duration) -> Duration {
+        Duration::from_nanos(self.generate_below(maximum.as_nanos() as u64 + 1))
+    }
+}

@@ -25,6 +25,8 @@ mod range;
 mod scan;
 mod snapshot;
 mod table;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use database::Database;
 pub use engine::{Engine, EngineReader, RowVisitor, TableChanges};

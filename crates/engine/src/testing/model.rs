@@ -1,0 +1,272 @@
+//! Compares a database with a `BTreeMap` under random writes, reads, snapshots, failed checkpoints and crashes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use pandofs_runtime::LocalBoxFuture;
+use pandofs_transport::ShardId;
+use proptest::prelude::*;
+use proptest::test_runner::{Config, RngAlgorithm, TestRng, TestRunner};
+
+use super::TestRuntime;
+use crate::{Database, Engine, EngineReader, KeyRange, RowVisitor, ScanLimit, TableChanges, TableSnapshot};
+
+const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(u16::MAX)];
+const KEY_COUNT: u8 = 128;
+
+type Rows = BTreeMap<Bytes, Bytes>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Outcome {
+    #[default]
+    Success,
+    ErrorBeforeWrite,
+    ErrorAfterWrite,
+}
+
+#[derive(Clone, Debug)]
+enum Operation {
+    /// Writes consecutive keys, so that scans meet long runs of deletions.
+    Write {
+        first_key: u8,
+        key_count: u8,
+        value: Option<u8>,
+        prefers_insert: bool,
+    },
+    Clear,
+    Scan(KeyRange, ScanLimit),
+    GetAll,
+    CreateSnapshot(KeyRange),
+    WriteSnapshot(u8, Option<u8>),
+    AdvanceCheckpoint(Outcome),
+    Crash,
+}
+
+/// Covers the empty key, keys that are prefixes or direct successors of others, and keys that are not stored inline.
+fn build_key(index: u8) -> Bytes {
+    let first_byte = if index >= KEY_COUNT - 4 { u8::MAX } else { index / 4 };
+    match index % 4 {
+        0 if index == 0 => Bytes::new(),
+        0 => vec![first_byte].into(),
+        1 => vec![first_byte, 0].into(),
+        2 => vec![first_byte; 54].into(),
+        _ => vec![first_byte; 55].into(),
+    }
+}
+
+fn build_value(seed: u8) -> Bytes {
+    vec![seed; usize::from(seed) * 3].into()
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let key = || 0..KEY_COUNT;
+    let value = || prop::option::of(any::<u8>());
+    let range = || {
+        prop_oneof![
+            Just(KeyRange::all()),
+            key().prop_map(|index| KeyRange::with_prefix(build_key(index))),
+            key().prop_map(|index| KeyRange::all().start_after(&build_key(index))),
+            (key(), key()).prop_map(|(start, end)| KeyRange::new(build_key(start), build_key(end))),
+        ]
+    };
+    let limit = prop_oneof![
+        Just(ScanLimit::UNLIMITED),
+        (0..8usize, 0..2000usize).prop_map(|(row_count, byte_count)| ScanLimit { row_count, byte_count }),
+    ];
+    let outcome = prop_oneof![
+        3 => Just(Outcome::Success), 1 => Just(Outcome::ErrorBeforeWrite), 1 => Just(Outcome::ErrorAfterWrite),
+    ];
+    let write = (key(), prop_oneof![Just(1), key()], value(), any::<bool>()).prop_map(
+        |(first_key, key_count, value, prefers_insert)| Operation::Write {
+            first_key,
+            key_count,
+            value,
+            prefers_insert,
+        },
+    );
+    prop_oneof![
+        30 => write,
+        1 => Just(Operation::Clear),
+        30 => (range(), limit).prop_map(|(range, limit)| Operation::Scan(range, limit)),
+        8 => Just(Operation::GetAll),
+        3 => range().prop_map(Operation::CreateSnapshot),
+        3 => (key(), value()).prop_map(|(key, value)| Operation::WriteSnapshot(key, value)),
+        30 => outcome.prop_map(Operation::AdvanceCheckpoint),
+        1 => Just(Operation::Crash),
+    ]
+}
+
+struct FaultyEngine {
+    inner: Arc<dyn Engine>,
+    outcome: Mutex<Outcome>,
+}
+
+impl EngineReader for FaultyEngine {
+    fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.inner.get(shard, key)
+    }
+
+    fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
+        self.inner.scan(shard, range, visitor)
+    }
+}
+
+impl Engine for FaultyEngine {
+    fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
+        self.inner.clone().create_snapshot()
+    }
+
+    fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
+        let outcome = *self.outcome.lock().unwrap();
+        if outcome != Outcome::ErrorBeforeWrite {
+            self.inner.write_checkpoint(tables).unwrap();
+        }
+        if outcome == Outcome::Success { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+}
+
+struct Checkpoint {
+    result: LocalBoxFuture<'static, io::Result<()>>,
+    /// `None` once the engine has been called.
+    unwritten: Option<[Rows; 2]>,
+}
+
+/// One run of a database until it crashes, with the expected state.
+struct Process {
+    runtime: Rc<TestRuntime>,
+    engine: Arc<FaultyEngine>,
+    database: Rc<Database>,
+    checkpoint: Option<Checkpoint>,
+    snapshots: [Option<(TableSnapshot, KeyRange, Rows)>; 2],
+    current: [Rows; 2],
+    durable: [Rows; 2],
+}
+
+fn scan_model(rows: &Rows, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, Bytes)> {
+    let mut result = Vec::new();
+    for (key, value) in rows.iter().filter(|(key, _)| range.contains(key)) {
+        if !limit.is_reached(&result) {
+            result.push((key.clone(), value.clone()));
+        }
+    }
+    result
+}
+
+impl Process {
+    fn start(inner: Arc<dyn Engine>, durable: [Rows; 2]) -> Self {
+        let runtime = TestRuntime::new();
+        let engine = Arc::new(FaultyEngine { inner, outcome: Mutex::default() });
+        let database = Database::new(runtime.clone(), engine.clone());
+        Self { runtime, engine, database, checkpoint: None, snapshots: [None, None], current: durable.clone(), durable }
+    }
+
+    fn crash(self) -> [Rows; 2] {
+        self.runtime.cancel_all();
+        self.durable
+    }
+
+    fn run_operation(&mut self, table_index: usize, operation: &Operation) {
+        let table = self.database.get_table(SHARDS[table_index]);
+        let rows = &mut self.current[table_index];
+        let snapshot = &mut self.snapshots[table_index];
+        match *operation {
+            Operation::Write { first_key, key_count, value, prefers_insert } => {
+                for key in (first_key..KEY_COUNT.min(first_key + key_count)).map(build_key) {
+                    let is_absent = rows.remove(&key).is_none();
+                    match value.map(build_value) {
+                        Some(value) if is_absent && prefers_insert => table.insert(&key, value),
+                        Some(value) => table.put(&key, value),
+                        None => table.delete(&key),
+                    }
+                    rows.extend(value.map(|value| (key, build_value(value))));
+                }
+            }
+            Operation::Clear => {
+                table.clear();
+                rows.clear();
+            }
+            Operation::Scan(ref range, limit) => {
+                assert_eq!(table.scan(range, limit), scan_model(rows, range, limit));
+                if let Some((snapshot, snapshot_range, rows)) = snapshot {
+                    assert_eq!(snapshot.scan(range, limit), scan_model(rows, &range.intersect(snapshot_range), limit));
+                }
+            }
+            Operation::GetAll => {
+                for key in (0..KEY_COUNT).map(build_key) {
+                    assert_eq!(table.get(&key).as_ref(), rows.get(&key));
+                    if let Some((snapshot, range, rows)) = snapshot {
+                        assert_eq!(snapshot.get(&key).as_ref(), rows.get(&key).filter(|_| range.contains(&key)));
+                    }
+                }
+            }
+            Operation::CreateSnapshot(ref range) => {
+                *snapshot = Some((table.create_snapshot(range), range.clone(), rows.clone()));
+            }
+            Operation::WriteSnapshot(key, value) => {
+                let Some((snapshot, _, rows)) = snapshot else { return };
+                let key = build_key(key);
+                if let Some(value) = value.map(build_value) {
+                    snapshot.put(&key, &value);
+                    rows.insert(key, value);
+                } else {
+                    snapshot.delete(&key);
+                    rows.remove(&key);
+                }
+            }
+            Operation::AdvanceCheckpoint(outcome) => self.advance_checkpoint(outcome),
+            Operation::Crash => unreachable!("a crash ends the process"),
+        }
+    }
+
+    /// Runs the next of three steps: freezing the layers, calling the engine, and handling its result.
+    fn advance_checkpoint(&mut self, outcome: Outcome) {
+        match self.checkpoint.take() {
+            None => {
+                let result = Box::pin(self.database.write_checkpoint());
+                assert_eq!(self.database.get_dirty_bytes(), 0);
+                self.checkpoint = Some(Checkpoint { result, unwritten: Some(self.current.clone()) });
+            }
+            Some(Checkpoint { result, unwritten: Some(tables) }) => {
+                *self.engine.outcome.lock().unwrap() = outcome;
+                self.runtime.run_jobs();
+                if outcome != Outcome::ErrorBeforeWrite {
+                    self.durable = tables;
+                }
+                self.checkpoint = Some(Checkpoint { result, unwritten: None });
+            }
+            Some(Checkpoint { result, unwritten: None }) => {
+                let result = self.runtime.run_to_completion(result);
+                assert!(result.is_ok() || *self.engine.outcome.lock().unwrap() != Outcome::Success);
+            }
+        }
+    }
+}
+
+/// Runs `case_count` seeded histories, and panics at the first difference from the model. `create_storage` returns a
+/// function that opens an engine on storage that is empty at first; it is called again after each simulated crash.
+pub fn check_against_model<E, F>(case_count: u32, create_storage: impl Fn() -> F)
+where
+    E: Engine + 'static,
+    F: Fn() -> Arc<E>,
+{
+    let config = Config { cases: case_count, failure_persistence: None, ..Config::default() };
+    let mut runner = TestRunner::new_with_rng(config, TestRng::deterministic_rng(RngAlgorithm::ChaCha));
+    let history = prop::collection::vec((0..SHARDS.len(), generate_operation()), 0..400);
+    let result = runner.run(&history, |history| {
+        let open_engine = create_storage();
+        let mut durable = <[Rows; 2]>::default();
+        for operations in history.split(|(_, operation)| matches!(operation, Operation::Crash)).chain([&[][..]]) {
+            let mut process = Process::start(open_engine(), durable);
+            for table_index in 0..SHARDS.len() {
+                process.run_operation(table_index, &Operation::Scan(KeyRange::all(), ScanLimit::UNLIMITED));
+            }
+            operations.iter().for_each(|(table_index, operation)| process.run_operation(*table_index, operation));
+            durable = process.crash();
+        }
+        Ok(())
+    });
+    result.unwrap_or_else(|error| panic!("{error}"));
+}

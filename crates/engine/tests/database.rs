@@ -1,0 +1,129 @@
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use pandofs_engine::testing::{TestRuntime, check_against_model};
+use pandofs_engine::{
+    Database, Engine, EngineReader, KeyRange, MemoryEngine, RowVisitor, ScanLimit, Table, TableChanges,
+};
+use pandofs_transport::ShardId;
+
+const SHARD: ShardId = ShardId(1);
+
+#[derive(Default)]
+struct CountingEngine {
+    inner: MemoryEngine,
+    read_row_count: AtomicUsize,
+    written_row_count: AtomicUsize,
+}
+
+impl EngineReader for CountingEngine {
+    fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.read_row_count.fetch_add(1, Ordering::Relaxed);
+        self.inner.get(shard, key)
+    }
+
+    fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
+        self.inner.scan(shard, range, &mut |key, value| {
+            self.read_row_count.fetch_add(1, Ordering::Relaxed);
+            visitor(key, value)
+        })
+    }
+}
+
+impl Engine for CountingEngine {
+    fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
+        Box::new(self.inner.create_copy())
+    }
+
+    fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
+        self.written_row_count.fetch_add(tables.iter().flat_map(TableChanges::iter_rows).count(), Ordering::Relaxed);
+        self.inner.write_checkpoint(tables)
+    }
+}
+
+struct Fixture {
+    runtime: Rc<TestRuntime>,
+    engine: Arc<CountingEngine>,
+    database: Rc<Database>,
+    table: Table,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (runtime, engine) = (TestRuntime::new(), Arc::new(CountingEngine::default()));
+        let database = Database::new(runtime.clone(), engine.clone());
+        Self { runtime, engine, table: database.get_table(SHARD), database }
+    }
+
+    fn write_checkpoint(&self) -> io::Result<()> {
+        self.runtime.run_to_completion(self.database.write_checkpoint())
+    }
+}
+
+#[test]
+fn database_matches_model() {
+    check_against_model(400, || {
+        let engine = Arc::new(MemoryEngine::new());
+        move || engine.clone()
+    });
+}
+
+#[test]
+fn short_lived_row_never_reaches_engine() {
+    let fixture = Fixture::new();
+    fixture.table.insert("key", "first");
+    fixture.table.put("key", "second");
+    fixture.table.delete("key");
+    assert_eq!(fixture.database.get_dirty_bytes(), 0);
+    fixture.write_checkpoint().unwrap();
+    assert_eq!(fixture.engine.written_row_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+fn checkpoint_is_retried_after_full_disk() {
+    let fixture = Fixture::new();
+    fixture.table.put("key", "value");
+    fixture.engine.inner.set_full(true);
+    assert_eq!(fixture.write_checkpoint().unwrap_err().kind(), io::ErrorKind::StorageFull);
+    fixture.engine.inner.set_full(false);
+    fixture.write_checkpoint().unwrap();
+    assert_eq!(fixture.engine.get(SHARD, b"key").unwrap().unwrap(), "value");
+}
+
+#[test]
+fn hot_rows_are_read_from_engine_once() {
+    let fixture = Fixture::new();
+    fixture.table.put("present", "value");
+    for _ in 0..10 {
+        fixture.write_checkpoint().unwrap();
+        assert_eq!(fixture.table.get(b"present").unwrap(), "value");
+        assert_eq!(fixture.table.get(b"absent"), None);
+    }
+    assert_eq!(fixture.engine.read_row_count.load(Ordering::Relaxed), 2);
+}
+
+#[test]
+fn repeated_scans_over_deleted_rows_read_each_row_a_bounded_number_of_times() {
+    const ROW_COUNT: usize = 5000;
+    for retained_row_count in [0, 1] {
+        let fixture = Fixture::new();
+        (0..ROW_COUNT).for_each(|index| fixture.table.insert(index.to_be_bytes(), "value"));
+        fixture.write_checkpoint().unwrap();
+        for index in retained_row_count..ROW_COUNT {
+            let rows = fixture.table.scan(&KeyRange::all(), ScanLimit::with_row_count(retained_row_count + 1));
+            assert_eq!(*rows[retained_row_count].0, index.to_be_bytes());
+            fixture.table.delete(index.to_be_bytes());
+        }
+        assert!(fixture.engine.read_row_count.load(Ordering::Relaxed) < 32 * ROW_COUNT);
+    }
+}
+
+#[test]
+fn prefix_range_contains_exactly_the_keys_with_the_prefix() {
+    assert_eq!(KeyRange::with_prefix([1, 0xFF]), KeyRange::new(vec![1, 0xFF], vec![2]));
+    assert_eq!(KeyRange::with_prefix([0xFF]), KeyRange { start: vec![0xFF].into(), end: None });
+    assert_eq!(KeyRange::with_prefix([]), KeyRange::all());
+}

@@ -1,0 +1,53 @@
+//! RocksDB's configuration.
+
+use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options};
+
+#[derive(Clone, Debug)]
+pub struct RocksDbOptions {
+    /// The capacity of the cache of data, index and filter blocks. Memory is allocated as the cache fills.
+    pub block_cache_bytes: usize,
+}
+
+impl Default for RocksDbOptions {
+    fn default() -> Self {
+        Self { block_cache_bytes: 256 << 20 }
+    }
+}
+
+impl RocksDbOptions {
+    pub(crate) fn build_options(&self) -> Options {
+        let mut options = Options::default();
+        options.create_if_missing(true);
+        options.set_block_based_table_factory(&self.build_table_options());
+        options.set_compression_type(DBCompressionType::Lz4);
+        // One flush thread, which stays idle, and two compaction threads.
+        options.set_max_background_jobs(3);
+        options.set_max_file_opening_threads(1);
+        options.set_max_open_files(512);
+        // Compaction output reaches the disk gradually, so that it does not delay the syncs of the Raft log.
+        options.set_bytes_per_sync(1 << 20);
+        // Otherwise the event loop deletes obsolete files when it drops the last iterator that uses them.
+        options.set_avoid_unnecessary_blocking_io(true);
+        options.set_log_level(LogLevel::Warn);
+        options.set_keep_log_file_num(4);
+        options.set_max_log_file_size(4 << 20);
+        options.set_stats_dump_period_sec(0);
+        options.set_stats_persist_period_sec(0);
+        // RocksDB preallocates megabytes for its manifest and logs, which dominates the disk usage of an empty node.
+        options.set_manifest_preallocation_size(64 << 10);
+        options
+    }
+
+    fn build_table_options(&self) -> BlockBasedOptions {
+        let mut options = BlockBasedOptions::default();
+        options.set_block_cache(&Cache::new_lru_cache(self.block_cache_bytes));
+        options.set_bloom_filter(10.0, false);
+        options.set_cache_index_and_filter_blocks(true);
+        options.set_pin_l0_filter_and_index_blocks_in_cache(true);
+        // With partitions, a cache miss reads 4 KiB instead of a whole file's filter or index.
+        options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+        options.set_partition_filters(true);
+        options.set_pin_top_level_index_and_filter(true);
+        options
+    }
+}

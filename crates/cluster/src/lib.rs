@@ -1,1 +1,31 @@
-//! The cluster file and certificates.
+//! The cluster file, and the cluster directory that holds it together with the certificates.
+
+mod certificates;
+mod config;
+mod directory;
+mod validation;
+
+use std::path::PathBuf;
+
+pub use certificates::{Credentials, get_certificate_name};
+pub use config::{ClusterConfig, DEFAULT_DATA_SHARD_COUNT, FORMAT_VERSION, NodeConfig, SiteConfig, Tuning};
+pub use directory::{CLUSTER_FILE_NAME, ClusterDirectory};
+pub use validation::ConfigError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterError {
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: std::io::Error },
+    #[error("{}: {cause}", path.display())]
+    Config { path: PathBuf, cause: ConfigError },
+    #[error("{}: invalid PEM file: {cause}", path.display())]
+    Pem { path: PathBuf, cause: rustls::pki_types::pem::Error },
+    #[error("{} already exists; initialisation never overwrites a cluster", path.display())]
+    AlreadyInitialized { path: PathBuf },
+    #[error("the names and order of sites and nodes and data_shard_count cannot change after initialisation")]
+    LayoutChanged,
+    #[error("the cluster has no {kind} named {name:?}; expected one of: {}", expected.join(", "))]
+    UnknownName { kind: &'static str, name: String, expected: Vec<String> },
+    #[error("cannot generate a certificate: {0}")]
+    Certificate(rcgen::Error),
+}

@@ -1,1 +1,62 @@
-//! Production runtime, disk and mutual-TLS network.
+//! The production runtime, disk and network.
+//!
+//! ```no_run
+//! # fn main() -> Result<(), pandofs_host::HostError> {
+//! use pandofs_host::{Identity, run_with_router};
+//!
+//! let cluster = pandofs_cluster::ClusterDirectory::load("cluster".as_ref())?;
+//! let site_count = run_with_router(&cluster, Identity::Administrator, async |router| router.layout.sites.len())?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod calls;
+mod connection;
+mod disk;
+mod dispatch;
+mod frame;
+mod gateway;
+mod handshake;
+mod listener;
+mod network;
+mod peer;
+mod runtime;
+mod send_queue;
+
+use std::rc::Rc;
+
+pub use disk::HostDisk;
+pub use gateway::GatewayPreamble;
+pub use network::{HostNetwork, Identity};
+use pandofs_cluster::{ClusterDirectory, ClusterError};
+use pandofs_runtime::SharedRuntime;
+use pandofs_transport::ShardRouter;
+pub use runtime::run_on_runtime;
+
+#[derive(Debug, thiserror::Error)]
+pub enum HostError {
+    #[error(transparent)]
+    Cluster(#[from] ClusterError),
+    #[error("invalid certificate or private key: {0}")]
+    Credentials(rustls::Error),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: std::io::Error },
+}
+
+/// A router with its own connections and clock. Connections are opened on first use.
+pub fn create_router(
+    runtime: SharedRuntime,
+    cluster: &ClusterDirectory,
+    identity: Identity,
+) -> Result<Rc<ShardRouter>, HostError> {
+    Ok(ShardRouter::new(runtime, HostNetwork::new(cluster, identity)?, Rc::new(cluster.get_layout().clone())))
+}
+
+/// [`run_on_runtime`] and [`create_router`] in one call.
+pub fn run_with_router<T>(
+    cluster: &ClusterDirectory,
+    identity: Identity,
+    main: impl AsyncFnOnce(Rc<ShardRouter>) -> T,
+) -> Result<T, HostError> {
+    run_on_runtime(async |runtime| Ok(main(create_router(runtime, cluster, identity)?).await))
+}

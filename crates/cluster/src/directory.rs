@@ -1,0 +1,188 @@
+//! The cluster directory.
+//!
+//! It holds `cluster.toml`, and in `certificates/` a `NAME.pem` and a `NAME.key` for `authority`, `administrator`,
+//! `client`, `client-root-trusted` and each `node-NODE`. A machine needs only `cluster.toml`, `authority.pem` and the
+//! pair of its own role.
+
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use pandofs_transport::{Layout, NodeId, Role, SiteId};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::certificates::{Authority, PemPair};
+use crate::{ClusterConfig, ClusterError, Credentials};
+
+pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
+const CERTIFICATE_DIRECTORY_NAME: &str = "certificates";
+const AUTHORITY_NAME: &str = "authority";
+const PUBLIC_MODE: u32 = 0o644;
+const PRIVATE_MODE: u32 = 0o600;
+
+/// A cluster directory with its validated cluster file.
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory {
+    path: PathBuf,
+    config: ClusterConfig,
+    layout: Layout,
+}
+
+impl ClusterDirectory {
+    /// Creates a cluster in `path` from a copy of `cluster_file`. Fails if `path` already holds one.
+    pub fn initialize_from_file(path: &Path, cluster_file: &Path) -> Result<Self, ClusterError> {
+        let text = fs::read_to_string(cluster_file).map_err(attach_path(cluster_file))?;
+        Self::new(path, parse_config(cluster_file, &text)?).write_files(&text)
+    }
+
+    /// Creates a cluster in `path`. Fails if `path` already holds one.
+    pub fn initialize(path: &Path, config: &ClusterConfig) -> Result<Self, ClusterError> {
+        let text = config.to_toml();
+        Self::new(path, parse_config(&path.join(CLUSTER_FILE_NAME), &text)?).write_files(&text)
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ClusterError> {
+        let cluster_file = path.join(CLUSTER_FILE_NAME);
+        let text = fs::read_to_string(&cluster_file).map_err(attach_path(&cluster_file))?;
+        Ok(Self::new(path, parse_config(&cluster_file, &text)?))
+    }
+
+    /// Atomically replaces the cluster file with `config`, which must have the same layout.
+    pub fn replace_config(&mut self, config: &ClusterConfig) -> Result<(), ClusterError> {
+        let (text, cluster_file) = (config.to_toml(), self.path.join(CLUSTER_FILE_NAME));
+        let config = parse_config(&cluster_file, &text)?;
+        if config.to_layout() != self.layout {
+            return Err(ClusterError::LayoutChanged);
+        }
+        self.write_cluster_file(&text)?;
+        self.config = config;
+        Ok(())
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    pub fn get_layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn find_site(&self, name: &str) -> Result<SiteId, ClusterError> {
+        self.layout.find_site(name).ok_or_else(|| {
+            let expected = self.layout.sites.iter().map(|site| site.name.clone()).collect();
+            ClusterError::UnknownName { kind: "site", name: name.into(), expected }
+        })
+    }
+
+    pub fn find_node(&self, name: &str) -> Result<NodeId, ClusterError> {
+        self.layout.find_node(name).ok_or_else(|| {
+            let expected = self.layout.sites.iter().flat_map(|site| site.node_names.clone()).collect();
+            ClusterError::UnknownName { kind: "node", name: name.into(), expected }
+        })
+    }
+
+    pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
+        let node = &self.config.sites[node.site.to_index()].nodes[usize::from(node.index)];
+        self.path.join(node.data_directory.clone().unwrap_or_else(|| Path::new("data").join(&node.name)))
+    }
+
+    /// A fingerprint of the certificate authority, which distinguishes this cluster from all others.
+    pub fn load_cluster_id(&self) -> Result<String, ClusterError> {
+        let authority: CertificateDer = self.load_pem(AUTHORITY_NAME, "pem")?;
+        Ok(blake3::hash(&authority).to_hex()[..32].into())
+    }
+
+    pub fn load_credentials(&self, role: Role) -> Result<Credentials, ClusterError> {
+        let name = self.get_file_stem(role);
+        Ok(Credentials {
+            authority: self.load_pem(AUTHORITY_NAME, "pem")?,
+            certificate: self.load_pem(&name, "pem")?,
+            private_key: self.load_pem(&name, "key")?,
+        })
+    }
+
+    fn new(path: &Path, config: ClusterConfig) -> Self {
+        Self { path: path.into(), layout: config.to_layout(), config }
+    }
+
+    fn get_file_stem(&self, role: Role) -> String {
+        match role {
+            Role::Node(node) => format!("node-{}", self.layout.get_node_name(node)),
+            Role::Client { is_root_trusted: false } => "client".into(),
+            Role::Client { is_root_trusted: true } => "client-root-trusted".into(),
+            Role::Administrator => "administrator".into(),
+        }
+    }
+
+    fn get_pem_path(&self, stem: &str, extension: &str) -> PathBuf {
+        self.path.join(CERTIFICATE_DIRECTORY_NAME).join(format!("{stem}.{extension}"))
+    }
+
+    fn load_pem<T: PemObject>(&self, stem: &str, extension: &str) -> Result<T, ClusterError> {
+        let path = self.get_pem_path(stem, extension);
+        let contents = fs::read(&path).map_err(attach_path(&path))?;
+        T::from_pem_slice(&contents).map_err(|cause| ClusterError::Pem { path, cause })
+    }
+
+    /// The cluster file is written last, so a directory that can be loaded is complete.
+    fn write_files(self, text: &str) -> Result<Self, ClusterError> {
+        let cluster_file = self.path.join(CLUSTER_FILE_NAME);
+        if fs::read(&cluster_file).is_ok_and(|existing| existing != text.as_bytes()) {
+            return Err(ClusterError::AlreadyInitialized { path: cluster_file });
+        }
+        fs::create_dir_all(&self.path).map_err(attach_path(&self.path))?;
+        let certificate_directory = self.path.join(CERTIFICATE_DIRECTORY_NAME);
+        fs::create_dir(&certificate_directory).map_err(|cause| match cause.kind() {
+            io::ErrorKind::AlreadyExists => ClusterError::AlreadyInitialized { path: certificate_directory.clone() },
+            _ => attach_path(&certificate_directory)(cause),
+        })?;
+
+        let authority = Authority::generate().map_err(ClusterError::Certificate)?;
+        self.write_pem_pair(AUTHORITY_NAME, authority.to_pem())?;
+        let nodes = self.layout.list_sites().flat_map(|site| self.layout.list_nodes(site)).map(Role::Node);
+        let clients = [false, true].map(|is_root_trusted| Role::Client { is_root_trusted });
+        for role in nodes.chain(clients).chain([Role::Administrator]) {
+            let pair = authority.issue_certificate(role).map_err(ClusterError::Certificate)?;
+            self.write_pem_pair(&self.get_file_stem(role), pair)?;
+        }
+        sync_directory(&certificate_directory)?;
+        self.write_cluster_file(text)?;
+        Ok(self)
+    }
+
+    fn write_pem_pair(&self, stem: &str, pair: PemPair) -> Result<(), ClusterError> {
+        write_file(&self.get_pem_path(stem, "pem"), &pair.certificate, PUBLIC_MODE)?;
+        write_file(&self.get_pem_path(stem, "key"), &pair.private_key, PRIVATE_MODE)
+    }
+
+    fn write_cluster_file(&self, text: &str) -> Result<(), ClusterError> {
+        let path = self.path.join(CLUSTER_FILE_NAME);
+        let temporary_path = path.with_extension("toml.new");
+        write_file(&temporary_path, text, PUBLIC_MODE)?;
+        fs::rename(&temporary_path, &path).map_err(attach_path(&path))?;
+        sync_directory(&self.path)
+    }
+}
+
+fn attach_path(path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
+    move |cause| ClusterError::Io { path: path.into(), cause }
+}
+
+fn parse_config(path: &Path, text: &str) -> Result<ClusterConfig, ClusterError> {
+    ClusterConfig::parse(text).map_err(|cause| ClusterError::Config { path: path.into(), cause })
+}
+
+fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), ClusterError> {
+    let file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all())).map_err(attach_path(path))
+}
+
+fn sync_directory(path: &Path) -> Result<(), ClusterError> {
+    fs::File::open(path).and_then(|directory| directory.sync_all()).map_err(attach_path(path))
+}

@@ -1,0 +1,153 @@
+//! Parsing and validation of the cluster file, with errors that name the line.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use pandofs_transport::REPLICA_COUNT;
+use serde::Deserialize;
+use toml::de::{DeTable, DeValue};
+
+use crate::{ClusterConfig, FORMAT_VERSION, NodeConfig, SiteConfig};
+
+/// An inode number has 10 origin bits.
+const SITE_COUNTS: RangeInclusive<usize> = 1..=1024;
+const NODE_COUNTS: RangeInclusive<usize> = REPLICA_COUNT..=1024;
+/// An inode number has 12 slot bits.
+const DATA_SHARD_COUNTS: RangeInclusive<usize> = 1..=4096;
+const MEMORY_SIZES_MIB: RangeInclusive<usize> = 1..=1 << 20;
+const SITE_NAME_LENGTHS: RangeInclusive<usize> = 1..=32;
+const NODE_NAME_LENGTHS: RangeInclusive<usize> = 1..=64;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {message}")]
+pub struct ConfigError {
+    pub line: usize,
+    pub message: String,
+}
+
+impl ConfigError {
+    fn new(text: &str, offset: usize, message: String) -> Self {
+        Self { line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(), message }
+    }
+}
+
+/// An invalid value, and the dotted path of keys and array indexes that leads to it.
+struct Violation {
+    path: String,
+    message: String,
+}
+
+#[derive(Deserialize)]
+struct VersionHeader {
+    format_version: u32,
+}
+
+impl ClusterConfig {
+    /// Parses and validates the text of a cluster file.
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        let convert_error = |error: toml::de::Error| {
+            ConfigError::new(text, error.span().map_or(0, |span| span.start), error.message().into())
+        };
+        let locate =
+            |Violation { path, message }| ConfigError::new(text, find_offset(text, &path).unwrap_or(0), message);
+        // A newer format may have unknown keys, so its version is checked before them.
+        let VersionHeader { format_version } = toml::from_str(text).map_err(convert_error)?;
+        check(format_version == FORMAT_VERSION, "format_version", || {
+            format!("format_version is {format_version}, but this program reads only version {FORMAT_VERSION}")
+        })
+        .map_err(locate)?;
+        let config = toml::from_str(text).map_err(convert_error)?;
+        Validator::default().check_cluster(&config).map_err(locate)?;
+        Ok(config)
+    }
+}
+
+fn find_offset(text: &str, path: &str) -> Option<usize> {
+    let root = DeValue::Table(DeTable::parse(text).ok()?.into_inner());
+    let (mut value, mut offset) = (&root, 0);
+    for segment in path.split('.') {
+        let child = segment.parse::<usize>().map_or_else(|_| value.get(segment), |index| value.get(index))?;
+        (value, offset) = (child.get_ref(), child.span().start);
+    }
+    Some(offset)
+}
+
+fn check(is_valid: bool, path: &str, format_message: impl FnOnce() -> String) -> Result<(), Violation> {
+    if is_valid { Ok(()) } else { Err(Violation { path: path.into(), message: format_message() }) }
+}
+
+fn check_range(path: &str, subject: &str, value: usize, range: RangeInclusive<usize>) -> Result<(), Violation> {
+    check(range.contains(&value), path, || {
+        format!("{subject} is {value}; expected {} to {}", range.start(), range.end())
+    })
+}
+
+fn check_address(path: &str, address: &str) -> Result<(), Violation> {
+    let is_host_name = |host: &str| {
+        !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
+    };
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        port.parse::<u16>().is_ok_and(|port| port != 0) && (is_host_name(host) || address.parse::<SocketAddr>().is_ok())
+    });
+    check(is_valid, path, || format!("address {address:?} is not HOST:PORT with a port from 1 to 65535"))
+}
+
+#[derive(Default)]
+struct Validator {
+    seen_values: BTreeSet<(&'static str, String)>,
+}
+
+impl Validator {
+    fn check_unique(&mut self, path: &str, kind: &'static str, value: &str) -> Result<(), Violation> {
+        check(self.seen_values.insert((kind, value.to_ascii_lowercase())), path, || {
+            format!("duplicate {kind} {value:?}")
+        })
+    }
+
+    fn check_cluster(&mut self, config: &ClusterConfig) -> Result<(), Violation> {
+        for (path, value, range) in [
+            ("data_shard_count", config.data_shard_count.into(), DATA_SHARD_COUNTS),
+            ("tuning.cache_mib", config.tuning.cache_mib as usize, MEMORY_SIZES_MIB),
+            ("tuning.write_buffer_mib", config.tuning.write_buffer_mib as usize, MEMORY_SIZES_MIB),
+        ] {
+            check_range(path, path, value, range)?;
+        }
+        check_range("sites", "the number of sites", config.sites.len(), SITE_COUNTS)?;
+        config.sites.iter().enumerate().try_for_each(|(index, site)| self.check_site(&format!("sites.{index}"), site))
+    }
+
+    fn check_site(&mut self, path: &str, site: &SiteConfig) -> Result<(), Violation> {
+        let (name, name_path) = (&site.name, &format!("{path}.name"));
+        check(name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit()), name_path, || {
+            format!("site name {name:?} may contain only a-z and 0-9, because it becomes part of conflict suffixes")
+        })?;
+        check_range(name_path, "the length of the site name", name.len(), SITE_NAME_LENGTHS)?;
+        self.check_unique(name_path, "site name", name)?;
+        check_range(name_path, &format!("the number of nodes of site {name:?}"), site.nodes.len(), NODE_COUNTS)?;
+        if let Some(gateway) = &site.gateway {
+            check_address(&format!("{path}.gateway"), gateway)?;
+        }
+        let mut nodes = site.nodes.iter().enumerate();
+        nodes.try_for_each(|(index, node)| self.check_node(&format!("{path}.nodes.{index}"), node))
+    }
+
+    fn check_node(&mut self, path: &str, node: &NodeConfig) -> Result<(), Violation> {
+        let (name, name_path) = (&node.name, &format!("{path}.name"));
+        let is_valid = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+        check(is_valid && !name.starts_with(['.', '-']), name_path, || {
+            format!(
+                "node name {name:?} may contain only letters, digits, '_', and after its first character '.' and '-'"
+            )
+        })?;
+        check_range(name_path, "the length of the node name", name.len(), NODE_NAME_LENGTHS)?;
+        self.check_unique(name_path, "node name", name)?;
+        for (key, address) in [("address", &node.address), ("data_address", &node.data_address)] {
+            let address_path = &format!("{path}.{key}");
+            check_address(address_path, address)?;
+            self.check_unique(address_path, "address", address)?;
+        }
+        let is_empty = node.data_directory.as_ref().is_some_and(|directory| directory.as_os_str().is_empty());
+        check(!is_empty, &format!("{path}.data_directory"), || "data_directory is empty".into())
+    }
+}

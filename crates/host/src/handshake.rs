@@ -1,0 +1,127 @@
+//! Connection setup: mutual TLS 1.3, then a greeting in each direction.
+//!
+//! A greeting is the protocol version and the body length, both big-endian `u16`, and a body: the sender's role and a
+//! hash of its layout. The role is accepted only if the sender's certificate names it. The dialer sends no request
+//! before the greetings are exchanged, so a failed handshake implies that nothing was executed.
+
+use std::io;
+use std::sync::Arc;
+
+use pandofs_cluster::{ClusterDirectory, get_certificate_name};
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_transport::{NodeId, Role};
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::ServerName;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::HostError;
+use crate::frame::create_protocol_error;
+
+/// Covers the frames and the messages of all services.
+const PROTOCOL_VERSION: u16 = 1;
+/// The most bytes that one system call reads or writes. Without a read buffer, rustls reads one record per call.
+const SOCKET_BUFFER_BYTES: usize = 128 << 10;
+
+pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+type LayoutHash = [u8; 32];
+
+pub(crate) struct Handshaker {
+    role: Role,
+    layout_hash: LayoutHash,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Handshaker {
+    pub fn new(cluster: &ClusterDirectory, role: Role) -> Result<Self, HostError> {
+        let credentials = cluster.load_credentials(role)?;
+        let mut roots = RootCertStore::empty();
+        roots.add(credentials.authority).map_err(HostError::Credentials)?;
+        let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
+        let (chain, key) = (vec![credentials.certificate], credentials.private_key);
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .and_then(|builder| {
+                builder.with_root_certificates(roots.clone()).with_client_auth_cert(chain.clone(), key.clone_key())
+            })
+            .map_err(HostError::Credentials)?;
+        client.resumption = Resumption::disabled();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+        let verifier = verifier.build().expect("the root store is not empty");
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
+            .map_err(HostError::Credentials)?;
+        server.send_tls13_tickets = 0;
+
+        let layout_hash = blake3::hash(&encode(cluster.get_layout())).into();
+        Ok(Self { role, layout_hash, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    /// Fails unless the other end of `socket` is `node`.
+    pub async fn connect_stream(&self, socket: TcpStream, node: NodeId) -> io::Result<Stream> {
+        let mut stream = self.connector.connect(get_server_name(Role::Node(node)), prepare_socket(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
+        let mut stream = stream.into();
+        self.exchange_greetings(&mut stream).await?;
+        Ok(stream)
+    }
+
+    pub async fn accept_stream(&self, socket: TcpStream) -> io::Result<(Stream, Role)> {
+        let mut stream = self.acceptor.accept(prepare_socket(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
+        let mut stream = stream.into();
+        let role = self.exchange_greetings(&mut stream).await?;
+        Ok((stream, role))
+    }
+
+    /// Returns the authenticated role of the peer.
+    async fn exchange_greetings(&self, stream: &mut Stream) -> io::Result<Role> {
+        let body = encode(&(self.role, self.layout_hash));
+        stream
+            .write_all(&[&PROTOCOL_VERSION.to_be_bytes(), &(body.len() as u16).to_be_bytes(), &*body].concat())
+            .await?;
+        stream.flush().await?;
+
+        let version = stream.read_u16().await?;
+        if version != PROTOCOL_VERSION {
+            let message = format!("the peer uses protocol version {version}; expected {PROTOCOL_VERSION}");
+            return Err(create_protocol_error(message));
+        }
+        let mut body = vec![0; stream.read_u16().await?.into()];
+        stream.read_exact(&mut body).await?;
+        let (role, layout_hash): (Role, LayoutHash) =
+            decode(&body).map_err(|error| create_protocol_error(error.to_string()))?;
+        if layout_hash != self.layout_hash {
+            let message = "the peer's cluster file has different sites, nodes or data_shard_count";
+            return Err(create_protocol_error(message.into()));
+        }
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        certificate
+            .ok_or(rustls::Error::NoCertificatesPresented)
+            .and_then(|certificate| {
+                verify_server_name(&ParsedCertificate::try_from(certificate)?, &get_server_name(role))
+            })
+            .map_err(|error| {
+                create_protocol_error(format!("the peer's certificate does not grant {role:?}: {error}"))
+            })?;
+        Ok(role)
+    }
+}
+
+fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
+}
+
+fn get_server_name(role: Role) -> ServerName<'static> {
+    get_certificate_name(role).try_into().expect("certificate names are DNS names")
+}

@@ -1,0 +1,229 @@
+//! The production [`Network`]: the choice of a connection for each request.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_cluster::{ClusterConfig, ClusterDirectory};
+use pandofs_runtime::{HashMap, LocalBoxFuture};
+use pandofs_transport::{CallError, Handler, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Role, Service, SiteId};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+
+use crate::calls::PendingCalls;
+use crate::dispatch::Dispatcher;
+use crate::frame::{CallId, Frame, Reply};
+use crate::handshake::Handshaker;
+use crate::listener::{accept_connections, bind_listener};
+use crate::peer::{Peer, Route};
+use crate::{GatewayPreamble, HostError};
+
+/// One TCP connection does not fill a long link, so file data between two sites is spread over this many.
+const DATA_STRIPE_COUNT: u8 = 4;
+const LOOPBACK_QUEUE_LENGTH: usize = 1 << 16;
+
+/// Who a process is and where it runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Identity {
+    Node(NodeId),
+    Client {
+        site: SiteId,
+        is_root_trusted: bool,
+    },
+    /// Belongs to no site, and so uses no gateway.
+    Administrator,
+}
+
+impl Identity {
+    fn get_role(self) -> Role {
+        match self {
+            Self::Node(node) => Role::Node(node),
+            Self::Client { is_root_trusted, .. } => Role::Client { is_root_trusted },
+            Self::Administrator => Role::Administrator,
+        }
+    }
+
+    fn get_site(self) -> Option<SiteId> {
+        match self {
+            Self::Node(NodeId { site, .. }) | Self::Client { site, .. } => Some(site),
+            Self::Administrator => None,
+        }
+    }
+}
+
+/// Distinguishes the connections to one node.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Channel {
+    Metadata,
+    /// Keeps snapshots from delaying Raft heartbeats.
+    RaftTransfer,
+    Data {
+        stripe: u8,
+    },
+}
+
+/// The path of a node's requests to the plane that it serves on the same event loop.
+struct Loopback {
+    node: NodeId,
+    plane: Plane,
+    requests: mpsc::Sender<(Option<CallId>, Service, Bytes)>,
+    calls: Rc<PendingCalls>,
+}
+
+/// Must be used within [`run_on_runtime`](crate::run_on_runtime). Dropping it closes its sockets.
+pub struct HostNetwork {
+    config: ClusterConfig,
+    identity: Identity,
+    handshaker: Rc<Handshaker>,
+    dispatcher: Rc<Dispatcher>,
+    loopback: Option<Loopback>,
+    peers: RefCell<HashMap<(NodeId, Channel), Rc<Peer>>>,
+    next_stripe: Cell<u8>,
+    tasks: RefCell<JoinSet<()>>,
+}
+
+impl HostNetwork {
+    /// A network that only sends requests.
+    pub fn new(cluster: &ClusterDirectory, identity: Identity) -> Result<Rc<Self>, HostError> {
+        Self::create_unbound(cluster, identity).map(Rc::new)
+    }
+
+    /// The network of `node`, which also serves `plane` on the address in the cluster file.
+    pub async fn listen(cluster: &ClusterDirectory, node: NodeId, plane: Plane) -> Result<Rc<Self>, HostError> {
+        let mut network = Self::create_unbound(cluster, Identity::Node(node))?;
+        let address = cluster.get_config().find_address(node, plane).expect("node is in the cluster file");
+        let listener = bind_listener(address).await;
+        let listener = listener.map_err(|cause| HostError::Listen { address: address.into(), cause })?;
+        network.spawn_task(accept_connections(listener, network.handshaker.clone(), network.dispatcher.clone()));
+        network.loopback = Some(network.start_loopback(node, plane));
+        Ok(Rc::new(network))
+    }
+
+    fn create_unbound(cluster: &ClusterDirectory, identity: Identity) -> Result<Self, HostError> {
+        Ok(Self {
+            config: cluster.get_config().clone(),
+            identity,
+            handshaker: Rc::new(Handshaker::new(cluster, identity.get_role())?),
+            dispatcher: Rc::default(),
+            loopback: None,
+            peers: RefCell::default(),
+            next_stripe: Cell::new(0),
+            tasks: RefCell::default(),
+        })
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + 'static) {
+        self.tasks.borrow_mut().spawn_local(task);
+    }
+
+    fn start_loopback(&self, node: NodeId, plane: Plane) -> Loopback {
+        let (requests, mut receiver) = mpsc::channel(LOOPBACK_QUEUE_LENGTH);
+        let loopback = Loopback { node, plane, requests, calls: Rc::default() };
+        let (calls, dispatcher) = (loopback.calls.clone(), self.dispatcher.clone());
+        self.spawn_task(async move {
+            while let Some((call, service, payload)) = receiver.recv().await {
+                let calls = calls.clone();
+                let send_reply = call.map(|call| move |reply| calls.complete_call(call, reply));
+                dispatcher.dispatch_request(Role::Node(node), service, payload, send_reply);
+            }
+        });
+        let calls = loopback.calls.clone();
+        self.spawn_task(async move { calls.expire_calls().await });
+        loopback
+    }
+
+    /// This process's site, if `node` is at another one.
+    fn find_wan_source(&self, node: NodeId) -> Option<SiteId> {
+        self.identity.get_site().filter(|&site| site != node.site)
+    }
+
+    fn select_channel(&self, node: NodeId, service: Service) -> Channel {
+        match service.get_plane() {
+            Plane::Metadata if service == Service::RaftTransfer => Channel::RaftTransfer,
+            Plane::Metadata => Channel::Metadata,
+            Plane::Data if self.find_wan_source(node).is_none() => Channel::Data { stripe: 0 },
+            Plane::Data => {
+                Channel::Data { stripe: self.next_stripe.replace((self.next_stripe.get() + 1) % DATA_STRIPE_COUNT) }
+            }
+        }
+    }
+
+    /// `None` if `node` is not in the cluster file.
+    fn find_peer(&self, node: NodeId, service: Service) -> Option<Rc<Peer>> {
+        let key = (node, self.select_channel(node, service));
+        if let Some(peer) = self.peers.borrow().get(&key) {
+            return Some(peer.clone());
+        }
+        let plane = service.get_plane();
+        let address = self.config.find_address(node, plane)?;
+        let gateway = self.find_wan_source(node).and_then(|site| self.config.sites[site.to_index()].gateway.as_deref());
+        let preamble = gateway.map(|_| GatewayPreamble { node, plane });
+        let route = Route { node, address: gateway.unwrap_or(address).into(), preamble };
+
+        let (peer, handshaker) = (Rc::new(Peer::default()), self.handshaker.clone());
+        let (connector, timer) = (peer.clone(), peer.clone());
+        self.spawn_task(async move { connector.maintain_connection(handshaker, route).await });
+        self.spawn_task(async move { timer.calls.expire_calls().await });
+        self.peers.borrow_mut().insert(key, peer.clone());
+        Some(peer)
+    }
+
+    /// `call` is the timeout and the destination of the reply, if one is expected.
+    fn send_request(
+        &self,
+        node: NodeId,
+        service: Service,
+        payload: Bytes,
+        call: Option<(Duration, oneshot::Sender<Reply>)>,
+    ) -> Result<(), CallError> {
+        if payload.len() > MAX_MESSAGE_BYTES {
+            return Err(CallError::Rejected);
+        }
+        let register_call = |calls: &PendingCalls| match call {
+            None => Ok(None),
+            Some(_) if calls.is_full() => Err(CallError::NotSent),
+            Some((timeout, sender)) => Ok(Some(calls.insert_call(timeout, sender))),
+        };
+        match &self.loopback {
+            Some(loopback) if (loopback.node, loopback.plane) == (node, service.get_plane()) => {
+                let permit = loopback.requests.try_reserve().map_err(|_| CallError::NotSent)?;
+                permit.send((register_call(&loopback.calls)?, service, payload));
+            }
+            _ => {
+                let peer =
+                    self.find_peer(node, service).filter(|peer| peer.admit_request()).ok_or(CallError::NotSent)?;
+                peer.queue.push_frame(Frame::Request { call: register_call(&peer.calls)?, service, payload });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Network for HostNetwork {
+    fn call(
+        &self,
+        node: NodeId,
+        service: Service,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> LocalBoxFuture<'static, Reply> {
+        let (sender, receiver) = oneshot::channel();
+        match self.send_request(node, service, payload, Some((timeout, sender))) {
+            Ok(()) => Box::pin(async { receiver.await.unwrap_or(Err(CallError::NoReply)) }),
+            // Yielding keeps a caller that retries at once from starving the event loop.
+            Err(error) => Box::pin(async move {
+                tokio::task::yield_now().await;
+                Err(error)
+            }),
+        }
+    }
+
+    fn send_message(&self, node: NodeId, service: Service, payload: Bytes) {
+        let _ = self.send_request(node, service, payload, None);
+    }
+
+    fn register_handler(&self, service: Service, handler: Handler) {
+        self.dispatcher.register_handler(service, handler);
+    }
+}

@@ -1,0 +1,122 @@
+//! One outgoing connection, which is opened on demand and reopened after a failure.
+//!
+//! Requests wait for the first attempt to connect. Once it has failed, they fail at once with
+//! [`CallError::NotSent`] while further attempts run in the background, for as long as there are requests.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_transport::{CallError, NodeId};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::GatewayPreamble;
+use crate::calls::PendingCalls;
+use crate::connection::{Side, run_connection};
+use crate::frame::{Frame, create_protocol_error};
+use crate::handshake::{Handshaker, Stream};
+use crate::send_queue::SendQueue;
+
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+const MINIMUM_BACKOFF: Duration = Duration::from_millis(10);
+const MAXIMUM_BACKOFF: Duration = Duration::from_millis(200);
+
+pub(crate) struct Route {
+    pub node: NodeId,
+    /// The address of the node, or of a gateway if there is a `preamble`.
+    pub address: String,
+    pub preamble: Option<GatewayPreamble>,
+}
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    pub queue: SendQueue,
+    pub calls: PendingCalls,
+    is_unreachable: Cell<bool>,
+    has_refused_request: Cell<bool>,
+}
+
+impl Peer {
+    /// Whether a request can be queued.
+    pub fn admit_request(&self) -> bool {
+        self.has_refused_request.set(self.is_unreachable.get());
+        !self.is_unreachable.get() && !self.queue.is_full()
+    }
+
+    /// Never returns.
+    pub async fn maintain_connection(&self, handshaker: Rc<Handshaker>, route: Route) {
+        let mut backoff = MINIMUM_BACKOFF;
+        // Retries log a cause only once.
+        let mut last_error_kind = None;
+        loop {
+            if !self.has_refused_request.take() {
+                self.is_unreachable.set(false);
+                poll_fn(|context| self.queue.poll_frames(context)).await;
+            }
+            let attempt = timeout(CONNECT_TIMEOUT, open_stream(&handshaker, &route)).await;
+            match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                Ok(stream) => {
+                    (backoff, last_error_kind) = (MINIMUM_BACKOFF, None);
+                    self.set_unreachable(false);
+                    let error = run_connection(stream, Side::Dialer(&self.calls), &self.queue, |frame| {
+                        self.handle_frame(frame)
+                    })
+                    .await;
+                    tracing::info!(node = ?route.node, address = route.address, %error, "connection lost");
+                    self.fail_requests(CallError::NoReply);
+                    self.set_unreachable(error.kind() == io::ErrorKind::TimedOut);
+                }
+                Err(error) => {
+                    if last_error_kind.replace(error.kind()) != Some(error.kind()) {
+                        log_connect_error(&route, &error);
+                    }
+                    self.fail_requests(CallError::NotSent);
+                    self.is_unreachable.set(true);
+                    sleep(backoff).await;
+                    backoff = MAXIMUM_BACKOFF.min(backoff * 2);
+                }
+            }
+        }
+    }
+
+    /// An unreachable peer is probed at least once.
+    fn set_unreachable(&self, is_unreachable: bool) {
+        self.is_unreachable.set(is_unreachable);
+        self.has_refused_request.set(is_unreachable);
+    }
+
+    fn handle_frame(&self, frame: Frame) -> io::Result<()> {
+        match frame {
+            Frame::Ping => {}
+            Frame::Reply { call, reply } => self.calls.complete_call(call, reply),
+            Frame::Request { .. } => return Err(create_protocol_error("the acceptor sent a request".into())),
+        }
+        Ok(())
+    }
+
+    fn fail_requests(&self, error: CallError) {
+        self.queue.clear();
+        self.calls.fail_calls(error);
+    }
+}
+
+async fn open_stream(handshaker: &Handshaker, route: &Route) -> io::Result<Stream> {
+    let mut socket = TcpStream::connect(&route.address).await?;
+    if let Some(preamble) = route.preamble {
+        socket.write_all(&preamble.encode()).await?;
+    }
+    handshaker.connect_stream(socket, route.node).await
+}
+
+/// A failed handshake, unlike an unreachable node, needs an administrator.
+fn log_connect_error(route: &Route, error: &io::Error) {
+    if error.kind() == io::ErrorKind::InvalidData {
+        tracing::warn!(node = ?route.node, address = route.address, %error, "handshake failed");
+    } else {
+        tracing::info!(node = ?route.node, address = route.address, %error, "cannot connect");
+    }
+}

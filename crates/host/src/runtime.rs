@@ -1,0 +1,78 @@
+//! The production [`Runtime`]: a tokio event loop on the calling thread.
+
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, resume_unwind};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::{Duration, Instant, SystemTime};
+
+use futures_util::FutureExt;
+use futures_util::future::{Either, select};
+use pandofs_runtime::{LocalBoxFuture, Runtime, SharedRuntime};
+use tokio::runtime::{Builder, LocalOptions};
+use tokio::sync::mpsc;
+
+/// Threads are started on demand, up to this number.
+const BLOCKING_THREAD_LIMIT: usize = 16;
+
+struct HostRuntime {
+    start: Instant,
+    panic_sender: mpsc::Sender<Box<dyn Any + Send>>,
+}
+
+/// Runs `main` on a new event loop on this thread. Its tasks are dropped when it returns, and a panic in one of them
+/// propagates to the caller. `main` can use tokio's sockets and timers.
+pub fn run_on_runtime<T>(main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
+    let event_loop = Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(BLOCKING_THREAD_LIMIT)
+        .thread_name("blocking")
+        .build_local(LocalOptions::default())
+        .expect("the process has file descriptors for an event loop");
+    let (panic_sender, mut panic_receiver) = mpsc::channel(1);
+    let runtime = Rc::new(HostRuntime { start: Instant::now(), panic_sender });
+    event_loop.block_on(async {
+        match select(pin!(main(runtime.clone())), pin!(panic_receiver.recv())).await {
+            Either::Left((output, _)) => output,
+            Either::Right((payload, _)) => resume_unwind(payload.expect("the runtime holds a sender")),
+        }
+    })
+}
+
+impl Runtime for HostRuntime {
+    fn get_monotonic_time(&self) -> Duration {
+        self.start.elapsed()
+    }
+
+    fn get_wall_time(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+    }
+
+    fn generate_random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(tokio::task::yield_now())
+    }
+
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
+        if cfg!(panic = "abort") {
+            return drop(tokio::task::spawn_local(task));
+        }
+        let panic_sender = self.panic_sender.clone();
+        tokio::task::spawn_local(async move {
+            if let Err(payload) = AssertUnwindSafe(task).catch_unwind().await {
+                drop(panic_sender.try_send(payload));
+            }
+        });
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(job);
+    }
+}

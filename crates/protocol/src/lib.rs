@@ -1,1 +1,28 @@
 //! Requests and replies between file system clients and nodes.
+//!
+//! A client sends a [`Request`] to `Service::Namespace` of the shard that [`Call::get_shard`] selects, and receives a
+//! [`Response`]. It repeats a request that got no response on the same shard, with the same request id. A [`Redirect`]
+//! had no effect, and the client sends the request to the shard that it implies.
+
+mod attributes;
+mod call;
+mod error;
+pub mod limits;
+mod reply;
+mod routing;
+
+pub use attributes::{
+    AccessMask, AttributeChanges, Attributes, Content, Credentials, TimeUpdate, VersionId, mode_bits,
+};
+pub use call::{Call, Commit, Create, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
+pub use error::Error;
+pub use pandofs_crdt::{FileKind, FileTime, Inode};
+pub use pandofs_store::RequestId;
+pub use reply::{
+    CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, ListingId, OpenFile,
+    PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
+};
+pub use routing::{NameHash, ShardMap, compose_inode};
+
+/// The version of the wire format. A node refuses a request with another version.
+pub const PROTOCOL_VERSION: u8 = 1;

@@ -1,0 +1,102 @@
+//! Credentials, attributes and content.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{FileKind, FileTime, Inode};
+
+/// Identifies a version within its file. `origin` is the site that wrote it.
+pub type VersionId = pandofs_crdt::Timestamp;
+
+/// The bits of [`Attributes::mode`].
+pub mod mode_bits {
+    pub const SET_UID: u16 = 0o4000;
+    pub const SET_GID: u16 = 0o2000;
+    pub const STICKY: u16 = 0o1000;
+    pub const GROUP_EXECUTE: u16 = 0o010;
+    pub const ANY_EXECUTE: u16 = 0o111;
+    pub const ALL: u16 = 0o7777;
+}
+
+/// The user of a call, as stated by an enrolled host. Nodes map id 0 to 65534 unless the host's root is trusted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credentials {
+    pub uid: u32,
+    pub gid: u32,
+    /// Supplementary groups.
+    pub groups: Vec<u32>,
+}
+
+impl Credentials {
+    pub const ROOT: Self = Self { uid: 0, gid: 0, groups: Vec::new() };
+
+    pub fn is_root(&self) -> bool {
+        self.uid == 0
+    }
+
+    pub fn is_in_group(&self, gid: u32) -> bool {
+        self.gid == gid || self.groups.contains(&gid)
+    }
+}
+
+/// A set of permissions, with the bits of `R_OK`, `W_OK` and `X_OK`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessMask(pub u8);
+
+impl AccessMask {
+    pub const NONE: Self = Self(0);
+    pub const READ: Self = Self(4);
+    pub const WRITE: Self = Self(2);
+    pub const EXECUTE: Self = Self(1);
+    pub const READ_WRITE: Self = Self(6);
+    pub const WRITE_EXECUTE: Self = Self(3);
+}
+
+/// The result of `stat`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    pub inode: Inode,
+    pub kind: FileKind,
+    /// Permission, set-id and sticky bits, without the file type.
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    /// 0 for a deleted inode.
+    pub link_count: u32,
+    pub size: u64,
+    pub allocated_bytes: u64,
+    /// The device number of a block or character device, else 0.
+    pub device: u64,
+    pub atime: FileTime,
+    pub mtime: FileTime,
+    pub ctime: FileTime,
+    /// The version that holds the content. `None` for a directory.
+    pub version: Option<VersionId>,
+    /// Whether this is a directory whose entries are partitioned over several shards. A split is permanent.
+    pub is_split: bool,
+}
+
+/// One version of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Content {
+    pub version: VersionId,
+    /// The encoded manifest of a regular file, or the target of a symlink.
+    pub manifest: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimeUpdate {
+    /// The node's wall time.
+    Now,
+    At(FileTime),
+}
+
+/// The arguments of `chmod`, `chown` and `utimensat`. The size is changed by a [`Commit`](crate::Commit).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeChanges {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub atime: Option<TimeUpdate>,
+    pub mtime: Option<TimeUpdate>,
+}

@@ -1,0 +1,201 @@
+//! Requests.
+
+use bytes::Bytes;
+use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccessMask, AttributeChanges, Credentials, FileKind, Inode, ListingId, NameHash, PROTOCOL_VERSION, RequestId,
+    ShardMap, TimeUpdate, VersionId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub protocol_version: u8,
+    pub credentials: Credentials,
+    /// Makes the retries of a mutation exactly-once. Reads ignore it.
+    pub request_id: Option<RequestId>,
+    pub call: Call,
+}
+
+impl Request {
+    pub fn new(credentials: Credentials, request_id: Option<RequestId>, call: Call) -> Self {
+        Self { protocol_version: PROTOCOL_VERSION, credentials, request_id, call }
+    }
+}
+
+/// Each variant names the [`Reply`](crate::Reply) that it gets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// `Entry`. The content is included on request, if the user may read it and the record is on the entry's shard.
+    Lookup { parent: Inode, name: Bytes, with_content: bool },
+    /// `Attributes`, also of a deleted inode until it is purged. Unless `combine_partitions` is set, the times and the
+    /// link count of a split directory are those of its home partition: enough for a path walk, but not for `stat`.
+    GetAttributes { inode: Inode, combine_partitions: bool },
+    /// `Done`.
+    CheckAccess { inode: Inode, mask: AccessMask },
+    /// `File`, with a regular file's manifest or a symlink's target. Reading a symlink needs no permission; a manifest
+    /// needs one bit of `mask` or more. With `is_open`, the caller has a handle: the file may be unlinked, and only a
+    /// root-owned file at a host whose root is squashed has its permissions checked again.
+    Open { inode: Inode, mask: AccessMask, is_open: bool },
+    /// `File`.
+    Create(Create),
+    /// `Attributes`.
+    MakeDirectory { parent: Inode, name: Bytes, mode: u16 },
+    /// `Removed(Some(_))`.
+    Unlink { parent: Inode, name: Bytes },
+    /// `Removed(Some(_))`.
+    RemoveDirectory { parent: Inode, name: Bytes },
+    /// `Attributes`.
+    Link { inode: Inode, parent: Inode, name: Bytes },
+    /// `Removed`, with the inode that was replaced.
+    Rename(Rename),
+    /// `Attributes`.
+    SetAttributes { inode: Inode, changes: AttributeChanges },
+    /// `Xattr`.
+    GetXattr { inode: Inode, name: Bytes },
+    /// `XattrNames`.
+    ListXattrs { inode: Inode },
+    /// `Done`.
+    SetXattr { inode: Inode, name: Bytes, value: Bytes, mode: XattrMode },
+    /// `Done`.
+    RemoveXattr { inode: Inode, name: Bytes },
+    /// `Commit`.
+    Commit(Commit),
+    /// `Page`.
+    ListDirectory(ListDirectory),
+    /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path.
+    GetPath { directory: Inode },
+    /// `Conflicts`. The first cursor is empty. Needs a trusted root.
+    ListConflicts { cursor: Bytes },
+    /// `Statistics`. The sum over all shards describes the site.
+    GetStatistics { shard: ShardId },
+}
+
+/// `open(O_CREAT)`, `mknod` and `symlink`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Create {
+    pub parent: Inode,
+    pub name: Bytes,
+    /// With the umask applied.
+    pub mode: u16,
+    pub file: NewFile,
+    /// If set, an existing file is opened with these permissions and left unchanged. If not, it is an error.
+    pub open_existing: Option<AccessMask>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NewFile {
+    Regular(NewContent),
+    Symlink {
+        target: Bytes,
+    },
+    /// A FIFO, a socket or a device.
+    Special {
+        kind: FileKind,
+        device: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewContent {
+    /// An encoded manifest, which includes the size. Its chunks are already durable.
+    pub manifest: Bytes,
+    pub mtime: TimeUpdate,
+}
+
+impl NewContent {
+    pub const EMPTY: Self = Self { manifest: Bytes::new(), mtime: TimeUpdate::Now };
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rename {
+    pub source_parent: Inode,
+    pub source_name: Bytes,
+    pub target_parent: Inode,
+    pub target_name: Bytes,
+    /// `RENAME_NOREPLACE`.
+    pub no_replace: bool,
+    /// Saves a redirect if the source is a directory. A wrong hint is harmless.
+    pub is_directory_hint: bool,
+}
+
+/// Replaces version `base` of an open regular file. Permissions are checked as for [`Call::Open`] with `is_open`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub inode: Inode,
+    pub base: VersionId,
+    pub content: NewContent,
+    /// Whether the commit is stale if a version from another site has superseded `base`. If not, it becomes a
+    /// concurrent version. It is always stale if a write at this site has replaced `base`.
+    pub rebase_on_remote: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrMode {
+    CreateOrReplace,
+    Create,
+    Replace,
+}
+
+/// Lists entries in [`NameHash`] order, without `.` and `..`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListDirectory {
+    pub directory: Inode,
+    /// The lowest hash to return. Any value is valid, also after deletes, a split or the expiry of the snapshot.
+    pub cursor: NameHash,
+    /// From the previous page, to continue on its snapshot. If that has expired, the node takes a new one.
+    pub listing: Option<ListingId>,
+    pub max_entry_count: u32,
+    pub with_attributes: bool,
+}
+
+impl Call {
+    /// Whether the call can change the tree, and so needs a request id.
+    pub fn is_mutation(&self) -> bool {
+        matches!(
+            self,
+            Self::Create(_)
+                | Self::MakeDirectory { .. }
+                | Self::Unlink { .. }
+                | Self::RemoveDirectory { .. }
+                | Self::Link { .. }
+                | Self::Rename(_)
+                | Self::SetAttributes { .. }
+                | Self::SetXattr { .. }
+                | Self::RemoveXattr { .. }
+                | Self::Commit(_)
+        )
+    }
+
+    /// The shard that serves this call. `is_split` tells which directories the sender knows to be split.
+    pub fn get_shard(&self, shards: ShardMap, is_split: impl Fn(Inode) -> bool) -> ShardId {
+        let get_entry_shard = |parent: Inode, name: &[u8]| match is_split(parent) {
+            true => shards.get_partition_shard(parent, NameHash::compute(name)),
+            false => shards.get_home_shard(parent),
+        };
+        match self {
+            Self::MakeDirectory { .. }
+            | Self::RemoveDirectory { .. }
+            | Self::Rename(Rename { is_directory_hint: true, .. })
+            | Self::GetPath { .. }
+            | Self::ListConflicts { .. } => ShardId::TOPOLOGY,
+            Self::Lookup { parent, name, .. }
+            | Self::Create(Create { parent, name, .. })
+            | Self::Unlink { parent, name }
+            | Self::Link { parent, name, .. }
+            | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
+            Self::GetAttributes { inode, .. }
+            | Self::CheckAccess { inode, .. }
+            | Self::Open { inode, .. }
+            | Self::SetAttributes { inode, .. }
+            | Self::GetXattr { inode, .. }
+            | Self::ListXattrs { inode }
+            | Self::SetXattr { inode, .. }
+            | Self::RemoveXattr { inode, .. }
+            | Self::Commit(Commit { inode, .. })
+            | Self::ListDirectory(ListDirectory { directory: inode, .. }) => shards.get_home_shard(*inode),
+            Self::GetStatistics { shard } => *shard,
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The errors of calls.
+
+use serde::{Deserialize, Serialize};
+
+use crate::PROTOCOL_VERSION;
+use crate::limits::{MAX_LINK_COUNT, MAX_XATTR_TOTAL_BYTES};
+
+/// The call had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("the node does not support the request's protocol version; this build has version {PROTOCOL_VERSION}")]
+    UnsupportedVersion,
+    #[error("no such file or directory")]
+    NotFound,
+    #[error("the inode is deleted or has never existed")]
+    StaleInode,
+    #[error("the name exists")]
+    AlreadyExists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("permission denied")]
+    AccessDenied,
+    #[error("operation not permitted")]
+    NotPermitted,
+    #[error("the name or symlink target is too long")]
+    NameTooLong,
+    #[error("the name is empty, is `.` or `..`, or contains `/` or NUL")]
+    InvalidName,
+    #[error("the target is inside the directory that is being moved")]
+    MoveIntoDescendant,
+    #[error("an argument is out of range, or does not apply to this type of file")]
+    InvalidArgument,
+    #[error("the manifest is malformed")]
+    InvalidManifest,
+    #[error("the request was sent to a shard that does not serve it")]
+    WrongShard,
+    #[error("the file already has {MAX_LINK_COUNT} links")]
+    TooManyLinks,
+    #[error("no such extended attribute")]
+    NoXattr,
+    #[error("the name of the extended attribute is empty or too long")]
+    InvalidXattrName,
+    #[error("the value of the extended attribute is too large")]
+    XattrTooLarge,
+    #[error("the extended attributes of the inode would exceed {MAX_XATTR_TOTAL_BYTES} bytes")]
+    XattrSpaceExhausted,
+    #[error("the namespace of the extended attribute is not supported")]
+    NotSupported,
+    #[error("the shard has no inode numbers left")]
+    InodesExhausted,
+}
+
+impl Error {
+    pub fn to_errno(self) -> i32 {
+        match self {
+            Self::NotFound => libc::ENOENT,
+            Self::StaleInode => libc::ESTALE,
+            Self::AlreadyExists => libc::EEXIST,
+            Self::NotDirectory => libc::ENOTDIR,
+            Self::IsDirectory => libc::EISDIR,
+            Self::NotEmpty => libc::ENOTEMPTY,
+            Self::AccessDenied => libc::EACCES,
+            Self::NotPermitted => libc::EPERM,
+            Self::NameTooLong => libc::ENAMETOOLONG,
+            Self::InvalidName | Self::MoveIntoDescendant | Self::InvalidArgument => libc::EINVAL,
+            Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard => libc::EIO,
+            Self::TooManyLinks => libc::EMLINK,
+            Self::NoXattr => libc::ENODATA,
+            Self::InvalidXattrName => libc::ERANGE,
+            Self::XattrTooLarge => libc::E2BIG,
+            Self::XattrSpaceExhausted | Self::InodesExhausted => libc::ENOSPC,
+            Self::NotSupported => libc::EOPNOTSUPP,
+        }
+    }
+}

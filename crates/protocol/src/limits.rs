@@ -1,0 +1,26 @@
+//! Limits that nodes enforce, and the validation of names.
+
+use crate::Error;
+
+pub const MAX_NAME_BYTES: usize = pandofs_crdt::MAX_NAME_LENGTH;
+pub const MAX_SYMLINK_BYTES: usize = 4095;
+pub const MAX_LINK_COUNT: u32 = 1024;
+pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
+pub const MAX_GROUP_COUNT: usize = 65_536;
+pub const MAX_XATTR_NAME_BYTES: usize = 255;
+pub const MAX_XATTR_VALUE_BYTES: usize = 65_536;
+/// The names and values of one inode together.
+pub const MAX_XATTR_TOTAL_BYTES: usize = 128 << 10;
+/// Nodes cap the entry count of a listing page at this value.
+pub const MAX_PAGE_ENTRIES: u32 = 4096;
+
+/// Accepts a name that a directory entry can have.
+pub fn validate_name(name: &[u8]) -> Result<(), Error> {
+    if name.len() > MAX_NAME_BYTES {
+        Err(Error::NameTooLong)
+    } else if matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0) {
+        Err(Error::InvalidName)
+    } else {
+        Ok(())
+    }
+}

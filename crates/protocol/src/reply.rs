@@ -1,0 +1,136 @@
+//! Responses.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Attributes, Content, Error, FileKind, Inode, NameHash};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    Reply(Reply),
+    Error(Error),
+    Redirect(Redirect),
+}
+
+/// The request had no effect, and belongs on another shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Redirect {
+    /// This directory is split: remember that, and select the shard again.
+    SplitDirectory(Inode),
+    /// The call involves directory records: send it to the topology shard, which never redirects.
+    Topology,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Entry(Entry),
+    Attributes(Attributes),
+    File(OpenFile),
+    Removed(Option<RemovedLink>),
+    Commit(CommitOutcome),
+    Xattr(Bytes),
+    XattrNames(Vec<Bytes>),
+    Page(DirectoryPage),
+    Path(Vec<PathComponent>),
+    Conflicts(ConflictPage),
+    Statistics(Statistics),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub inode: Inode,
+    pub kind: FileKind,
+    /// `None` if the inode is on another shard. The caller then asks there; if the inode has been deleted meanwhile,
+    /// it repeats the lookup, because a rename may have replaced the entry.
+    pub attributes: Option<Attributes>,
+    pub content: Option<Content>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenFile {
+    pub attributes: Attributes,
+    pub content: Content,
+    pub is_created: bool,
+}
+
+/// An inode that lost a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemovedLink {
+    pub inode: Inode,
+    pub remaining_link_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitOutcome {
+    /// [`Attributes::version`] is the base of the handle's next commit.
+    Committed(Attributes),
+    /// Nothing changed. The caller applies its edits to this version, and commits again.
+    Stale { attributes: Attributes, content: Content },
+    /// Nothing changed, because the file has no name left.
+    Deleted { is_local_unlink: bool, parent: Inode, name: Bytes },
+}
+
+/// Identifies the snapshot of a listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ListingId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryPage {
+    /// Entries with equal hashes are on the same page. A page can be empty before the end.
+    pub entries: Vec<DirectoryEntry>,
+    /// `None` at the end of the directory.
+    pub next_cursor: Option<NameHash>,
+    pub listing: Option<ListingId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub name: Bytes,
+    /// `hash + 1` is the cursor that resumes after this entry.
+    pub hash: NameHash,
+    pub inode: Inode,
+    pub kind: FileKind,
+    /// Present on request, if the inode is on the entry's shard.
+    pub attributes: Option<Attributes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PathComponent {
+    pub inode: Inode,
+    pub name: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConflictKind {
+    NameClash,
+    ConcurrentWrite,
+    Revived,
+    MoveUndone,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Conflict {
+    pub kind: ConflictKind,
+    /// Relative to the root, without a leading slash.
+    pub path: Bytes,
+    pub inode: Inode,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConflictPage {
+    pub conflicts: Vec<Conflict>,
+    /// `None` after the last page.
+    pub next_cursor: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statistics {
+    /// Visible inodes other than directories and conflict copies.
+    pub file_count: u64,
+    /// Visible directories other than the root.
+    pub directory_count: u64,
+    /// Records of deleted files and directories.
+    pub tombstone_count: u64,
+}

@@ -1,1 +1,47 @@
 //! Sharded transactions, snapshot reads and causal replication between sites.
+//!
+//! The store holds opaque rows and ships opaque operations; an [`Application`] gives them meaning.
+//!
+//! | Concern | Modules |
+//! |---|---|
+//! | What each replica applies | `command`, `rows`, `replica` |
+//! | What a shard's leader adds | `leader`, `lock`, `participant`, `read`, `snapshot` |
+//! | Local transactions | `transaction`, `execution`, `session`, `commit` |
+//! | Streams between sites | `log`, `stream`, `attachment`, `gossip` |
+//! | Site-wide merges | `poll`, `cut`, `coordinator`, `job` |
+//! | Lag and waiting for replication | [`progress`] |
+
+mod application;
+mod attachment;
+mod command;
+mod commit;
+mod coordinator;
+mod cut;
+mod execution;
+mod gossip;
+mod job;
+mod leader;
+mod lock;
+mod log;
+mod participant;
+mod poll;
+pub mod progress;
+mod read;
+mod replica;
+mod rows;
+mod session;
+mod snapshot;
+mod store;
+mod stream;
+mod transaction;
+
+pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, JobWorker};
+pub use command::Write;
+pub use cut::Vector;
+pub use job::{JobAborted, JobStep, RemoteOperations};
+pub use lock::{LockId, LockMode};
+pub use read::ReadView;
+pub use session::RequestId;
+pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
+pub use store::{Store, StoreError, StoreOptions};
+pub use transaction::{Interrupt, Row, Transaction};

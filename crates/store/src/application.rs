@@ -1,0 +1,64 @@
+//! What the store needs from the layer that gives rows and operations their meaning.
+
+use bytes::Bytes;
+use pandofs_engine::Table;
+use pandofs_runtime::LocalBoxFuture;
+use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::{JobAborted, JobStep, Write};
+
+/// Bulk data that a published operation refers to, and that each receiving site must fetch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub descriptor: Bytes,
+    /// Counts toward the reported lag until the receiver holds the data.
+    pub byte_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no reachable site holds the attachment")]
+pub struct AttachmentUnavailable;
+
+/// A job is a site-wide transaction that the topology leader runs in steps. A site runs one job at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobKind {
+    /// Step 0 runs on each shard that has operations in the cut.
+    Merge,
+    /// Step 0 runs on each shard for which [`Application::needs_maintenance`] was true.
+    Maintenance,
+}
+
+/// One shard's part of one job. It is dropped when the job commits or aborts, and an aborted job is repeated, so a
+/// worker must have no effect other than through its [`JobStep`].
+pub trait JobWorker {
+    /// After step 0, a step runs only on the shards to which the previous step sent a message. The job commits after
+    /// the first step that sends none.
+    fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>>;
+}
+
+/// Row keys of the application must start with a byte below `0xF0`.
+pub trait Application {
+    /// Applies a [`Write::Delta`] to the current `value` of `key`. `None` as the result deletes the row. Deltas that
+    /// are written under a shared lock must commute.
+    fn combine_delta(&self, key: &[u8], value: Option<&[u8]>, delta: &[u8]) -> Option<Bytes>;
+
+    /// Rebuilds in-memory state. Runs on each replica at start and after `table` was replaced by a snapshot.
+    fn load_shard(&self, shard: ShardId, table: &Table);
+
+    /// Runs on each replica, after one transaction's `writes` were applied to `table`. Keys from `0xF0` on can occur,
+    /// and must be ignored.
+    fn observe_writes(&self, shard: ShardId, table: &Table, writes: &[Write]);
+
+    /// Polled on the leader of `shard` many times a second.
+    fn needs_maintenance(&self, shard: ShardId) -> bool;
+
+    fn create_worker(&self, shard: ShardId, kind: JobKind) -> Box<dyn JobWorker>;
+
+    /// Makes the data behind `descriptor` durable at this site. The store repeats the call until it succeeds.
+    fn fetch_attachment(
+        &self,
+        origin: SiteId,
+        descriptor: Bytes,
+    ) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>>;
+}

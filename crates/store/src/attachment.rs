@@ -1,0 +1,86 @@
+//! Fetches the attachments of received operations. The inbox is the queue, so a backlog costs no memory.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::future::{Either, select};
+use futures_util::stream::FuturesOrdered;
+use pandofs_transport::SiteId;
+
+use crate::Store;
+use crate::leader::Leader;
+use crate::log::read_segment;
+
+const MAX_FETCHES_IN_FLIGHT: usize = 128;
+const SCAN_BYTES: usize = 128 << 10;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct AttachmentProgress {
+    /// The site holds the attachments of this shard's log up to here.
+    pub complete: Cell<u64>,
+    /// When the log reached each of its recent positions.
+    arrivals: RefCell<VecDeque<(Duration, u64)>>,
+}
+
+impl AttachmentProgress {
+    pub fn raise_complete(&self, timestamp: u64) {
+        self.complete.set(self.complete.get().max(timestamp));
+    }
+
+    /// The position up to which the log, which has reached `available`, has its attachments or is older than `delay`.
+    pub fn find_mergeable(&self, available: u64, now: Duration, delay: Duration) -> u64 {
+        let mut arrivals = self.arrivals.borrow_mut();
+        if arrivals.back().is_none_or(|&(_, position)| position < available) {
+            arrivals.push_back((now, available));
+        }
+        let overdue_count = arrivals.partition_point(|&(time, _)| time + delay <= now);
+        arrivals.drain(..overdue_count.saturating_sub(1));
+        let overdue = if overdue_count > 0 { arrivals[0].1 } else { 0 };
+        overdue.max(self.complete.get()).min(available)
+    }
+}
+
+impl Store {
+    pub(crate) async fn fetch_attachments(self: Rc<Self>, leader: Rc<Leader>, origin: SiteId) {
+        let log = leader.streams.get_log(origin);
+        // The first poll tells how far earlier leaders got.
+        while leader.streams.directive.borrow().epoch == (0, 0) {
+            log.changed.notified().await;
+        }
+        let mut scanned = log.attachments.complete.get();
+        // `fetches` are running for the first elements of `pending`.
+        let (mut pending, mut fetches) = (VecDeque::<(u64, Bytes)>::new(), FuturesOrdered::new());
+        loop {
+            while pending.len() < MAX_FETCHES_IN_FLIGHT && scanned < log.available.get() {
+                let segment = read_segment(&leader.table, origin, scanned, log.available.get(), SCAN_BYTES);
+                scanned = segment.through;
+                pending.extend(
+                    segment.items.into_iter().filter_map(|item| Some((item.timestamp, item.attachment?.descriptor))),
+                );
+                log.attachments.raise_complete(pending.front().map_or(scanned, |&(timestamp, _)| timestamp - 1));
+                leader.runtime.yield_now().await;
+            }
+            for (_, descriptor) in pending.iter().take(MAX_FETCHES_IN_FLIGHT).skip(fetches.len()) {
+                fetches.push_back(self.fetch_attachment(origin, descriptor.clone()));
+            }
+            if fetches.is_empty() {
+                log.changed.notified().await;
+            } else if let Either::Left(_) = select(fetches.next(), pin!(log.changed.notified())).await {
+                pending.pop_front();
+                log.attachments.raise_complete(pending.front().map_or(scanned, |&(timestamp, _)| timestamp - 1));
+            }
+        }
+    }
+
+    async fn fetch_attachment(&self, origin: SiteId, descriptor: Bytes) {
+        while self.get_application().fetch_attachment(origin, descriptor.clone()).await.is_err() {
+            self.router.runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+}

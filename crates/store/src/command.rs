@@ -1,0 +1,110 @@
+//! The entries of a shard's Raft log.
+
+use bytes::Bytes;
+use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Application, LockId, LockMode, Vector};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Write {
+    /// Like `Put`, for a key that is known to be absent. If the row is deleted soon, it never reaches the disk.
+    Insert {
+        key: Bytes,
+        value: Bytes,
+    },
+    Put {
+        key: Bytes,
+        value: Bytes,
+    },
+    Delete {
+        key: Bytes,
+    },
+    /// Combined with the current value by [`crate::Application::combine_delta`] when it is applied.
+    Delta {
+        key: Bytes,
+        delta: Bytes,
+    },
+}
+
+impl Write {
+    pub fn get_key(&self) -> &Bytes {
+        match self {
+            Self::Insert { key, .. } | Self::Put { key, .. } | Self::Delete { key } | Self::Delta { key, .. } => key,
+        }
+    }
+
+    /// The row's value after this write. Only a delta calls `get_current`.
+    pub(crate) fn compute_value(
+        &self,
+        application: &dyn Application,
+        get_current: impl FnOnce() -> Option<Bytes>,
+    ) -> Option<Bytes> {
+        match self {
+            Self::Insert { value, .. } | Self::Put { value, .. } => Some(value.clone()),
+            Self::Delete { .. } => None,
+            Self::Delta { key, delta } => application.combine_delta(key, get_current().as_deref(), delta),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TransactionId {
+    /// Drawn at random by the coordinating process when it starts.
+    pub process: u64,
+    pub sequence: u64,
+}
+
+/// What one transaction does on one shard.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Effects {
+    pub writes: Vec<Write>,
+    /// Encoded items for the shard's outbound stream.
+    pub items: Bytes,
+}
+
+/// A transaction that spans shards. It is committed exactly if it is prepared on all of `shards`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub id: TransactionId,
+    pub timestamp: u64,
+    pub shards: Vec<ShardId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Intent {
+    pub proposal: Proposal,
+    /// A new leader takes these again.
+    pub locks: Vec<(LockId, LockMode)>,
+    pub effects: Effects,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// A transaction on one shard.
+    Commit {
+        id: TransactionId,
+        timestamp: u64,
+        effects: Effects,
+    },
+    Prepare(Intent),
+    Resolve {
+        id: TransactionId,
+        is_committed: bool,
+    },
+    /// Later leaders use only greater timestamps.
+    RaiseCeiling(u64),
+    /// Later leaders allocate only counters from this value on.
+    ReserveCounters(u64),
+    /// The items of `origin` that follow those received earlier, up to `through`.
+    Receive {
+        origin: SiteId,
+        through: u64,
+        items: Bytes,
+    },
+    /// Deletes a bounded number of the log rows and commit decisions up to these timestamps.
+    Trim {
+        logs: Vector,
+        decisions: u64,
+    },
+}

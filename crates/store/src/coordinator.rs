@@ -1,0 +1,277 @@
+//! The topology leader's loop: poll the shards, choose a causally closed cut, and run it as one job.
+//!
+//! A merge that applies operations appends a record of the merged vector to the topology stream. Its timestamp exceeds
+//! the vector, and any transaction that has seen its effects has a greater one still. Other sites therefore need one
+//! vector per merge, rather than one per operation, to keep causal order.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_transport::{Service, ShardId};
+
+use crate::command::Effects;
+use crate::cut::{MergeRecord, choose_cut};
+use crate::job::{JobDescription, Mailboxes, StepRequest};
+use crate::leader::{Leader, Token};
+use crate::log::{Item, read_segment};
+use crate::participant::ParticipantRequest;
+use crate::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
+use crate::progress::SitePosition;
+use crate::rows::{MERGE_STATE_KEY, MergeState};
+use crate::{JobKind, Store, StoreError, Vector, Write};
+
+const POLL_TIMEOUT: Duration = Duration::from_millis(700);
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The site counts as idle this long after the last change.
+const IDLE_DELAY: Duration = Duration::from_secs(2);
+const TRIM_INTERVAL: Duration = Duration::from_millis(250);
+/// The timeout of a step doubles with each failed job, up to the maximum.
+const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_CUT_BYTES: usize = 16 << 10;
+const MAX_CUT_BYTES: usize = 1 << 20;
+
+struct Coordinator {
+    store: Rc<Store>,
+    leader: Rc<Leader>,
+    directive: Directive,
+    step_timeout: Duration,
+    last_trim: Duration,
+    last_change: Duration,
+}
+
+impl Store {
+    pub(crate) async fn coordinate_jobs(self: Rc<Self>, leader: Rc<Leader>) {
+        let now = leader.runtime.get_monotonic_time();
+        let directive = Directive { epoch: (leader.term, 0), cut_bytes: 4 * MIN_CUT_BYTES, ..Directive::default() };
+        let (store, step_timeout) = (self, MIN_STEP_TIMEOUT);
+        let mut coordinator = Coordinator { store, leader, directive, step_timeout, last_trim: now, last_change: now };
+        loop {
+            let pause = coordinator.run_round().await;
+            coordinator.leader.runtime.sleep(pause).await;
+        }
+    }
+}
+
+impl Coordinator {
+    /// Returns the pause before the next round.
+    async fn run_round(&mut self) -> Duration {
+        // The merged vector is final only when the previous job, which an earlier leader may have run, is resolved.
+        let previous_job = self.leader.transactions.borrow().job;
+        if self.leader.wait_for_transactions(previous_job.into_iter().collect()).await.is_err() {
+            return IDLE_INTERVAL;
+        }
+        let merge_interval = self.store.options.merge_interval;
+        let Some(reports) = self.poll_shards().await else { return merge_interval };
+        let has_backlog = self.merge_cut(&reports).await;
+        let shards = self.store.router.layout.list_shards().zip(&reports);
+        let shards: Vec<_> = shards.filter_map(|(shard, report)| report.needs_maintenance.then_some(shard)).collect();
+        if !shards.is_empty() {
+            let _ = self.run_job(JobKind::Maintenance, shards, Vector::default()).await;
+        }
+        match self.get_time() - self.last_change {
+            _ if has_backlog => merge_interval / 10,
+            quiet_time if quiet_time < IDLE_DELAY => merge_interval,
+            _ => IDLE_INTERVAL.max(merge_interval),
+        }
+    }
+
+    fn get_time(&self) -> Duration {
+        self.leader.runtime.get_monotonic_time()
+    }
+
+    /// One report per shard, or `None` if a shard did not answer.
+    async fn poll_shards(&mut self) -> Option<Vec<ShardReport>> {
+        self.update_directive(Vector::default());
+        let now = self.get_time();
+        self.directive.epoch.1 += 1;
+        self.directive.should_trim = now - self.last_trim >= TRIM_INTERVAL;
+        if self.directive.should_trim {
+            self.last_trim = now;
+        }
+        let poll = |shard| self.call_shard(shard, CoordinatorRequest::Poll(self.directive.clone()), POLL_TIMEOUT);
+        let replies = join_all(self.store.router.layout.list_shards().map(poll)).await;
+        let shard_count = replies.len();
+        let get_report = |reply| if let Ok(CoordinatorReply::Report(report)) = reply { Some(report) } else { None };
+        let reports: Vec<_> = replies.into_iter().filter_map(get_report).collect();
+        if let Some(published) =
+            reports.iter().map(|report| report.published).max().filter(|&max| max > self.directive.published)
+        {
+            (self.directive.published, self.last_change) = (published, now);
+        }
+        if reports.len() < shard_count {
+            return None;
+        }
+        self.directive.site_watermark = reports.iter().map(|report| report.watermark).min()?;
+        Some(reports)
+    }
+
+    /// Refreshes the site's own report and the directive from the merge state and from what other sites have reported.
+    fn update_directive(&mut self, received: Vector) {
+        let (MergeState { merged, complete }, now) = (self.store.load_merge_state(), self.get_time());
+        let (directive, site, mut gossip) = (&mut self.directive, self.store.site, self.store.gossip.borrow_mut());
+        directive.merged = merged.clone();
+        directive.complete.raise_all(&complete);
+        let position =
+            SitePosition { received, merged, complete: directive.complete.clone(), silent_sites: Vec::new() };
+        gossip.update_report(site, self.leader.term, now, &position);
+        directive.stable = gossip.compute_stable();
+        if self.store.list_peer_sites().next().is_none() {
+            directive.stable.set(site, directive.site_watermark);
+        }
+        directive.peer_merged = gossip.list_positions().into_iter().map(|position| position.merged).collect();
+        directive.relays = gossip.list_relay_duties(site);
+    }
+
+    /// Merges as much as `reports` allow. Returns whether a cut was merged and more is waiting.
+    async fn merge_cut(&mut self, reports: &[ShardReport]) -> bool {
+        let peers = self.store.list_peer_sites();
+        let find_minimum = |get_vector: fn(&ShardReport) -> &Vector| -> Vector {
+            let find = |origin| reports.iter().map(|report| get_vector(report).get(origin)).min().unwrap_or(0);
+            peers.clone().map(|origin| (origin, find(origin))).collect()
+        };
+        let (received, complete) = (find_minimum(|report| &report.received), find_minimum(|report| &report.complete));
+        let limits = find_minimum(|report| &report.limits);
+        let cut = choose_cut(self.store.site, limits.clone(), &self.read_merge_records(&limits));
+        let (start, mut has_backlog) = (self.get_time(), false);
+        if !self.directive.merged.covers(&cut) {
+            let has_operations =
+                |report: &ShardReport| report.first_operations.iter().any(|&(origin, first)| first <= cut.get(origin));
+            let shards = self.store.router.layout.list_shards().zip(reports);
+            let shards = shards.filter_map(|(shard, report)| has_operations(report).then_some(shard)).collect();
+            let is_merged = self.run_job(JobKind::Merge, shards, cut).await.is_ok();
+            has_backlog = is_merged && reports.iter().any(|report| report.has_backlog);
+            self.resize_cuts(self.get_time() - start, has_backlog);
+        }
+        let merged = self.store.load_merge_state().merged;
+        let complete = merged.iterate().map(|(origin, merged)| (origin, merged.min(complete.get(origin))));
+        self.directive.complete.raise_all(&complete.collect());
+        if !merged.covers(&received) {
+            self.last_change = start;
+        }
+        self.update_directive(received);
+        has_backlog
+    }
+
+    fn read_merge_records(&self, limits: &Vector) -> Vec<MergeRecord> {
+        let mut records = Vec::new();
+        for (origin, limit) in limits.iterate() {
+            let segment =
+                read_segment(&self.leader.table, origin, self.directive.merged.get(origin), limit, usize::MAX);
+            records.extend(segment.items.iter().filter(|item| item.is_merge_record).map(|item| MergeRecord {
+                origin,
+                timestamp: item.timestamp,
+                dependencies: decode(&item.payload).expect("a site's merge record holds a vector"),
+            }));
+        }
+        records
+    }
+
+    fn resize_cuts(&mut self, merge_time: Duration, has_backlog: bool) {
+        let (budget, cut_bytes) = (self.store.options.merge_time_budget, &mut self.directive.cut_bytes);
+        if merge_time > 2 * budget {
+            *cut_bytes = MIN_CUT_BYTES.max(*cut_bytes * 3 / 4);
+        } else if has_backlog && merge_time < budget {
+            *cut_bytes = MAX_CUT_BYTES.min(*cut_bytes * 3 / 2);
+        }
+    }
+
+    /// Runs a job whose first step is on `shards`. `through` is the cut of a merge.
+    async fn run_job(&mut self, kind: JobKind, shards: Vec<ShardId>, through: Vector) -> Result<(), StoreError> {
+        self.directive.epoch.1 += 1;
+        let (id, epoch, after) = (self.store.generate_id(), self.directive.epoch, self.directive.merged.clone());
+        let job = JobDescription { id, epoch, kind, after, through };
+        // This registration ties the commit to the term in which the merged vector was read.
+        let mut tokens = BTreeMap::from([(ShardId::TOPOLOGY, self.leader.join_job(id, epoch, None)?)]);
+        let has_steps = !shards.is_empty();
+        let result = match self.run_steps(&job, shards, &mut tokens).await {
+            Ok(()) => self.commit_job(job, has_steps, &tokens).await,
+            Err(error) => Err(error),
+        };
+        self.step_timeout = if result.is_ok() { MIN_STEP_TIMEOUT } else { MAX_STEP_TIMEOUT.min(2 * self.step_timeout) };
+        if let Err(error) = result {
+            tracing::info!(?kind, %error, "a job failed and will be repeated");
+            self.leader.transactions.borrow_mut().abandon(id);
+            tokens.keys().for_each(|&shard| self.store.notify_participant(shard, ParticipantRequest::Release { id }));
+        }
+        result
+    }
+
+    async fn run_steps(
+        &self,
+        job: &JobDescription,
+        shards: Vec<ShardId>,
+        tokens: &mut BTreeMap<ShardId, Token>,
+    ) -> Result<(), StoreError> {
+        let mut mailboxes: Mailboxes = shards.into_iter().map(|shard| (shard, Vec::new())).collect();
+        for index in 0.. {
+            if mailboxes.is_empty() {
+                break;
+            }
+            let run_step = async |(shard, messages)| {
+                let request = StepRequest { job: job.clone(), token: tokens.get(&shard).copied(), index, messages };
+                (shard, self.call_shard(shard, CoordinatorRequest::Step(request), self.step_timeout).await)
+            };
+            let replies = join_all(std::mem::take(&mut mailboxes).into_iter().map(run_step)).await;
+            let mut result = self.leader.touch(job.id);
+            for (shard, reply) in replies {
+                let Ok(CoordinatorReply::Step(Some(reply))) = reply else {
+                    result = Err(StoreError::Aborted);
+                    continue;
+                };
+                tokens.insert(shard, reply.token);
+                for (destination, message) in reply.outbound {
+                    mailboxes.entry(destination).or_default().push((shard, message));
+                }
+            }
+            result?;
+        }
+        Ok(())
+    }
+
+    async fn commit_job(
+        &self,
+        job: JobDescription,
+        has_steps: bool,
+        tokens: &BTreeMap<ShardId, Token>,
+    ) -> Result<(), StoreError> {
+        let clock = &self.store.router.clock;
+        job.through.iterate().for_each(|(_, timestamp)| clock.observe_timestamp(timestamp));
+        let timestamp = clock.generate_timestamp();
+        let mut branches: Vec<_> = tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
+        if job.kind == JobKind::Merge {
+            let (_, _, topology) = &mut branches[0];
+            // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
+            if has_steps {
+                let mut items = Vec::new();
+                Item { timestamp, is_merge_record: true, payload: encode(&job.through), attachment: None }
+                    .encode(&mut items);
+                topology.items = items.into();
+            }
+            let value = encode(&MergeState { merged: job.through, complete: self.directive.complete.clone() });
+            topology.writes.push(Write::Put { key: Bytes::from_static(MERGE_STATE_KEY), value });
+        }
+        self.store.commit_branches(job.id, timestamp, branches).await
+    }
+
+    async fn call_shard(
+        &self,
+        shard: ShardId,
+        request: CoordinatorRequest,
+        timeout: Duration,
+    ) -> Result<CoordinatorReply, StoreError> {
+        let store = &self.store;
+        match store.get_leader(shard) {
+            Ok(leader) => {
+                let reply =
+                    self.leader.runtime.run_with_timeout(timeout, store.serve_coordinator(leader, request)).await;
+                reply.unwrap_or(Err(StoreError::Aborted))
+            }
+            Err(_) => Ok(store.router.call_leader(store.site, shard, Service::Merge, &request, timeout).await?),
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Runs the body of a local transaction until it has all its locks and rows, then commits it.
+//!
+//! A transaction that holds locks waits only briefly for another one, and never for a job, which rules out lasting
+//! deadlocks. Otherwise it releases everything, queues for the contended lock, and starts again with that lock held.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_transport::ShardId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::command::Effects;
+use crate::leader::Leader;
+use crate::participant::{LockWait, ParticipantReply, ParticipantRequest};
+use crate::transaction::{Access, Branch, Query};
+use crate::{Interrupt, RequestId, Store, StoreError, Transaction};
+
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
+const QUEUED_WAIT: LockWait = LockWait { timeout: Duration::from_secs(1), may_wait_for_job: true };
+/// The wait for a lock while others are held is between this value and twice it, so that one side of a deadlock wins.
+const BRIEF_WAIT_MICROS: u64 = 10_000;
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+enum Failure {
+    Contended(ShardId, Access),
+    Error(StoreError),
+}
+
+impl From<StoreError> for Failure {
+    fn from(error: StoreError) -> Self {
+        Self::Error(error)
+    }
+}
+
+impl Store {
+    /// Runs `body` as one strictly serializable transaction, coordinated by this node, which must lead `shard`. The body
+    /// runs many times, and must have no effect other than through its argument. Its result is recorded with the writes,
+    /// and is returned again for a repeated `request`; that includes results that describe a refusal.
+    pub async fn run_transaction<T: Serialize + DeserializeOwned>(
+        &self,
+        shard: ShardId,
+        request: RequestId,
+        mut body: impl FnMut(&mut Transaction) -> Result<T, Interrupt>,
+    ) -> Result<T, StoreError> {
+        if request.shard.0 > self.router.layout.data_shard_count {
+            return Err(StoreError::InvalidRequest);
+        }
+        let leader = self.get_leader(shard)?;
+        self.consensus.wait_for_capacity().await;
+        let deadline = leader.runtime.get_monotonic_time() + TRANSACTION_TIMEOUT;
+        let (mut contended, mut is_outcome_unknown) = (None, false);
+        while leader.check_active().is_ok() && leader.runtime.get_monotonic_time() < deadline {
+            let mut transaction = self.begin_transaction(&leader);
+            match transaction.execute(request, contended.take(), &mut body).await {
+                Ok(value) => return Ok(value),
+                Err(Failure::Contended(shard, access)) => contended = Some((shard, access)),
+                Err(Failure::Error(StoreError::InvalidRequest)) => return Err(StoreError::InvalidRequest),
+                Err(Failure::Error(error)) => {
+                    is_outcome_unknown |= error == StoreError::OutcomeUnknown;
+                    drop(transaction);
+                    leader.runtime.sleep_with_jitter(RETRY_DELAY).await;
+                }
+            }
+        }
+        Err(if is_outcome_unknown { StoreError::OutcomeUnknown } else { StoreError::Aborted })
+    }
+
+    fn begin_transaction<'a>(&'a self, coordinator: &'a Rc<Leader>) -> Transaction<'a> {
+        Transaction {
+            store: self,
+            coordinator,
+            id: self.generate_id(),
+            timestamp: 0,
+            branches: Vec::new(),
+            needs_counters: false,
+            is_discarded: false,
+        }
+    }
+}
+
+impl Transaction<'_> {
+    async fn execute<T: Serialize + DeserializeOwned>(
+        &mut self,
+        request: RequestId,
+        contended: Option<(ShardId, Access)>,
+        body: &mut impl FnMut(&mut Transaction) -> Result<T, Interrupt>,
+    ) -> Result<T, Failure> {
+        if let Some((shard, access)) = contended {
+            self.get_branch(shard).missing.push(Access { query: Query::Lock, ..access });
+            self.fetch_missing(QUEUED_WAIT).await?;
+        }
+        loop {
+            // The body may consult state that only the leader of the coordinating shard keeps current.
+            self.coordinator.check_active()?;
+            self.start_run();
+            let session = request.load_session(self);
+            if let Ok(Some(session)) = session.as_ref()
+                && session.sequence >= request.sequence
+            {
+                // The row is committed, so it is valid whoever leads now.
+                let reply = decode(&session.reply).ok().filter(|_| session.sequence == request.sequence);
+                return Ok(reply.ok_or(StoreError::InvalidRequest)?);
+            }
+            let result = body(self);
+            let is_complete = !self.needs_counters && self.branches.iter().all(|branch| branch.missing.is_empty());
+            match result {
+                Ok(value) if self.is_discarded => return Ok(value),
+                Ok(value) if is_complete => {
+                    request.record_reply(self, encode(&value));
+                    self.commit().await?;
+                    return Ok(value);
+                }
+                _ => assert!(!is_complete, "the body returned an `Interrupt` of an earlier run"),
+            }
+            if self.needs_counters {
+                self.coordinator.reserve_counters().await.map_err(|_| StoreError::Aborted)?;
+            }
+            let micros = BRIEF_WAIT_MICROS + self.coordinator.runtime.generate_random() % BRIEF_WAIT_MICROS;
+            self.fetch_missing(LockWait { timeout: Duration::from_micros(micros), may_wait_for_job: false }).await?;
+        }
+    }
+
+    fn start_run(&mut self) {
+        self.timestamp = self.store.router.clock.generate_timestamp();
+        (self.needs_counters, self.is_discarded) = (false, false);
+        for branch in &mut self.branches {
+            branch.writes.clear();
+            branch.items.clear();
+        }
+    }
+
+    async fn fetch_missing(&mut self, wait: LockWait) -> Result<(), Failure> {
+        let (store, id) = (self.store, self.id);
+        let fetch = async |branch: &mut Branch| {
+            let accesses = std::mem::take(&mut branch.missing);
+            let request = ParticipantRequest::Acquire { id, token: branch.token, accesses: accesses.clone(), wait };
+            match store.call_participant(branch.shard, request).await {
+                Ok(ParticipantReply::Acquired { token, results }) => {
+                    branch.token = Some(token);
+                    branch.fetched.extend(accesses.into_iter().zip(results));
+                    Ok(())
+                }
+                Ok(ParticipantReply::Contended(index)) => {
+                    Err(Failure::Contended(branch.shard, accesses[index].clone()))
+                }
+                _ => Err(StoreError::Aborted.into()),
+            }
+        };
+        let incomplete = self.branches.iter_mut().filter(|branch| !branch.missing.is_empty());
+        join_all(incomplete.map(fetch)).await.into_iter().collect()
+    }
+
+    async fn commit(&mut self) -> Result<(), StoreError> {
+        let take_effects =
+            |Branch { shard, token, writes, items, .. }| Some((shard, token?, Effects { writes, items: items.into() }));
+        let branches = self.branches.drain(..).filter_map(take_effects).collect();
+        self.store.commit_branches(self.id, self.timestamp, branches).await
+    }
+}
+
+impl Drop for Transaction<'_> {
+    fn drop(&mut self) {
+        for branch in self.branches.iter().filter(|branch| branch.token.is_some()) {
+            self.store.notify_participant(branch.shard, ParticipantRequest::Release { id: self.id });
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Topology leaders tell each other how far every site has got. Reports are forwarded, so they pass a broken link.
+//! They decide when logs are trimmed, what lag is reported, and which site relays an origin that another cannot hear.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_transport::{Service, ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::job::Epoch;
+use crate::leader::Leader;
+use crate::progress::SitePosition;
+use crate::stream::PeerRequest;
+use crate::{Store, StoreError, Vector};
+
+const ACTIVE_INTERVAL: Duration = Duration::from_millis(100);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SiteReport {
+    version: Epoch,
+    position: SitePosition,
+    /// Pairs of a silent origin and the site that is asked to relay it.
+    relay_requests: Vec<(SiteId, SiteId)>,
+}
+
+/// Indexed by site.
+#[derive(Default)]
+pub(crate) struct Gossip {
+    reports: Vec<SiteReport>,
+    last_contact: Vec<Duration>,
+    change_count: u64,
+}
+
+impl Gossip {
+    pub fn list_positions(&self) -> Vec<SitePosition> {
+        self.reports.iter().map(|report| report.position.clone()).collect()
+    }
+
+    /// Pairs of an origin and a site that asks `site` to relay it.
+    pub fn list_relay_duties(&self, site: SiteId) -> Vec<(SiteId, SiteId)> {
+        let requests =
+            self.iterate().flat_map(|(peer, report)| report.relay_requests.iter().map(move |pair| (peer, pair)));
+        requests.filter(|(_, (_, relay))| *relay == site).map(|(peer, &(origin, _))| (origin, peer)).collect()
+    }
+
+    /// For each origin, the timestamp up to which every other site has merged it and holds its data.
+    pub fn compute_stable(&self) -> Vector {
+        let compute = |origin| {
+            let others = self.iterate().filter(|&(site, _)| site != origin);
+            others.map(|(_, report)| report.position.complete.get(origin)).min()
+        };
+        self.iterate().filter_map(|(origin, _)| Some((origin, compute(origin)?))).collect()
+    }
+
+    /// Raises the own report of `site`, and chooses relays for the origins that are silent.
+    pub fn update_report(&mut self, site: SiteId, term: u64, now: Duration, progress: &SitePosition) {
+        let previous = &self.reports[site.to_index()];
+        let mut position = previous.position.clone();
+        position.received.raise_all(&progress.received);
+        position.merged.raise_all(&progress.merged);
+        position.complete.raise_all(&progress.complete);
+        let is_silent = |other: &SiteId| *other != site && now - self.last_contact[other.to_index()] > SILENCE_TIMEOUT;
+        position.silent_sites = self.iterate().map(|(other, _)| other).filter(is_silent).collect();
+        let choose_relay = |&origin: &SiteId| {
+            let candidates = self.iterate().filter(|(other, _)| *other != site && !is_silent(other));
+            // A site that hears the origin stays the best choice, whereas the most advanced one keeps changing.
+            let rank = |other: &SitePosition| match other.silent_sites.contains(&origin) {
+                true => other.received.get(origin),
+                false => u64::MAX,
+            };
+            candidates.max_by_key(|(_, report)| rank(&report.position)).map(|(relay, _)| (origin, relay))
+        };
+        let relay_requests: Vec<_> = position.silent_sites.iter().filter_map(choose_relay).collect();
+        if position != previous.position || relay_requests != previous.relay_requests || previous.version.0 != term {
+            self.change_count += 1;
+            self.reports[site.to_index()] = SiteReport { version: (term, self.change_count), position, relay_requests };
+        }
+    }
+
+    fn iterate(&self) -> impl Iterator<Item = (SiteId, &SiteReport)> {
+        self.reports.iter().enumerate().map(|(index, report)| (SiteId(index as u16), report))
+    }
+}
+
+impl Store {
+    pub(crate) fn start_gossip(&self, leader: &Rc<Leader>) {
+        let (mut gossip, site_count) = (self.gossip.borrow_mut(), self.router.layout.sites.len());
+        gossip.reports.resize(site_count, SiteReport::default());
+        gossip.last_contact = vec![leader.runtime.get_monotonic_time(); site_count];
+        for peer in self.list_peer_sites() {
+            leader.spawn(self.get_handle().send_gossip(peer));
+        }
+    }
+
+    async fn send_gossip(self: Rc<Self>, peer: SiteId) {
+        let (runtime, mut sent_change_count, mut sent_at) = (&self.router.runtime, 0, Duration::ZERO);
+        loop {
+            let (change_count, now) = (self.gossip.borrow().change_count, runtime.get_monotonic_time());
+            if change_count != sent_change_count || now - sent_at >= HEARTBEAT_INTERVAL {
+                (sent_change_count, sent_at) = (change_count, now);
+                let request = PeerRequest::Gossip { sender: self.site, reports: self.gossip.borrow().reports.clone() };
+                let router = self.router.clone();
+                runtime.spawn(async move {
+                    let _: Result<u64, _> =
+                        router.call_leader(peer, ShardId::TOPOLOGY, Service::Stream, &request, CALL_TIMEOUT).await;
+                });
+            }
+            runtime.sleep(ACTIVE_INTERVAL).await;
+        }
+    }
+
+    pub(crate) fn receive_gossip(
+        &self,
+        leader: &Leader,
+        sender: SiteId,
+        reports: Vec<SiteReport>,
+    ) -> Result<(), StoreError> {
+        let gossip = &mut *self.gossip.borrow_mut();
+        *gossip.last_contact.get_mut(sender.to_index()).ok_or(StoreError::InvalidRequest)? =
+            leader.runtime.get_monotonic_time();
+        for (index, (known, report)) in gossip.reports.iter_mut().zip(reports).enumerate() {
+            if index != self.site.to_index() && report.version > known.version {
+                *known = report;
+                gossip.change_count += 1;
+            }
+        }
+        Ok(())
+    }
+}

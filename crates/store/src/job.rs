@@ -1,0 +1,175 @@
+//! One shard's part of a site-wide job.
+//!
+//! A job waits for contended locks, and only for their current holders and waiters. It cannot deadlock, because a local
+//! transaction that holds locks waits for a bounded time and never for a job.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_engine::Table;
+use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::command::TransactionId;
+use crate::leader::{Leader, Token};
+use crate::log::read_segment;
+use crate::{JobKind, JobWorker, LockId, LockMode, Store, StoreError, Vector, Write};
+
+/// The longest that a step runs before other tasks get a turn.
+const TIME_SLICE: Duration = Duration::from_micros(500);
+const CALLS_PER_CLOCK_READ: u32 = 16;
+
+/// The job lost its coordinator, or this node lost the shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the job was aborted")]
+pub struct JobAborted;
+
+/// One call of [`crate::Transaction::publish`] at another site.
+#[derive(Clone, Debug)]
+pub struct RemoteOperations {
+    pub origin: SiteId,
+    pub timestamp: u64,
+    pub payload: Bytes,
+}
+
+/// The input and output of one step on one shard.
+pub struct JobStep {
+    /// The number of earlier steps of the job, on any shard.
+    pub index: u32,
+    /// In step 0 of a merge: this shard's part of the cut, in an order that respects causality.
+    pub operations: Vec<RemoteOperations>,
+    /// What the previous step sent to this shard, ordered by the sending shard.
+    pub messages: Vec<(ShardId, Bytes)>,
+    id: TransactionId,
+    leader: Rc<Leader>,
+    writes: Vec<Write>,
+    outbound: Vec<(ShardId, Bytes)>,
+    slice_start: Duration,
+    call_count: u32,
+}
+
+impl JobStep {
+    /// Waits until the job holds `lock`, which it keeps until it ends. Can upgrade. Includes [`Self::yield_if_due`].
+    pub async fn lock(&mut self, lock: LockId, mode: LockMode) -> Result<(), JobAborted> {
+        self.yield_if_due().await?;
+        self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)
+    }
+
+    /// The committed rows, without this job's writes. Read only rows whose lock the job holds, and never write to it.
+    pub fn get_table(&self) -> &Table {
+        &self.leader.table
+    }
+
+    /// Writes are applied in the order given, when the job commits.
+    pub fn write(&mut self, write: Write) {
+        self.writes.push(write);
+    }
+
+    /// Delivers `message` to the next step on `shard`, which may be this shard. Send one batch per shard.
+    pub fn send(&mut self, shard: ShardId, message: Bytes) {
+        self.outbound.push((shard, message));
+    }
+
+    /// Lets local calls run if this step has used up its time slice. Cheap enough to call once per row.
+    pub async fn yield_if_due(&mut self) -> Result<(), JobAborted> {
+        self.call_count += 1;
+        let runtime = &self.leader.runtime;
+        if self.call_count.is_multiple_of(CALLS_PER_CLOCK_READ)
+            && runtime.get_monotonic_time() - self.slice_start >= TIME_SLICE
+        {
+            runtime.yield_now().await;
+            self.slice_start = runtime.get_monotonic_time();
+            self.leader.touch(self.id).map_err(|_| JobAborted)?;
+        }
+        Ok(())
+    }
+}
+
+/// Orders the jobs of a site: the topology leader's term, and a sequence within it.
+pub(crate) type Epoch = (u64, u64);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct JobDescription {
+    pub id: TransactionId,
+    pub epoch: Epoch,
+    pub kind: JobKind,
+    /// The cut is the operations in `(after, through]`.
+    pub after: Vector,
+    pub through: Vector,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StepRequest {
+    pub job: JobDescription,
+    pub token: Option<Token>,
+    pub index: u32,
+    pub messages: Vec<(ShardId, Bytes)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StepReply {
+    pub token: Token,
+    pub outbound: Vec<(ShardId, Bytes)>,
+}
+
+/// What a shard keeps between the steps of a job.
+#[derive(Default)]
+pub(crate) struct JobState {
+    /// Steps below this index have started, so a duplicated request is refused.
+    next_index: u32,
+    worker: Option<Box<dyn JobWorker>>,
+    pub writes: Vec<Write>,
+}
+
+/// Messages of one step by destination.
+pub(crate) type Mailboxes = BTreeMap<ShardId, Vec<(ShardId, Bytes)>>;
+
+impl Store {
+    pub(crate) async fn run_step(&self, leader: Rc<Leader>, request: StepRequest) -> Result<StepReply, StoreError> {
+        let StepRequest { job, token, index, messages } = request;
+        let token = leader.join_job(job.id, job.epoch, token)?;
+        let worker = leader.update_job(job.id, |state| {
+            let is_new = index >= state.next_index;
+            state.next_index = state.next_index.max(index + 1);
+            is_new.then(|| state.worker.take())
+        })?;
+        let worker = worker.ok_or(StoreError::Aborted)?;
+        leader.wait_for_lock(job.id, LockId::JOB, LockMode::Exclusive).await?;
+        let mut worker = worker.unwrap_or_else(|| self.get_application().create_worker(leader.shard, job.kind));
+        let mut step = JobStep {
+            index,
+            operations: if index == 0 { read_cut(&leader.table, &job) } else { Vec::new() },
+            messages,
+            id: job.id,
+            leader: leader.clone(),
+            writes: Vec::new(),
+            outbound: Vec::new(),
+            slice_start: leader.runtime.get_monotonic_time(),
+            call_count: 0,
+        };
+        worker.run_step(&mut step).await.map_err(|JobAborted| StoreError::Aborted)?;
+        leader.update_job(job.id, |state| {
+            state.worker = Some(worker);
+            state.writes.append(&mut step.writes);
+        })?;
+        Ok(StepReply { token, outbound: step.outbound })
+    }
+}
+
+fn read_cut(table: &Table, job: &JobDescription) -> Vec<RemoteOperations> {
+    let mut operations = Vec::new();
+    for (origin, through) in job.through.iterate() {
+        let items = read_segment(table, origin, job.after.get(origin), through, usize::MAX).items;
+        let items = items.into_iter().filter(|item| !item.is_merge_record);
+        operations.extend(items.map(|item| RemoteOperations {
+            origin,
+            timestamp: item.timestamp,
+            payload: item.payload,
+        }));
+    }
+    // An operation's timestamp exceeds those of its dependencies. The sort is stable, as one transaction requires.
+    operations.sort_by_key(|operations| operations.timestamp);
+    operations
+}

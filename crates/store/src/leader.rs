@@ -1,0 +1,397 @@
+//! The volatile state of a shard's leader for one term: its transactions, their locks, and the watermark.
+//!
+//! The watermark promises that no transaction with a timestamp at or below it will still commit on the shard. A
+//! transaction takes its timestamp after it has joined all its shards, so it holds the watermark at the clock value of
+//! its joining. The watermark also stays below a committed ceiling, above which the next leader starts.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::Future;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{AbortHandle, abortable};
+use pandofs_consensus::{Consensus, MAX_COMMAND_BYTES};
+use pandofs_engine::Table;
+use pandofs_runtime::codec::encode;
+use pandofs_runtime::{HashMap, HybridClock, SharedRuntime};
+use pandofs_transport::ShardId;
+use tokio::sync::oneshot;
+
+use crate::command::{Command, TransactionId};
+use crate::job::{Epoch, JobState};
+use crate::lock::{Acquisition, LockTable};
+use crate::replica::Replica;
+use crate::snapshot::OpenSnapshots;
+use crate::stream::Streams;
+use crate::{Application, LockId, LockMode, Store, StoreError};
+
+/// How far a ceiling lies ahead of the watermark. It is below the election timeout, so a new leader's clock does not
+/// run ahead of the wall clock.
+const CEILING_MARGIN: u64 = 500_000_000;
+const COUNTER_BLOCK: u64 = 1 << 14;
+
+const DEPOSED: StoreError = StoreError::NotLeader { leader_index: None };
+
+/// Proves that a transaction has been registered without interruption, so that it still holds its locks.
+pub(crate) type Token = (u64, u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Holds locks in memory only. The leader may drop it at any time.
+    Joined,
+    /// Its `Commit` is proposed.
+    Committing,
+    /// Its `Prepare` is proposed.
+    Preparing,
+    Prepared,
+    /// Its locks are released and its `Resolve` is proposed.
+    Resolving,
+}
+
+pub(crate) struct Participant {
+    pub token: Option<Token>,
+    pub phase: Phase,
+    /// The transaction's timestamp exceeds this value.
+    pub hold: u64,
+    pub locks: Vec<LockId>,
+    pub last_activity: Duration,
+    pub job: Option<Box<JobState>>,
+    /// Dropped when the locks are released.
+    watchers: Vec<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Transactions {
+    pub participants: HashMap<TransactionId, Participant>,
+    pub locks: LockTable,
+    /// The newest job that has joined.
+    pub job: Option<TransactionId>,
+    epoch: Epoch,
+    token_count: u64,
+}
+
+impl Transactions {
+    pub fn release_locks(&mut self, id: TransactionId) {
+        if let Some(participant) = self.participants.get_mut(&id) {
+            participant.locks.drain(..).for_each(|lock| self.locks.release(lock, id));
+            participant.watchers.clear();
+        }
+    }
+
+    fn remove(&mut self, id: TransactionId) {
+        self.release_locks(id);
+        self.participants.remove(&id);
+    }
+
+    pub fn get_phase(&self, id: TransactionId) -> Option<Phase> {
+        self.participants.get(&id).map(|participant| participant.phase)
+    }
+
+    /// Drops the transaction if nothing of it is in the log.
+    pub fn abandon(&mut self, id: TransactionId) {
+        if self.get_phase(id) == Some(Phase::Joined) {
+            self.remove(id);
+        }
+    }
+
+    fn is_prepared(&self, id: TransactionId) -> bool {
+        matches!(self.get_phase(id), Some(Phase::Preparing | Phase::Prepared))
+    }
+
+    fn add(&mut self, id: TransactionId, token: Option<Token>, phase: Phase, hold: u64, now: Duration) {
+        let (locks, watchers) = (Vec::new(), Vec::new());
+        self.participants
+            .insert(id, Participant { token, phase, hold, locks, last_activity: now, job: None, watchers });
+    }
+
+    fn try_lock(&mut self, id: TransactionId, lock: LockId, mode: LockMode) -> bool {
+        let acquisition = self.locks.try_acquire(lock, id, mode);
+        if acquisition == Acquisition::Acquired {
+            self.participants.get_mut(&id).expect("the transaction has joined").locks.push(lock);
+        }
+        acquisition != Acquisition::Contended
+    }
+}
+
+pub(crate) struct Leader {
+    pub shard: ShardId,
+    pub term: u64,
+    pub table: Table,
+    pub runtime: SharedRuntime,
+    pub transactions: RefCell<Transactions>,
+    pub counters: RefCell<Range<u64>>,
+    pub snapshots: RefCell<OpenSnapshots>,
+    pub streams: Streams,
+    clock: Rc<HybridClock>,
+    consensus: Rc<Consensus>,
+    is_stopped: Cell<bool>,
+    /// The proposals that are not yet applied, in log order.
+    proposals: RefCell<VecDeque<(Command, oneshot::Sender<()>)>>,
+    tasks: RefCell<Vec<AbortHandle>>,
+    ceiling: Cell<u64>,
+    proposed_ceiling: Cell<u64>,
+    watermark_target: Cell<u64>,
+}
+
+impl Leader {
+    pub fn new(store: &Store, replica: &Replica, term: u64) -> Rc<Self> {
+        let (state, runtime, clock) = (&replica.state, store.router.runtime.clone(), store.router.clock.clone());
+        clock.observe_timestamp(state.ceiling.max(replica.marks.committed));
+        let leader = Rc::new(Self {
+            shard: replica.shard,
+            term,
+            table: replica.table.clone(),
+            runtime,
+            transactions: RefCell::default(),
+            counters: RefCell::new(state.counter_limit..state.counter_limit),
+            snapshots: RefCell::default(),
+            streams: Streams::new(store, &state.received),
+            clock,
+            consensus: store.consensus.clone(),
+            is_stopped: Cell::new(false),
+            proposals: RefCell::default(),
+            tasks: RefCell::default(),
+            ceiling: Cell::new(state.ceiling),
+            proposed_ceiling: Cell::new(state.ceiling),
+            watermark_target: Cell::new(0),
+        });
+        leader.inherit_intents(replica);
+        leader
+    }
+
+    fn inherit_intents(&self, replica: &Replica) {
+        let mut transactions = self.transactions.borrow_mut();
+        for (&id, intent) in &replica.intents {
+            let timestamp = intent.proposal.timestamp;
+            self.clock.observe_timestamp(timestamp);
+            if replica.has_committed(id, timestamp) {
+                transactions.add(id, None, Phase::Resolving, timestamp - 1, Duration::ZERO);
+                drop(self.propose(Command::Resolve { id, is_committed: true }));
+                continue;
+            }
+            transactions.add(id, None, Phase::Prepared, timestamp - 1, Duration::ZERO);
+            for &(lock, mode) in &intent.locks {
+                assert!(transactions.try_lock(id, lock, mode), "two intents of {} hold {lock:?}", self.shard);
+                transactions.job = (lock == LockId::JOB).then_some(id).or(transactions.job);
+            }
+        }
+    }
+
+    /// Fails everything that waits on this leader.
+    pub fn stop(&self) {
+        self.is_stopped.set(true);
+        self.tasks.take().iter().for_each(AbortHandle::abort);
+        drop((self.transactions.take(), self.proposals.take(), self.snapshots.take()));
+    }
+
+    pub fn check_active(&self) -> Result<(), StoreError> {
+        if self.is_stopped.get() { Err(DEPOSED) } else { Ok(()) }
+    }
+
+    /// Runs a long-lived `task` until this term ends.
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        let (task, handle) = abortable(task);
+        self.tasks.borrow_mut().push(handle);
+        self.runtime.spawn(task.map(drop));
+    }
+
+    /// Succeeds only if no other node has led the shard between the start of this term and the call.
+    pub async fn confirm_leadership(&self) -> Result<(), StoreError> {
+        self.consensus.confirm_leadership(self.shard).await?;
+        self.check_active()
+    }
+
+    /// Proposes `command` at once. The future completes when it is applied.
+    pub fn propose(&self, command: Command) -> impl Future<Output = Result<(), StoreError>> + use<> {
+        let accepted = self.try_propose(command);
+        async move { accepted?.await.map_err(|_| StoreError::OutcomeUnknown) }
+    }
+
+    pub fn try_propose(&self, command: Command) -> Result<oneshot::Receiver<()>, StoreError> {
+        self.check_active()?;
+        let entry = encode(&command);
+        if entry.len() > MAX_COMMAND_BYTES {
+            return Err(StoreError::InvalidRequest);
+        }
+        self.consensus.propose(self.shard, entry)?;
+        let (sender, receiver) = oneshot::channel();
+        self.proposals.borrow_mut().push_back((command, sender));
+        Ok(receiver)
+    }
+
+    pub fn apply_proposal(&self, replica: &mut Replica, application: &dyn Application, entry: &Bytes) {
+        let (command, sender) = self.proposals.borrow_mut().pop_front().expect("a leader applies its own proposals");
+        let mut transactions = self.transactions.borrow_mut();
+        let is_job_finished = match command {
+            Command::Commit { id, .. } | Command::Resolve { id, .. } => {
+                transactions.remove(id);
+                transactions.job == Some(id)
+            }
+            Command::Prepare(ref intent) => {
+                if let Some(participant) = transactions.participants.get_mut(&intent.proposal.id) {
+                    participant.phase = Phase::Prepared;
+                    participant.last_activity = self.runtime.get_monotonic_time();
+                }
+                false
+            }
+            Command::ReserveCounters(limit) => {
+                let mut counters = self.counters.borrow_mut();
+                counters.end = counters.end.max(limit);
+                false
+            }
+            Command::Receive { origin, through, .. } => {
+                self.streams.record_durable(origin, through);
+                false
+            }
+            Command::RaiseCeiling(_) | Command::Trim { .. } => false,
+        };
+        drop(transactions);
+        replica.apply_command(application, command, entry, &mut |id, timestamp, writes| {
+            self.snapshots.borrow_mut().record_commit(id, timestamp, writes);
+        });
+        if self.ceiling.replace(replica.state.ceiling) != replica.state.ceiling || is_job_finished {
+            self.advance_watermark(0);
+        }
+        let _ = sender.send(());
+    }
+
+    /// Registers the transaction, or checks that the registration behind `token` still exists.
+    pub fn join(&self, id: TransactionId, token: Option<Token>) -> Result<Token, StoreError> {
+        self.check_active()?;
+        let (mut transactions, now) = (self.transactions.borrow_mut(), self.runtime.get_monotonic_time());
+        match transactions.participants.get_mut(&id) {
+            Some(participant)
+                if participant.phase == Phase::Joined && token.is_none_or(|token| participant.token == Some(token)) =>
+            {
+                participant.last_activity = now;
+                participant.token.ok_or(StoreError::Aborted)
+            }
+            None if token.is_none() => {
+                transactions.token_count += 1;
+                let token = (self.term, transactions.token_count);
+                // A coordinator on this node may have just generated the highest timestamp for this transaction.
+                let hold = self.clock.get_highest_timestamp().saturating_sub(1);
+                transactions.add(id, Some(token), Phase::Joined, hold, now);
+                Ok(token)
+            }
+            _ => Err(StoreError::Aborted),
+        }
+    }
+
+    pub fn join_job(&self, id: TransactionId, epoch: Epoch, token: Option<Token>) -> Result<Token, StoreError> {
+        if !self.observe_epoch(epoch) {
+            return Err(StoreError::Aborted);
+        }
+        let token = self.join(id, token)?;
+        let mut transactions = self.transactions.borrow_mut();
+        transactions.job = Some(id);
+        transactions.participants.get_mut(&id).expect("the job has joined").job.get_or_insert_default();
+        Ok(token)
+    }
+
+    /// Abandons a job that `epoch` supersedes. Returns whether `epoch` is the newest seen.
+    pub fn observe_epoch(&self, epoch: Epoch) -> bool {
+        let mut transactions = self.transactions.borrow_mut();
+        if epoch > transactions.epoch {
+            transactions.epoch = epoch;
+            if let Some(job) = transactions.job {
+                transactions.abandon(job);
+            }
+        }
+        epoch == transactions.epoch
+    }
+
+    pub fn update_job<T>(&self, id: TransactionId, update: impl FnOnce(&mut JobState) -> T) -> Result<T, StoreError> {
+        self.touch(id)?;
+        let mut transactions = self.transactions.borrow_mut();
+        let state = transactions.participants.get_mut(&id).and_then(|participant| participant.job.as_deref_mut());
+        state.map(update).ok_or(StoreError::Aborted)
+    }
+
+    /// Postpones the expiry of a joined transaction.
+    pub fn touch(&self, id: TransactionId) -> Result<(), StoreError> {
+        let mut transactions = self.transactions.borrow_mut();
+        let participant = transactions.participants.get_mut(&id).filter(|joined| joined.phase == Phase::Joined);
+        participant.ok_or(StoreError::Aborted)?.last_activity = self.runtime.get_monotonic_time();
+        Ok(())
+    }
+
+    pub fn try_lock(&self, id: TransactionId, lock: LockId, mode: LockMode) -> Result<bool, StoreError> {
+        let mut transactions = self.transactions.borrow_mut();
+        match transactions.get_phase(id) {
+            Some(Phase::Joined) => Ok(transactions.try_lock(id, lock, mode)),
+            _ => Err(StoreError::Aborted),
+        }
+    }
+
+    /// A caller that drops the future must abandon the transaction, which stays queued until then.
+    pub async fn wait_for_lock(&self, id: TransactionId, lock: LockId, mode: LockMode) -> Result<(), StoreError> {
+        if self.try_lock(id, lock, mode)? {
+            return Ok(());
+        }
+        let grant = {
+            let mut transactions = self.transactions.borrow_mut();
+            transactions.participants.get_mut(&id).expect("the transaction has joined").locks.push(lock);
+            transactions.locks.enqueue(lock, id, mode)
+        };
+        grant.await.map_err(|_| StoreError::Aborted)?;
+        self.touch(id)
+    }
+
+    pub fn list_prepared(&self) -> Vec<TransactionId> {
+        let transactions = self.transactions.borrow();
+        transactions.participants.keys().copied().filter(|&id| transactions.is_prepared(id)).collect()
+    }
+
+    pub fn list_prepared_holders(&self, lock: LockId, least_mode: LockMode) -> Vec<TransactionId> {
+        let transactions = self.transactions.borrow();
+        let holders = transactions.locks.get_holders(lock).filter(|&(mode, _)| mode >= least_mode);
+        let holders = holders.map_or(&[][..], |(_, holders)| holders);
+        holders.iter().copied().filter(|&id| transactions.is_prepared(id)).collect()
+    }
+
+    /// Waits until each of `ids` is applied or aborted.
+    pub async fn wait_for_transactions(&self, ids: Vec<TransactionId>) -> Result<(), StoreError> {
+        for id in ids {
+            let (sender, receiver) = oneshot::channel();
+            match self.transactions.borrow_mut().participants.get_mut(&id) {
+                Some(participant) if participant.phase != Phase::Resolving => participant.watchers.push(sender),
+                _ => continue,
+            }
+            let _ = receiver.await;
+        }
+        self.check_active()
+    }
+
+    pub async fn reserve_counters(&self) -> Result<(), StoreError> {
+        let limit = self.counters.borrow().end + COUNTER_BLOCK;
+        self.propose(Command::ReserveCounters(limit)).await
+    }
+
+    /// Ensures that neither this leader nor a later one gives a new transaction a timestamp up to `timestamp`.
+    pub async fn fence_timestamp(&self, timestamp: u64) -> Result<(), StoreError> {
+        self.clock.observe_timestamp(timestamp);
+        if self.ceiling.get() < timestamp {
+            self.propose(Command::RaiseCeiling(timestamp + CEILING_MARGIN)).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves the watermark as far toward the greatest `target` so far as the pending transactions allow.
+    pub fn advance_watermark(&self, target: u64) {
+        let target = self.watermark_target.get().max(target);
+        self.watermark_target.set(target);
+        self.clock.observe_timestamp(target);
+        if target > 0 && self.proposed_ceiling.get() < target + CEILING_MARGIN / 2 {
+            self.proposed_ceiling.set(target + CEILING_MARGIN);
+            drop(self.propose(Command::RaiseCeiling(target + CEILING_MARGIN)));
+        }
+        let transactions = self.transactions.borrow();
+        let holds = transactions.participants.values().map(|participant| participant.hold);
+        self.streams.raise_watermark(holds.fold(target.min(self.ceiling.get()), u64::min));
+    }
+}

@@ -1,0 +1,133 @@
+//! The topology leader's periodic exchange with each shard: what the site has done, and what the shard could merge.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_transport::SiteId;
+use serde::{Deserialize, Serialize};
+
+use crate::command::Command;
+use crate::job::{Epoch, StepReply, StepRequest};
+use crate::leader::Leader;
+use crate::log::read_segment;
+use crate::{Store, StoreError, Vector};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Directive {
+    /// Aborts older jobs that are not prepared.
+    pub epoch: Epoch,
+    /// The greatest timestamp that any shard has published. Watermarks move only when it does, so an idle site is quiet.
+    pub published: u64,
+    /// The least watermark of all shards.
+    pub site_watermark: u64,
+    pub merged: Vector,
+    pub complete: Vector,
+    /// No site needs the logs up to here.
+    pub stable: Vector,
+    pub should_trim: bool,
+    /// Indexed by site.
+    pub peer_merged: Vec<Vector>,
+    /// Pairs of an origin and a site to which this site relays it.
+    pub relays: Vec<(SiteId, SiteId)>,
+    /// The most bytes of one origin's log that one shard contributes to a cut.
+    pub cut_bytes: usize,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ShardReport {
+    pub published: u64,
+    pub watermark: u64,
+    pub needs_maintenance: bool,
+    pub received: Vector,
+    pub complete: Vector,
+    /// How far the next cut may go.
+    pub limits: Vector,
+    /// Whether `cut_bytes` lowered a limit.
+    pub has_backlog: bool,
+    /// The first operation of each origin within `limits` that is not merged.
+    pub first_operations: Vec<(SiteId, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum CoordinatorRequest {
+    Poll(Directive),
+    Step(StepRequest),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum CoordinatorReply {
+    Report(ShardReport),
+    /// `None` if the job was aborted on this shard.
+    Step(Option<StepReply>),
+}
+
+impl Store {
+    pub(crate) async fn serve_coordinator(
+        &self,
+        leader: Rc<Leader>,
+        request: CoordinatorRequest,
+    ) -> Result<CoordinatorReply, StoreError> {
+        Ok(match request {
+            CoordinatorRequest::Poll(directive) => {
+                if leader.observe_epoch(directive.epoch) {
+                    self.follow_directive(&leader, directive.clone());
+                }
+                CoordinatorReply::Report(self.create_report(&leader, &directive))
+            }
+            CoordinatorRequest::Step(request) => CoordinatorReply::Step(self.run_step(leader, request).await.ok()),
+        })
+    }
+
+    fn follow_directive(&self, leader: &Leader, directive: Directive) {
+        let streams = &leader.streams;
+        let previous = streams.directive.replace(directive.clone());
+        let published = directive.published.max(self.get_replica(leader.shard).borrow().marks.published);
+        self.router.clock.observe_timestamp(published);
+        // While the site publishes, going up to the present saves its newest writes a second poll.
+        let is_active = directive.published > previous.published;
+        leader.advance_watermark(if is_active { self.router.clock.generate_timestamp() } else { published });
+        for origin in self.list_peer_sites() {
+            streams.record_durable(origin, directive.merged.get(origin));
+            streams.get_log(origin).attachments.raise_complete(directive.complete.get(origin));
+            if previous.epoch == (0, 0) || previous.relays != directive.relays {
+                streams.get_log(origin).changed.notify_waiters();
+            }
+        }
+        if directive.should_trim {
+            self.propose_trim(leader, directive.stable, directive.site_watermark);
+        }
+    }
+
+    fn propose_trim(&self, leader: &Leader, logs: Vector, decisions: u64) {
+        let state = &self.get_replica(leader.shard).borrow().state;
+        let is_due = |trimmed, through| through > 0 && trimmed <= through;
+        if is_due(state.trimmed_decisions, decisions)
+            || logs.iterate().any(|(origin, through)| is_due(state.trimmed_logs.get(origin), through))
+        {
+            drop(leader.propose(Command::Trim { logs, decisions }));
+        }
+    }
+
+    fn create_report(&self, leader: &Leader, directive: &Directive) -> ShardReport {
+        let now: Duration = leader.runtime.get_monotonic_time();
+        let mut report = ShardReport {
+            published: self.get_replica(leader.shard).borrow().marks.published,
+            watermark: leader.streams.get_log(self.site).available.get(),
+            needs_maintenance: self.get_application().needs_maintenance(leader.shard),
+            ..ShardReport::default()
+        };
+        for origin in self.list_peer_sites() {
+            let log = leader.streams.get_log(origin);
+            let mergeable = log.attachments.find_mergeable(log.available.get(), now, self.options.attachment_delay);
+            let segment =
+                read_segment(&leader.table, origin, directive.merged.get(origin), mergeable, directive.cut_bytes);
+            let first_operation = segment.items.iter().find(|item| !item.is_merge_record);
+            report.first_operations.extend(first_operation.map(|item| (origin, item.timestamp)));
+            report.has_backlog |= segment.through < mergeable;
+            report.limits.set(origin, segment.through);
+            report.received.set(origin, log.available.get());
+            report.complete.set(origin, log.attachments.complete.get());
+        }
+        report
+    }
+}

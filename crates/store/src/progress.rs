@@ -1,0 +1,185 @@
+//! Replication progress, as `status` and `sync` report it. Any certificate may ask for it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, try_join_all};
+use pandofs_engine::ScanLimit;
+use pandofs_transport::{RouteError, Service, ShardId, ShardRouter, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::leader::Leader;
+use crate::log::read_segment;
+use crate::rows::{Series, decode_stored, get_volume_interval};
+use crate::{Store, StoreError, Vector};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// How far one site has merged the others.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SitePosition {
+    /// All shards hold the operations of each origin up to these timestamps.
+    pub received: Vector,
+    /// The operations up to these timestamps are durable and visible.
+    pub merged: Vector,
+    /// At most `merged`. The site also holds all file data up to these timestamps.
+    pub complete: Vector,
+    /// The sites from which no message has arrived directly for some seconds.
+    pub silent_sites: Vec<SiteId>,
+}
+
+/// What would be missing at `to` if the reporting site were lost now. The values are upper bounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lag {
+    pub to: SiteId,
+    /// The age of the oldest write that `to` has not merged.
+    pub metadata_age: Duration,
+    /// The age of the oldest write that `to` has not merged or whose data it lacks.
+    pub data_age: Duration,
+    pub data_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct SiteProgress {
+    /// `None` if the topology shard did not answer.
+    pub position: Option<SitePosition>,
+    /// One value per other site. `None` unless every shard answered.
+    pub lag: Option<Vec<Lag>>,
+    /// The shards without a reachable leader.
+    pub unavailable_shards: Vec<ShardId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SyncError {
+    #[error("{shard} of site {} has no reachable leader", site.0)]
+    Unavailable { site: SiteId, shard: ShardId },
+    #[error("site {} does not yet hold all writes of site {}", site.0, origin.0)]
+    Behind { site: SiteId, origin: SiteId },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ProgressRequest {
+    /// For the topology shard.
+    GetPositions,
+    /// Holds the position of each site, as last heard.
+    GetBacklog(Vec<SitePosition>),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ProgressReply {
+    positions: Vec<SitePosition>,
+    last_operation: u64,
+    lag: Vec<Lag>,
+}
+
+async fn send_request(
+    router: &Rc<ShardRouter>,
+    site: SiteId,
+    shard: ShardId,
+    request: &ProgressRequest,
+    timeout: Duration,
+) -> Result<ProgressReply, SyncError> {
+    let reply: Result<_, RouteError> =
+        router.call_with_retries(site, shard, Service::Progress, request, ATTEMPT_TIMEOUT, timeout).await;
+    reply.map_err(|_| SyncError::Unavailable { site, shard })
+}
+
+/// Asks every shard of `site`. Takes at most about twice `timeout`.
+pub async fn get_site_progress(router: &Rc<ShardRouter>, site: SiteId, timeout: Duration) -> SiteProgress {
+    let positions = send_request(router, site, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await;
+    let positions = positions.map(|reply| reply.positions).unwrap_or_default();
+    let position = positions.get(site.to_index()).cloned();
+    let (request, shards) = (ProgressRequest::GetBacklog(positions), router.layout.list_shards());
+    let replies = join_all(shards.clone().map(|shard| send_request(router, site, shard, &request, timeout))).await;
+    let unavailable_shards: Vec<_> =
+        shards.zip(&replies).filter_map(|(shard, reply)| reply.is_err().then_some(shard)).collect();
+    let sum_lag = |to| {
+        let parts = replies.iter().flatten().flat_map(|reply| &reply.lag).filter(|part| part.to == to);
+        parts.fold(Lag { to, ..Lag::default() }, |total, part| Lag {
+            to,
+            metadata_age: total.metadata_age.max(part.metadata_age),
+            data_age: total.data_age.max(part.data_age),
+            data_bytes: total.data_bytes + part.data_bytes,
+        })
+    };
+    let lag = (position.is_some() && unavailable_shards.is_empty())
+        .then(|| router.layout.list_sites().filter(|&to| to != site).map(sum_lag).collect());
+    SiteProgress { position, lag, unavailable_shards }
+}
+
+/// Waits until everything that `origins` saved before the call, data included, is durable and visible at `targets`.
+pub async fn wait_for_replication(
+    router: &Rc<ShardRouter>,
+    origins: &[SiteId],
+    targets: &[SiteId],
+    timeout: Duration,
+) -> Result<(), SyncError> {
+    let deadline = router.runtime.get_monotonic_time().saturating_add(timeout);
+    let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time());
+    let request = &ProgressRequest::GetBacklog(Vec::new());
+    let get_last_operation = |origin| async move {
+        let shards = router.layout.list_shards();
+        let replies = try_join_all(shards.map(|shard| send_request(router, origin, shard, request, timeout))).await?;
+        Ok((origin, replies.iter().map(|reply| reply.last_operation).max().unwrap_or(0)))
+    };
+    let required = try_join_all(origins.iter().copied().map(get_last_operation)).await?;
+    for &site in targets {
+        loop {
+            let timeout = get_remaining_time().max(ATTEMPT_TIMEOUT);
+            let reply = send_request(router, site, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await?;
+            let complete = reply.positions.get(site.to_index()).map(|own| own.complete.clone()).unwrap_or_default();
+            match required.iter().find(|&&(origin, timestamp)| origin != site && complete.get(origin) < timestamp) {
+                None => break,
+                Some(&(origin, _)) if get_remaining_time().is_zero() => return Err(SyncError::Behind { site, origin }),
+                Some(_) => router.runtime.sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Store {
+    pub(crate) async fn report_progress(
+        &self,
+        leader: &Leader,
+        request: ProgressRequest,
+    ) -> Result<ProgressReply, StoreError> {
+        leader.confirm_leadership().await?;
+        let ProgressRequest::GetBacklog(positions) = request else {
+            return Ok(ProgressReply { positions: self.gossip.borrow().list_positions(), ..ProgressReply::default() });
+        };
+        leader.wait_for_transactions(leader.list_prepared()).await?;
+        let last_operation = self.get_replica(leader.shard).borrow().marks.operation;
+        let peers = self.router.layout.list_sites().zip(&positions).filter(|&(to, _)| to != self.site);
+        let lag = peers.map(|(to, position)| {
+            let (merged, complete) = (position.merged.get(self.site), position.complete.get(self.site));
+            Lag {
+                to,
+                metadata_age: self.measure_age(leader, merged, last_operation),
+                data_age: self.measure_age(leader, complete, last_operation),
+                data_bytes: if complete < last_operation { sum_volumes(leader, complete) } else { 0 },
+            }
+        });
+        Ok(ProgressReply { positions: Vec::new(), last_operation, lag: lag.collect() })
+    }
+
+    /// The age of the first operation in `(after, through]`. It is zero only if there is none.
+    fn measure_age(&self, leader: &Leader, mut after: u64, through: u64) -> Duration {
+        while after < through {
+            let segment = read_segment(&leader.table, self.site, after, through, 4096);
+            if let Some(item) = segment.items.iter().find(|item| !item.is_merge_record) {
+                let age = self.router.clock.generate_timestamp().saturating_sub(item.timestamp);
+                return Duration::from_nanos(age).max(Duration::from_millis(1));
+            }
+            after = segment.through;
+        }
+        Duration::ZERO
+    }
+}
+
+fn sum_volumes(leader: &Leader, after: u64) -> u64 {
+    let range = Series::Volumes.get_range(get_volume_interval(after), u64::MAX);
+    let rows = leader.table.scan(&range, ScanLimit::UNLIMITED);
+    rows.iter().map(|(_, value)| decode_stored::<u64>(value)).fold(0, u64::saturating_add)
+}

@@ -1,0 +1,172 @@
+//! The state machine that each replica of a shard runs.
+//!
+//! A leader applies a prepared transaction as soon as it learns that it is committed, ahead of the `Resolve` entry.
+//! The locks of the transaction keep conflicting entries behind that entry, so all replicas reach the same rows. Until
+//! the entry is applied, both the intent row and the decision row exist; a new leader that finds both logs it again.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use pandofs_engine::{ScanLimit, Table};
+use pandofs_runtime::codec::encode;
+use pandofs_transport::{ShardId, SiteId};
+
+use crate::command::{Command, Effects, Intent, TransactionId};
+use crate::log::decode_items;
+use crate::rows::{
+    INTENT_PREFIX, MARKS_KEY, Marks, STATE_KEY, Series, ShardState, decode_stored, encode_intent_key,
+    get_volume_interval, load_or_default,
+};
+use crate::transaction::scan_prefix;
+use crate::{Application, Vector, Write};
+
+/// The most rows that one `Trim` deletes from one series.
+const TRIM_ROW_COUNT: usize = 4096;
+
+/// Receives the id, timestamp and writes of each transaction that is applied.
+pub(crate) type CommitObserver<'a> = &'a mut dyn FnMut(TransactionId, u64, &[Write]);
+
+pub(crate) struct Replica {
+    site: SiteId,
+    pub shard: ShardId,
+    pub table: Table,
+    pub state: ShardState,
+    pub marks: Marks,
+    pub intents: BTreeMap<TransactionId, Intent>,
+}
+
+impl Replica {
+    pub fn new(site: SiteId, shard: ShardId, table: Table) -> Self {
+        Self { site, shard, table, state: ShardState::default(), marks: Marks::default(), intents: BTreeMap::new() }
+    }
+
+    pub fn load(&mut self) {
+        self.state = load_or_default(&self.table, STATE_KEY);
+        self.marks = load_or_default(&self.table, MARKS_KEY);
+        let decode_intent = |(_, value): (Bytes, Bytes)| match decode_stored(&value) {
+            Command::Prepare(intent) => (intent.proposal.id, intent),
+            command => panic!("an intent row of {} holds {command:?}", self.shard),
+        };
+        self.intents = scan_prefix(&self.table, INTENT_PREFIX).into_iter().map(decode_intent).collect();
+    }
+
+    pub fn apply_entry(&mut self, application: &dyn Application, entry: &Bytes) {
+        self.apply_command(application, decode_stored(entry), entry, &mut |_, _, _| {});
+    }
+
+    /// `entry` is the encoding of `command`.
+    pub fn apply_command(
+        &mut self,
+        application: &dyn Application,
+        command: Command,
+        entry: &Bytes,
+        observer: CommitObserver,
+    ) {
+        match command {
+            Command::Commit { id, timestamp, effects } => {
+                return self.apply_effects(application, id, timestamp, effects, observer);
+            }
+            Command::Prepare(intent) => {
+                self.table.insert(encode_intent_key(intent.proposal.id), entry);
+                self.intents.insert(intent.proposal.id, intent);
+                return;
+            }
+            Command::Resolve { id, is_committed } => {
+                if is_committed {
+                    self.commit_intent(application, id, observer);
+                }
+                if self.intents.remove(&id).is_some() {
+                    self.table.delete(encode_intent_key(id));
+                }
+                return;
+            }
+            Command::RaiseCeiling(ceiling) => self.state.ceiling = self.state.ceiling.max(ceiling),
+            Command::ReserveCounters(limit) => self.state.counter_limit = self.state.counter_limit.max(limit),
+            Command::Receive { origin, through, items } => {
+                if let Some(last) = decode_items(items.clone()).last() {
+                    self.table.insert(Series::Log(origin).encode_key(last.timestamp, None), items);
+                }
+                self.state.received.raise(origin, through);
+            }
+            Command::Trim { logs, decisions } => self.trim_rows(&logs, decisions),
+        }
+        self.table.put(STATE_KEY, encode(&self.state));
+    }
+
+    pub fn has_committed(&self, id: TransactionId, timestamp: u64) -> bool {
+        self.table.get(&Series::Decisions.encode_key(timestamp, Some(id))).is_some()
+    }
+
+    /// Applies the effects of a prepared transaction, unless they were applied already. The intent remains.
+    pub fn commit_intent(&mut self, application: &dyn Application, id: TransactionId, observer: CommitObserver) {
+        let Some(timestamp) = self.intents.get(&id).map(|intent| intent.proposal.timestamp) else { return };
+        if !self.has_committed(id, timestamp) {
+            self.table.insert(Series::Decisions.encode_key(timestamp, Some(id)), []);
+            let effects = std::mem::take(&mut self.intents.get_mut(&id).expect("the intent exists").effects);
+            self.apply_effects(application, id, timestamp, effects, observer);
+        }
+    }
+
+    fn apply_effects(
+        &mut self,
+        application: &dyn Application,
+        id: TransactionId,
+        timestamp: u64,
+        Effects { writes, items }: Effects,
+        observer: CommitObserver,
+    ) {
+        for write in &writes {
+            let key = write.get_key();
+            match write.compute_value(application, || self.table.get(key)) {
+                Some(value) if matches!(write, Write::Insert { .. }) => self.table.insert(key, value),
+                Some(value) => self.table.put(key, value),
+                None => self.table.delete(key),
+            }
+        }
+        application.observe_writes(self.shard, &self.table, &writes);
+        observer(id, timestamp, &writes);
+        if !items.is_empty() {
+            self.append_outbound(id, timestamp, items);
+        }
+        self.marks.committed = self.marks.committed.max(timestamp);
+        self.table.put(MARKS_KEY, encode(&self.marks));
+    }
+
+    fn append_outbound(&mut self, id: TransactionId, timestamp: u64, items: Bytes) {
+        let volume_key = Series::Volumes.encode_key(get_volume_interval(timestamp), None);
+        let mut volume: u64 = load_or_default(&self.table, &volume_key);
+        for item in decode_items(items.clone()).filter(|item| !item.is_merge_record) {
+            let attached_bytes = item.attachment.map_or(0, |attachment| attachment.byte_count);
+            volume = volume.saturating_add(attached_bytes).saturating_add(item.payload.len() as u64);
+            self.marks.operation = self.marks.operation.max(timestamp);
+        }
+        self.table.put(volume_key, encode(&volume));
+        self.table.insert(Series::Log(self.site).encode_key(timestamp, Some(id)), items);
+        self.marks.published = self.marks.published.max(timestamp);
+    }
+
+    fn trim_rows(&mut self, logs: &Vector, decisions: u64) {
+        for (origin, through) in logs.iterate() {
+            let start = self.state.trimmed_logs.get(origin);
+            let end = self.delete_series(Series::Log(origin), start, through + 1, TRIM_ROW_COUNT);
+            self.state.trimmed_logs.set(origin, end);
+            if origin == self.site {
+                // Each interval has a log row, which bounds the number of intervals.
+                self.delete_series(Series::Volumes, get_volume_interval(start), get_volume_interval(end), usize::MAX);
+            }
+        }
+        let start = self.state.trimmed_decisions;
+        self.state.trimmed_decisions = self.delete_series(Series::Decisions, start, decisions + 1, TRIM_ROW_COUNT);
+    }
+
+    /// Deletes at most `row_count` rows of `start..end`, and returns the timestamp below which none remains.
+    fn delete_series(&self, series: Series, start: u64, end: u64, row_count: usize) -> u64 {
+        let limit = ScanLimit { row_count, byte_count: 8 << 20 };
+        let rows = self.table.scan(&series.get_range(start, end), limit);
+        rows.iter().for_each(|(key, _)| self.table.delete(key));
+        match rows.last() {
+            Some((key, _)) if limit.is_reached(&rows) => series.decode_timestamp(key),
+            _ => end.max(start),
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The rows that the store keeps in each shard's table. Integers in keys are big-endian.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `F0` | [`ShardState`] |
+//! | `F1` | [`Marks`] |
+//! | `F2` origin, timestamp of the last item, transaction | stream items (see `log`) |
+//! | `F3` transaction | the encoded `Command::Prepare` |
+//! | `F4` timestamp, transaction | empty: the transaction was committed |
+//! | `F5` timestamp / 2^30 | bytes published in that interval |
+//! | `F6` client, slot | the last request's sequence and reply |
+//! | `F7`, on the topology shard | [`MergeState`] |
+
+use bytes::{BufMut, Bytes};
+use pandofs_engine::{KeyRange, Table};
+use pandofs_runtime::codec::decode;
+use pandofs_transport::SiteId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Vector;
+use crate::command::TransactionId;
+
+pub(crate) const STATE_KEY: &[u8] = &[0xF0];
+pub(crate) const MARKS_KEY: &[u8] = &[0xF1];
+const LOG_TAG: u8 = 0xF2;
+pub(crate) const INTENT_PREFIX: &[u8] = &[0xF3];
+const DECISION_TAG: u8 = 0xF4;
+const VOLUME_TAG: u8 = 0xF5;
+const SESSION_TAG: u8 = 0xF6;
+pub(crate) const MERGE_STATE_KEY: &[u8] = &[0xF7];
+
+/// Clears the bits of a timestamp within one volume interval, which lasts about a second.
+const VOLUME_INTERVAL_MASK: u64 = !((1 << 30) - 1);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ShardState {
+    pub ceiling: u64,
+    pub counter_limit: u64,
+    /// The log holds every item of each origin up to this timestamp, unless it was trimmed.
+    pub received: Vector,
+    /// No log row below these timestamps remains.
+    pub trimmed_logs: Vector,
+    pub trimmed_decisions: u64,
+}
+
+/// The greatest timestamps among the shard's transactions.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    pub committed: u64,
+    pub published: u64,
+    /// Like `published`, without merge records.
+    pub operation: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MergeState {
+    pub merged: Vector,
+    /// At most `merged`. The site holds all attachments up to these timestamps.
+    pub complete: Vector,
+}
+
+/// Rows whose keys are a prefix, a timestamp and an optional transaction id.
+#[derive(Clone, Copy)]
+pub(crate) enum Series {
+    Log(SiteId),
+    Decisions,
+    Volumes,
+}
+
+impl Series {
+    pub fn encode_key(self, timestamp: u64, id: Option<TransactionId>) -> Bytes {
+        let mut key = Vec::with_capacity(27);
+        match self {
+            Self::Log(origin) => {
+                key.put_u8(LOG_TAG);
+                key.put_u16(origin.0);
+            }
+            Self::Decisions => key.put_u8(DECISION_TAG),
+            Self::Volumes => key.put_u8(VOLUME_TAG),
+        }
+        key.put_u64(timestamp);
+        if let Some(id) = id {
+            put_transaction_id(&mut key, id);
+        }
+        key.into()
+    }
+
+    pub fn decode_timestamp(self, key: &[u8]) -> u64 {
+        let start = if matches!(self, Self::Log(_)) { 3 } else { 1 };
+        u64::from_be_bytes(key[start..start + 8].try_into().expect("the slice has 8 bytes"))
+    }
+
+    /// The keys with a timestamp in `start..end`.
+    pub fn get_range(self, start: u64, end: u64) -> KeyRange {
+        KeyRange::new(self.encode_key(start, None), self.encode_key(end.max(start), None))
+    }
+}
+
+pub(crate) fn get_volume_interval(timestamp: u64) -> u64 {
+    timestamp & VOLUME_INTERVAL_MASK
+}
+
+pub(crate) fn encode_intent_key(id: TransactionId) -> Bytes {
+    let mut key = INTENT_PREFIX.to_vec();
+    put_transaction_id(&mut key, id);
+    key.into()
+}
+
+pub(crate) fn encode_session_key(client: u64, slot: u32) -> Bytes {
+    let mut key = Vec::with_capacity(13);
+    key.put_u8(SESSION_TAG);
+    key.put_u64(client);
+    key.put_u32(slot);
+    key.into()
+}
+
+fn put_transaction_id(key: &mut Vec<u8>, id: TransactionId) {
+    key.put_u64(id.process);
+    key.put_u64(id.sequence);
+}
+
+/// Decodes bytes that the store wrote itself. The log and the engine verify their checksums.
+pub(crate) fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    decode(bytes).unwrap_or_else(|error| panic!("stored data is corrupt: {error}"))
+}
+
+pub(crate) fn load_or_default<T: DeserializeOwned + Default>(table: &Table, key: &[u8]) -> T {
+    table.get(key).map(|value| decode_stored(&value)).unwrap_or_default()
+}

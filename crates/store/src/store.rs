@@ -1,0 +1,239 @@
+//! One node's store: its replicas, the shards that it leads, and the services that it offers.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::future::Future;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_consensus::{Consensus, NotLeader, StateMachine};
+use pandofs_engine::Database;
+use pandofs_transport::{RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, register_shard_service};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Application;
+use crate::command::TransactionId;
+use crate::gossip::Gossip;
+use crate::leader::Leader;
+use crate::replica::Replica;
+use crate::rows::{MERGE_STATE_KEY, MergeState, load_or_default};
+
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// The pause between two merges. A longer one makes merges cheaper per operation and remote writes visible later.
+    pub merge_interval: Duration,
+    /// Cuts are sized so that a merge takes about this long.
+    pub merge_time_budget: Duration,
+    /// How long a cut waits for the attachments of its operations.
+    pub attachment_delay: Duration,
+    /// The uncompressed size of a batch between sites.
+    pub stream_batch_bytes: usize,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            merge_interval: Duration::from_millis(20),
+            merge_time_budget: Duration::from_millis(100),
+            attachment_delay: Duration::from_millis(300),
+            stream_batch_bytes: 256 << 10,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StoreError {
+    /// This attempt had no effect.
+    #[error("this node does not lead the shard")]
+    NotLeader { leader_index: Option<u16> },
+    /// This attempt had no effect.
+    #[error("a lock or another shard stayed unavailable")]
+    Aborted,
+    /// A retry with the same request id tells the outcome.
+    #[error("the transaction may or may not have committed")]
+    OutcomeUnknown,
+    #[error("the request is malformed or too large, or a later request of its slot has completed")]
+    InvalidRequest,
+    #[error("the snapshot has expired, or its shard has a new leader")]
+    SnapshotExpired,
+}
+
+impl StoreError {
+    /// The error that tells a [`ShardRouter`] whether the request can have had an effect, and where to retry it.
+    pub fn to_route_error(self) -> RouteError {
+        match self {
+            Self::NotLeader { leader_index } => RouteError::NotLeader { leader_index },
+            Self::Aborted | Self::SnapshotExpired => RouteError::NotLeader { leader_index: None },
+            Self::OutcomeUnknown => RouteError::NoReply,
+            Self::InvalidRequest => RouteError::Rejected,
+        }
+    }
+}
+
+impl From<NotLeader> for StoreError {
+    fn from(NotLeader { leader_index }: NotLeader) -> Self {
+        Self::NotLeader { leader_index }
+    }
+}
+
+impl From<RouteError> for StoreError {
+    fn from(error: RouteError) -> Self {
+        match error {
+            RouteError::NotLeader { .. } => Self::Aborted,
+            RouteError::NoReply => Self::OutcomeUnknown,
+            RouteError::Rejected => Self::InvalidRequest,
+        }
+    }
+}
+
+pub struct Store {
+    pub router: Rc<ShardRouter>,
+    pub site: SiteId,
+    pub(crate) options: StoreOptions,
+    pub(crate) consensus: Rc<Consensus>,
+    pub(crate) gossip: RefCell<Gossip>,
+    this: Weak<Self>,
+    application: OnceCell<Rc<dyn Application>>,
+    /// Indexed by shard. Those that this node does not hold stay empty.
+    replicas: Vec<RefCell<Replica>>,
+    leaders: Vec<RefCell<Option<Rc<Leader>>>>,
+    last_id: Cell<TransactionId>,
+}
+
+impl Store {
+    pub fn new(
+        router: Rc<ShardRouter>,
+        site: SiteId,
+        database: &Database,
+        consensus: Rc<Consensus>,
+        options: StoreOptions,
+    ) -> Rc<Self> {
+        let shards = router.layout.list_shards();
+        let create_replica = |shard| RefCell::new(Replica::new(site, shard, database.get_table(shard)));
+        Rc::new_cyclic(|this| Self {
+            site,
+            options,
+            consensus,
+            gossip: RefCell::default(),
+            this: this.clone(),
+            application: OnceCell::new(),
+            replicas: shards.clone().map(create_replica).collect(),
+            leaders: shards.map(|_| RefCell::default()).collect(),
+            last_id: Cell::new(TransactionId { process: router.runtime.generate_random(), sequence: 0 }),
+            router,
+        })
+    }
+
+    /// Starts consensus and serves other nodes. Call it once.
+    pub fn start(self: &Rc<Self>, application: Rc<dyn Application>) {
+        assert!(self.application.set(application).is_ok(), "the store was started twice");
+        self.register_service(Service::Transaction, |store, leader, request| async move {
+            store.serve_participant(&leader, request).await
+        });
+        self.register_service(Service::Merge, |store, leader, request| async move {
+            store.serve_coordinator(leader, request).await
+        });
+        self.register_service(Service::Stream, |store, leader, request| store.serve_peer_site(leader, request));
+        self.register_service(Service::Progress, |store, leader, request| async move {
+            store.report_progress(&leader, request).await
+        });
+        self.register_service(Service::Snapshot, |store, leader, request| async move {
+            Ok(store.serve_snapshot(leader.shard, request).await)
+        });
+        self.consensus.start(self.clone());
+    }
+
+    /// Every operation of another site that this site has not merged has a greater timestamp. The node must hold a
+    /// replica of the topology shard.
+    pub fn get_horizon(&self) -> u64 {
+        let merged = self.load_merge_state().merged;
+        let timestamps = self.list_peer_sites().map(|origin| merged.get(origin));
+        timestamps.min().unwrap_or_else(|| self.router.clock.get_highest_timestamp().saturating_sub(1))
+    }
+
+    pub(crate) fn load_merge_state(&self) -> MergeState {
+        load_or_default(&self.get_replica(ShardId::TOPOLOGY).borrow().table, MERGE_STATE_KEY)
+    }
+
+    pub(crate) fn get_application(&self) -> &dyn Application {
+        self.application.get().expect("the store was started").as_ref()
+    }
+
+    pub(crate) fn get_handle(&self) -> Rc<Self> {
+        self.this.upgrade().expect("the store is referenced")
+    }
+
+    pub(crate) fn get_replica(&self, shard: ShardId) -> &RefCell<Replica> {
+        &self.replicas[shard.to_index()]
+    }
+
+    pub(crate) fn get_leader(&self, shard: ShardId) -> Result<Rc<Leader>, StoreError> {
+        let leader = self.leaders.get(shard.to_index()).ok_or(StoreError::InvalidRequest)?.borrow().clone();
+        leader.ok_or_else(|| StoreError::NotLeader { leader_index: self.consensus.get_leader_index(shard) })
+    }
+
+    pub(crate) fn list_peer_sites(&self) -> impl Iterator<Item = SiteId> + Clone + use<> {
+        let site = self.site;
+        self.router.layout.list_sites().filter(move |&other| other != site)
+    }
+
+    pub(crate) fn generate_id(&self) -> TransactionId {
+        let last_id = self.last_id.get();
+        self.last_id.set(TransactionId { sequence: last_id.sequence + 1, ..last_id });
+        self.last_id.get()
+    }
+
+    fn register_service<Q, R, F>(&self, service: Service, serve: impl Fn(Rc<Self>, Rc<Leader>, Q) -> F + 'static)
+    where
+        Q: DeserializeOwned,
+        R: Serialize,
+        F: Future<Output = Result<R, StoreError>> + 'static,
+    {
+        let store = self.get_handle();
+        register_shard_service(&self.router, service, move |ShardRequest { shard, body, .. }| {
+            let reply = store.get_leader(shard).map(|leader| serve(store.clone(), leader, body));
+            async move {
+                // The leader is the right node even if it fails the request, so the router must not try another.
+                let failed = |error| {
+                    if error == StoreError::InvalidRequest { RouteError::Rejected } else { RouteError::NoReply }
+                };
+                reply.map_err(StoreError::to_route_error)?.await.map_err(failed)
+            }
+        });
+    }
+}
+
+impl StateMachine for Store {
+    fn load_shard(&self, shard: ShardId) {
+        let mut replica = self.get_replica(shard).borrow_mut();
+        replica.load();
+        self.get_application().load_shard(shard, &replica.table);
+    }
+
+    fn apply_entry(&self, shard: ShardId, entry: Bytes) {
+        let leader = self.leaders[shard.to_index()].borrow().clone();
+        let mut replica = self.get_replica(shard).borrow_mut();
+        match leader {
+            Some(leader) => leader.apply_proposal(&mut replica, self.get_application(), &entry),
+            None => replica.apply_entry(self.get_application(), &entry),
+        }
+    }
+
+    fn start_leading(&self, shard: ShardId, term: u64) {
+        let leader = Leader::new(self, &self.get_replica(shard).borrow(), term);
+        self.leaders[shard.to_index()].replace(Some(leader.clone()));
+        leader.spawn(self.get_handle().supervise_transactions(leader.clone()));
+        self.start_streams(&leader);
+        if shard == ShardId::TOPOLOGY {
+            self.start_gossip(&leader);
+            leader.spawn(self.get_handle().coordinate_jobs(leader.clone()));
+        }
+    }
+
+    fn stop_leading(&self, shard: ShardId) {
+        if let Some(leader) = self.leaders[shard.to_index()].take() {
+            leader.stop();
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The view through which the body of a local transaction locks, reads and writes.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use pandofs_engine::{KeyRange, ScanLimit, Table};
+use pandofs_runtime::HashMap;
+use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::command::TransactionId;
+use crate::leader::{Leader, Token};
+use crate::log::Item;
+use crate::{Attachment, LockId, LockMode, Store, Write};
+
+/// A key and its value.
+pub type Row = (Bytes, Bytes);
+
+/// A lock or row is not available yet. Propagate this error: the store obtains what is missing and runs the body
+/// again. Everything that one run asked for is obtained in parallel, so ask for independent rows before propagating.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interrupt(pub(crate) ());
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Query {
+    Lock,
+    Key(Bytes),
+    Prefix(Bytes),
+}
+
+impl Query {
+    pub fn evaluate(&self, table: &Table) -> Vec<Row> {
+        match self {
+            Self::Lock => Vec::new(),
+            Self::Key(key) => table.get(key).map(|value| (key.clone(), value)).into_iter().collect(),
+            Self::Prefix(prefix) => scan_prefix(table, prefix),
+        }
+    }
+}
+
+pub(crate) fn scan_prefix(table: &Table, prefix: &[u8]) -> Vec<Row> {
+    table.scan(&KeyRange::with_prefix(prefix), ScanLimit::UNLIMITED)
+}
+
+/// A query and the lock under which it runs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Access {
+    pub lock: LockId,
+    pub mode: LockMode,
+    pub query: Query,
+}
+
+/// A transaction's state on one shard, as its coordinator sees it.
+pub(crate) struct Branch {
+    pub shard: ShardId,
+    /// Set if this node leads the shard. Free locks are then taken synchronously.
+    pub leader: Option<Rc<Leader>>,
+    /// Set once the shard's leader has registered the transaction.
+    pub token: Option<Token>,
+    pub missing: Vec<Access>,
+    pub fetched: HashMap<Access, Vec<Row>>,
+    pub writes: Vec<Write>,
+    pub items: Vec<u8>,
+}
+
+/// Reads return committed rows, never this transaction's own writes. Locks are held until the transaction ends.
+pub struct Transaction<'a> {
+    pub(crate) store: &'a Store,
+    pub(crate) coordinator: &'a Leader,
+    pub(crate) id: TransactionId,
+    pub(crate) timestamp: u64,
+    pub(crate) branches: Vec<Branch>,
+    pub(crate) needs_counters: bool,
+    pub(crate) is_discarded: bool,
+}
+
+impl Transaction<'_> {
+    /// The commit timestamp, if this run of the body is the last. It exceeds the timestamp of everything read.
+    pub fn get_timestamp(&self) -> u64 {
+        self.timestamp
+    }
+
+    pub fn lock(&mut self, shard: ShardId, lock: LockId, mode: LockMode) -> Result<(), Interrupt> {
+        match self.try_local_lock(shard, lock, mode) {
+            Some(_) => Ok(()),
+            None => self.get_fetched(shard, Access { lock, mode, query: Query::Lock }).map(drop),
+        }
+    }
+
+    /// Under a shared lock, deltas of other transactions can change the value before this one commits.
+    pub fn get(
+        &mut self,
+        shard: ShardId,
+        lock: LockId,
+        mode: LockMode,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, Interrupt> {
+        if let Some(table) = self.try_local_lock(shard, lock, mode) {
+            return Ok(table.get(key));
+        }
+        let rows = self.get_fetched(shard, Access { lock, mode, query: Query::Key(Bytes::copy_from_slice(key)) })?;
+        Ok(rows.first().map(|(_, value)| value.clone()))
+    }
+
+    /// All rows whose key starts with `prefix`, in key order.
+    pub fn scan(&mut self, shard: ShardId, lock: LockId, mode: LockMode, prefix: &[u8]) -> Result<Vec<Row>, Interrupt> {
+        if let Some(table) = self.try_local_lock(shard, lock, mode) {
+            return Ok(scan_prefix(table, prefix));
+        }
+        self.get_fetched(shard, Access { lock, mode, query: Query::Prefix(Bytes::copy_from_slice(prefix)) }).cloned()
+    }
+
+    /// A value that no other call at this site returns. Values are dense enough to fit 41 bits.
+    pub fn allocate_counter(&mut self) -> Result<u64, Interrupt> {
+        let counter = self.coordinator.counters.borrow_mut().next();
+        self.needs_counters |= counter.is_none();
+        let shard_count = u64::from(self.store.router.layout.data_shard_count) + 1;
+        Ok((counter.ok_or(Interrupt(()))? + 1) * shard_count + u64::from(self.coordinator.shard.0))
+    }
+
+    /// The transaction must hold a lock on `shard`. Writes are applied in the order given.
+    pub fn write(&mut self, shard: ShardId, write: Write) {
+        self.get_locked_branch(shard).writes.push(write);
+    }
+
+    /// Appends `payload` to the stream from `shard` to the same shard at every other site. The transaction must hold a
+    /// lock on `shard`.
+    pub fn publish(&mut self, shard: ShardId, payload: Bytes, attachment: Option<Attachment>) {
+        let item = Item { timestamp: self.timestamp, is_merge_record: false, payload, attachment };
+        item.encode(&mut self.get_locked_branch(shard).items);
+    }
+
+    /// Makes the store return the body's result without committing, validating or remembering it. For redirects.
+    pub fn discard(&mut self) {
+        self.is_discarded = true;
+    }
+
+    pub(crate) fn get_branch(&mut self, shard: ShardId) -> &mut Branch {
+        let index = self.branches.iter().position(|branch| branch.shard == shard).unwrap_or_else(|| {
+            self.branches.push(Branch {
+                shard,
+                leader: self.store.get_leader(shard).ok(),
+                token: None,
+                missing: Vec::new(),
+                fetched: HashMap::default(),
+                writes: Vec::new(),
+                items: Vec::new(),
+            });
+            self.branches.len() - 1
+        });
+        &mut self.branches[index]
+    }
+
+    fn get_locked_branch(&mut self, shard: ShardId) -> &mut Branch {
+        let branch = self.get_branch(shard);
+        assert!(branch.token.is_some() || !branch.missing.is_empty(), "the transaction holds no lock on {shard}");
+        branch
+    }
+
+    fn try_local_lock(&mut self, shard: ShardId, lock: LockId, mode: LockMode) -> Option<&Table> {
+        let id = self.id;
+        let branch = self.get_branch(shard);
+        let leader = branch.leader.as_deref()?;
+        if branch.token.is_none() {
+            branch.token = Some(leader.join(id, None).ok()?);
+        }
+        leader.try_lock(id, lock, mode).ok()?.then_some(&leader.table)
+    }
+
+    fn get_fetched(&mut self, shard: ShardId, access: Access) -> Result<&Vec<Row>, Interrupt> {
+        let branch = self.get_branch(shard);
+        branch.fetched.get(&access).ok_or_else(|| {
+            branch.missing.push(access);
+            Interrupt(())
+        })
+    }
+}

@@ -1,0 +1,152 @@
+//! A replicated ledger: counters that transactions change by deltas, and that every site sums up.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_engine::Table;
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
+use pandofs_store::{
+    Application, Attachment, AttachmentUnavailable, Interrupt, JobAborted, JobKind, JobStep, JobWorker, LockId,
+    LockMode, RequestId, Store, Transaction, Write,
+};
+use pandofs_transport::{Service, ShardId, ShardRequest, SiteId, register_shard_service};
+use serde::{Deserialize, Serialize};
+
+pub const SHARD_COUNT: u16 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Counter {
+    Account(u8),
+    /// The number of transfers by a client.
+    Transfers(u8),
+    /// The highest `Transfers` of the second client that the first one has read.
+    Seen(u8, u8),
+    /// Incremented by reading and overwriting it, at its own site only.
+    Serial(u8),
+}
+
+impl Counter {
+    pub fn get_shard(self) -> ShardId {
+        ShardId(1 + encode(&self).iter().map(|&byte| u16::from(byte)).sum::<u16>() % SHARD_COUNT)
+    }
+
+    fn get_lock(self) -> LockId {
+        LockId(encode(&self).iter().fold(1, |lock, &byte| lock << 8 | u128::from(byte)))
+    }
+
+    fn create_delta(self, amount: i64) -> Write {
+        Write::Delta { key: encode(&self), delta: encode(&amount) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Replies with the new value of the site's `Serial`.
+    Transfer {
+        id: RequestId,
+        client: u8,
+        source: u8,
+        target: u8,
+        other_client: u8,
+    },
+    Read(Counter),
+}
+
+fn decode_amount(value: Option<impl AsRef<[u8]>>) -> i64 {
+    value.map_or(0, |value| decode(value.as_ref()).unwrap())
+}
+
+fn read_counter(transaction: &mut Transaction, counter: Counter) -> Result<i64, Interrupt> {
+    let value = transaction.get(counter.get_shard(), counter.get_lock(), LockMode::Exclusive, &encode(&counter))?;
+    Ok(decode_amount(value))
+}
+
+/// Publishes on `stream`, so that merges have to forward changes between shards.
+fn add_amount(transaction: &mut Transaction, stream: ShardId, counter: Counter, amount: i64) -> Result<(), Interrupt> {
+    transaction.lock(counter.get_shard(), counter.get_lock(), LockMode::Shared)?;
+    transaction.write(counter.get_shard(), counter.create_delta(amount));
+    let attachment = (amount > 0).then(|| Attachment { descriptor: Bytes::new(), byte_count: 1000 });
+    transaction.publish(stream, encode(&(counter, amount)), attachment);
+    Ok(())
+}
+
+async fn serve_request(store: &Store, shard: ShardId, request: Request) -> Result<i64, pandofs_store::StoreError> {
+    let (id, client, source, target, other_client) = match request {
+        Request::Transfer { id, client, source, target, other_client } => (id, client, source, target, other_client),
+        Request::Read(counter) => {
+            return store.read(shard, |view| view.get(counter.get_lock(), &encode(&counter)).map(decode_amount)).await;
+        }
+    };
+    let body = |transaction: &mut Transaction| {
+        let (serial, seen) = (Counter::Serial(store.site.0 as u8), Counter::Seen(client, other_client));
+        let values = [serial, seen, Counter::Transfers(other_client)].map(|counter| read_counter(transaction, counter));
+        let (next_serial, increase) = (values[0]? + 1, values[2]? - values[1]?);
+        transaction.write(serial.get_shard(), Write::Put { key: encode(&serial), value: encode(&next_serial) });
+        add_amount(transaction, seen.get_shard(), seen, increase)?;
+        add_amount(transaction, shard, Counter::Transfers(client), 1)?;
+        add_amount(transaction, shard, Counter::Account(source), -7)?;
+        add_amount(transaction, Counter::Account(target).get_shard(), Counter::Account(target), 7)?;
+        Ok(next_serial)
+    };
+    store.run_transaction(shard, id, body).await
+}
+
+pub fn start_ledger(store: Rc<Store>) {
+    store.start(Rc::new(Ledger { runtime: store.router.runtime.clone() }));
+    register_shard_service(&store.router.clone(), Service::Namespace, move |ShardRequest { shard, body, .. }| {
+        let store = store.clone();
+        async move { serve_request(&store, shard, body).await.map_err(|error| error.to_route_error()) }
+    });
+}
+
+struct Ledger {
+    runtime: SharedRuntime,
+}
+
+impl Application for Ledger {
+    fn combine_delta(&self, _: &[u8], value: Option<&[u8]>, delta: &[u8]) -> Option<Bytes> {
+        Some(encode(&(decode_amount(value) + decode_amount(Some(delta)))))
+    }
+
+    fn load_shard(&self, _: ShardId, _: &Table) {}
+
+    fn observe_writes(&self, _: ShardId, _: &Table, _: &[Write]) {}
+
+    fn needs_maintenance(&self, _: ShardId) -> bool {
+        false
+    }
+
+    fn create_worker(&self, _: ShardId, _: JobKind) -> Box<dyn JobWorker> {
+        Box::new(Worker)
+    }
+
+    fn fetch_attachment(&self, _: SiteId, _: Bytes) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>> {
+        let delay = self.runtime.sleep_with_jitter(Duration::from_millis(400));
+        let is_available = !self.runtime.generate_random().is_multiple_of(50);
+        Box::pin(async move {
+            delay.await;
+            is_available.then_some(()).ok_or(AttachmentUnavailable)
+        })
+    }
+}
+
+struct Worker;
+
+impl JobWorker for Worker {
+    fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
+        Box::pin(async move {
+            for operations in std::mem::take(&mut step.operations) {
+                let (counter, _): (Counter, i64) = decode(&operations.payload).unwrap();
+                step.send(counter.get_shard(), operations.payload);
+            }
+            for (_, message) in std::mem::take(&mut step.messages) {
+                let (counter, amount): (Counter, i64) = decode(&message).unwrap();
+                step.lock(counter.get_lock(), LockMode::Exclusive).await?;
+                step.write(counter.create_delta(amount));
+            }
+            Ok(())
+        })
+    }
+}

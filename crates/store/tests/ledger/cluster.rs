@@ -1,0 +1,90 @@
+//! Simulated sites that run the ledger.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pandofs_consensus::{Consensus, ConsensusOptions};
+use pandofs_engine::{Database, KeyRange, MemoryEngine};
+use pandofs_runtime::codec::decode;
+use pandofs_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_store::{SiteSnapshot, SnapshotError, Store, StoreOptions};
+use pandofs_transport::{Layout, NodeId, ShardRouter, SiteId};
+
+use crate::application::{Counter, SHARD_COUNT, start_ledger};
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    pub layout: Rc<Layout>,
+    pub administrator: Rc<ShardRouter>,
+    storage: BTreeMap<NodeId, (SimulatedDisk, Arc<MemoryEngine>)>,
+    processes: RefCell<BTreeMap<NodeId, Process>>,
+}
+
+impl Cluster {
+    pub fn start(simulation: &Simulation, node_count: u16) -> Rc<Self> {
+        let layout = Rc::new(Layout::create_uniform(&["p", "q", "r"], node_count, SHARD_COUNT));
+        let nodes = layout.list_sites().flat_map(|site| layout.list_nodes(site));
+        let cluster = Self {
+            simulation: simulation.clone(),
+            administrator: simulation.start_administrator().create_router(layout.clone()),
+            storage: nodes.map(|node| (node, (simulation.create_disk(), Arc::new(MemoryEngine::new())))).collect(),
+            processes: RefCell::default(),
+            layout,
+        };
+        cluster.storage.keys().for_each(|&node| cluster.start_node(node));
+        Rc::new(cluster)
+    }
+
+    pub fn start_node(&self, node: NodeId) {
+        let (process, (disk, engine)) = (self.simulation.start_node(node), &self.storage[&node]);
+        let router = process.create_router(self.layout.clone());
+        let database = Database::new(router.runtime.clone(), engine.clone());
+        let options = ConsensusOptions {
+            segment_bytes: 64 << 10,
+            checkpoint_dirty_bytes: 64 << 10,
+            retained_log_bytes: 64 << 10,
+            ..ConsensusOptions::default()
+        };
+        let consensus = Consensus::open(router.clone(), node, disk.to_shared(), database.clone(), options).unwrap();
+        let options = StoreOptions {
+            stream_batch_bytes: 512,
+            merge_interval: Duration::from_millis(50),
+            ..StoreOptions::default()
+        };
+        start_ledger(Store::new(router, node.site, &database, consensus, options));
+        self.processes.borrow_mut().insert(node, process);
+    }
+
+    pub fn get_process(&self, node: NodeId) -> Process {
+        self.processes.borrow()[&node].clone()
+    }
+
+    pub fn crash_node(&self, node: NodeId) {
+        self.get_process(node).kill_with_power_loss(&[&self.storage[&node].0]);
+    }
+
+    /// The counters of one snapshot, and the number of the store's own rows in it.
+    pub async fn read_site(&self, site: SiteId) -> Result<(BTreeMap<Counter, i64>, usize), SnapshotError> {
+        let snapshot = SiteSnapshot::create(&self.administrator, site).await?;
+        let (mut counters, mut store_row_count) = (BTreeMap::new(), 0);
+        for shard in self.layout.list_shards() {
+            let mut range = KeyRange::all();
+            loop {
+                let rows = snapshot.scan_page(shard, range.clone()).await?;
+                let Some((last_key, _)) = rows.last() else { break };
+                range = range.start_after(last_key);
+                for (key, value) in rows {
+                    match key[0] {
+                        0xF0.. => store_row_count += 1,
+                        _ => drop(counters.insert(decode(&key).unwrap(), decode(&value).unwrap())),
+                    }
+                }
+            }
+        }
+        snapshot.close().await;
+        Ok((counters, store_row_count))
+    }
+}

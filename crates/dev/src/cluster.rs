@@ -1,0 +1,133 @@
+//! Faults on a local cluster, and stopping it. Every method returns once its effect holds.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::Signal;
+use pandofs_cluster::ClusterDirectory;
+use pandofs_transport::SiteId;
+
+use crate::launch::Launcher;
+use crate::mount::unmount;
+use crate::process::{Process, stop_processes};
+use crate::state::{ClusterSummary, State, get_data_directory, get_mount_point, lock_directory};
+use crate::wan::{Request, send_request};
+use crate::{SITE_NAMES, UsageError};
+
+/// How long a process may take to exit after SIGTERM.
+const GRACE_PERIOD: Duration = Duration::from_secs(10);
+
+pub struct DevCluster {
+    /// Absolute, and without symbolic links.
+    directory: PathBuf,
+    site_count: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum NodeAction<'a> {
+    /// SIGKILL.
+    Kill,
+    /// Runs the node with this `pandofs` executable, unless it is running.
+    Start(&'a Path),
+    Pause,
+    Resume,
+    /// Empties the data directory of a stopped node.
+    Wipe,
+}
+
+impl DevCluster {
+    /// Fails with a [`UsageError`] unless `dev up` created `directory`.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let site_count = State::load(directory)?.settings.site_count.into();
+        Ok(Self { directory: directory.canonicalize()?, site_count })
+    }
+
+    pub fn load_summary(&self) -> Result<ClusterSummary> {
+        Ok(State::load(&self.directory)?.to_summary(&self.directory))
+    }
+
+    /// Replaces the previous partition. The sites that are in no group form one more group.
+    pub fn partition_sites(&self, groups: &[Vec<impl AsRef<str>>]) -> Result<()> {
+        check_distinct(groups.iter().flatten().map(AsRef::as_ref).collect())?;
+        let groups = groups.iter().map(|names| names.iter().map(|name| self.find_site(name.as_ref())).collect());
+        self.change_network(&Request::Partition(groups.collect::<Result<_, _>>()?))
+    }
+
+    /// Cuts the link between two sites in both directions, until [`Self::heal_network`].
+    pub fn cut_link(&self, first_site: &str, second_site: &str) -> Result<()> {
+        check_distinct(vec![first_site, second_site])?;
+        self.change_network(&Request::Cut(self.find_site(first_site)?, self.find_site(second_site)?))
+    }
+
+    /// Ends the partition and all cuts.
+    pub fn heal_network(&self) -> Result<()> {
+        self.change_network(&Request::Heal)
+    }
+
+    pub fn control_node(&self, name: &str, action: NodeAction) -> Result<()> {
+        let _lock = lock_directory(&self.directory)?;
+        let mut state = State::load(&self.directory)?;
+        let node = ClusterDirectory::load(&self.directory)?.find_node(name)?;
+        let process = state.nodes.get(name).filter(|process| process.is_running()).cloned();
+        let require_process = || process.as_ref().with_context(|| format!("node {name} is not running"));
+        match action {
+            NodeAction::Kill => process.iter().try_for_each(Process::kill)?,
+            NodeAction::Start(executable) => {
+                ensure!(state.emulator.as_ref().is_some_and(Process::is_running), self.describe_stopped_cluster());
+                let is_paused = process.is_some_and(|process| process.is_paused());
+                ensure!(!is_paused, "node {name} is paused; `pandofs dev node resume` continues it");
+                Launcher { directory: &self.directory, executable, state: &mut state }.start_nodes(&[node])?;
+            }
+            NodeAction::Pause => require_process()?.apply_signal(Signal::SIGSTOP, Process::is_paused)?,
+            NodeAction::Resume => require_process()?.apply_signal(Signal::SIGCONT, |process| !process.is_paused())?,
+            NodeAction::Wipe => {
+                ensure!(process.is_none(), "node {name} is running; stop it first with `pandofs dev node kill`");
+                let path = get_data_directory(&self.directory, name);
+                let result = fs::create_dir_all(&path).and_then(|()| fs::remove_dir_all(&path));
+                result.and_then(|()| fs::create_dir(&path)).with_context(|| format!("cannot empty {path:?}"))?;
+            }
+        }
+        state.save(&self.directory)
+    }
+
+    /// Stops all processes and unmounts. The data is kept.
+    pub fn stop(&self) -> Result<()> {
+        let _lock = lock_directory(&self.directory)?;
+        stop_cluster(&self.directory, &mut State::load(&self.directory)?)
+    }
+
+    fn find_site(&self, name: &str) -> Result<SiteId, UsageError> {
+        let names = &SITE_NAMES[..self.site_count];
+        let index = names.iter().position(|&site_name| site_name == name).ok_or_else(|| {
+            UsageError(format!("the cluster has no site named {name:?}; expected one of: {}", names.join(", ")))
+        })?;
+        Ok(SiteId(index as u16))
+    }
+
+    fn change_network(&self, request: &Request) -> Result<()> {
+        send_request(&self.directory, request).map(drop).with_context(|| self.describe_stopped_cluster())
+    }
+
+    fn describe_stopped_cluster(&self) -> String {
+        format!("the cluster in {:?} is not running; `pandofs dev up` starts it", self.directory)
+    }
+}
+
+/// Mounts stop first, so that they can still save the data of open files.
+pub(crate) fn stop_cluster(directory: &Path, state: &mut State) -> Result<()> {
+    stop_processes(&Vec::from_iter(state.mounts.values()), GRACE_PERIOD)?;
+    stop_processes(&Vec::from_iter(state.nodes.values().chain(&state.emulator)), GRACE_PERIOD)?;
+    state.mounts.keys().try_for_each(|name| unmount(&get_mount_point(directory, name)))?;
+    (state.emulator, state.nodes, state.mounts) = Default::default();
+    state.save(directory)
+}
+
+fn check_distinct(mut site_names: Vec<&str>) -> Result<(), UsageError> {
+    site_names.sort_unstable();
+    match site_names.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => Err(UsageError(format!("site {:?} is named more than once", pair[0]))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,160 @@
+//! The shape and network conditions of a local cluster.
+
+use std::time::Duration;
+
+use pandofs_cluster::DEFAULT_DATA_SHARD_COUNT;
+use pandofs_transport::{Layout, NodeId, Plane, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::UsageError;
+
+pub const SITE_NAMES: [&str; 5] = ["austin", "munich", "bengaluru", "hsinchu", "sydney"];
+
+/// Indexed in the order of [`SITE_NAMES`].
+const ROUND_TRIP_MILLISECONDS: [[u64; 5]; 5] = [
+    [0, 120, 250, 160, 180],
+    [120, 0, 130, 210, 250],
+    [250, 130, 0, 80, 150],
+    [160, 210, 80, 0, 130],
+    [180, 250, 150, 130, 0],
+];
+
+/// The conditions of every link between two sites.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    pub has_delay: bool,
+    /// Of the packets in each direction.
+    pub loss_percent: f64,
+    /// In each direction. `None` is unlimited.
+    pub megabits_per_second: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub site_count: u16,
+    /// Per site, as is `mount_count`.
+    pub node_count: u16,
+    pub mount_count: u16,
+    pub data_shard_count: u16,
+    pub conditions: Conditions,
+}
+
+/// The options of `dev up`. `None` selects the stored value, or the default for a new cluster.
+#[derive(Clone, Debug, Default)]
+pub struct SettingsRequest {
+    pub site_count: Option<u16>,
+    pub node_count: Option<u16>,
+    pub mount_count: Option<u16>,
+    pub data_shard_count: Option<u16>,
+    pub has_delay: Option<bool>,
+    pub loss_percent: Option<f64>,
+    /// 0 is unlimited.
+    pub megabits_per_second: Option<u32>,
+}
+
+impl Conditions {
+    pub fn get_round_trip_time(&self, source: SiteId, destination: SiteId) -> Duration {
+        let milliseconds = ROUND_TRIP_MILLISECONDS[source.to_index()][destination.to_index()];
+        Duration::from_millis(if self.has_delay { milliseconds } else { 0 })
+    }
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            site_count: SITE_NAMES.len() as u16,
+            node_count: 3,
+            mount_count: 1,
+            data_shard_count: DEFAULT_DATA_SHARD_COUNT,
+            conditions: Conditions { has_delay: true, loss_percent: 0.0, megabits_per_second: None },
+        }
+    }
+}
+
+impl Settings {
+    pub fn to_layout(&self) -> Layout {
+        Layout::create_uniform(&SITE_NAMES[..self.site_count.into()], self.node_count, self.data_shard_count)
+    }
+
+    /// The list of ports holds the gateway of each site, then the two planes of each node.
+    pub fn get_port_count(&self) -> usize {
+        usize::from(self.site_count) * (1 + 2 * usize::from(self.node_count))
+    }
+
+    /// The index in the list of ports, or `None` if there is no such node.
+    pub fn find_port_index(&self, node: NodeId, plane: Plane) -> Option<usize> {
+        let node_number = node.site.to_index() * usize::from(self.node_count) + usize::from(node.index);
+        let index = usize::from(self.site_count) + 2 * node_number + usize::from(plane == Plane::Data);
+        (node.site.0 < self.site_count && node.index < self.node_count).then_some(index)
+    }
+}
+
+impl SettingsRequest {
+    pub(crate) fn apply_to(&self, base: &Settings) -> Settings {
+        let to_limit = |megabits| (megabits > 0).then_some(megabits);
+        Settings {
+            site_count: self.site_count.unwrap_or(base.site_count),
+            node_count: self.node_count.unwrap_or(base.node_count),
+            mount_count: self.mount_count.unwrap_or(base.mount_count),
+            data_shard_count: self.data_shard_count.unwrap_or(base.data_shard_count),
+            conditions: Conditions {
+                has_delay: self.has_delay.unwrap_or(base.conditions.has_delay),
+                loss_percent: self.loss_percent.unwrap_or(base.conditions.loss_percent),
+                megabits_per_second: self.megabits_per_second.map_or(base.conditions.megabits_per_second, to_limit),
+            },
+        }
+    }
+
+    /// The shape of a cluster is fixed at its creation. Its mounts and conditions can change while it is down.
+    pub(crate) fn apply_to_stored(&self, stored: &Settings, is_running: bool) -> Result<Settings, UsageError> {
+        let settings = self.apply_to(stored);
+        check_unchanged("--sites", settings.site_count, stored.site_count)?;
+        check_unchanged("--nodes", settings.node_count, stored.node_count)?;
+        check_unchanged("--shards", settings.data_shard_count, stored.data_shard_count)?;
+        if is_running && settings != *stored {
+            let message = "the cluster is running with other values of --mounts, --wan, --loss or --wan-mbit; \
+                           run `pandofs dev down` before changing them";
+            return Err(UsageError(message.into()));
+        }
+        Ok(settings)
+    }
+}
+
+fn check_unchanged(option: &str, requested: u16, stored: u16) -> Result<(), UsageError> {
+    if requested == stored {
+        return Ok(());
+    }
+    Err(UsageError(format!(
+        "{option} {requested} contradicts the existing cluster, which has {option} {stored}; \
+         omit the option or use another directory"
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trip_times_are_symmetric() {
+        let settings = Settings::default();
+        let sites = settings.to_layout().list_sites();
+        for (first, second) in sites.clone().flat_map(|first| sites.clone().map(move |second| (first, second))) {
+            let time = settings.conditions.get_round_trip_time(first, second);
+            assert_eq!(time, settings.conditions.get_round_trip_time(second, first));
+            assert_eq!(time.is_zero(), first == second);
+        }
+    }
+
+    #[test]
+    fn only_mounts_and_conditions_change_and_only_while_the_cluster_is_down() {
+        let stored = Settings { node_count: 8, ..Settings::default() };
+        assert_eq!(SettingsRequest::default().apply_to_stored(&stored, true).unwrap(), stored);
+
+        let request = SettingsRequest { node_count: Some(3), ..SettingsRequest::default() };
+        assert!(request.apply_to_stored(&stored, false).unwrap_err().0.starts_with("--nodes 3 contradicts"));
+
+        let request = SettingsRequest { mount_count: Some(2), ..SettingsRequest::default() };
+        assert!(request.apply_to_stored(&stored, true).is_err());
+        assert_eq!(request.apply_to_stored(&stored, false).unwrap(), Settings { mount_count: 2, ..stored });
+    }
+}

@@ -49,13 +49,11 @@ pub enum ConsensusError {
     Damaged(String),
     #[error("{name} has format version {version}, but this program supports only version {supported_version}")]
     UnsupportedVersion { name: String, version: u32, supported_version: u32 },
-    #[error("cannot write a checkpoint: {0}")]
-    Checkpoint(String),
 }
 
 #[derive(Clone, Debug)]
 pub struct ConsensusOptions {
-    /// The heartbeat interval. A follower starts an election after 7 to 10 ticks without a message from its leader.
+    /// The heartbeat interval. A follower starts an election after 7 to 11 ticks without a message from its leader.
     pub tick_interval: Duration,
     /// The size at which the log continues in another segment file.
     pub segment_bytes: u64,
@@ -63,8 +61,11 @@ pub struct ConsensusOptions {
     pub checkpoint_dirty_bytes: u64,
     /// A checkpoint starts when the log has grown by this many bytes since the previous one.
     pub checkpoint_log_bytes: u64,
-    /// Memory for applied entries, over all groups. A follower that lags further receives a snapshot.
+    /// The log that is kept on disk for an unreachable follower, which receives a snapshot if it lags further. For a
+    /// follower that is catching up, 16 times this value is kept.
     pub retained_log_bytes: u64,
+    /// Memory for applied entries that a follower still needs, over all groups. Older ones are read from the disk.
+    pub entry_cache_bytes: u64,
     /// Back-pressure starts at this many proposed bytes that are not yet applied, over all groups.
     pub max_uncommitted_bytes: u64,
     /// The size of one page of a snapshot transfer.
@@ -78,7 +79,8 @@ impl Default for ConsensusOptions {
             segment_bytes: 8 << 20,
             checkpoint_dirty_bytes: 64 << 20,
             checkpoint_log_bytes: 128 << 20,
-            retained_log_bytes: 64 << 20,
+            retained_log_bytes: 256 << 20,
+            entry_cache_bytes: 32 << 20,
             max_uncommitted_bytes: 32 << 20,
             snapshot_page_bytes: 1 << 20,
         }

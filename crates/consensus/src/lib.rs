@@ -1,25 +1,36 @@
 //! Many Raft groups on one shared write-ahead log.
-#![allow(unused)]
+//!
+//! A node has one replica of each shard that [`Layout::get_replicas`](pandofs_transport::Layout::get_replicas) assigns
+//! to it. The state of a replica is exactly its table. Handlers and callers only change memory and schedule a *turn*,
+//! which does the following for all groups together:
+//!
+//! 1. packs the proposals of each group into one entry;
+//! 2. starts one log write with one `fdatasync` on another thread, unless a write is in progress;
+//! 3. sends one packet to each peer: a leader's appends at once, acknowledgements and votes when they are durable;
+//! 4. applies committed entries. An entry is committed when it is durable on two replicas, which need not include
+//!    the leader.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `consensus` | The public handle, and the tasks that wait for time, disk and network |
+//! | `node` | The synchronous state of all groups, back-pressure, checkpoints and trimming |
+//! | `group` | One replica: Raft, read barriers, leadership transfer, admission and snapshot installation |
+//! | `peers` | Sessions, and the detection of old disks |
+//! | `transfer` | The sender of a snapshot |
+//! | `wal` | The log on disk |
+//! | `message`, `commands` | The formats of packets and of entries |
+
 mod api;
-pub use api::*;
-use std::{rc::Rc, sync::Arc};
-use bytes::Bytes;
-use pandofs_engine::Database;
-use pandofs_runtime::disk::Disk;
-use pandofs_transport::{NodeId, ShardId, ShardRouter};
+mod commands;
+mod consensus;
+mod group;
+mod message;
+mod node;
+mod peers;
+mod transfer;
+mod wal;
 
-pub struct Consensus;
-
-impl Consensus {
-    /// Recovers the log in `disk`, which must hold no other files named `log-*`. Blocks on the disk.
-    pub fn open(router: Rc<ShardRouter>, node: NodeId, disk: Arc<dyn Disk>, database: Rc<Database>, options: ConsensusOptions) -> Result<Rc<Self>, ConsensusError> { todo!() }
-    /// Calls `load_shard` for each local shard, then joins the groups.
-    pub fn start(self: &Rc<Self>, state_machine: Rc<dyn StateMachine>) { todo!() }
-    pub fn propose(&self, shard: ShardId, command: Bytes) -> Result<(), NotLeader> { todo!() }
-    pub async fn confirm_leadership(&self, shard: ShardId) -> Result<(), NotLeader> { todo!() }
-    pub async fn wait_for_capacity(&self) { todo!() }
-    /// Resolves when a disk error has stopped this node; the process should exit.
-    pub async fn wait_for_failure(&self) -> String { todo!() }
-    pub fn get_leader_index(&self, shard: ShardId) -> Option<u16> { todo!() }
-    pub fn get_status(&self) -> ConsensusStatus { todo!() }
-}
+pub use api::{
+    ConsensusError, ConsensusOptions, ConsensusStatus, GroupStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine,
+};
+pub use consensus::Consensus;

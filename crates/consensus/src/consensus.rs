@@ -1,0 +1,328 @@
+//! The public handle, the turn, and the tasks that wait for time, disk and network.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pandofs_engine::Database;
+use pandofs_runtime::disk::Disk;
+use pandofs_transport::{CallError, NodeId, Request, Role, Service, ShardId, ShardRouter, SiteId};
+use tokio::sync::Notify;
+
+use crate::commands::unpack_commands;
+use crate::group::Event;
+use crate::message::{Call, decode_versioned, encode_versioned};
+use crate::node::Node;
+use crate::transfer::Transfer;
+use crate::{ConsensusError, ConsensusOptions, ConsensusStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine};
+
+/// A turn stops applying entries after this many bytes, so that a backlog does not stall the event loop.
+const APPLY_BYTES_PER_TURN: usize = 1 << 20;
+const GREETING_TIMEOUT_TICKS: u32 = 5;
+
+/// The replicas of one node.
+pub struct Consensus {
+    router: Rc<ShardRouter>,
+    site: SiteId,
+    options: ConsensusOptions,
+    node: RefCell<Node>,
+    is_turn_scheduled: Cell<bool>,
+    is_tick_due: Cell<bool>,
+    turn_scheduled: Notify,
+    capacity_available: Notify,
+    failed: Notify,
+}
+
+impl Consensus {
+    /// Recovers the log from the files of `disk` that are named `log-*`. Blocks on the disk.
+    pub fn open(
+        router: Rc<ShardRouter>,
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        database: Rc<Database>,
+        options: ConsensusOptions,
+    ) -> Result<Rc<Self>, ConsensusError> {
+        Ok(Rc::new(Self {
+            node: RefCell::new(Node::recover(&router, node, disk, database, options.clone())?),
+            router,
+            site: node.site,
+            options,
+            is_turn_scheduled: Cell::new(false),
+            is_tick_due: Cell::new(false),
+            turn_scheduled: Notify::new(),
+            capacity_available: Notify::new(),
+            failed: Notify::new(),
+        }))
+    }
+
+    /// Calls `load_shard` for each local shard, then joins the groups.
+    pub fn start(self: &Rc<Self>, state_machine: Rc<dyn StateMachine>) {
+        let group_count = self.node.borrow().groups.len();
+        for group_index in 0..group_count {
+            self.dispatch_events(group_index, 0, &*state_machine);
+        }
+        self.register_handler(Service::Raft, Self::handle_packet);
+        self.register_handler(Service::RaftTransfer, Self::handle_call);
+        self.router.runtime.spawn(self.clone().run_turns(state_machine));
+        self.router.runtime.spawn(self.clone().run_ticks());
+        self.schedule_turn();
+    }
+
+    /// Appends `command` to the log of `shard`. After one refusal, every proposal for `shard` is refused until the next
+    /// `start_leading`. Back-pressure is the caller's duty: see [`Self::wait_for_capacity`].
+    ///
+    /// # Panics
+    ///
+    /// If `command` is longer than [`MAX_COMMAND_BYTES`].
+    pub fn propose(&self, shard: ShardId, command: Bytes) -> Result<(), NotLeader> {
+        assert!(command.len() <= MAX_COMMAND_BYTES, "a command of {} bytes exceeds {MAX_COMMAND_BYTES}", command.len());
+        let node = &mut *self.node.borrow_mut();
+        node.unapplied_bytes += node.find_group(shard).ok_or(NotLeader { leader_index: None })?.propose(command)?;
+        self.schedule_turn();
+        Ok(())
+    }
+
+    /// The read barrier: after it, the table of `shard` reflects every command that was committed before it.
+    pub async fn confirm_leadership(&self, shard: ShardId) -> Result<(), NotLeader> {
+        let receiver = self.node.borrow_mut().find_group(shard).and_then(|group| group.enter_barrier());
+        if let Some(receiver) = receiver {
+            self.schedule_turn();
+            if receiver.await.is_ok() {
+                return Ok(());
+            }
+        }
+        Err(NotLeader { leader_index: self.get_leader_index(shard) })
+    }
+
+    /// Waits until replication, the log and checkpoints have room for new work.
+    pub async fn wait_for_capacity(&self) {
+        while !self.has_capacity() {
+            self.schedule_turn();
+            self.capacity_available.notified().await;
+        }
+    }
+
+    /// A node that has failed refuses all work at once, so nothing needs to wait for it.
+    fn has_capacity(&self) -> bool {
+        let node = self.node.borrow();
+        node.has_capacity() || node.failure.is_some()
+    }
+
+    /// Waits for a disk error, after which this node takes part in no group until the process restarts.
+    pub async fn wait_for_failure(&self) -> String {
+        loop {
+            if let Some(failure) = self.node.borrow().failure.clone() {
+                return failure;
+            }
+            self.failed.notified().await;
+        }
+    }
+
+    /// The node that is believed to lead `shard`, if this node has a replica of it.
+    pub fn get_leader_index(&self, shard: ShardId) -> Option<u16> {
+        self.node.borrow_mut().find_group(shard)?.get_leader_index()
+    }
+
+    pub fn get_status(&self) -> ConsensusStatus {
+        self.node.borrow().get_status()
+    }
+
+    fn schedule_turn(&self) {
+        if !self.is_turn_scheduled.replace(true) {
+            self.turn_scheduled.notify_one();
+        }
+    }
+
+    fn has_failed(&self) -> bool {
+        self.node.borrow().failure.is_some()
+    }
+
+    /// `handle` receives the node index of the authenticated caller, and returns the reply.
+    fn register_handler(self: &Rc<Self>, service: Service, handle: fn(&Self, u16, &[u8]) -> Option<Bytes>) {
+        let consensus = Rc::downgrade(self);
+        let handler = move |Request { caller, payload, responder }| {
+            let Some(consensus) = consensus.upgrade().filter(|consensus| !consensus.has_failed()) else { return };
+            let reply = match caller.role {
+                Role::Node(sender) if sender.site == consensus.site => handle(&consensus, sender.index, &payload),
+                _ => None,
+            };
+            responder(reply.ok_or(CallError::Rejected));
+            consensus.schedule_turn();
+        };
+        self.router.network.register_handler(service, Rc::new(handler));
+    }
+
+    fn handle_packet(&self, node_index: u16, payload: &[u8]) -> Option<Bytes> {
+        self.node.borrow_mut().handle_packet(node_index, decode_versioned(payload)?);
+        Some(Bytes::new())
+    }
+
+    fn handle_call(&self, node_index: u16, payload: &[u8]) -> Option<Bytes> {
+        let mut node = self.node.borrow_mut();
+        Some(match decode_versioned(payload)? {
+            Call::Greeting { session } => encode_versioned(&node.handle_greeting(node_index, session)),
+            Call::Snapshot(request) => encode_versioned(&node.handle_snapshot_request(node_index, request)),
+        })
+    }
+
+    /// A stalled event loop loses ticks instead of accumulating them, so its own stall causes no election.
+    async fn run_ticks(self: Rc<Self>) {
+        while !self.has_failed() {
+            self.router.runtime.sleep(self.options.tick_interval).await;
+            self.is_tick_due.set(true);
+            self.schedule_turn();
+        }
+    }
+
+    async fn run_turns(self: Rc<Self>, state_machine: Rc<dyn StateMachine>) {
+        let group_count = self.node.borrow().groups.len();
+        loop {
+            self.turn_scheduled.notified().await;
+            self.router.runtime.yield_now().await;
+            if self.has_failed() {
+                break;
+            }
+            self.is_turn_scheduled.set(false);
+            self.flush_node(&mut self.node.borrow_mut(), self.is_tick_due.take());
+            let backlog_count = self.node.borrow().groups.iter().filter(|group| group.has_unapplied_entries()).count();
+            for group_index in 0..group_count {
+                self.dispatch_events(group_index, APPLY_BYTES_PER_TURN / backlog_count.max(1), &*state_machine);
+            }
+            self.end_turn(&mut self.node.borrow_mut());
+        }
+        for group_index in 0..group_count {
+            let stopped = Some(&mut self.node.borrow_mut().groups[group_index])
+                .and_then(|group| group.stop().map(|_| group.shard));
+            stopped.inspect(|&shard| state_machine.stop_leading(shard));
+        }
+        self.capacity_available.notify_waiters();
+        self.failed.notify_waiters();
+    }
+
+    fn flush_node(self: &Rc<Self>, node: &mut Node, is_tick: bool) {
+        if is_tick {
+            node.handle_tick();
+        }
+        let mut transfers = Vec::new();
+        for group in &mut node.groups {
+            group.flush_output(&mut node.wal, &mut node.peers, &mut transfers);
+        }
+        if let Some(checkpoint) = node.start_checkpoint() {
+            self.spawn_task(checkpoint, |node, result| match result {
+                Ok(()) => node.complete_checkpoint(),
+                Err(error) => record_failure(node, format!("cannot write a checkpoint: {error}")),
+            });
+        }
+        if is_tick {
+            node.trim_log();
+        }
+        if let Some(write) = node.wal.start_write(is_tick) {
+            self.spawn_task(self.router.runtime.run_blocking(write), |node, result| match result {
+                Ok(written) => node.complete_write(written),
+                Err(error) => record_failure(node, format!("cannot write the log: {error}")),
+            });
+        }
+        self.start_greetings(node);
+        node.peers.send_packets(node.wal.durable_position, is_tick, |index, packet| {
+            self.router.network.send_message(
+                NodeId { site: self.site, index },
+                Service::Raft,
+                encode_versioned(packet),
+            );
+        });
+        self.start_fetches(node);
+        for transfer in transfers {
+            self.router.runtime.spawn(self.clone().run_transfer(transfer));
+        }
+    }
+
+    /// Calls the state machine for one group, up to the entry that exhausts `byte_count`.
+    fn dispatch_events(&self, group_index: usize, byte_count: usize, state_machine: &dyn StateMachine) {
+        let shard = self.node.borrow().groups[group_index].shard;
+        let mut applied_bytes = 0;
+        loop {
+            let event = self.node.borrow_mut().groups[group_index].take_event(applied_bytes < byte_count);
+            match event {
+                Some(Event::Load) => state_machine.load_shard(shard),
+                Some(Event::StartLeading(term)) => state_machine.start_leading(shard, term),
+                Some(Event::StopLeading) => state_machine.stop_leading(shard),
+                Some(Event::Apply(data)) => {
+                    applied_bytes += data.len();
+                    unpack_commands(data).for_each(|command| state_machine.apply_entry(shard, command));
+                }
+                None => return,
+            }
+        }
+    }
+
+    fn end_turn(&self, node: &mut Node) {
+        node.release_entries();
+        if node.is_checkpoint_due() || node.groups.iter().any(|group| group.has_backlog || group.is_waiting_for_flush())
+        {
+            self.schedule_turn();
+        }
+        if node.has_capacity() {
+            self.capacity_available.notify_waiters();
+        }
+    }
+
+    /// Passes the output of `future` to `complete`, then schedules a turn.
+    fn spawn_task<T>(
+        self: &Rc<Self>,
+        future: impl Future<Output = T> + 'static,
+        complete: impl FnOnce(&mut Node, T) + 'static,
+    ) {
+        let consensus = self.clone();
+        self.router.runtime.spawn(async move {
+            let output = future.await;
+            complete(&mut consensus.node.borrow_mut(), output);
+            consensus.schedule_turn();
+        });
+    }
+
+    fn start_greetings(self: &Rc<Self>, node: &mut Node) {
+        while let Some(index) = node.peers.start_greeting() {
+            let payload = encode_versioned(&Call::Greeting { session: node.peers.own_session });
+            let timeout = self.options.tick_interval * GREETING_TIMEOUT_TICKS;
+            let reply =
+                self.router.network.call(NodeId { site: self.site, index }, Service::RaftTransfer, payload, timeout);
+            self.spawn_task(reply, move |node, reply| {
+                node.complete_greeting(index, reply.ok().and_then(|payload| decode_versioned(&payload)));
+            });
+        }
+    }
+
+    /// Reads entries from the disk for followers that lag behind the entries in memory.
+    fn start_fetches(self: &Rc<Self>, node: &mut Node) {
+        for (group_index, group) in node.groups.iter_mut().enumerate().filter(|(_, group)| !group.is_fetching) {
+            let Some((first_index, segment)) = group.get_log().take_missing_entry() else { continue };
+            group.is_fetching = true;
+            let read = self.router.runtime.run_blocking(node.wal.prepare_read(segment, group.shard));
+            self.spawn_task(read, move |node, records| {
+                let records = records.inspect_err(|error| tracing::warn!("cannot read log segment {segment}: {error}"));
+                node.groups[group_index].complete_fetch(first_index, records.unwrap_or_default());
+            });
+        }
+    }
+
+    async fn run_transfer(self: Rc<Self>, transfer: Transfer) {
+        let should_continue = || {
+            self.node
+                .borrow_mut()
+                .find_group(transfer.shard)
+                .is_some_and(|group| group.should_continue_transfer(&transfer))
+        };
+        let is_complete = transfer.send_snapshot(&self.router, self.site, &self.options, should_continue).await;
+        if let Some(group) = self.node.borrow_mut().find_group(transfer.shard) {
+            group.end_transfer(&transfer, is_complete);
+        }
+        self.schedule_turn();
+    }
+}
+
+/// A failed `fdatasync` leaves the file in an unknown state, so the node stops instead of retrying.
+fn record_failure(node: &mut Node, failure: String) {
+    tracing::error!("{failure}");
+    node.failure.get_or_insert(failure);
+}

@@ -1,0 +1,137 @@
+//! The receiver of a snapshot, which writes it into the live table, so that checkpoints bound its memory.
+//!
+//! The receiver lacks the snapshot's last entry, which is committed, so both other replicas have that entry and all
+//! before it. The receiver's log is therefore needed by no election, and it keeps its term, vote and right to vote.
+//!
+//! | Phase | Table | After a crash |
+//! |---|---|---|
+//! | Discarding: the removal of the log is being written | Unchanged | The old table, with or without the log |
+//! | Receiving | Cleared, then filled, and marked as partial | The old table or an empty one, without a log |
+//! | Finishing: waits for a checkpoint | Complete | The same, or the new table |
+//!
+//! Throughout, Raft sees an empty log, and so acknowledges nothing.
+
+use super::retention::TableState;
+use super::{Group, GroupLog, create_raft, get_replicated_keys};
+use crate::message::{EntryId, SnapshotReply, SnapshotRequest, SnapshotStep};
+use crate::wal::{HardState, LogChange, Wal};
+
+pub struct Install {
+    transfer_id: u64,
+    applied: EntryId,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Discarding { position: u64 },
+    Receiving { page_count: u64 },
+    Finishing,
+}
+
+impl Group {
+    /// Every step is idempotent. Without `has_capacity`, rows are not accepted.
+    pub fn handle_snapshot_request(
+        &mut self,
+        node_index: u16,
+        SnapshotRequest { term, transfer_id, step, .. }: SnapshotRequest,
+        has_capacity: bool,
+        wal: &mut Wal,
+    ) -> SnapshotReply {
+        let is_from_leader = term == self.raft.term && self.find_peer_id(node_index) == Some(self.raft.leader_id);
+        if !is_from_leader || !self.is_participating() {
+            return SnapshotReply::Refused;
+        }
+        if let SnapshotStep::Begin { applied } | SnapshotStep::Finish { applied } = step {
+            let log = &self.raft.raft_log;
+            if !applied.is_valid() || applied.term > term {
+                return SnapshotReply::Refused;
+            } else if applied.index <= log.committed || log.match_term(applied.index, applied.term) {
+                return SnapshotReply::Complete;
+            }
+        }
+        let is_finishing = self.get_finishing_entry().is_some();
+        let Some(install) = self.install.as_mut().filter(|install| install.transfer_id == transfer_id) else {
+            let SnapshotStep::Begin { applied } = step else { return SnapshotReply::Refused };
+            if !is_finishing {
+                self.begin_install(transfer_id, applied, wal);
+            }
+            return SnapshotReply::Busy;
+        };
+        let Phase::Receiving { page_count } = &mut install.phase else { return SnapshotReply::Busy };
+        match step {
+            SnapshotStep::Begin { .. } => SnapshotReply::Accepted,
+            SnapshotStep::Page { page_index, .. } if page_index < *page_count => SnapshotReply::Accepted,
+            SnapshotStep::Page { .. } if !has_capacity => SnapshotReply::Busy,
+            SnapshotStep::Page { page_index, rows } => {
+                let keys = get_replicated_keys();
+                if page_index > *page_count || !rows.iter().all(|(key, _)| keys.contains(key)) {
+                    return SnapshotReply::Refused;
+                }
+                rows.iter().for_each(|(key, value)| self.table.put(key, value));
+                *page_count += 1;
+                SnapshotReply::Accepted
+            }
+            SnapshotStep::Finish { .. } => {
+                install.phase = Phase::Finishing;
+                TableState::Applied(install.applied).store(&self.table);
+                SnapshotReply::Busy
+            }
+        }
+    }
+
+    fn begin_install(&mut self, transfer_id: u64, applied: EntryId, wal: &mut Wal) {
+        tracing::info!("receiving a snapshot of {} at index {}", self.shard, applied.index);
+        if self.install.is_none() {
+            TableState::Applied(self.applied).store(&self.table);
+        }
+        self.reset_log(EntryId::default());
+        self.write_record(LogChange::Discard, wal);
+        let phase = Phase::Discarding { position: self.recorded_position };
+        self.install = Some(Install { transfer_id, applied, phase });
+    }
+
+    /// Replaces the log by an empty one that follows `applied`.
+    fn reset_log(&mut self, applied: EntryId) {
+        let state = HardState { commit_index: applied.index, ..self.get_hard_state() };
+        let mut raft = create_raft(self.raft.id, GroupLog::new(applied), state, applied.index);
+        raft.leader_id = self.raft.leader_id;
+        self.raft = raft;
+        self.applied = applied;
+        self.needs_load = false;
+        self.unsynced_appends.clear();
+        (self.checkpointed_index, self.checkpointing_index) = (applied.index, None);
+    }
+
+    pub(super) fn continue_install(&mut self, durable_position: u64) {
+        if let Some(Install { phase, .. }) = &mut self.install
+            && matches!(*phase, Phase::Discarding { position } if position <= durable_position)
+        {
+            *phase = Phase::Receiving { page_count: 0 };
+            self.table.clear();
+            TableState::Partial.store(&self.table);
+        }
+    }
+
+    /// The last entry of a completely received snapshot that is not yet durable.
+    pub fn get_finishing_entry(&self) -> Option<EntryId> {
+        self.install.as_ref().filter(|install| install.phase == Phase::Finishing).map(|install| install.applied)
+    }
+
+    /// Returns whether a snapshot was waiting for the checkpoint that has completed.
+    pub(super) fn complete_install(&mut self) -> bool {
+        let Some(applied) = self.get_finishing_entry() else { return false };
+        self.reset_log(applied);
+        (self.install, self.needs_load) = (None, true);
+        true
+    }
+
+    /// Prepares for a leader that sends its log from the start. Returns false if that is not possible yet.
+    pub(super) fn abort_install(&mut self) -> bool {
+        if self.install.take_if(|install| matches!(install.phase, Phase::Receiving { .. })).is_some() {
+            self.table.clear();
+            self.needs_load = true;
+        }
+        self.install.is_none()
+    }
+}

@@ -1,0 +1,389 @@
+//! One replica of one shard.
+//!
+//! The Raft id of a replica is 1 plus its rank in `Layout::get_replicas`. The group drives `raft::Raft` directly instead
+//! of through `RawNode`, which applies an entry only when it is durable locally, and delays every message of a follower
+//! until the end of the current write.
+
+mod admission;
+mod barrier;
+mod install;
+mod leadership;
+mod log;
+mod retention;
+
+use std::collections::VecDeque;
+use std::mem;
+
+use admission::Admission;
+use bytes::Bytes;
+use install::Install;
+use leadership::{Follower, Leadership};
+pub use log::GroupLog;
+use pandofs_engine::Table;
+use pandofs_transport::{REPLICA_COUNT, ShardId};
+use raft::eraftpb::{self, MessageType};
+use raft::{INVALID_ID, Raft, StateRole};
+pub use retention::{get_replicated_keys, load_applied_entry};
+
+use crate::message::{Body, Entry, EntryId, Message, NUMBER_LIMIT};
+use crate::peers::Peers;
+use crate::transfer::Transfer;
+use crate::wal::{HardState, LogChange, Record, Wal};
+use crate::{ConsensusError, GroupStatus, NotLeader};
+
+const PREFERRED_ID: u64 = 1;
+/// A follower refuses votes for this long after a message from its leader, and a leader steps down after one to two
+/// times this long without a message from a follower.
+const LEASE_TICKS: usize = 6;
+/// The election timeout of each replica. Two ticks lie between them, because the ticks of two nodes are not in phase.
+const ELECTION_TICKS: [usize; REPLICA_COUNT] = [7, 9, 11];
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+const MAX_INFLIGHT_APPEND_COUNT: usize = 64;
+
+/// A call of the state machine.
+pub enum Event {
+    Load,
+    Apply(Bytes),
+    StartLeading(u64),
+    StopLeading,
+}
+
+pub struct Group {
+    pub shard: ShardId,
+    /// The node index of each replica, by rank.
+    replicas: [u16; REPLICA_COUNT],
+    raft: Raft<GroupLog>,
+    table: Table,
+    applied: EntryId,
+    needs_load: bool,
+    /// Whether the last turn left committed entries unapplied.
+    pub has_backlog: bool,
+    /// The state in the last record of this group, and that record's log position.
+    recorded_state: HardState,
+    recorded_position: u64,
+    /// For each record with entries that is not yet durable: its log position and last entry.
+    unsynced_appends: VecDeque<(u64, EntryId)>,
+    /// Messages that are not part of Raft, with the Raft ids of their receivers.
+    outbox: Vec<(u64, Message)>,
+    admission: Admission,
+    /// False until both peers have had the opportunity to report that this node's disk is old.
+    is_started: bool,
+    has_seen_leader: bool,
+    leadership: Option<Leadership>,
+    /// By rank. Meaningful while Raft is the leader.
+    followers: [Follower; REPLICA_COUNT],
+    install: Option<Install>,
+    /// The applied index in the last completed checkpoint, and in the one that is in progress.
+    checkpointed_index: u64,
+    checkpointing_index: Option<u64>,
+    /// The last value that a leader reported.
+    replicated_index: u64,
+    pub is_fetching: bool,
+}
+
+fn get_rank(id: u64) -> usize {
+    id as usize - 1
+}
+
+fn create_raft(id: u64, log: GroupLog, state: HardState, applied_index: u64) -> Raft<GroupLog> {
+    let config = raft::Config {
+        id,
+        heartbeat_tick: 1,
+        election_tick: LEASE_TICKS,
+        // A range of one value keeps the crate's unseeded generator from having any effect.
+        min_election_tick: ELECTION_TICKS[get_rank(id)],
+        max_election_tick: ELECTION_TICKS[get_rank(id)] + 1,
+        max_size_per_msg: MAX_APPEND_BYTES,
+        max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
+        check_quorum: true,
+        pre_vote: true,
+        // The commit index travels with the next append or heartbeat.
+        skip_bcast_commit: true,
+        ..Default::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    let mut raft = Raft::new(&config, log, &logger).expect("the configuration is valid");
+    (raft.term, raft.vote) = (state.term, state.vote);
+    raft.raft_log.committed = state.commit_index.max(applied_index);
+    raft.raft_log.applied = applied_index;
+    raft
+}
+
+impl Group {
+    /// `log` is the result of the replay, and `applied` that of [`load_applied_entry`].
+    pub fn recover(
+        shard: ShardId,
+        replicas: [u16; REPLICA_COUNT],
+        rank: usize,
+        (table, applied, mut log): (Table, EntryId, GroupLog),
+        wal: &mut Wal,
+    ) -> Result<Self, ConsensusError> {
+        let report_gap = |index| {
+            ConsensusError::Damaged(format!(
+                "the table of {shard} ends at index {}, and the log lacks the entries from there to index {index}",
+                applied.index
+            ))
+        };
+        if log.get_base_index() > applied.index {
+            return Err(report_gap(log.get_base_index()));
+        }
+        let recorded_state = wal.get_state(shard);
+        let mut state = recorded_state;
+        if applied.term > state.term {
+            (state.term, state.vote) = (applied.term, INVALID_ID);
+        }
+        let has_stale_entries =
+            !log.attach_table(applied) && !mem::replace(&mut log, GroupLog::new(applied)).is_empty();
+        let mut group = Self {
+            shard,
+            replicas,
+            raft: create_raft(rank as u64 + 1, log, state, applied.index),
+            table,
+            applied,
+            needs_load: true,
+            has_backlog: false,
+            recorded_state,
+            recorded_position: 0,
+            unsynced_appends: VecDeque::new(),
+            outbox: Vec::new(),
+            admission: if state.is_voter { Admission::Voter } else { Admission::default() },
+            is_started: false,
+            has_seen_leader: false,
+            leadership: None,
+            followers: Default::default(),
+            install: None,
+            checkpointed_index: applied.index,
+            checkpointing_index: None,
+            replicated_index: 0,
+            is_fetching: false,
+        };
+        if state.commit_index > group.get_last_entry().index {
+            return Err(report_gap(state.commit_index));
+        }
+        if has_stale_entries {
+            group.write_record(LogChange::Discard, wal);
+        }
+        Ok(group)
+    }
+
+    pub fn get_log(&self) -> &GroupLog {
+        self.raft.store()
+    }
+
+    fn get_last_entry(&self) -> EntryId {
+        EntryId { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    }
+
+    fn list_peer_ids(&self) -> impl Iterator<Item = u64> + use<> {
+        let own_id = self.raft.id;
+        (1..=REPLICA_COUNT as u64).filter(move |&id| id != own_id)
+    }
+
+    fn find_peer_id(&self, node_index: u16) -> Option<u64> {
+        self.list_peer_ids().find(|&id| self.replicas[get_rank(id)] == node_index)
+    }
+
+    fn is_raft_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    /// Whether the replica processes Raft messages and snapshots.
+    fn is_participating(&self) -> bool {
+        self.is_started && !matches!(self.admission, Admission::Querying { .. })
+    }
+
+    fn can_campaign(&self) -> bool {
+        self.is_started && self.is_voter() && self.install.is_none()
+    }
+
+    pub fn get_leader_index(&self) -> Option<u16> {
+        (self.raft.leader_id != INVALID_ID).then(|| self.replicas[get_rank(self.raft.leader_id)])
+    }
+
+    fn get_not_leader_error(&self) -> NotLeader {
+        NotLeader { leader_index: self.get_leader_index() }
+    }
+
+    pub fn has_unapplied_entries(&self) -> bool {
+        self.raft.raft_log.applied < self.raft.raft_log.committed
+    }
+
+    pub fn get_status(&self) -> GroupStatus {
+        GroupStatus {
+            shard: self.shard,
+            term: self.raft.term,
+            leader_index: self.get_leader_index(),
+            is_leading: self.is_accepting_proposals(),
+            is_voter: self.is_voter(),
+            last_index: self.raft.raft_log.last_index(),
+            commit_index: self.raft.raft_log.committed,
+            applied_index: self.applied.index,
+        }
+    }
+
+    fn send_message(&mut self, to: u64, term: u64, body: Body) {
+        self.outbox.push((to, Message { shard: self.shard, term, body }));
+    }
+
+    fn step_raft(&mut self, message: eraftpb::Message) {
+        self.raft.step(message).expect("only proposals can fail");
+        self.has_seen_leader |= self.raft.leader_id != INVALID_ID;
+    }
+
+    /// Lets the preferred replica of a group that has just started skip its election timeout. A pre-vote disturbs no
+    /// existing leader.
+    fn campaign_at_start(&mut self) {
+        if self.raft.id == PREFERRED_ID
+            && !self.has_seen_leader
+            && self.can_campaign()
+            && self.raft.state != StateRole::Candidate
+        {
+            self.step_raft(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
+        }
+    }
+
+    pub fn start_if_ready(&mut self, peers: &Peers) {
+        if !self.is_started && self.list_peer_ids().all(|id| peers.was_consulted(self.replicas[get_rank(id)])) {
+            self.is_started = true;
+            self.campaign_at_start();
+        }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.query_peers();
+        if self.can_campaign() {
+            self.raft.tick();
+            self.campaign_at_start();
+        } else {
+            self.raft.election_elapsed += 1;
+        }
+        self.tick_leadership();
+    }
+
+    /// The peer has restarted, perhaps with another disk, so nothing that it acknowledged earlier counts any more.
+    pub fn handle_new_session(&mut self, node_index: u16) {
+        let Some(id) = self.find_peer_id(node_index) else { return };
+        self.raft.msgs.retain(|message| message.to != id);
+        self.outbox.retain(|(to, _)| *to != id);
+        if self.is_raft_leader() {
+            self.reset_follower(id);
+            self.raft.send_append(id);
+        }
+        self.query_peers();
+    }
+
+    pub fn handle_message(&mut self, node_index: u16, message: Message) {
+        let Some(from) = self.find_peer_id(node_index).filter(|_| message.term < NUMBER_LIMIT) else { return };
+        let (term, log) = (message.term, &self.raft.raft_log);
+        let (last_index, is_durable) = (log.last_index(), log.persisted == log.last_index());
+        match message.body {
+            Body::LastEntryRequest => return self.answer_query(from),
+            Body::LastEntryReply { last } => return self.handle_query_reply(from, term, last),
+            _ if !self.is_participating() => return,
+            Body::BarrierRequest { round } if self.is_voter() && term >= self.raft.term => {
+                return self.send_message(from, term, Body::BarrierReply { round });
+            }
+            Body::BarrierReply { round } => return self.handle_barrier_reply(term, round),
+            Body::VoteRequest { .. } if !self.is_voter() => return,
+            Body::TimeoutNow if !self.can_campaign() => return,
+            // Raft asserts that a new leader's log is durable, and that a follower has only the leader's entries.
+            Body::VoteReply { is_pre_vote: false, is_granted: true } if !is_durable => return,
+            Body::AppendAccepted { index } if index > last_index => return,
+            Body::Append { previous, .. } if previous.index == 0 && term >= self.raft.term && !self.abort_install() => {
+                return;
+            }
+            Body::Heartbeat { replicated_index, .. } => self.replicated_index = replicated_index,
+            Body::HeartbeatReply { can_lead } => self.followers[get_rank(from)].handle_heartbeat_reply(can_lead),
+            _ => {}
+        }
+        let Some(mut message) = message.into_raft(from) else { return };
+        if message.msg_type == MessageType::MsgHeartbeat && message.commit > last_index {
+            // The heartbeat was sent before this replica discarded its log for a snapshot.
+            message.commit = 0;
+        }
+        self.step_raft(message);
+    }
+
+    fn get_hard_state(&self) -> HardState {
+        let raft = &self.raft;
+        HardState { term: raft.term, vote: raft.vote, commit_index: raft.raft_log.committed, is_voter: self.is_voter() }
+    }
+
+    fn write_record(&mut self, change: LogChange, wal: &mut Wal) {
+        self.recorded_state = self.get_hard_state();
+        self.recorded_position = wal.append_record(Record { shard: self.shard, state: self.recorded_state, change });
+    }
+
+    fn write_entries(&mut self, first_index: u64, entries: Vec<Entry>, wal: &mut Wal) {
+        self.raft.mut_store().append_entries(first_index, &entries, wal.get_current_segment());
+        self.write_record(LogChange::Append { first_index, entries }, wal);
+    }
+
+    pub fn handle_durable_position(&mut self, durable_position: u64) {
+        while let Some((_, last)) = self.unsynced_appends.pop_front_if(|(position, _)| *position <= durable_position) {
+            self.raft.on_persist_entries(last.index, last.term);
+        }
+        self.continue_install(durable_position);
+    }
+
+    /// Moves the changes since the last turn to `wal`, the messages to `peers`, and new snapshots to `transfers`.
+    pub fn flush_output(&mut self, wal: &mut Wal, peers: &mut Peers, transfers: &mut Vec<Transfer>) {
+        self.flush_leadership();
+        self.promote_if_caught_up();
+        let unstable = self.raft.raft_log.unstable_entries();
+        if let Some(first) = unstable.first() {
+            let last = self.get_last_entry();
+            self.write_entries(first.index, unstable.iter().map(Entry::from_raft).collect(), wal);
+            self.raft.raft_log.stable_entries(last.index, last.term);
+            self.unsynced_appends.push_back((self.recorded_position, last));
+        } else if (HardState { commit_index: self.recorded_state.commit_index, ..self.get_hard_state() })
+            != self.recorded_state
+        {
+            self.write_record(LogChange::None, wal);
+        }
+
+        let mut raft_messages = mem::take(&mut self.raft.msgs);
+        for message in raft_messages.drain(..) {
+            if message.msg_type == MessageType::MsgSnapshot {
+                transfers.extend(self.start_transfer(message.to));
+            } else {
+                let converted = Message::from_raft(self.shard, &message, self.get_replicated_index(), self.can_lead());
+                self.outbox.push((message.to, converted));
+            }
+        }
+        self.raft.msgs = raft_messages;
+        for (to, message) in self.outbox.drain(..) {
+            let position = if message.requires_durability() { self.recorded_position } else { 0 };
+            peers.queue_message(self.replicas[get_rank(to)], message, position, wal.durable_position);
+        }
+    }
+
+    /// The next call of the state machine, which the caller makes before it uses this group again. `may_apply` is valid
+    /// only after [`Self::flush_output`].
+    pub fn take_event(&mut self, may_apply: bool) -> Option<Event> {
+        if let Some(event) = self.update_leadership() {
+            return Some(event);
+        }
+        if mem::take(&mut self.needs_load) {
+            return Some(Event::Load);
+        }
+        self.has_backlog = self.has_unapplied_entries();
+        if !may_apply || !self.has_backlog {
+            return None;
+        }
+        let index = self.applied.index + 1;
+        let Entry { term, data } = self.get_log().get_entry(index).expect("unapplied entries are in memory");
+        self.applied = EntryId { term, index };
+        self.raft.raft_log.applied = index;
+        if let Some(leadership) = &mut self.leadership {
+            leadership.unapplied_bytes -= data.len() as u64;
+        }
+        Some(Event::Apply(data))
+    }
+
+    /// Steps down, because the node has failed.
+    pub fn stop(&mut self) -> Option<Event> {
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+        self.update_leadership()
+    }
+}

@@ -1,0 +1,261 @@
+//! The wire format: one version byte, then a [`Packet`] on `Service::Raft` or a [`Call`] or its reply on
+//! `Service::RaftTransfer`.
+//!
+//! A message names neither its sender nor its receiver: the sender is the authenticated caller. The messages of the
+//! `raft` crate that must not come from the network (proposals, read index requests, configuration changes) have no
+//! encoding, and no peer's bytes reach its `protobuf` parser.
+
+use bytes::Bytes;
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_transport::ShardId;
+use raft::CAMPAIGN_TRANSFER;
+use raft::eraftpb::{self, MessageType};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const WIRE_VERSION: u8 = 1;
+/// Terms, indexes and log positions from the network are below this value, so arithmetic on them cannot overflow.
+pub const NUMBER_LIMIT: u64 = 1 << 62;
+
+pub fn encode_versioned<T: Serialize>(value: &T) -> Bytes {
+    encode(&(WIRE_VERSION, value))
+}
+
+pub fn decode_versioned<T: DeserializeOwned>(payload: &[u8]) -> Option<T> {
+    let (&version, body) = payload.split_first()?;
+    if version != WIRE_VERSION {
+        tracing::warn!("a peer sent consensus wire version {version}, but only version {WIRE_VERSION} is supported");
+        return None;
+    }
+    decode(body).ok()
+}
+
+/// Identifies an entry. Of two logs, the one whose last entry is greater is more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl EntryId {
+    /// Only the start of a log has index 0 or term 0.
+    pub fn is_valid(self) -> bool {
+        (self.index == 0) == (self.term == 0) && self.index.max(self.term) < NUMBER_LIMIT
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: u64,
+    pub data: Bytes,
+}
+
+impl Entry {
+    pub fn from_raft(entry: &eraftpb::Entry) -> Self {
+        Self { term: entry.term, data: entry.data.clone() }
+    }
+
+    pub fn into_raft(self, index: u64) -> eraftpb::Entry {
+        eraftpb::Entry { index, term: self.term, data: self.data, ..Default::default() }
+    }
+}
+
+/// The messages of one turn for one peer.
+#[derive(Serialize, Deserialize)]
+pub struct Packet {
+    pub sender_session: u64,
+    pub receiver_session: u64,
+    /// The sender's durable log position.
+    pub position: u64,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub shard: ShardId,
+    pub term: u64,
+    pub body: Body,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VoteKind {
+    PreVote,
+    Election,
+    /// An election at the leader's request, which overrides the lease of that leader.
+    Transfer,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Body {
+    Append {
+        previous: EntryId,
+        commit_index: u64,
+        entries: Vec<Entry>,
+    },
+    AppendAccepted {
+        index: u64,
+    },
+    AppendRejected {
+        index: u64,
+        hint: EntryId,
+    },
+    Heartbeat {
+        commit_index: u64,
+        /// No replica needs the entries up to this index.
+        replicated_index: u64,
+    },
+    HeartbeatReply {
+        can_lead: bool,
+    },
+    VoteRequest {
+        kind: VoteKind,
+        last: EntryId,
+    },
+    VoteReply {
+        is_pre_vote: bool,
+        is_granted: bool,
+    },
+    TimeoutNow,
+    BarrierRequest {
+        round: u64,
+    },
+    /// Has the term of its request.
+    BarrierReply {
+        round: u64,
+    },
+    LastEntryRequest,
+    LastEntryReply {
+        last: EntryId,
+    },
+}
+
+impl Message {
+    /// Whether the message asserts that the sender's term, vote or entries are durable.
+    pub fn requires_durability(&self) -> bool {
+        matches!(self.body, Body::AppendAccepted { .. } | Body::VoteRequest { .. } | Body::VoteReply { .. })
+    }
+
+    pub fn get_entry_bytes(&self) -> usize {
+        match &self.body {
+            Body::Append { entries, .. } => entries.iter().map(|entry| entry.data.len()).sum(),
+            _ => 0,
+        }
+    }
+
+    /// `replicated_index` and `can_lead` are the fields that heartbeats and their replies have in addition to Raft's.
+    pub fn from_raft(shard: ShardId, message: &eraftpb::Message, replicated_index: u64, can_lead: bool) -> Self {
+        let &eraftpb::Message { index, log_term, commit: commit_index, reject, .. } = message;
+        let entry = EntryId { term: log_term, index };
+        let body = match message.msg_type {
+            MessageType::MsgAppend => {
+                let entries = message.entries.iter().map(Entry::from_raft).collect();
+                Body::Append { previous: entry, commit_index, entries }
+            }
+            MessageType::MsgAppendResponse if reject => {
+                Body::AppendRejected { index, hint: EntryId { term: log_term, index: message.reject_hint } }
+            }
+            MessageType::MsgAppendResponse => Body::AppendAccepted { index },
+            MessageType::MsgHeartbeat => Body::Heartbeat { commit_index, replicated_index },
+            MessageType::MsgHeartbeatResponse => Body::HeartbeatReply { can_lead },
+            MessageType::MsgRequestPreVote => Body::VoteRequest { kind: VoteKind::PreVote, last: entry },
+            MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => {
+                Body::VoteRequest { kind: VoteKind::Transfer, last: entry }
+            }
+            MessageType::MsgRequestVote => Body::VoteRequest { kind: VoteKind::Election, last: entry },
+            MessageType::MsgRequestPreVoteResponse => Body::VoteReply { is_pre_vote: true, is_granted: !reject },
+            MessageType::MsgRequestVoteResponse => Body::VoteReply { is_pre_vote: false, is_granted: !reject },
+            MessageType::MsgTimeoutNow => Body::TimeoutNow,
+            other => unreachable!("Raft emitted a message of type {other:?}"),
+        };
+        Self { shard, term: message.term, body }
+    }
+
+    /// `None` if the message is not part of Raft, or is malformed. Raft treats term 0 as a local message.
+    pub fn into_raft(self, from: u64) -> Option<eraftpb::Message> {
+        let mut message = eraftpb::Message { from, term: self.term, ..Default::default() };
+        message.msg_type = match self.body {
+            Body::Append { previous, commit_index, entries } => {
+                let terms = entries.iter().map(|entry| entry.term);
+                if !previous.is_valid()
+                    || !std::iter::once(previous.term.max(1)).chain(terms).chain([self.term]).is_sorted()
+                {
+                    return None;
+                }
+                (message.index, message.log_term, message.commit) = (previous.index, previous.term, commit_index);
+                let indexed_entries = entries.into_iter().zip(previous.index + 1..);
+                message.entries = indexed_entries.map(|(entry, index)| entry.into_raft(index)).collect();
+                MessageType::MsgAppend
+            }
+            Body::AppendAccepted { index } => {
+                message.index = index;
+                MessageType::MsgAppendResponse
+            }
+            Body::AppendRejected { index, hint } if hint.index < NUMBER_LIMIT => {
+                (message.index, message.reject) = (index, true);
+                (message.reject_hint, message.log_term) = (hint.index, hint.term);
+                MessageType::MsgAppendResponse
+            }
+            Body::Heartbeat { commit_index, .. } => {
+                message.commit = commit_index;
+                MessageType::MsgHeartbeat
+            }
+            Body::HeartbeatReply { .. } => MessageType::MsgHeartbeatResponse,
+            Body::VoteRequest { kind, last } => {
+                (message.index, message.log_term) = (last.index, last.term);
+                if kind == VoteKind::Transfer {
+                    message.context = CAMPAIGN_TRANSFER.into();
+                }
+                if kind == VoteKind::PreVote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
+            }
+            Body::VoteReply { is_pre_vote, is_granted } => {
+                message.reject = !is_granted;
+                if is_pre_vote { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
+            }
+            Body::TimeoutNow => MessageType::MsgTimeoutNow,
+            _ => return None,
+        };
+        (self.term != 0).then_some(message)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// The reply is a [`GreetingReply`].
+    Greeting { session: u64 },
+    /// The reply is a [`SnapshotReply`].
+    Snapshot(SnapshotRequest),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct GreetingReply {
+    pub session: u64,
+    /// The highest log position that the caller is known to have made durable.
+    pub caller_position: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SnapshotRequest {
+    pub shard: ShardId,
+    /// The sender's term.
+    pub term: u64,
+    pub transfer_id: u64,
+    pub step: SnapshotStep,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum SnapshotStep {
+    Begin { applied: EntryId },
+    Page { page_index: u64, rows: Vec<(Bytes, Bytes)> },
+    Finish { applied: EntryId },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotReply {
+    /// Send the next step.
+    Accepted,
+    /// Repeat this step later.
+    Busy,
+    /// The receiver has the snapshot's last entry.
+    Complete,
+    Refused,
+}

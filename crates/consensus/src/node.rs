@@ -1,0 +1,231 @@
+//! The state of all groups of a node. It is synchronous, and starts nothing by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use pandofs_engine::Database;
+use pandofs_runtime::disk::Disk;
+use pandofs_transport::{NodeId, ShardId, ShardRouter};
+
+use crate::group::{Group, GroupLog, load_applied_entry};
+use crate::message::{GreetingReply, NUMBER_LIMIT, Packet, SnapshotReply, SnapshotRequest};
+use crate::peers::{Peers, SessionChange};
+use crate::wal::{Wal, Written};
+use crate::{ConsensusError, ConsensusOptions, ConsensusStatus};
+
+/// Back-pressure starts at this multiple of `checkpoint_dirty_bytes`.
+const DIRTY_BYTES_FACTOR: u64 = 3;
+/// A reachable follower can lag by this multiple of `retained_log_bytes`, which must exceed what is written during a
+/// snapshot transfer.
+const CATCH_UP_FACTOR: u64 = 16;
+
+pub struct Node {
+    options: ConsensusOptions,
+    database: Rc<Database>,
+    /// In shard order.
+    pub groups: Vec<Group>,
+    pub wal: Wal,
+    pub peers: Peers,
+    /// The log position at the start of this process, until the disk turns out to be old.
+    recovered_position: Option<u64>,
+    /// Proposed bytes that are not yet applied.
+    pub unapplied_bytes: u64,
+    is_checkpointing: bool,
+    /// `Wal::written_bytes` and the current segment at the start of the last checkpoint.
+    checkpoint_written_bytes: u64,
+    checkpoint_segment: u64,
+    checkpoint_count: u64,
+    installed_snapshot_count: u64,
+    pub failure: Option<String>,
+}
+
+impl Node {
+    pub fn recover(
+        router: &ShardRouter,
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        database: Rc<Database>,
+        options: ConsensusOptions,
+    ) -> Result<Self, ConsensusError> {
+        let get_replicas = |shard| router.layout.get_replicas(node.site, shard).map(|replica| replica.index);
+        let mut recovered = BTreeMap::new();
+        for shard in router.layout.list_shards() {
+            if let Some(rank) = get_replicas(shard).iter().position(|&index| index == node.index) {
+                let table = database.get_table(shard);
+                let applied = load_applied_entry(shard, &table)?;
+                recovered.insert(shard, (rank, (table, applied, GroupLog::default())));
+            }
+        }
+        let mut wal = Wal::recover(disk, &options, |segment, record| {
+            if let Some((_, (_, applied, log))) = recovered.get_mut(&record.shard) {
+                log.replay_change(record.change, segment, applied.index);
+            }
+        })?;
+        let mut peer_indexes: BTreeSet<_> = recovered.keys().copied().flat_map(get_replicas).collect();
+        peer_indexes.remove(&node.index);
+        let recover_group = |(shard, (rank, state))| Group::recover(shard, get_replicas(shard), rank, state, &mut wal);
+        Ok(Self {
+            options,
+            database,
+            groups: recovered.into_iter().map(recover_group).collect::<Result<_, _>>()?,
+            peers: Peers::new(router.runtime.generate_random(), peer_indexes),
+            recovered_position: Some(wal.durable_position),
+            wal,
+            unapplied_bytes: 0,
+            is_checkpointing: false,
+            checkpoint_written_bytes: 0,
+            checkpoint_segment: 0,
+            checkpoint_count: 0,
+            installed_snapshot_count: 0,
+            failure: None,
+        })
+    }
+
+    fn find_group_index(&self, shard: ShardId) -> Option<usize> {
+        self.groups.binary_search_by_key(&shard, |group| group.shard).ok()
+    }
+
+    pub fn find_group(&mut self, shard: ShardId) -> Option<&mut Group> {
+        self.find_group_index(shard).map(|index| &mut self.groups[index])
+    }
+
+    fn get_entry_bytes(&self) -> u64 {
+        self.groups.iter().map(|group| group.get_log().cache_bytes).sum()
+    }
+
+    /// Whether the log and the checkpoints keep up with their input.
+    fn is_disk_keeping_up(&self) -> bool {
+        (self.database.get_dirty_bytes() as u64) < DIRTY_BYTES_FACTOR * self.options.checkpoint_dirty_bytes
+            && self.wal.buffered_bytes < 2 * self.options.max_uncommitted_bytes
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.unapplied_bytes < self.options.max_uncommitted_bytes && self.is_disk_keeping_up()
+    }
+
+    /// A follower that cannot keep up drops appends, which its leader repeats later.
+    pub fn handle_packet(&mut self, node_index: u16, packet: Packet) {
+        let is_current = self.peers.verify_session(node_index, packet.sender_session);
+        if !is_current || packet.receiver_session != self.peers.own_session || packet.position >= NUMBER_LIMIT {
+            return;
+        }
+        self.wal.observe_peer_position(node_index, packet.position);
+        let is_disk_keeping_up = self.is_disk_keeping_up();
+        for message in packet.messages {
+            let Some(group) = self.find_group_index(message.shard).map(|index| &mut self.groups[index]) else {
+                continue;
+            };
+            let is_overloaded = group.has_backlog
+                && group.get_log().cache_bytes > self.options.entry_cache_bytes + self.options.max_uncommitted_bytes;
+            if (is_disk_keeping_up && !is_overloaded) || message.get_entry_bytes() == 0 {
+                group.handle_message(node_index, message);
+            }
+        }
+    }
+
+    pub fn handle_greeting(&mut self, node_index: u16, session: u64) -> GreetingReply {
+        self.peers.verify_session(node_index, session);
+        GreetingReply { session: self.peers.own_session, caller_position: self.wal.get_peer_position(node_index) }
+    }
+
+    pub fn complete_greeting(&mut self, node_index: u16, reply: Option<GreetingReply>) {
+        let reply = reply.filter(|reply| reply.caller_position < NUMBER_LIMIT);
+        let change = self.peers.complete_greeting(node_index, reply.map(|reply| reply.session));
+        if let Some(GreetingReply { caller_position, .. }) = reply.filter(|_| change == SessionChange::First) {
+            if let Some(position) = self.recovered_position.take_if(|position| *position < caller_position) {
+                tracing::warn!(
+                    "the disk is empty or old: its log ends at position {position}, but node {node_index} has seen \
+                     position {caller_position}; this node catches up before it votes"
+                );
+                self.peers.replace_own_session();
+                self.groups.iter_mut().for_each(Group::revoke_admission);
+            }
+            // The next turn records the revocations in the same batch as the new position.
+            self.wal.advance_position(caller_position);
+        }
+        for group in &mut self.groups {
+            if change != SessionChange::Unchanged {
+                group.handle_new_session(node_index);
+            }
+            group.start_if_ready(&self.peers);
+        }
+    }
+
+    pub fn handle_snapshot_request(&mut self, node_index: u16, request: SnapshotRequest) -> SnapshotReply {
+        let Some(index) = self.find_group_index(request.shard) else { return SnapshotReply::Refused };
+        let has_capacity = self.is_disk_keeping_up();
+        self.groups[index].handle_snapshot_request(node_index, request, has_capacity, &mut self.wal)
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.peers.retry_greetings();
+        self.groups.iter_mut().for_each(Group::handle_tick);
+    }
+
+    pub fn complete_write(&mut self, written: Written) {
+        self.wal.complete_write(written);
+        self.peers.release_messages(self.wal.durable_position);
+        for group in &mut self.groups {
+            group.handle_durable_position(self.wal.durable_position);
+        }
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        !self.is_checkpointing
+            && (self.database.get_dirty_bytes() as u64 >= self.options.checkpoint_dirty_bytes
+                || self.wal.written_bytes - self.checkpoint_written_bytes >= self.options.checkpoint_log_bytes
+                || self.groups.iter().any(|group| group.get_finishing_entry().is_some()))
+    }
+
+    /// Starts a checkpoint if one is due. The caller passes its success to [`Self::complete_checkpoint`].
+    pub fn start_checkpoint(&mut self) -> Option<impl Future<Output = std::io::Result<()>> + use<>> {
+        if !self.is_checkpoint_due() {
+            return None;
+        }
+        // Entries are stale if they precede both the previous checkpoint and a whole checkpoint interval of log.
+        let stale_segment = self.checkpoint_segment.min(self.wal.find_suffix_start(self.options.checkpoint_log_bytes));
+        for group in &mut self.groups {
+            group.prepare_checkpoint(stale_segment, &mut self.wal);
+        }
+        self.is_checkpointing = true;
+        (self.checkpoint_written_bytes, self.checkpoint_segment) =
+            (self.wal.written_bytes, self.wal.get_current_segment());
+        Some(self.database.write_checkpoint())
+    }
+
+    pub fn complete_checkpoint(&mut self) {
+        self.is_checkpointing = false;
+        self.checkpoint_count += 1;
+        for group in &mut self.groups {
+            self.installed_snapshot_count += u64::from(group.complete_checkpoint());
+        }
+    }
+
+    pub fn trim_log(&mut self) {
+        let first_segment = self.wal.find_suffix_start(self.options.retained_log_bytes);
+        let first_catch_up_segment = self.wal.find_suffix_start(CATCH_UP_FACTOR * self.options.retained_log_bytes);
+        let needed = self.groups.iter_mut().filter_map(|group| group.trim_log(first_segment, first_catch_up_segment));
+        self.wal.trim_segments(needed.fold(self.wal.get_current_segment(), u64::min));
+    }
+
+    /// Releases the memory of the entries that a turn has applied.
+    pub fn release_entries(&mut self) {
+        let limit = self.options.entry_cache_bytes;
+        let group_limit = if self.get_entry_bytes() > limit { limit / self.groups.len() as u64 } else { limit };
+        self.groups.iter_mut().for_each(|group| group.evict_entries(group_limit));
+        self.unapplied_bytes = self.groups.iter().map(Group::get_unapplied_bytes).sum();
+    }
+
+    pub fn get_status(&self) -> ConsensusStatus {
+        ConsensusStatus {
+            groups: self.groups.iter().map(Group::get_status).collect(),
+            log_bytes: self.wal.get_byte_count(),
+            entry_bytes: self.get_entry_bytes(),
+            sync_count: self.wal.sync_count,
+            checkpoint_count: self.checkpoint_count,
+            installed_snapshot_count: self.installed_snapshot_count,
+            failure: self.failure.clone(),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The nodes that share a group with this one.
+//!
+//! **Sessions.** Each process has a random session number, and a packet is accepted only if it has the current numbers
+//! of both ends. A node learns a peer's number only from the reply to its own greeting, and has one greeting
+//! outstanding at a time, so it never returns to an earlier process of that peer.
+//!
+//! **Old disks.** Each packet carries the sender's durable log position. The receiver keeps the highest one, writes it
+//! to its own log within a tick, and returns it in the reply to a greeting. A process sends no packet to a peer before
+//! that reply, so a position above the one that it recovered proves that its disk has lost writes.
+//!
+//! This detects every rollback to a point before the last packet that some peer remembers, provided that the peer is
+//! reached before the node restarts again with a log that has grown past that position. A group waits for the first
+//! greeting of both its peers to succeed or fail, but no longer: if the only peer that remembers the lost writes is
+//! unreachable, the node takes part until that peer returns. A rollback of all nodes together is not detected.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use crate::message::{Body, Message, Packet};
+
+/// A packet exceeds this many bytes of entries only if it holds a single message.
+const MAX_PACKET_ENTRY_BYTES: usize = 8 << 20;
+
+#[derive(Default)]
+struct Peer {
+    node_index: u16,
+    session: Option<u64>,
+    needs_greeting: bool,
+    is_greeting: bool,
+    was_consulted: bool,
+    outbox: Vec<Message>,
+    /// Messages with the log positions that must be durable before they are sent.
+    held_messages: VecDeque<(u64, Message)>,
+}
+
+impl Peer {
+    /// Of consecutive acknowledgements in one group and term, only the highest is sent.
+    fn push_message(&mut self, message: Message) {
+        if let Body::AppendAccepted { index } = message.body
+            && let Some(previous) = self.outbox.iter_mut().rfind(|previous| previous.shard == message.shard)
+            && let Body::AppendAccepted { index: previous_index } = &mut previous.body
+            && previous.term == message.term
+        {
+            *previous_index = index.max(*previous_index);
+        } else {
+            self.outbox.push(message);
+        }
+    }
+
+    fn clear_messages(&mut self) {
+        self.outbox.clear();
+        self.held_messages.clear();
+    }
+}
+
+/// How the reply to a greeting relates to the previous one.
+#[derive(PartialEq, Eq)]
+pub enum SessionChange {
+    First,
+    Replaced,
+    Unchanged,
+}
+
+pub struct Peers {
+    pub own_session: u64,
+    peers: Vec<Peer>,
+}
+
+impl Peers {
+    pub fn new(own_session: u64, node_indexes: impl IntoIterator<Item = u16>) -> Self {
+        let create_peer = |node_index| Peer { node_index, needs_greeting: true, ..Peer::default() };
+        Self { own_session, peers: node_indexes.into_iter().map(create_peer).collect() }
+    }
+
+    fn find_peer(&mut self, node_index: u16) -> Option<&mut Peer> {
+        self.peers.iter_mut().find(|peer| peer.node_index == node_index)
+    }
+
+    /// Whether a greeting to the peer has succeeded or failed.
+    pub fn was_consulted(&self, node_index: u16) -> bool {
+        self.peers.iter().any(|peer| peer.node_index == node_index && peer.was_consulted)
+    }
+
+    /// Makes the peers treat this process as a new one.
+    pub fn replace_own_session(&mut self) {
+        self.own_session = self.own_session.wrapping_add(1);
+        self.peers.iter_mut().for_each(Peer::clear_messages);
+    }
+
+    /// Returns whether `session` is the peer's current one, and schedules a greeting if it is not.
+    pub fn verify_session(&mut self, node_index: u16, session: u64) -> bool {
+        let Some(peer) = self.find_peer(node_index) else { return false };
+        peer.needs_greeting |= peer.session != Some(session);
+        peer.session == Some(session)
+    }
+
+    pub fn retry_greetings(&mut self) {
+        for peer in &mut self.peers {
+            peer.needs_greeting |= peer.session.is_none();
+        }
+    }
+
+    /// A peer to greet now. The caller passes the outcome to [`Self::complete_greeting`].
+    pub fn start_greeting(&mut self) -> Option<u16> {
+        let peer = self.peers.iter_mut().find(|peer| peer.needs_greeting && !peer.is_greeting)?;
+        (peer.needs_greeting, peer.is_greeting) = (false, true);
+        Some(peer.node_index)
+    }
+
+    pub fn complete_greeting(&mut self, node_index: u16, session: Option<u64>) -> SessionChange {
+        let peer = self.find_peer(node_index).expect("only peers are greeted");
+        (peer.is_greeting, peer.was_consulted) = (false, true);
+        if session.is_none() || session == peer.session {
+            return SessionChange::Unchanged;
+        }
+        peer.clear_messages();
+        if mem::replace(&mut peer.session, session).is_none() { SessionChange::First } else { SessionChange::Replaced }
+    }
+
+    /// Queues `message` for the first packet after `required_position` is durable. Without a session it is dropped.
+    pub fn queue_message(&mut self, node_index: u16, message: Message, required_position: u64, durable_position: u64) {
+        match self.find_peer(node_index).filter(|peer| peer.session.is_some()) {
+            Some(peer) if required_position > durable_position => {
+                peer.held_messages.push_back((required_position, message))
+            }
+            Some(peer) => peer.push_message(message),
+            None => {}
+        }
+    }
+
+    pub fn release_messages(&mut self, durable_position: u64) {
+        for peer in &mut self.peers {
+            for _ in 0..peer.held_messages.len() {
+                match peer.held_messages.pop_front() {
+                    Some((position, message)) if position <= durable_position => peer.push_message(message),
+                    held => peer.held_messages.extend(held),
+                }
+            }
+        }
+    }
+
+    /// Passes the queued messages to `send`. With `include_idle`, a peer without messages receives an empty packet.
+    pub fn send_packets(&mut self, position: u64, include_idle: bool, mut send: impl FnMut(u16, &Packet)) {
+        for peer in self.peers.iter_mut().filter(|peer| include_idle || !peer.outbox.is_empty()) {
+            let Some(receiver_session) = peer.session else { continue };
+            let mut packet =
+                Packet { sender_session: self.own_session, receiver_session, position, messages: Vec::new() };
+            let mut entry_bytes = 0;
+            for message in peer.outbox.drain(..) {
+                entry_bytes += message.get_entry_bytes();
+                if entry_bytes > MAX_PACKET_ENTRY_BYTES && !packet.messages.is_empty() {
+                    send(peer.node_index, &packet);
+                    packet.messages.clear();
+                    entry_bytes = message.get_entry_bytes();
+                }
+                packet.messages.push(message);
+            }
+            send(peer.node_index, &packet);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The stored format of the log.
+//!
+//! A segment file is a sequence of frames, one per write. A frame starts at a multiple of 512 bytes, so no write
+//! touches a sector that holds an earlier frame. Its header consists of little-endian integers:
+//!
+//! | Bytes | Field |
+//! |---|---|
+//! | 4 | Magic number |
+//! | 4 | Format version |
+//! | 8 | Segment number, which distinguishes the frame from the remains of the file's previous use |
+//! | 8 | Offset of the frame in the file, which distinguishes it from a frame inside a payload |
+//! | 8 | Payload length |
+//! | 4 | CRC-32 of the payload |
+//! | 4 | CRC-32 of the preceding header bytes |
+//!
+//! The payload is a [`Batch`].
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::{Buf, BufMut};
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::disk::File;
+use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::message::Entry;
+
+pub const FORMAT_VERSION: u32 = 1;
+pub const ALIGNMENT: usize = 512;
+pub const HEADER_BYTES: usize = 40;
+const MAGIC: u32 = u32::from_le_bytes(*b"PFWL");
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Numbers the batches consecutively, across segments.
+    pub sequence: u64,
+    /// Earlier segments are no longer part of the log.
+    pub first_segment: u64,
+    /// The log position of this node after the batch.
+    pub position: u64,
+    /// The highest log position that each peer has reported, by node index.
+    pub peer_positions: BTreeMap<u16, u64>,
+    /// The first batch of a segment has a record for every group.
+    pub records: Vec<Record>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub shard: ShardId,
+    pub state: HardState,
+    pub change: LogChange,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    pub term: u64,
+    /// A Raft id, or 0.
+    pub vote: u64,
+    /// A lower bound: a change of the commit index alone is not written.
+    pub commit_index: u64,
+    pub is_voter: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogChange {
+    None,
+    /// Replaces the entries from `first_index` on.
+    Append {
+        first_index: u64,
+        entries: Vec<Entry>,
+    },
+    /// Removes all entries.
+    Discard,
+}
+
+pub struct Header {
+    pub version: u32,
+    pub segment: u64,
+    payload_length: u64,
+    payload_checksum: u32,
+}
+
+impl Header {
+    /// The intact header at `offset` of `contents`, if there is one.
+    pub fn parse(contents: &[u8], offset: usize) -> Option<Self> {
+        let mut fields = contents.get(offset..)?.get(..HEADER_BYTES)?;
+        let checked_bytes = &fields[..HEADER_BYTES - size_of::<u32>()];
+        if fields.get_u32_le() != MAGIC {
+            return None;
+        }
+        let (version, segment, stored_offset) = (fields.get_u32_le(), fields.get_u64_le(), fields.get_u64_le());
+        let header =
+            Self { version, segment, payload_length: fields.get_u64_le(), payload_checksum: fields.get_u32_le() };
+        (fields.get_u32_le() == crc32fast::hash(checked_bytes) && stored_offset == offset as u64).then_some(header)
+    }
+}
+
+pub fn encode_frame(segment: u64, offset: u64, batch: &Batch) -> Vec<u8> {
+    let payload = encode(batch);
+    let frame_length = (HEADER_BYTES + payload.len()).next_multiple_of(ALIGNMENT);
+    let mut frame = Vec::with_capacity(frame_length);
+    frame.put_u32_le(MAGIC);
+    frame.put_u32_le(FORMAT_VERSION);
+    frame.put_u64_le(segment);
+    frame.put_u64_le(offset);
+    frame.put_u64_le(payload.len() as u64);
+    frame.put_u32_le(crc32fast::hash(&payload));
+    frame.put_u32_le(crc32fast::hash(&frame));
+    frame.put_slice(&payload);
+    frame.resize(frame_length, 0);
+    frame
+}
+
+/// Yields the batches of one segment, up to the first frame that is not intact.
+pub struct FrameReader {
+    contents: Vec<u8>,
+    segment: u64,
+    /// The offset of the next frame.
+    pub offset: usize,
+}
+
+impl FrameReader {
+    pub fn read_segment(file: &dyn File, segment: u64) -> io::Result<Self> {
+        let mut contents = vec![0; file.get_length()? as usize];
+        file.read_at(&mut contents, 0)?;
+        Ok(Self { contents, segment, offset: 0 })
+    }
+
+    /// The offset of an intact header after the next frame that belongs to this segment or a later one. A frame is
+    /// written only when its predecessor is durable, so such a header proves that the next frame was once intact.
+    pub fn find_later_frame(&self) -> Option<usize> {
+        let is_later = |&offset: &usize| {
+            Header::parse(&self.contents, offset).is_some_and(|header| header.segment >= self.segment)
+        };
+        (self.offset + ALIGNMENT..self.contents.len()).step_by(ALIGNMENT).find(is_later)
+    }
+}
+
+impl Iterator for FrameReader {
+    type Item = Batch;
+
+    fn next(&mut self) -> Option<Batch> {
+        let header = Header::parse(&self.contents, self.offset).filter(|header| header.segment == self.segment)?;
+        let payload = self.contents[self.offset + HEADER_BYTES..].get(..header.payload_length as usize)?;
+        if crc32fast::hash(payload) != header.payload_checksum {
+            return None;
+        }
+        let batch = decode(payload).ok()?;
+        self.offset += (HEADER_BYTES + payload.len()).next_multiple_of(ALIGNMENT);
+        Some(batch)
+    }
+}

@@ -1,0 +1,199 @@
+//! The write-ahead log that all groups of a node share.
+//!
+//! Records accumulate in memory while at most one batch is being written. The *position* of the log counts its
+//! records. The log is a range of consecutively numbered segments, each in a file `log-N` whose name carries no
+//! meaning: a trimmed segment's file is overwritten by a later segment, because `fdatasync` is faster when it need not
+//! allocate blocks. A file is reused or removed only after a batch that excludes its segment is durable.
+
+mod frame;
+mod recovery;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::mem;
+use std::sync::Arc;
+
+use frame::{Batch, FrameReader, encode_frame};
+pub use frame::{HardState, LogChange, Record};
+use pandofs_runtime::disk::{Disk, File};
+use pandofs_transport::ShardId;
+
+const FILE_PREFIX: &str = "log-";
+
+fn format_file_name(file_number: u64) -> String {
+    format!("{FILE_PREFIX}{file_number}")
+}
+
+struct Segment {
+    number: u64,
+    file_number: u64,
+    byte_count: u64,
+}
+
+pub struct Wal {
+    disk: Arc<dyn Disk>,
+    segment_bytes: u64,
+    max_spare_file_count: usize,
+    /// Oldest first, up to the one that is being written.
+    segments: VecDeque<Segment>,
+    spare_file_numbers: Vec<u64>,
+    next_file_number: u64,
+    /// The file of the last segment, once it has a frame.
+    open_file: Option<Arc<dyn File>>,
+    /// The next batch to write, and its segment.
+    batch: Batch,
+    batch_segment: u64,
+    /// The latest state of each group, for the first batch of a segment.
+    states: BTreeMap<ShardId, HardState>,
+    is_metadata_changed: bool,
+    is_writing: bool,
+    pub durable_position: u64,
+    /// The entry data of the next batch.
+    pub buffered_bytes: u64,
+    /// All frames that were recovered or written by this process.
+    pub written_bytes: u64,
+    pub sync_count: u64,
+}
+
+impl Wal {
+    /// Returns the position that must be durable for `record` to be durable.
+    pub fn append_record(&mut self, record: Record) -> u64 {
+        if let LogChange::Append { entries, .. } = &record.change {
+            self.buffered_bytes += entries.iter().map(|entry| entry.data.len() as u64).sum::<u64>();
+        }
+        self.states.insert(record.shard, record.state);
+        self.batch.records.push(record);
+        self.batch.position += 1;
+        self.batch.position
+    }
+
+    /// The segment that receives the records that are appended now.
+    pub fn get_current_segment(&self) -> u64 {
+        self.batch_segment
+    }
+
+    pub fn get_state(&self, shard: ShardId) -> HardState {
+        self.states.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// Continues to count records from `position`, if that is ahead.
+    pub fn advance_position(&mut self, position: u64) {
+        self.is_metadata_changed |= position > self.batch.position;
+        self.batch.position = self.batch.position.max(position);
+    }
+
+    pub fn get_peer_position(&self, node_index: u16) -> u64 {
+        self.batch.peer_positions.get(&node_index).copied().unwrap_or(0)
+    }
+
+    pub fn observe_peer_position(&mut self, node_index: u16, position: u64) {
+        if position > self.get_peer_position(node_index) {
+            self.batch.peer_positions.insert(node_index, position);
+            self.is_metadata_changed = true;
+        }
+    }
+
+    /// Excludes the segments before `first_segment` from the log, atomically with the next batch.
+    pub fn trim_segments(&mut self, first_segment: u64) {
+        self.is_metadata_changed |= first_segment > self.batch.first_segment;
+        self.batch.first_segment = self.batch.first_segment.max(first_segment);
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.byte_count).sum()
+    }
+
+    /// The first segment of the longest suffix of the log that has at most `byte_count` bytes.
+    pub fn find_suffix_start(&self, byte_count: u64) -> u64 {
+        let mut total = 0;
+        let excluded = self.segments.iter().rev().find(|segment| {
+            total += segment.byte_count;
+            total > byte_count
+        });
+        excluded.map_or(0, |segment| segment.number + 1)
+    }
+
+    /// The next write, if none is in progress and there are records. With `include_metadata`, changed positions or
+    /// trimming also cause a write. The caller passes its result to [`Self::complete_write`].
+    pub fn start_write(&mut self, include_metadata: bool) -> Option<impl FnOnce() -> io::Result<Written> + use<>> {
+        if self.is_writing || (self.batch.records.is_empty() && !(include_metadata && self.is_metadata_changed)) {
+            return None;
+        }
+        let mut is_new_file = false;
+        if self.segments.back().is_none_or(|segment| segment.number != self.batch_segment) {
+            is_new_file = self.start_segment();
+        }
+        let excess_count = self.spare_file_numbers.len().saturating_sub(self.max_spare_file_count);
+        let excess_file_numbers: Vec<_> = self.spare_file_numbers.drain(..excess_count).collect();
+        let &Segment { number: segment, file_number, byte_count: offset } = self.segments.back()?;
+        if offset + mem::take(&mut self.buffered_bytes) >= self.segment_bytes {
+            self.batch_segment += 1;
+        }
+        let records = mem::take(&mut self.batch.records);
+        let batch = Batch { records, ..self.batch.clone() };
+        self.batch.sequence += 1;
+        (self.is_writing, self.is_metadata_changed) = (true, false);
+
+        let (disk, open_file) = (self.disk.clone(), self.open_file.take());
+        Some(move || {
+            let file = open_file.map_or_else(|| disk.open_file(&format_file_name(file_number)), Ok)?;
+            let frame = encode_frame(segment, offset, &batch);
+            file.write_at(&frame, offset)?;
+            file.sync_data()?;
+            if is_new_file {
+                disk.sync_directory()?;
+            }
+            for file_number in excess_file_numbers {
+                disk.remove_file(&format_file_name(file_number))?;
+            }
+            let Batch { position, first_segment, .. } = batch;
+            Ok(Written { file, byte_count: frame.len() as u64, position, first_segment })
+        })
+    }
+
+    /// Returns whether the segment's file has yet to be created.
+    fn start_segment(&mut self) -> bool {
+        let spare_file_number = self.spare_file_numbers.pop();
+        let file_number = spare_file_number.unwrap_or(self.next_file_number);
+        self.next_file_number = self.next_file_number.max(file_number + 1);
+        self.segments.push_back(Segment { number: self.batch_segment, file_number, byte_count: 0 });
+        self.open_file = None;
+        let records = self.states.iter().map(|(&shard, &state)| Record { shard, state, change: LogChange::None });
+        self.batch.records.extend(records);
+        spare_file_number.is_none()
+    }
+
+    pub fn complete_write(&mut self, written: Written) {
+        self.segments.back_mut().expect("a write has a segment").byte_count += written.byte_count;
+        while let Some(trimmed) = self.segments.pop_front_if(|segment| segment.number < written.first_segment) {
+            self.spare_file_numbers.push(trimmed.file_number);
+        }
+        self.open_file = Some(written.file);
+        self.durable_position = written.position;
+        self.written_bytes += written.byte_count;
+        self.sync_count += 1;
+        self.is_writing = false;
+    }
+
+    /// A blocking job that reads the records of `shard` in `segment`. It returns fewer records if the segment is
+    /// damaged, or is trimmed in the meantime.
+    pub fn prepare_read(&self, segment: u64, shard: ShardId) -> impl FnOnce() -> io::Result<Vec<Record>> + use<> {
+        let file_number = self.segments.iter().find(|live| live.number == segment).map(|live| live.file_number);
+        let disk = self.disk.clone();
+        move || {
+            let file = disk.open_file(&format_file_name(file_number.ok_or(io::ErrorKind::NotFound)?))?;
+            let records = FrameReader::read_segment(&*file, segment)?.flat_map(|batch| batch.records);
+            Ok(records.filter(|record| record.shard == shard).collect())
+        }
+    }
+}
+
+/// The result of a durable write.
+pub struct Written {
+    file: Arc<dyn File>,
+    byte_count: u64,
+    position: u64,
+    first_segment: u64,
+}

@@ -1,0 +1,100 @@
+use bytes::Bytes;
+use pandofs_sim::SimulatedDisk;
+
+use super::frame::{ALIGNMENT, HEADER_BYTES};
+use super::*;
+use crate::message::Entry;
+use crate::{ConsensusError, ConsensusOptions};
+
+/// With [`write_entry`], a segment has three frames of 1,024 bytes.
+const FRAME_BYTES: u64 = 2 * ALIGNMENT as u64;
+
+/// The log, and the indexes of its entries.
+fn recover_log(disk: &SimulatedDisk) -> Result<(Wal, Vec<u64>), ConsensusError> {
+    let options = ConsensusOptions { segment_bytes: 2500, checkpoint_log_bytes: 0, ..ConsensusOptions::default() };
+    let mut indexes = Vec::new();
+    let wal = Wal::recover(disk.to_shared(), &options, |_, record| {
+        if let LogChange::Append { first_index, .. } = record.change {
+            indexes.push(first_index);
+        }
+    })?;
+    Ok((wal, indexes))
+}
+
+fn write_entry(wal: &mut Wal, index: u64) {
+    let entries = vec![Entry { term: 1, data: Bytes::from(vec![7; 800]) }];
+    let state = HardState { term: index, ..HardState::default() };
+    wal.append_record(Record { shard: ShardId(1), state, change: LogChange::Append { first_index: index, entries } });
+    let written = wal.start_write(false).unwrap()().unwrap();
+    wal.complete_write(written);
+}
+
+/// Entries 0 to 8, in the files `log-0` to `log-2`.
+fn create_three_segments() -> SimulatedDisk {
+    let disk = SimulatedDisk::new(1);
+    let (mut wal, _) = recover_log(&disk).unwrap();
+    (0..9).for_each(|index| write_entry(&mut wal, index));
+    disk
+}
+
+#[test]
+fn trimmed_files_are_reused_and_their_frames_are_ignored() {
+    let disk = SimulatedDisk::new(1);
+    let (mut wal, _) = recover_log(&disk).unwrap();
+    wal.append_record(Record {
+        shard: ShardId(2),
+        state: HardState { vote: 3, ..HardState::default() },
+        change: LogChange::None,
+    });
+    for index in 0..100 {
+        wal.trim_segments(wal.get_current_segment().saturating_sub(1));
+        write_entry(&mut wal, index);
+    }
+    disk.lose_power();
+    assert_eq!(disk.list_files().unwrap().len(), 3);
+    let (wal, indexes) = recover_log(&disk).unwrap();
+    assert_eq!(indexes, [96, 97, 98, 99]);
+    assert_eq!((wal.get_state(ShardId(1)).term, wal.get_state(ShardId(2)).vote, wal.durable_position), (99, 3, 101));
+}
+
+#[test]
+fn an_invalid_last_frame_ends_the_log_and_any_other_is_damage() {
+    for frame_index in 0..9 {
+        for offset in [0, 9, 30, HEADER_BYTES as u64 + 1, 700] {
+            let disk = create_three_segments();
+            disk.corrupt_byte(&format_file_name(frame_index / 3), frame_index % 3 * FRAME_BYTES + offset).unwrap();
+            match recover_log(&disk) {
+                Ok((mut wal, indexes)) if frame_index == 8 => {
+                    assert!(indexes.into_iter().eq(0..8));
+                    write_entry(&mut wal, 8);
+                    assert!(recover_log(&disk).unwrap().1.into_iter().eq(0..9));
+                }
+                Err(ConsensusError::Damaged(_)) if frame_index < 8 => {}
+                result => panic!("frame {frame_index}, offset {offset}: {:?}", result.map(|(_, indexes)| indexes)),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_missing_segment_is_damage() {
+    for file_number in 0..2 {
+        let disk = create_three_segments();
+        disk.remove_file(&format_file_name(file_number)).unwrap();
+        let error = recover_log(&disk).err().unwrap().to_string();
+        assert!(error.contains(&format!("segment {file_number} is missing")), "{error}");
+    }
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    let disk = create_three_segments();
+    let file = disk.open_file(&format_file_name(2)).unwrap();
+    let mut header = [0; HEADER_BYTES];
+    file.read_at(&mut header, 0).unwrap();
+    header[4] += 1;
+    let checksum = crc32fast::hash(&header[..HEADER_BYTES - 4]);
+    header[HEADER_BYTES - 4..].copy_from_slice(&checksum.to_le_bytes());
+    file.write_at(&header, 0).unwrap();
+    assert!(matches!(recover_log(&disk), Err(ConsensusError::UnsupportedVersion { version: 2, .. })));
+}

@@ -1,0 +1,7 @@
+//! Tests of whole sites on the deterministic simulator.
+
+mod cluster;
+mod machine;
+mod random_faults;
+mod recovery;
+mod replication;

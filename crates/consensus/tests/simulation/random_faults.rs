@@ -1,0 +1,99 @@
+//! Random faults under load. `Machine` checks the invariants at every callback and barrier.
+//!
+//! `PANDOFS_SEEDS=FIRST..END` selects other seeds.
+
+use pandofs_consensus::ConsensusOptions;
+use pandofs_sim::{LinkConditions, Simulation};
+
+use crate::cluster::{Cluster, create_tiny_options, from_millis, get_node_id};
+
+#[derive(Debug, Default, PartialEq, Eq)]
+struct Outcome {
+    command_count: usize,
+    snapshot_count: u64,
+    trace_digest: u64,
+}
+
+async fn inject_fault(cluster: &mut Cluster<'_>) {
+    let (simulation, node_count) = (cluster.simulation, cluster.storages.len());
+    let generate_index = || simulation.generate_random_below(node_count as u64) as usize;
+    let index = generate_index();
+    match simulation.generate_random_below(16) {
+        0 | 1 => cluster.cut_power(index),
+        2 => cluster.kill_node(index),
+        3 => (0..node_count).for_each(|index| cluster.cut_power(index)),
+        4 => simulation.isolate_node(get_node_id(index)),
+        5 => simulation.block_link(get_node_id(index), get_node_id(generate_index())),
+        6 if cluster.is_running(index) => {
+            cluster.get_process(index).pause();
+            simulation.sleep(from_millis(simulation.generate_random_below(2000))).await;
+            cluster.get_process(index).resume();
+        }
+        7 if cluster.is_running(index) => {
+            cluster.get_process(index).set_blocking_delay(from_millis(1 << simulation.generate_random_below(8)));
+        }
+        // A site tolerates the loss of one disk at a time. The delay makes the promotions to voter durable.
+        8 | 9 if cluster.are_all_voters() => {
+            simulation.sleep(from_millis(300)).await;
+            cluster.wipe_node(index);
+            cluster.start_node(index);
+        }
+        10 | 11 => simulation.heal_network(),
+        _ => cluster.start_stopped_nodes(),
+    }
+}
+
+fn run_seed(seed: u64) -> Outcome {
+    Simulation::run(seed, async |simulation| {
+        let options = ConsensusOptions {
+            retained_log_bytes: 8 << (10 + 2 * simulation.generate_random_below(4)),
+            ..create_tiny_options()
+        };
+        let mut cluster = Cluster::new(simulation, if seed % 4 == 3 { 5 } else { 3 }, 3, options);
+        cluster.load_bytes.set(200);
+        cluster.load_interval.set(from_millis(10));
+        cluster.start_stopped_nodes();
+        let probability = [0.0, 0.01, 0.1][(seed % 3) as usize];
+        simulation.set_lan_conditions(LinkConditions {
+            loss_probability: probability,
+            duplication_probability: probability,
+            reordering_probability: probability,
+            ..LinkConditions::LAN
+        });
+        for _ in 0..50 {
+            let maximum_millis = [20, 300, 2000][simulation.generate_random_below(3) as usize];
+            simulation.sleep(from_millis(simulation.generate_random_below(maximum_millis))).await;
+            inject_fault(&mut cluster).await;
+        }
+        simulation.heal_network();
+        simulation.set_lan_conditions(LinkConditions::LAN);
+        cluster.start_stopped_nodes();
+        cluster.load_bytes.set(0);
+        cluster.check_convergence().await;
+        Outcome {
+            command_count: cluster.history.borrow().commands.values().map(Vec::len).sum(),
+            snapshot_count: (0..3).map(|index| cluster.get_status(index).installed_snapshot_count).sum(),
+            trace_digest: simulation.get_trace_digest(),
+        }
+    })
+}
+
+#[test]
+fn replicas_apply_one_history_under_random_faults() {
+    let seeds = std::env::var("PANDOFS_SEEDS").unwrap_or("0..60".into());
+    let (first, end) = seeds.split_once("..").expect("PANDOFS_SEEDS has the form FIRST..END");
+    let (mut command_count, mut snapshot_count) = (0, 0);
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        let outcome = run_seed(seed);
+        command_count += outcome.command_count;
+        snapshot_count += outcome.snapshot_count;
+    }
+    println!("{command_count} commands, {snapshot_count} snapshots in the last processes");
+    assert!(command_count > 0 && snapshot_count > 0);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(run_seed(2), run_seed(2));
+}

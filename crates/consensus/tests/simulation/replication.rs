@@ -1,0 +1,250 @@
+//! Commits, elections, barriers and resource bounds. All durations are in virtual time.
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use pandofs_consensus::{ConsensusOptions, NotLeader};
+use pandofs_sim::Simulation;
+use pandofs_transport::{CallError, Service};
+
+use crate::cluster::{Cluster, SHARD, create_tiny_options, from_millis, get_node_id};
+
+#[test]
+fn new_and_restarted_sites_elect_before_the_election_timeout() {
+    for seed in 0..10 {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::new(simulation, 3, 8, ConsensusOptions::default());
+            for _ in 0..2 {
+                cluster.start_stopped_nodes();
+                let count_leaders =
+                    |index| cluster.get_status(index).groups.iter().filter(|group| group.is_leading).count();
+                simulation.wait_until(from_millis(400), || (0..3).all(|index| count_leaders(index) == 3)).await;
+                cluster.check_convergence().await;
+                (0..3).for_each(|index| cluster.cut_power(index));
+            }
+        });
+    }
+}
+
+#[test]
+fn proposals_of_one_turn_share_an_entry_and_a_sync() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        simulation.sleep(from_millis(500)).await;
+        let before = cluster.get_status(1);
+        for _ in 0..1000 {
+            assert!(cluster.get_machine(0).propose_command(SHARD, 300));
+        }
+        simulation.sleep(from_millis(10_000)).await;
+        cluster.check_convergence().await;
+        let after = cluster.get_status(1);
+        assert_eq!(after.groups[0].last_index, before.groups[0].last_index + 1);
+        // The entry, then the new positions of each peer. Commit indexes and idle time cost no write.
+        assert!(after.sync_count - before.sync_count <= 3);
+        assert_eq!(after.entry_bytes, 0);
+    });
+}
+
+#[test]
+fn large_commands_replicate_between_small_ones() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        for byte_count in [100, 9 << 20, 100, 5 << 20, 3 << 20, 100] {
+            assert!(cluster.get_machine(0).propose_command(SHARD, byte_count));
+        }
+        cluster.commit_command(0, 100).await;
+        (0..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_stopped_nodes();
+        cluster.check_convergence().await;
+        assert!(cluster.get_command_count() >= 8);
+    });
+}
+
+#[test]
+fn a_follower_refuses_proposals_and_names_the_leader() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        let (consensus, expected) = (&cluster.get_machine(1).consensus, Err(NotLeader { leader_index: Some(0) }));
+        assert_eq!(consensus.propose(SHARD, Bytes::new()), expected);
+        assert_eq!(consensus.confirm_leadership(SHARD).await, expected);
+    });
+}
+
+#[test]
+fn an_entry_commits_exactly_when_two_disks_have_it() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        cluster.get_process(0).set_blocking_delay(from_millis(1_000_000_000));
+        let count = cluster.get_command_count();
+        cluster.commit_command(0, 100).await;
+        assert_eq!(cluster.get_command_count(), count + 1);
+
+        cluster.get_process(1).set_blocking_delay(from_millis(1_000_000_000));
+        assert!(cluster.get_machine(0).propose_command(SHARD, 100));
+        simulation.sleep(from_millis(1000)).await;
+        assert_eq!(cluster.get_command_count(), count + 1);
+        assert!(cluster.get_machine(0).check_barrier(SHARD).await, "a barrier needs no disk");
+    });
+}
+
+#[test]
+fn writes_resume_after_a_leader_dies_and_leadership_returns_without_loss() {
+    for seed in 0..20 {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            cluster.load_bytes.set(100);
+            simulation.sleep(from_millis(simulation.generate_random_below(300))).await;
+            cluster.cut_power(0);
+            simulation
+                .wait_until(from_millis(1200), || (1..3).any(|index| cluster.get_group_status(index).is_leading))
+                .await;
+            cluster.start_node(0);
+            simulation.wait_until(from_millis(2000), || cluster.get_group_status(0).is_leading).await;
+            cluster.load_bytes.set(0);
+            cluster.check_convergence().await;
+            assert_eq!(cluster.history.borrow().abandoned_count, 0);
+        });
+    }
+}
+
+#[test]
+fn short_stalls_and_a_partitioned_follower_cause_no_election() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        let terms = cluster.history.borrow().last_terms.clone();
+        cluster.load_bytes.set(100);
+        for _ in 0..100 {
+            let process = cluster.get_process(simulation.generate_random_below(3) as usize);
+            process.pause();
+            simulation.sleep(from_millis(300)).await;
+            process.resume();
+            simulation.sleep(from_millis(5)).await;
+        }
+        assert_eq!(cluster.history.borrow().last_terms, terms);
+
+        simulation.isolate_node(get_node_id(1));
+        simulation.sleep(from_millis(5000)).await;
+        simulation.heal_network();
+        simulation.sleep(from_millis(2000)).await;
+        assert_eq!(cluster.get_group_status(1).term, terms[&SHARD]);
+    });
+}
+
+#[test]
+fn nothing_commits_with_two_nodes_down() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        let count = cluster.get_command_count();
+        cluster.cut_power(1);
+        cluster.cut_power(2);
+        assert!(cluster.get_machine(0).propose_command(SHARD, 100));
+        assert!(!cluster.get_machine(0).check_barrier(SHARD).await);
+        cluster.run_load(100, from_millis(10_000)).await;
+        assert_eq!(cluster.get_command_count(), count);
+        assert!(!cluster.get_group_status(0).is_leading);
+
+        cluster.start_node(2);
+        cluster.commit_command(0, 100).await;
+        assert!(cluster.get_command_count() > count);
+    });
+}
+
+#[test]
+fn a_barrier_fails_on_a_deposed_leader() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        let machine = cluster.get_machine(0);
+        assert!(
+            join_all((0..100).map(|_| machine.check_barrier(SHARD))).await.into_iter().all(|has_passed| has_passed)
+        );
+        cluster.get_process(0).pause();
+        simulation.isolate_node(get_node_id(0));
+        cluster.commit_command(1, 100).await;
+        assert!(cluster.get_group_status(0).is_leading);
+        simulation.heal_network();
+        cluster.get_process(0).resume();
+        assert!(!machine.check_barrier(SHARD).await);
+    });
+}
+
+#[test]
+fn back_pressure_lasts_until_proposals_are_applied() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, create_tiny_options()).await;
+        let (machine, count) = (cluster.get_machine(0), cluster.get_command_count());
+        assert!(machine.consensus.wait_for_capacity().now_or_never().is_some());
+        assert!(machine.propose_command(SHARD, 100_000));
+        machine.consensus.wait_for_capacity().await;
+        assert_eq!(machine.get_command_count(SHARD), Some(count + 1));
+    });
+}
+
+#[test]
+fn log_and_memory_stay_bounded_while_a_follower_is_down() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, create_tiny_options()).await;
+        cluster.cut_power(2);
+        cluster.run_load(200, from_millis(30_000)).await;
+        let status = cluster.get_status(0);
+        assert!(
+            status.checkpoint_count > 20 && status.log_bytes < 128 << 10 && status.entry_bytes < 8 << 10,
+            "{status:?}"
+        );
+        assert!(cluster.storages[0].disk.to_shared().list_files().unwrap().len() < 30);
+    });
+}
+
+#[test]
+fn a_group_without_a_quorum_does_not_prevent_trimming() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::new(simulation, 5, 4, create_tiny_options());
+        cluster.start_stopped_nodes();
+        cluster.check_convergence().await;
+        cluster.cut_power(1);
+        cluster.cut_power(2);
+        assert!(cluster.get_machine(0).propose_command(SHARD, 100));
+        cluster.run_load(200, from_millis(30_000)).await;
+        let status = cluster.get_status(0);
+        assert!(status.groups[0].commit_index < status.groups[0].last_index);
+        assert!(status.checkpoint_count > 20 && status.log_bytes < 128 << 10, "{status:?}");
+        cluster.cut_power(0);
+        cluster.start_stopped_nodes();
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn a_disk_error_stops_the_node() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        cluster.storages[0].disk.set_capacity(0);
+        assert!(cluster.get_machine(0).propose_command(SHARD, 100_000));
+        assert!(cluster.get_machine(0).consensus.wait_for_failure().await.contains("cannot write the log"));
+        cluster.commit_command(1, 100).await;
+        assert!(!cluster.get_group_status(0).is_leading);
+        cluster.kill_node(0);
+        cluster.storages[0].disk.set_capacity(u64::MAX);
+        cluster.start_node(0);
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn malformed_input_is_rejected_without_a_panic() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        cluster.kill_node(2);
+        let network = simulation.start_node(get_node_id(2)).get_network();
+        let mut rejected_count = 0;
+        for length in 0..2000 {
+            let mut payload: Vec<u8> = (0..length % 24).map(|_| simulation.generate_random_below(4) as u8).collect();
+            payload.insert(0, 1 + u8::from(length % 100 == 0));
+            let service = if length % 2 == 0 { Service::Raft } else { Service::RaftTransfer };
+            let reply = network.call(get_node_id(0), service, payload.into(), from_millis(1000)).await;
+            rejected_count += u32::from(reply == Err(CallError::Rejected));
+        }
+        assert!(rejected_count > 1000);
+        cluster.start_node(2);
+        cluster.check_convergence().await;
+    });
+}

@@ -1,1 +1,44 @@
-//! The client library.
+//! The client library that mounts, commands and benchmarks share.
+//!
+//! A [`Client`] is single-threaded, runs any number of calls concurrently, and talks straight to the shard leaders of
+//! one site. A namespace call is saved when it returns; the data of a [`File`] when `sync` or `close` returns.
+//!
+//! ```no_run
+//! # use std::rc::Rc;
+//! # use pandofs_client::{Client, Credentials, Error, Inode};
+//! # use pandofs_transport::{ShardRouter, SiteId};
+//! # async fn run_example(router: Rc<ShardRouter>) -> Result<(), Error> {
+//! let client = Client::new(router, SiteId(0), Credentials::ROOT);
+//! let directory = client.create_directory(Inode::ROOT, b"results", 0o755).await?;
+//! client.create_file(directory.inode, b"timing.txt", 0o644, b"met\n").await?;
+//! assert_eq!(client.read_file(b"results/timing.txt").await?, "met\n");
+//! # Ok(())
+//! # }
+//! ```
+
+mod attributes;
+mod cache;
+mod client;
+mod commit;
+mod connection;
+mod entries;
+mod error;
+mod file;
+mod file_state;
+mod file_table;
+mod listing;
+mod paths;
+mod revival;
+mod site;
+mod slots;
+
+pub use client::Client;
+pub use error::Error;
+pub use file::{File, OpenOptions};
+pub use listing::Listing;
+pub use pandofs_chunks::ChunkError;
+pub use pandofs_protocol::{
+    AccessMask, AttributeChanges, Attributes, Conflict, ConflictKind, Credentials, DirectoryEntry,
+    Error as NamespaceError, FileKind, FileTime, Inode, NameHash, PathComponent, Rename, Statistics, TimeUpdate,
+    XattrMode, limits,
+};

@@ -1,0 +1,116 @@
+//! Calls on the attributes and extended attributes of an inode.
+//!
+//! Attributes that reach the application include this client's uncommitted writes, and are never older than its commits.
+
+use bytes::Bytes;
+use pandofs_protocol::Call;
+
+use crate::error::expect_reply;
+use crate::file_table::Epoch;
+use crate::{AccessMask, AttributeChanges, Attributes, Client, Error, Inode, TimeUpdate, XattrMode};
+
+impl Client {
+    pub async fn get_attributes(&self, inode: Inode) -> Result<Attributes, Error> {
+        match (
+            self.fetch_attributes(self.shared.files.resolve_inode(inode), true).await,
+            self.shared.files.get_state(inode),
+        ) {
+            (Ok(attributes), _) => Ok(Attributes { inode, ..attributes }),
+            // The record has been purged, but the file is still open.
+            (Err(error), Some(state)) if error.is_not_found() => {
+                Ok(Attributes { inode, link_count: 0, ..state.get_attributes() })
+            }
+            (Err(error), _) => Err(error),
+        }
+    }
+
+    pub(crate) async fn fetch_attributes(&self, inode: Inode, combine_partitions: bool) -> Result<Attributes, Error> {
+        loop {
+            let epoch = self.shared.files.get_epoch();
+            let reply = self.send_call(Call::GetAttributes { inode, combine_partitions }).await?;
+            if let Some(attributes) = self.observe_attributes(expect_reply!(reply, Attributes)?, epoch) {
+                return Ok(attributes);
+            }
+        }
+    }
+
+    /// Adds this client's writes to `attributes`, which were requested at `epoch`. Returns `None` if they may predate
+    /// one of its commits.
+    pub(crate) fn observe_attributes(&self, attributes: Attributes, epoch: Epoch) -> Option<Attributes> {
+        if attributes.is_split {
+            self.shared.connection.record_split(attributes.inode);
+        }
+        let is_superseded =
+            attributes.version.is_some() && self.shared.files.has_changed_since(attributes.inode, epoch);
+        match self.shared.files.get_state(attributes.inode) {
+            Some(state) => state.observe_attributes(attributes, is_superseded),
+            None => (!is_superseded).then_some(attributes),
+        }
+    }
+
+    /// Like [`Self::observe_attributes`], for the reply to a mutation, which has succeeded whatever happens next.
+    pub(crate) async fn complete_attributes(&self, attributes: Attributes, epoch: Epoch) -> Attributes {
+        match self.observe_attributes(attributes, epoch) {
+            Some(attributes) => attributes,
+            None => self.fetch_attributes(attributes.inode, true).await.unwrap_or(attributes),
+        }
+    }
+
+    /// Commits this client's writes to `inode` first. Committed later, they would reset the mtime and the set-id bits.
+    pub async fn set_attributes(&self, inode: Inode, changes: AttributeChanges) -> Result<Attributes, Error> {
+        if let Some(state) = self.shared.files.get_state(inode) {
+            let is_owner = self.credentials.is_root() || self.credentials.uid == state.get_attributes().uid;
+            // `tar` sets the mtime between the last write and the close. One commit does all three.
+            if let AttributeChanges { mode: None, uid: None, gid: None, atime: None, mtime } = changes
+                && let Some(TimeUpdate::At(mtime)) = mtime
+                && is_owner
+                && state.is_dirty()
+                && !state.is_unlinked.get()
+            {
+                state.record_edit(mtime);
+                self.commit_edits(&state).await?;
+                return Ok(Attributes { inode, ..state.get_attributes() });
+            }
+            self.commit_edits(&state).await?;
+        }
+        let epoch = self.shared.files.get_epoch();
+        let attributes = self.send_attribute_changes(self.shared.files.resolve_inode(inode), changes).await?;
+        if let (Some(state), Some(_)) = (self.shared.files.get_state(inode), changes.mtime) {
+            state.set_mtime(attributes.mtime);
+        }
+        Ok(Attributes { inode, ..self.complete_attributes(attributes, epoch).await })
+    }
+
+    pub(crate) async fn send_attribute_changes(
+        &self,
+        inode: Inode,
+        changes: AttributeChanges,
+    ) -> Result<Attributes, Error> {
+        expect_reply!(self.send_call(Call::SetAttributes { inode, changes }).await?, Attributes)
+    }
+
+    pub async fn check_access(&self, inode: Inode, mask: AccessMask) -> Result<(), Error> {
+        let inode = self.shared.files.resolve_inode(inode);
+        expect_reply!(self.send_call(Call::CheckAccess { inode, mask }).await?, Done)
+    }
+
+    pub async fn get_xattr(&self, inode: Inode, name: &[u8]) -> Result<Bytes, Error> {
+        let (inode, name) = (self.shared.files.resolve_inode(inode), Bytes::copy_from_slice(name));
+        expect_reply!(self.send_call(Call::GetXattr { inode, name }).await?, Xattr)
+    }
+
+    pub async fn list_xattrs(&self, inode: Inode) -> Result<Vec<Bytes>, Error> {
+        let inode = self.shared.files.resolve_inode(inode);
+        expect_reply!(self.send_call(Call::ListXattrs { inode }).await?, XattrNames)
+    }
+
+    pub async fn set_xattr(&self, inode: Inode, name: &[u8], value: Bytes, mode: XattrMode) -> Result<(), Error> {
+        let (inode, name) = (self.shared.files.resolve_inode(inode), Bytes::copy_from_slice(name));
+        expect_reply!(self.send_call(Call::SetXattr { inode, name, value, mode }).await?, Done)
+    }
+
+    pub async fn remove_xattr(&self, inode: Inode, name: &[u8]) -> Result<(), Error> {
+        let (inode, name) = (self.shared.files.resolve_inode(inode), Bytes::copy_from_slice(name));
+        expect_reply!(self.send_call(Call::RemoveXattr { inode, name }).await?, Done)
+    }
+}

@@ -1,0 +1,135 @@
+//! Moves the base of an open file: forward to its own edits by a commit, or to another writer's version by a refresh.
+//!
+//! A commit names the version that it replaces. If another client of this site has replaced that version first, the
+//! edits are applied to that client's version and committed again. This orders the writers of a site, and makes appends
+//! atomic across them. A commit whose outcome is unknown is resolved, with its request id, before the base moves again:
+//! applying its appends a second time would duplicate them.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_chunks::Manifest;
+use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, OpenFile};
+
+use crate::connection::{CALL_TIMEOUT, PendingCall};
+use crate::error::expect_reply;
+use crate::file_state::{EditMark, FileState};
+use crate::{AccessMask, Client, Error, Inode, TimeUpdate};
+
+/// The maximum delay before a stale commit is repeated grows by this much with each attempt.
+const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
+
+pub(crate) struct PendingCommit {
+    call: PendingCall,
+    manifest: Manifest,
+    mark: EditMark,
+}
+
+impl Client {
+    /// Saves all edits that were made before the call. After an error they are kept, and a later call can save them.
+    pub(crate) async fn commit_edits(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        if !state.is_dirty() {
+            return Ok(());
+        }
+        self.commit_locked(state, &mut *state.version_lock.lock().await).await
+    }
+
+    /// `unresolved` is the value that the version lock guards.
+    async fn commit_locked(&self, state: &Rc<FileState>, unresolved: &mut Option<PendingCommit>) -> Result<(), Error> {
+        let writer = self.with_credentials(state.writer.borrow().clone());
+        if unresolved.is_some() {
+            writer.send_commit(state, unresolved).await?;
+        }
+        let (runtime, mut deadline, mut attempt_count) = (self.get_runtime(), None, 0);
+        while state.is_dirty() {
+            if state.is_unlinked.get() {
+                // No version is needed, but the edits must not accumulate in memory.
+                if state.editor.needs_commit() {
+                    state.editor.mark_committed(state.editor.flush().await?);
+                }
+                break;
+            }
+            *unresolved = Some(writer.prepare_commit(state).await?);
+            if writer.send_commit(state, unresolved).await? {
+                break;
+            }
+            let now = runtime.get_monotonic_time();
+            if now >= *deadline.get_or_insert(now + CALL_TIMEOUT) {
+                return Err(Error::Contended);
+            }
+            if attempt_count > 0 {
+                runtime.sleep_with_jitter(REBASE_DELAY_STEP * attempt_count).await;
+            }
+            attempt_count += 1;
+        }
+        Ok(())
+    }
+
+    async fn prepare_commit(&self, state: &FileState) -> Result<PendingCommit, Error> {
+        let mark = state.get_last_edit();
+        let manifest = state.editor.flush().await?;
+        let call = Call::Commit(Commit {
+            inode: state.get_inode(),
+            base: state.get_base_version(),
+            content: NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::At(mark.mtime) },
+            rebase_on_remote: false,
+        });
+        Ok(PendingCommit { call: PendingCall::new(self.credentials.clone(), call), manifest, mark })
+    }
+
+    /// Returns whether the edits were saved. `unresolved` is cleared once the outcome is known.
+    async fn send_commit(&self, state: &Rc<FileState>, unresolved: &mut Option<PendingCommit>) -> Result<bool, Error> {
+        let Some(pending) = unresolved else { return Ok(false) };
+        let result = self.shared.connection.send_call(&mut pending.call).await;
+        let (manifest, mark) = (pending.manifest.clone(), pending.mark);
+        if !matches!(result, Err(Error::OutcomeUnknown { .. })) {
+            *unresolved = None;
+        }
+        match expect_reply!(result?, Commit)? {
+            CommitOutcome::Committed(attributes) => state.mark_committed(attributes, manifest, mark)?,
+            CommitOutcome::Stale { attributes, content } => {
+                state.rebase(attributes, content)?;
+                return Ok(false);
+            }
+            CommitOutcome::Deleted { is_local_unlink: true, .. } => {
+                state.is_unlinked.set(true);
+                return Ok(false);
+            }
+            CommitOutcome::Deleted { is_local_unlink: false, parent, name } => {
+                let content = NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::At(mark.mtime) };
+                let attributes = self.revive_file(state.get_attributes(), parent, &name, content).await?;
+                state.mark_committed(attributes, manifest, mark)?;
+                self.shared.files.insert_state(attributes.inode, state);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Moves `state` to the current version. If it must keep its own line instead, returns that version.
+    pub(crate) async fn refresh_state(
+        &self,
+        state: &Rc<FileState>,
+        mask: AccessMask,
+    ) -> Result<Option<OpenFile>, Error> {
+        let mut unresolved = state.version_lock.lock().await;
+        let mut current = self.fetch_file(state.get_inode(), mask, true).await?;
+        if current.content.version != state.get_base_version() && state.is_dirty() {
+            self.commit_locked(state, &mut unresolved).await?;
+            current = self.fetch_file(state.get_inode(), mask, true).await?;
+        }
+        state.is_outdated.set(false);
+        if current.content.version == state.get_base_version() {
+            return Ok(None);
+        }
+        let is_read_only = state.writer_count.get() == 0 && !state.is_dirty();
+        if state.is_unlinked.get() || !(is_read_only || current.content.version.origin == self.get_site()) {
+            return Ok(Some(current));
+        }
+        state.rebase(current.attributes, current.content)?;
+        Ok(None)
+    }
+
+    pub(crate) async fn fetch_file(&self, inode: Inode, mask: AccessMask, is_open: bool) -> Result<OpenFile, Error> {
+        expect_reply!(self.send_call(Call::Open { inode, mask, is_open }).await?, File)
+    }
+}

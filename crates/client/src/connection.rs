@@ -1,0 +1,152 @@
+//! Delivers a call to the leader of its shard, through redirects and leader changes.
+//!
+//! All attempts of a mutation carry one request id, so it takes effect at most once. If the timeout elapses, the error
+//! tells whether any attempt can have been executed.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_protocol::{Call, Redirect, Reply, Request, Response, ShardMap};
+use pandofs_runtime::SharedRuntime;
+use pandofs_transport::{REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId};
+use tokio::sync::Semaphore;
+
+use crate::cache::InodeCache;
+use crate::slots::{Slot, SlotPool};
+use crate::{Credentials, Error, Inode};
+
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
+/// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A call that starts this soon after another timed out on its shard gets only [`ATTEMPT_TIMEOUT`]. The kernel repeats
+/// a failed lookup at once, which would otherwise double the time until the application sees the refusal.
+const REPEATED_CALL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
+/// A rename can be redirected for each of its two parents, and then to the topology shard.
+const MAX_REDIRECT_COUNT: usize = 8;
+/// Further calls wait, which bounds the number of request slots.
+const MAX_CONCURRENT_CALLS: usize = 4096;
+const SPLIT_CACHE_GENERATION_SIZE: usize = 8192;
+
+/// The state of one call across its attempts.
+pub(crate) struct PendingCall {
+    request: Request,
+    slot: Option<Slot>,
+    needs_topology: bool,
+    may_have_executed: bool,
+}
+
+impl PendingCall {
+    pub fn new(credentials: Credentials, call: Call) -> Self {
+        let request = Request::new(credentials, None, call);
+        Self { request, slot: None, needs_topology: false, may_have_executed: false }
+    }
+
+    fn create_timeout_error(&self, shard: ShardId) -> Error {
+        match self.may_have_executed {
+            true => Error::OutcomeUnknown { shard },
+            false => Error::Unavailable { shard },
+        }
+    }
+}
+
+pub(crate) struct Connection {
+    pub router: Rc<ShardRouter>,
+    pub site: SiteId,
+    slots: Rc<SlotPool>,
+    permits: Semaphore,
+    split_directories: RefCell<InodeCache<()>>,
+    /// For each shard, the end of the last [`REPEATED_CALL_INTERVAL`].
+    unavailable_until: Vec<Cell<Duration>>,
+}
+
+impl Connection {
+    pub fn new(router: Rc<ShardRouter>, site: SiteId) -> Self {
+        Self {
+            site,
+            slots: SlotPool::new(router.runtime.generate_random()),
+            permits: Semaphore::new(MAX_CONCURRENT_CALLS),
+            split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
+            unavailable_until: router.layout.list_shards().map(|_| Cell::default()).collect(),
+            router,
+        }
+    }
+
+    pub fn get_runtime(&self) -> &SharedRuntime {
+        &self.router.runtime
+    }
+
+    pub fn record_split(&self, directory: Inode) {
+        self.split_directories.borrow_mut().insert(directory, ());
+    }
+
+    /// After [`Error::OutcomeUnknown`], `call` can be sent again to learn its outcome.
+    pub async fn send_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
+        let runtime = self.get_runtime();
+        let (start, mut shard) = (runtime.get_monotonic_time(), self.select_shard(call));
+        let is_repeated = start < self.unavailable_until[shard.to_index()].get();
+        let timeout = if is_repeated { ATTEMPT_TIMEOUT } else { CALL_TIMEOUT };
+        let Ok(_permit) = runtime.run_with_timeout(timeout, self.permits.acquire()).await else {
+            return Err(call.create_timeout_error(shard));
+        };
+        if call.request.call.is_mutation() {
+            call.request.request_id = Some(call.slot.get_or_insert_with(|| self.slots.acquire_slot(shard)).request_id);
+        }
+        for _ in 0..MAX_REDIRECT_COUNT {
+            match self.send_to_shard(call, shard, start + timeout).await? {
+                Some(Response::Reply(reply)) => return Ok(reply),
+                Some(Response::Error(error)) => return Err(error.into()),
+                Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
+                Some(Response::Redirect(Redirect::Topology)) => call.needs_topology = true,
+                None => {
+                    if !is_repeated {
+                        let end = runtime.get_monotonic_time() + REPEATED_CALL_INTERVAL;
+                        self.unavailable_until[shard.to_index()].set(end);
+                    }
+                    return Err(call.create_timeout_error(shard));
+                }
+            }
+            shard = self.select_shard(call);
+        }
+        Err(Error::UnexpectedReply)
+    }
+
+    fn select_shard(&self, call: &PendingCall) -> ShardId {
+        if call.needs_topology {
+            return ShardId::TOPOLOGY;
+        }
+        let is_split = |directory| self.split_directories.borrow_mut().get(directory).is_some();
+        call.request.call.get_shard(ShardMap::new(&self.router.layout), is_split)
+    }
+
+    /// Returns `None` if no leader has responded by `deadline`.
+    async fn send_to_shard(
+        &self,
+        call: &mut PendingCall,
+        shard: ShardId,
+        deadline: Duration,
+    ) -> Result<Option<Response>, Error> {
+        let runtime = self.get_runtime();
+        let (start, mut attempt_count) = (runtime.get_monotonic_time(), 0);
+        loop {
+            let now = runtime.get_monotonic_time();
+            if now >= deadline {
+                return Ok(None);
+            }
+            // The timeout grows with the elapsed time, so that a leader that is merely slow gets to reply.
+            let timeout = ATTEMPT_TIMEOUT.max((now - start) / 2).min(deadline - now);
+            match self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await {
+                Ok(response) => return Ok(Some(response)),
+                Err(RouteError::Rejected) if call.may_have_executed => return Ok(None),
+                Err(RouteError::Rejected) => return Err(Error::Rejected),
+                Err(RouteError::NoReply) => call.may_have_executed |= call.slot.is_some(),
+                Err(RouteError::NotLeader { .. }) => {}
+            }
+            attempt_count += 1;
+            if attempt_count % REPLICA_COUNT == 0 {
+                runtime.sleep_with_jitter(MAX_RETRY_DELAY).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Calls that look up, create, rename and remove directory entries.
+
+use bytes::Bytes;
+use pandofs_chunks::Manifest;
+use pandofs_protocol::{Call, Create, Entry, NewContent, NewFile, OpenFile, RemovedLink};
+
+use crate::error::expect_reply;
+use crate::{AccessMask, Attributes, Client, Error, FileKind, Inode, NamespaceError, Rename, TimeUpdate};
+
+/// How often a lookup is repeated if the entry's inode is deleted before its attributes are read.
+const MAX_LOOKUP_ATTEMPTS: usize = 64;
+
+/// What the last lookup of a directory returned.
+#[derive(Clone, Copy)]
+pub(crate) struct KnownDirectory {
+    attributes: Attributes,
+    parent: Inode,
+    /// The client's move count before the lookup. `parent` may be out of date if that has changed.
+    move_count: u64,
+}
+
+impl Client {
+    /// The link count and times of a split directory are incomplete here; [`Self::get_attributes`] combines them.
+    pub async fn lookup(&self, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
+        self.lookup_with_hint(parent, name, |_| None).await
+    }
+
+    /// Like [`Self::lookup`], but only the inode and kind of a directory are current. Its other attributes may be those
+    /// of an earlier call, which saves a round trip for each component of a path.
+    pub async fn lookup_component(&self, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
+        let move_count = self.shared.move_count.get();
+        let get_hint = |inode| self.shared.directories.borrow_mut().get(inode).map(|known| known.attributes);
+        let attributes = self.lookup_with_hint(parent, name, get_hint).await?;
+        if attributes.kind == FileKind::Directory {
+            let known = KnownDirectory { attributes, parent, move_count };
+            self.shared.directories.borrow_mut().insert(attributes.inode, known);
+        }
+        Ok(attributes)
+    }
+
+    /// The parent in which [`Self::lookup_component`] last found `directory`, or else its current one.
+    pub async fn get_parent(&self, directory: Inode) -> Result<Inode, Error> {
+        let known = self.shared.directories.borrow_mut().get(directory);
+        match known {
+            Some(known) if known.move_count == self.shared.move_count.get() => Ok(known.parent),
+            _ if directory == Inode::ROOT => Ok(Inode::ROOT),
+            _ => Ok(self.get_path(directory).await?.iter().nth_back(1).map_or(Inode::ROOT, |parent| parent.inode)),
+        }
+    }
+
+    async fn lookup_with_hint(
+        &self,
+        parent: Inode,
+        name: &[u8],
+        get_hint: impl Fn(Inode) -> Option<Attributes>,
+    ) -> Result<Attributes, Error> {
+        for _ in 0..MAX_LOOKUP_ATTEMPTS {
+            let epoch = self.shared.files.get_epoch();
+            let entry = self.lookup_entry(parent, name, false).await?;
+            let current = entry.attributes.and_then(|attributes| self.observe_attributes(attributes, epoch));
+            if let Some(attributes) = current.or_else(|| get_hint(entry.inode)) {
+                return Ok(attributes);
+            }
+            match self.fetch_attributes(entry.inode, false).await {
+                Ok(attributes) if attributes.link_count > 0 => return Ok(attributes),
+                Err(error) if !error.is_not_found() => return Err(error),
+                // A rename may have replaced the entry, in which case the name has existed throughout.
+                _ => {}
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    pub(crate) async fn lookup_entry(&self, parent: Inode, name: &[u8], with_content: bool) -> Result<Entry, Error> {
+        let name = Bytes::copy_from_slice(name);
+        expect_reply!(self.send_call(Call::Lookup { parent, name, with_content }).await?, Entry)
+    }
+
+    /// Creates a regular file with its content, atomically. Up to 4 KiB take one round trip. Fails if `name` exists.
+    pub async fn create_file(
+        &self,
+        parent: Inode,
+        name: &[u8],
+        mode: u16,
+        content: &[u8],
+    ) -> Result<Attributes, Error> {
+        let manifest = match Manifest::create_inline(content) {
+            Some(manifest) => manifest,
+            None => self.shared.chunks.write_content(content).await?,
+        };
+        let file = NewFile::Regular(NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::Now });
+        Ok(self.create_entry(parent, name, mode, file, None).await?.attributes)
+    }
+
+    pub async fn create_symlink(&self, parent: Inode, name: &[u8], target: &[u8]) -> Result<Attributes, Error> {
+        let file = NewFile::Symlink { target: Bytes::copy_from_slice(target) };
+        Ok(self.create_entry(parent, name, 0o777, file, None).await?.attributes)
+    }
+
+    /// Creates a FIFO, a socket or a device.
+    pub async fn create_special_file(
+        &self,
+        parent: Inode,
+        name: &[u8],
+        mode: u16,
+        kind: FileKind,
+        device: u64,
+    ) -> Result<Attributes, Error> {
+        Ok(self.create_entry(parent, name, mode, NewFile::Special { kind, device }, None).await?.attributes)
+    }
+
+    pub(crate) async fn create_entry(
+        &self,
+        parent: Inode,
+        name: &[u8],
+        mode: u16,
+        file: NewFile,
+        open_existing: Option<AccessMask>,
+    ) -> Result<OpenFile, Error> {
+        let create = Create { parent, name: Bytes::copy_from_slice(name), mode, file, open_existing };
+        expect_reply!(self.send_call(Call::Create(create)).await?, File)
+    }
+
+    pub async fn create_directory(&self, parent: Inode, name: &[u8], mode: u16) -> Result<Attributes, Error> {
+        let name = Bytes::copy_from_slice(name);
+        expect_reply!(self.send_call(Call::MakeDirectory { parent, name, mode }).await?, Attributes)
+    }
+
+    pub async fn read_symlink(&self, inode: Inode) -> Result<Bytes, Error> {
+        let file = self.fetch_file(inode, AccessMask::NONE, false).await?;
+        match file.attributes.kind {
+            FileKind::Symlink => Ok(file.content.manifest),
+            _ => Err(NamespaceError::InvalidArgument.into()),
+        }
+    }
+
+    pub async fn create_link(&self, inode: Inode, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
+        let (inode, name) = (self.shared.files.resolve_inode(inode), Bytes::copy_from_slice(name));
+        let epoch = self.shared.files.get_epoch();
+        let attributes = expect_reply!(self.send_call(Call::Link { inode, parent, name }).await?, Attributes)?;
+        Ok(self.complete_attributes(attributes, epoch).await)
+    }
+
+    pub async fn remove_file(&self, parent: Inode, name: &[u8]) -> Result<(), Error> {
+        self.remove_link(Call::Unlink { parent, name: Bytes::copy_from_slice(name) }).await
+    }
+
+    pub async fn remove_directory(&self, parent: Inode, name: &[u8]) -> Result<(), Error> {
+        self.remove_link(Call::RemoveDirectory { parent, name: Bytes::copy_from_slice(name) }).await
+    }
+
+    pub async fn rename_entry(&self, rename: Rename) -> Result<(), Error> {
+        let is_move = rename.source_parent != rename.target_parent;
+        let result = self.remove_link(Call::Rename(rename)).await;
+        self.shared.move_count.set(self.shared.move_count.get() + u64::from(is_move));
+        result
+    }
+
+    async fn remove_link(&self, call: Call) -> Result<(), Error> {
+        let removed = expect_reply!(self.send_call(call).await?, Removed)?;
+        if let Some(RemovedLink { inode, remaining_link_count: 0 }) = removed
+            && let Some(state) = self.shared.files.get_state(inode)
+        {
+            state.is_unlinked.set(true);
+        }
+        Ok(())
+    }
+}

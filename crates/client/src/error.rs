@@ -1,0 +1,51 @@
+//! The errors of client calls.
+
+use pandofs_chunks::ChunkError;
+use pandofs_transport::ShardId;
+
+use crate::NamespaceError;
+
+/// A namespace call that fails had no effect, unless the error is [`Error::OutcomeUnknown`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Namespace(#[from] NamespaceError),
+    #[error(transparent)]
+    Content(#[from] ChunkError),
+    #[error("{shard} has no reachable leader; the call had no effect")]
+    Unavailable { shard: ShardId },
+    #[error("{shard} did not reply before the timeout; the call may have taken effect, or may do so later")]
+    OutcomeUnknown { shard: ShardId },
+    #[error("other writers kept replacing the file until the timeout; the call had no effect")]
+    Contended,
+    #[error("the node rejected the request: it is malformed, too large, or not allowed for this certificate")]
+    Rejected,
+    #[error("the node's reply does not match the request")]
+    UnexpectedReply,
+    #[error("the file was not opened for this kind of access")]
+    WrongAccessMode,
+}
+
+impl Error {
+    /// Whether an inode, or a directory on the way to it, does not exist.
+    pub fn is_not_found(self) -> bool {
+        matches!(self, Self::Namespace(NamespaceError::NotFound | NamespaceError::StaleInode))
+    }
+}
+
+/// Extracts the payload of the expected `Reply` variant.
+macro_rules! expect_reply {
+    ($reply:expr, Done) => {
+        match $reply {
+            pandofs_protocol::Reply::Done => Ok(()),
+            _ => Err($crate::Error::UnexpectedReply),
+        }
+    };
+    ($reply:expr, $variant:ident) => {
+        match $reply {
+            pandofs_protocol::Reply::$variant(payload) => Ok(payload),
+            _ => Err($crate::Error::UnexpectedReply),
+        }
+    };
+}
+pub(crate) use expect_reply;

@@ -1,0 +1,170 @@
+//! The state that the handles of one file share: a base version, and the edits made since.
+//!
+//! The base moves to a newer version if that was written at this site, or if no handle can write. Otherwise the state
+//! keeps extending its own line of versions, so that it never blends in the bytes of a concurrent version, and new
+//! handles get a separate state.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use pandofs_chunks::{FileEditor, Manifest};
+use pandofs_protocol::{Content, OpenFile, VersionId};
+use tokio::sync::Mutex;
+
+use crate::commit::PendingCommit;
+use crate::file_table::FileTable;
+use crate::{Attributes, Client, Credentials, Error, FileTime, Inode};
+
+/// Identifies the latest edit of a file.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EditMark {
+    pub edit_count: u64,
+    pub mtime: FileTime,
+}
+
+pub(crate) struct FileState {
+    table: Rc<FileTable>,
+    /// The inode under which the file was opened.
+    pub opened_inode: Inode,
+    pub editor: FileEditor,
+    /// The attributes of the base version, as last seen.
+    base: Cell<Attributes>,
+    base_version: Cell<VersionId>,
+    last_edit: Cell<EditMark>,
+    committed_edit_count: Cell<u64>,
+    /// Held while the base can change: during a commit or a refresh. It guards a commit whose outcome is unknown.
+    pub version_lock: Mutex<Option<PendingCommit>>,
+    /// The user that last opened the file for writing, in whose name edits are committed.
+    pub writer: RefCell<Credentials>,
+    pub reader_count: Cell<usize>,
+    pub writer_count: Cell<usize>,
+    /// The last name was removed at this site, so edits are visible only to the remaining handles.
+    pub is_unlinked: Cell<bool>,
+    /// A node has reported another version than the base.
+    pub is_outdated: Cell<bool>,
+    pub has_background_commit: Cell<bool>,
+    /// Shared by all states of one inode.
+    siblings: Rc<()>,
+}
+
+impl FileState {
+    /// Creates the state that new handles of the inode join from now on.
+    pub fn register(client: &Client, file: OpenFile) -> Result<Rc<Self>, Error> {
+        let (table, inode) = (&client.shared.files, file.attributes.inode);
+        let state = Rc::new(Self {
+            table: table.clone(),
+            opened_inode: inode,
+            editor: FileEditor::new(client.shared.chunks.clone(), Manifest::decode(file.content.manifest)?),
+            base: Cell::new(file.attributes),
+            base_version: Cell::new(file.content.version),
+            last_edit: Cell::default(),
+            committed_edit_count: Cell::new(0),
+            version_lock: Mutex::new(None),
+            writer: RefCell::new(client.credentials.clone()),
+            reader_count: Cell::new(0),
+            writer_count: Cell::new(0),
+            is_unlinked: Cell::new(false),
+            is_outdated: Cell::new(false),
+            has_background_commit: Cell::new(false),
+            siblings: table.get_state(inode).map(|previous| previous.siblings.clone()).unwrap_or_default(),
+        });
+        table.insert_state(inode, &state);
+        Ok(state)
+    }
+
+    pub fn get_inode(&self) -> Inode {
+        self.base.get().inode
+    }
+
+    pub fn get_base_version(&self) -> VersionId {
+        self.base_version.get()
+    }
+
+    pub fn get_last_edit(&self) -> EditMark {
+        self.last_edit.get()
+    }
+
+    pub fn has_siblings(&self) -> bool {
+        Rc::strong_count(&self.siblings) > 1
+    }
+
+    /// Whether the file has bytes or an mtime that no version holds.
+    pub fn is_dirty(&self) -> bool {
+        self.last_edit.get().edit_count != self.committed_edit_count.get()
+    }
+
+    pub fn record_edit(&self, mtime: FileTime) {
+        self.last_edit.set(EditMark { edit_count: self.last_edit.get().edit_count + 1, mtime });
+    }
+
+    /// Sets the mtime of the uncommitted edits, if there are any.
+    pub fn set_mtime(&self, mtime: FileTime) {
+        if self.is_dirty() {
+            self.record_edit(mtime);
+        }
+    }
+
+    /// The last known attributes, with the uncommitted edits.
+    pub fn get_attributes(&self) -> Attributes {
+        let base = self.base.get();
+        self.apply_edits(Attributes { link_count: if self.is_unlinked.get() { 0 } else { base.link_count }, ..base })
+    }
+
+    fn apply_edits(&self, attributes: Attributes) -> Attributes {
+        if !self.is_dirty() {
+            return attributes;
+        }
+        let (size, mtime) = (self.editor.get_size(), self.last_edit.get().mtime);
+        let allocated_bytes = (self.editor.get_base().get_allocated_bytes() + self.editor.get_dirty_bytes()).min(size);
+        Attributes { size, allocated_bytes, mtime, ..attributes }
+    }
+
+    /// Adds the uncommitted edits to `attributes` from a node. If they can predate the base, `is_superseded` is set,
+    /// and the result is `None` unless they are still usable.
+    pub fn observe_attributes(&self, attributes: Attributes, is_superseded: bool) -> Option<Attributes> {
+        if attributes.version == Some(self.get_base_version()) {
+            self.base.set(attributes);
+        } else if !self.is_dirty() {
+            if is_superseded {
+                return None;
+            }
+            self.is_outdated.set(true);
+        }
+        Some(self.apply_edits(attributes))
+    }
+
+    /// Makes another writer's version the base, and applies the uncommitted edits to it.
+    pub fn rebase(&self, attributes: Attributes, content: Content) -> Result<(), Error> {
+        self.editor.rebase(Manifest::decode(content.manifest)?);
+        self.set_base(attributes, content.version);
+        self.table.invalidate_content(self.opened_inode);
+        Ok(())
+    }
+
+    /// Makes the version that holds `manifest` and the edits up to `mark` the base.
+    pub fn mark_committed(&self, attributes: Attributes, manifest: Manifest, mark: EditMark) -> Result<(), Error> {
+        self.set_base(attributes, attributes.version.ok_or(Error::UnexpectedReply)?);
+        self.editor.mark_committed(manifest);
+        self.committed_edit_count.set(mark.edit_count);
+        Ok(())
+    }
+
+    fn set_base(&self, attributes: Attributes, version: VersionId) {
+        let previous_inode = self.base.replace(attributes).inode;
+        self.base_version.set(version);
+        self.table.record_change(attributes.inode);
+        if previous_inode != attributes.inode && previous_inode != self.opened_inode {
+            self.table.remove_state(previous_inode, self);
+        }
+    }
+}
+
+impl Drop for FileState {
+    fn drop(&mut self) {
+        if self.is_dirty() && !self.is_unlinked.get() {
+            tracing::warn!(inode = ?self.get_inode(), "discarding edits that could not be committed");
+        }
+        self.table.remove_state(self.opened_inode, self);
+        self.table.remove_state(self.get_inode(), self);
+    }
+}

@@ -1,0 +1,67 @@
+//! Conveniences that take a path. Paths are relative to the root, and symlinks, `.` and `..` are not resolved.
+
+use bytes::Bytes;
+use pandofs_protocol::Call;
+
+use crate::error::expect_reply;
+use crate::{Client, Error, FileKind, Inode, NamespaceError, OpenOptions, PathComponent};
+
+fn split_components(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    path.split(|&byte| byte == b'/').filter(|name| !name.is_empty())
+}
+
+impl Client {
+    pub async fn resolve_path(&self, path: &[u8]) -> Result<Inode, Error> {
+        self.resolve_components(split_components(path)).await
+    }
+
+    /// The directory that holds the last component of `path`, and that component.
+    pub async fn resolve_parent<'a>(&self, path: &'a [u8]) -> Result<(Inode, &'a [u8]), Error> {
+        let mut names = split_components(path);
+        let name = names.next_back().ok_or(NamespaceError::InvalidName)?;
+        Ok((self.resolve_components(names).await?, name))
+    }
+
+    async fn resolve_components(&self, names: impl Iterator<Item = &[u8]>) -> Result<Inode, Error> {
+        let mut inode = Inode::ROOT;
+        for name in names {
+            inode = self.lookup_entry(inode, name, false).await?.inode;
+        }
+        Ok(inode)
+    }
+
+    /// From a child of the root down to `directory`. For a deleted directory, its last path.
+    pub async fn get_path(&self, directory: Inode) -> Result<Vec<PathComponent>, Error> {
+        expect_reply!(self.send_call(Call::GetPath { directory }).await?, Path)
+    }
+
+    /// Like `mkdir -p`. Returns the last directory.
+    pub async fn create_directories(&self, path: &[u8], mode: u16) -> Result<Inode, Error> {
+        let mut directory = Inode::ROOT;
+        for name in split_components(path) {
+            directory = match self.create_directory(directory, name, mode).await {
+                Ok(attributes) => attributes.inode,
+                Err(error @ Error::Namespace(NamespaceError::AlreadyExists)) => {
+                    let entry = self.lookup_entry(directory, name, false).await?;
+                    if entry.kind == FileKind::Directory { entry.inode } else { return Err(error) }
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(directory)
+    }
+
+    pub async fn read_file(&self, path: &[u8]) -> Result<Bytes, Error> {
+        let file = self.open_file(self.resolve_path(path).await?, OpenOptions::READ).await?;
+        file.read_at(0, usize::try_from(file.get_size()).unwrap_or(usize::MAX)).await
+    }
+
+    /// Replaces the content of the file at `path`, or creates it with mode 0644.
+    pub async fn write_file(&self, path: &[u8], content: &[u8]) -> Result<(), Error> {
+        let (parent, name) = self.resolve_parent(path).await?;
+        let options = OpenOptions { truncate: true, ..OpenOptions::WRITE };
+        let file = self.create_and_open(parent, name, 0o644, options).await?;
+        file.write_at(0, content).await?;
+        file.close().await
+    }
+}

@@ -1,0 +1,96 @@
+//! Brings back a file that another site deleted while it was open for writing here.
+//!
+//! The file gets a new inode, because other sites may have purged the old record. It goes to its last path, and neither
+//! it nor a recreated ancestor grants wider access than before.
+
+use pandofs_protocol::{NewContent, NewFile};
+
+use crate::{AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError, PathComponent};
+
+const OWNER_PERMISSIONS: u16 = 0o700;
+/// The literal name, then conflict names.
+const MAX_NAME_ATTEMPTS: u32 = 16;
+
+impl Client {
+    /// `deleted` are the attributes of the file that was `name` in `parent`.
+    pub(crate) async fn revive_file(
+        &self,
+        deleted: Attributes,
+        mut parent: Inode,
+        name: &[u8],
+        content: NewContent,
+    ) -> Result<Attributes, Error> {
+        let mut ancestors = Vec::new();
+        if self.get_attributes(parent).await?.link_count == 0 {
+            let path = self.get_path(parent).await?;
+            parent = Inode::ROOT;
+            for component in path {
+                parent = self.revive_directory(parent, component, &mut ancestors).await?;
+            }
+        }
+        for name in self.generate_names(name, deleted.inode) {
+            let file = NewFile::Regular(content.clone());
+            let created = match self.create_entry(parent, &name, deleted.mode & OWNER_PERMISSIONS, file, None).await {
+                Err(Error::Namespace(NamespaceError::AlreadyExists)) => continue,
+                result => result?.attributes,
+            };
+            let restored = self.restore_access(created, deleted).await;
+            for (created, deleted) in ancestors.into_iter().rev() {
+                self.restore_access(created, deleted).await;
+            }
+            return Ok(restored);
+        }
+        Err(NamespaceError::AlreadyExists.into())
+    }
+
+    /// Returns the directory that stands for `component` in `parent`. If that is new, appends its attributes and those
+    /// of the deleted directory to `recreated`.
+    async fn revive_directory(
+        &self,
+        parent: Inode,
+        component: PathComponent,
+        recreated: &mut Vec<(Attributes, Attributes)>,
+    ) -> Result<Inode, Error> {
+        let previous = self.get_attributes(component.inode).await?;
+        if previous.link_count > 0 {
+            return Ok(component.inode);
+        }
+        for name in self.generate_names(&component.name, component.inode) {
+            match self.create_directory(parent, &name, OWNER_PERMISSIONS).await {
+                Ok(created) => {
+                    recreated.push((created, previous));
+                    return Ok(created.inode);
+                }
+                Err(Error::Namespace(NamespaceError::AlreadyExists)) => {
+                    let entry = self.lookup_entry(parent, &name, false).await?;
+                    if entry.kind == FileKind::Directory {
+                        return Ok(entry.inode);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(NamespaceError::AlreadyExists.into())
+    }
+
+    /// Gives `created` the owner, group and mode of `deleted`. If the user may not, it stays private to the user.
+    async fn restore_access(&self, created: Attributes, deleted: Attributes) -> Attributes {
+        let changes = AttributeChanges {
+            mode: Some(deleted.mode),
+            uid: Some(deleted.uid).filter(|&uid| uid != created.uid),
+            gid: Some(deleted.gid).filter(|&gid| gid != created.gid),
+            ..AttributeChanges::default()
+        };
+        self.send_attribute_changes(created.inode, changes).await.unwrap_or_else(|error| {
+            tracing::warn!(inode = ?created.inode, %error, "cannot restore the owner and mode of a revived inode");
+            created
+        })
+    }
+
+    fn generate_names<'a>(&'a self, name: &'a [u8], inode: Inode) -> impl Iterator<Item = Vec<u8>> + 'a {
+        let site_name = self.get_router().layout.get_site_name(self.get_site());
+        let conflict_names = (1..MAX_NAME_ATTEMPTS)
+            .map(move |attempt| pandofs_crdt::format_conflict_name(name, site_name, inode, attempt).to_vec());
+        std::iter::once(name.to_vec()).chain(conflict_names)
+    }
+}

@@ -1,0 +1,48 @@
+//! The state of a mount on the client's event loop.
+
+use std::rc::Rc;
+
+use fuser::{INodeNo, Notifier};
+use futures_util::future::join_all;
+use pandofs_client::{Client, Error, Inode};
+
+use crate::directories::OpenDirectory;
+use crate::files::OpenFile;
+use crate::handles::HandleTable;
+
+pub(crate) struct MountState {
+    pub client: Client,
+    pub notifier: Notifier,
+    pub files: HandleTable<OpenFile>,
+    pub directories: HandleTable<OpenDirectory>,
+}
+
+/// What one request runs with.
+pub(crate) struct Context {
+    pub mount: Rc<MountState>,
+    /// Has the credentials of the calling process.
+    pub client: Client,
+}
+
+impl MountState {
+    pub fn new(client: Client, notifier: Notifier) -> Self {
+        let (runtime, handler_notifier) = (client.get_runtime().clone(), notifier.clone());
+        client.set_invalidation_handler(move |inode| {
+            let notifier = handler_notifier.clone();
+            runtime.spawn_blocking(Box::new(move || invalidate_pages(&notifier, inode, 0)));
+        });
+        Self { client, notifier, files: HandleTable::default(), directories: HandleTable::default() }
+    }
+
+    pub async fn sync_open_files(&self) -> Result<(), Error> {
+        join_all(self.files.list_values().iter().map(|file| file.sync())).await.into_iter().collect()
+    }
+}
+
+/// Drops the kernel's pages of `inode` from `offset` on. The kernel waits for reads of those pages, so this must not
+/// run on the event loop that answers them.
+pub(crate) fn invalidate_pages(notifier: &Notifier, inode: Inode, offset: u64) {
+    if let Err(error) = notifier.inval_inode(INodeNo(inode.0), offset as i64, 0) {
+        tracing::debug!(%inode, %error, "cannot invalidate the page cache");
+    }
+}

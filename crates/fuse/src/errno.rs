@@ -1,0 +1,35 @@
+//! The conversion of client errors to error numbers.
+
+use fuser::Errno;
+use pandofs_client::{ChunkError, Error};
+
+/// The error of a request.
+pub(crate) struct Failure(pub Errno);
+
+impl From<Errno> for Failure {
+    fn from(errno: Errno) -> Self {
+        Self(errno)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let errno = match error {
+            Error::Namespace(error) => Errno::from_i32(error.to_errno()),
+            Error::Content(ChunkError::FileTooLarge) => Errno::EFBIG,
+            Error::Content(ChunkError::NoSpace) => Errno::ENOSPC,
+            Error::WrongAccessMode => Errno::EBADF,
+            Error::OutcomeUnknown { .. } => Errno::ETIMEDOUT,
+            Error::Content(_)
+            | Error::Unavailable { .. }
+            | Error::Contended
+            | Error::Rejected
+            | Error::UnexpectedReply => Errno::EIO,
+        };
+        // These numbers do not tell the application the cause.
+        if errno == Errno::EIO || errno == Errno::ETIMEDOUT {
+            tracing::warn!(%error, "a request failed");
+        }
+        Self(errno)
+    }
+}

@@ -1,0 +1,135 @@
+//! Requests on open files.
+//!
+//! The page cache is write-through, and is dropped at each open, so it keeps close-to-open consistency and allows `mmap`
+//! and `execve`. Two kinds of handle bypass it. With `O_APPEND`, the kernel would split a record at a page boundary, and
+//! its offset is only a guess. A handle on another version than the earlier handles of its inode cannot share their pages.
+
+use std::ops::Deref;
+
+use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenFlags, SetAttr, WriteFlags};
+use pandofs_client::{AttributeChanges, Attributes, File, Inode};
+
+use crate::context::{Context, invalidate_pages};
+use crate::convert::to_attribute_changes;
+use crate::errno::Failure;
+
+pub(crate) struct OpenFile {
+    file: File,
+    /// Whether the handle bypasses the page cache. If not, the kernel keeps pages locked while it waits for a write, and
+    /// invalidating them would deadlock.
+    is_direct: bool,
+}
+
+impl Deref for OpenFile {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.file
+    }
+}
+
+impl Context {
+    pub fn register_file(&self, file: File, flags: OpenFlags) -> (FileHandle, FopenFlags) {
+        let is_direct = flags.0 & libc::O_APPEND != 0 || file.is_diverged();
+        let mut reply_flags = FopenFlags::empty();
+        reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
+        reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !file.is_writable());
+        (self.mount.files.insert(OpenFile { file, is_direct }), reply_flags)
+    }
+
+    pub async fn get_attributes(&self, inode: Inode, handle: Option<FileHandle>) -> Result<Attributes, Failure> {
+        match handle {
+            Some(handle) => Ok(Attributes { inode, ..self.mount.files.get(handle)?.get_attributes().await? }),
+            None => Ok(self.client.get_attributes(inode).await?),
+        }
+    }
+
+    pub async fn set_attributes(
+        &self,
+        inode: Inode,
+        request: SetAttr,
+        handle: Option<FileHandle>,
+    ) -> Result<Attributes, Failure> {
+        let changes = to_attribute_changes(&request);
+        let Some(size) = request.size else {
+            return Ok(self.client.set_attributes(inode, changes).await?);
+        };
+        let attributes = match handle {
+            Some(handle) => {
+                let file = self.mount.files.get(handle)?;
+                file.set_size(size).await?;
+                Attributes { inode, ..file.get_known_attributes() }
+            }
+            None => self.client.truncate_file(inode, size).await?,
+        };
+        if changes == AttributeChanges::default() {
+            return Ok(attributes);
+        }
+        Ok(self.client.set_attributes(inode, changes).await?)
+    }
+
+    /// `flags` are the handle's current ones, which `fcntl` can have changed. The kernel syncs for `O_SYNC` itself only
+    /// if the write went through the page cache.
+    pub async fn write_file(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+    ) -> Result<u32, Failure> {
+        let file = self.mount.files.get(handle)?;
+        if flags.0 & libc::O_APPEND != 0 && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            file.append(data).await?;
+            if file.is_direct && file.has_readers() {
+                // A reader may have cached the last page, which is zero beyond the previous end of the file.
+                let (notifier, inode) = (self.mount.notifier.clone(), file.get_known_attributes().inode);
+                self.client.get_runtime().run_blocking(move || invalidate_pages(&notifier, inode, offset)).await;
+            }
+        } else {
+            file.write_at(offset, data).await?;
+        }
+        if flags.0 & libc::O_DSYNC != 0 {
+            file.sync().await?;
+        }
+        Ok(data.len() as u32)
+    }
+
+    /// Space is not reserved: chunks are immutable, so each write needs new space anyway.
+    pub async fn allocate_range(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+    ) -> Result<(), Failure> {
+        if !FallocateFlags::all().contains(mode) {
+            return Err(fuser::Errno::EOPNOTSUPP.into());
+        }
+        let (file, end) = (self.mount.files.get(handle)?, offset.saturating_add(length));
+        if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+            file.punch_hole(offset, length).await?;
+        }
+        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > file.get_size() {
+            file.set_size(end).await?;
+        }
+        Ok(())
+    }
+
+    /// Serves `close`. Closing a read-only handle neither waits for the edits of other handles nor reports their errors.
+    pub async fn flush_file(&self, handle: FileHandle) -> Result<(), Failure> {
+        let file = self.mount.files.get(handle)?;
+        if file.is_writable() {
+            file.sync().await?;
+        }
+        Ok(())
+    }
+
+    /// Saves what was written through a mapping after `close`. The handle stays listed until then, so that an unmount
+    /// waits for it.
+    pub async fn release_file(&self, handle: FileHandle) -> Result<(), Failure> {
+        let result = self.flush_file(handle).await;
+        self.mount.files.remove(handle);
+        result
+    }
+}

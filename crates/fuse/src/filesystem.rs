@@ -1,0 +1,421 @@
+//! Copies each request out of the kernel's buffer, and queues it for the client's event loop.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use fuser::{
+    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, INodeNo, InitFlags, IoctlFlags, KernelConfig,
+    LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty,
+    ReplyEntry, ReplyIoctl, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr,
+    WriteFlags, XattrFlags,
+};
+use futures_util::future::try_join;
+use pandofs_client::{AccessMask, Credentials, FileKind, Rename, XattrMode};
+use pandofs_runtime::LocalBoxFuture;
+use tokio::sync::mpsc;
+
+use crate::context::{Context, MountState};
+use crate::convert::{copy_name, to_file_kind, to_inode, to_open_options};
+use crate::credentials::{get_primary_credentials, read_credentials};
+use crate::errno::Failure;
+use crate::reply::Reply;
+
+/// The kernel's default limit of 256 pages per request.
+const MAX_WRITE_BYTES: u32 = 1 << 20;
+/// Read-ahead, write-back and release requests in flight.
+const MAX_BACKGROUND_REQUESTS: u16 = 256;
+
+pub(crate) type Job = Box<dyn FnOnce(Rc<MountState>) -> LocalBoxFuture<'static, ()> + Send>;
+
+pub(crate) struct Adapter {
+    jobs: mpsc::UnboundedSender<Job>,
+}
+
+impl Adapter {
+    pub fn new(jobs: mpsc::UnboundedSender<Job>) -> Self {
+        Self { jobs }
+    }
+
+    /// If the event loop has stopped, `task` is dropped, and its reply object answers with `EIO`.
+    fn queue_task(&self, credentials: Credentials, task: impl AsyncFnOnce(Context) + Send + 'static) {
+        drop(self.jobs.send(Box::new(move |mount| {
+            Box::pin(task(Context { client: mount.client.with_credentials(credentials), mount }))
+        })));
+    }
+
+    fn serve_request<R: Reply>(
+        &self,
+        credentials: Credentials,
+        reply: R,
+        serve: impl AsyncFnOnce(Context) -> Result<R::Value, Failure> + Send + 'static,
+    ) {
+        self.queue_task(credentials, async move |context| reply.send_result(serve(context).await));
+    }
+}
+
+/// Access control lists and security labels are not supported. The kernel asks for `security.capability` before writes,
+/// and `ls -l` for both kinds, so they are refused without a round trip.
+fn is_xattr_supported(name: &OsStr) -> bool {
+    !name.as_bytes().starts_with(b"security.") && !name.as_bytes().starts_with(b"system.")
+}
+
+impl Filesystem for Adapter {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // Nodes clear the set-id bits. If the kernel did, it would send a `chmod` that the writer may not make.
+        let capabilities = InitFlags::FUSE_HANDLE_KILLPRIV
+            | InitFlags::FUSE_HANDLE_KILLPRIV_V2
+            | InitFlags::FUSE_ATOMIC_O_TRUNC
+            | InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
+        config.add_capabilities(capabilities & config.capabilities()).expect("the kernel offers the capabilities");
+        config.set_max_write(MAX_WRITE_BYTES).expect("MAX_WRITE_BYTES fits the session's buffer");
+        config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("MAX_BACKGROUND_REQUESTS is positive");
+        Ok(())
+    }
+
+    /// The kernel asks again for the attributes of a `stat`, so those of a directory need not be current.
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = copy_name(name);
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.lookup_component(to_inode(parent), &name).await?)
+        });
+    }
+
+    fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            context.get_attributes(to_inode(inode), handle).await
+        });
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+        _kill_suid_gid: bool,
+        reply: ReplyAttr,
+    ) {
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            context.set_attributes(to_inode(inode), changes, handle).await
+        });
+    }
+
+    fn access(&self, request: &Request, inode: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.check_access(to_inode(inode), AccessMask(mask.bits() as u8)).await?)
+        });
+    }
+
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            Ok(context.client.read_symlink(to_inode(inode)).await?)
+        });
+    }
+
+    fn mknod(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        file_type: FileType,
+        mode: Mode,
+        _umask: Mode,
+        device: u32,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let (parent, name, mode) = (to_inode(parent), copy_name(name), mode.bits());
+        self.serve_request(read_credentials(request), reply, async move |context| match to_file_kind(file_type) {
+            FileKind::Regular => Ok(context.client.create_file(parent, &name, mode, b"").await?),
+            kind => Ok(context.client.create_special_file(parent, &name, mode, kind, device.into()).await?),
+        });
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let name = copy_name(name);
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.create_directory(to_inode(parent), &name, mode.bits()).await?)
+        });
+    }
+
+    fn symlink(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let (name, target) = (copy_name(name), copy_name(target.as_os_str()));
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.create_symlink(to_inode(parent), &name, &target).await?)
+        });
+    }
+
+    fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = copy_name(name);
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.create_link(to_inode(inode), to_inode(parent), &name).await?)
+        });
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = copy_name(name);
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.remove_file(to_inode(parent), &name).await?)
+        });
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = copy_name(name);
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.remove_directory(to_inode(parent), &name).await?)
+        });
+    }
+
+    fn rename(
+        &self,
+        request: &Request,
+        source_parent: INodeNo,
+        source_name: &OsStr,
+        target_parent: INodeNo,
+        target_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return reply.error(Errno::EINVAL);
+        }
+        let rename = Rename {
+            source_parent: to_inode(source_parent),
+            source_name: copy_name(source_name),
+            target_parent: to_inode(target_parent),
+            target_name: copy_name(target_name),
+            no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
+            is_directory_hint: false,
+        };
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.rename_entry(rename).await?)
+        });
+    }
+
+    fn create(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        flags: OpenFlags,
+        _kill_suid_gid: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let (parent, name) = (to_inode(parent), copy_name(name));
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            let file = context.client.create_and_open(parent, &name, mode.bits(), to_open_options(flags)).await?;
+            Ok((file.get_known_attributes(), context.register_file(file, flags)))
+        });
+    }
+
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _kill_suid_gid: bool, reply: ReplyOpen) {
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            let file = context.client.open_file(to_inode(inode), to_open_options(flags)).await?;
+            Ok(context.register_file(file, flags))
+        });
+    }
+
+    fn read(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            Ok(context.mount.files.get(handle)?.read_at(offset, length as usize).await?)
+        });
+    }
+
+    fn write(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let data = data.to_vec();
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            context.write_file(handle, offset, &data, write_flags, flags).await
+        });
+    }
+
+    fn fallocate(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            context.allocate_range(handle, offset, length, mode).await
+        });
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _is_data_only: bool, reply: ReplyEmpty) {
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            Ok(context.mount.files.get(handle)?.sync().await?)
+        });
+    }
+
+    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            context.flush_file(handle).await
+        });
+    }
+
+    fn release(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _flush: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            context.release_file(handle).await
+        });
+    }
+
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            context.open_directory(to_inode(inode)).await
+        });
+    }
+
+    fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, mut reply: ReplyDirectory) {
+        self.queue_task(get_primary_credentials(request), async move |context| {
+            match context.read_directory(handle, offset, &mut reply).await {
+                Ok(()) => reply.ok(),
+                Err(Failure(errno)) => reply.error(errno),
+            }
+        });
+    }
+
+    fn releasedir(&self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            context.mount.directories.remove(handle);
+            Ok(())
+        });
+    }
+
+    /// A change to a directory is saved when its call returns.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _is_data_only: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+            Ok(try_join(context.client.get_disk_usage(), context.client.get_statistics()).await?)
+        });
+    }
+
+    fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, buffer_size: u32, reply: ReplyXattr) {
+        if !is_xattr_supported(name) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        let name = copy_name(name);
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok((context.client.get_xattr(to_inode(inode), &name).await?, buffer_size))
+        });
+    }
+
+    fn listxattr(&self, request: &Request, inode: INodeNo, buffer_size: u32, reply: ReplyXattr) {
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            let names = context.client.list_xattrs(to_inode(inode)).await?;
+            Ok((names.iter().flat_map(|name| name.iter().chain(b"\0")).copied().collect(), buffer_size))
+        });
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _position: u32,
+        _kill_sgid: bool,
+        reply: ReplyEmpty,
+    ) {
+        let mode = match flags {
+            _ if !is_xattr_supported(name) => return reply.error(Errno::EOPNOTSUPP),
+            _ if flags.is_empty() => XattrMode::CreateOrReplace,
+            XattrFlags::XATTR_CREATE => XattrMode::Create,
+            XattrFlags::XATTR_REPLACE => XattrMode::Replace,
+            _ => return reply.error(Errno::EINVAL),
+        };
+        let (name, value) = (copy_name(name), Bytes::copy_from_slice(value));
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.set_xattr(to_inode(inode), &name, value, mode).await?)
+        });
+    }
+
+    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if !is_xattr_supported(name) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        let name = copy_name(name);
+        self.serve_request(read_credentials(request), reply, async move |context| {
+            Ok(context.client.remove_xattr(to_inode(inode), &name).await?)
+        });
+    }
+
+    fn ioctl(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: IoctlFlags,
+        _: u32,
+        _: &[u8],
+        _: u32,
+        reply: ReplyIoctl,
+    ) {
+        reply.error(Errno::ENOTTY);
+    }
+}

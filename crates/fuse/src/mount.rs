@@ -1,0 +1,71 @@
+//! The lifetime of a mount.
+
+use std::io;
+use std::path::Path;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fuser::{Config, MountOption, Session, SessionACL};
+use futures_util::future::{Either, select};
+use pandofs_client::Client;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::context::MountState;
+use crate::filesystem::{Adapter, Job};
+
+/// How long a detached mount keeps serving the processes that still use it.
+const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Mounts the site of `client` at `mountpoint`, and serves it until it is unmounted or the process receives SIGTERM or
+/// SIGINT. It must run on a tokio event loop, such as that of `pandofs_host::run_with_router`.
+///
+/// A mount by root is open to all users. Any other user mounts through `fusermount3`, and has the mount to itself.
+pub async fn serve_mount(client: Client, mountpoint: &Path) -> io::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // The kernel bounds the queue: it has one request per blocked thread, and a limited number in the background.
+    let (job_sender, mut job_receiver) = mpsc::unbounded_channel::<Job>();
+    let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client))?;
+    let (runtime, mut unmounter) = (client.get_runtime().clone(), session.unmount_callable());
+    let state = Rc::new(MountState::new(client, session.notifier()));
+
+    let (result_sender, mut session_result) = oneshot::channel();
+    std::thread::Builder::new().name("fuse".into()).spawn(move || result_sender.send(session.run()))?;
+    runtime.spawn({
+        let (runtime, state) = (runtime.clone(), state.clone());
+        async move {
+            while let Some(job) = job_receiver.recv().await {
+                runtime.spawn_boxed(job(state.clone()));
+            }
+        }
+    });
+
+    let (terminated, interrupted) = (pin!(terminate.recv()), pin!(interrupt.recv()));
+    let result = match select(&mut session_result, select(terminated, interrupted)).await {
+        Either::Left((result, _)) => result.unwrap_or_else(|_| Err(io::Error::other("the FUSE thread panicked"))),
+        Either::Right(_) => {
+            // Unmounting can send requests, which this thread must stay free to answer.
+            let result = runtime.run_blocking(move || unmounter.unmount()).await;
+            if runtime.run_with_timeout(DETACH_TIMEOUT, session_result).await.is_err() {
+                tracing::warn!("the mount is still in use; its remaining handles will fail");
+            }
+            result
+        }
+    };
+    result.and(state.sync_open_files().await.map_err(io::Error::other))
+}
+
+fn create_config(client: &Client) -> Config {
+    let site_name = client.get_router().layout.get_site_name(client.get_site());
+    let mut config = Config::default();
+    config.acl = if nix::unistd::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
+    config.mount_options = vec![
+        MountOption::FSName(format!("pandofs:{site_name}")),
+        MountOption::Subtype("pandofs".into()),
+        MountOption::NoAtime,
+        MountOption::NoDev,
+        MountOption::NoSuid,
+    ];
+    config
+}

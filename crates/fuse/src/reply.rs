@@ -1,0 +1,72 @@
+//! Sends the result of a request through the reply object of its type.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr,
+};
+use pandofs_client::limits::MAX_NAME_BYTES;
+use pandofs_client::{Attributes, Statistics};
+use pandofs_runtime::disk::DiskUsage;
+
+use crate::convert::to_file_attr;
+use crate::errno::Failure;
+
+/// A timeout cannot keep causal order: a process would see a new `done` file beside a stale `result`.
+const CACHE_TTL: Duration = Duration::ZERO;
+/// Inode numbers are never reused.
+const GENERATION: Generation = Generation(0);
+const STATFS_BLOCK_BYTES: u32 = 4096;
+/// No practical limit applies, but tools take a count of 0 for a full file system.
+const FREE_INODE_COUNT: u64 = 1 << 40;
+
+pub(crate) trait Reply: Send + 'static {
+    type Value;
+
+    fn send_result(self, result: Result<Self::Value, Failure>);
+}
+
+macro_rules! implement_reply {
+    ($reply_type:ty, |$reply:ident, $value:tt: $value_type:ty| $send:expr) => {
+        impl Reply for $reply_type {
+            type Value = $value_type;
+
+            fn send_result(self, result: Result<Self::Value, Failure>) {
+                match (self, result) {
+                    ($reply, Ok($value)) => $send,
+                    (reply, Err(Failure(errno))) => reply.error(errno),
+                }
+            }
+        }
+    };
+}
+
+implement_reply!(ReplyEmpty, |reply, (): ()| reply.ok());
+implement_reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
+implement_reply!(ReplyWrite, |reply, byte_count: u32| reply.written(byte_count));
+implement_reply!(ReplyAttr, |reply, attributes: Attributes| reply.attr(&CACHE_TTL, &to_file_attr(&attributes)));
+implement_reply!(ReplyOpen, |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags));
+
+implement_reply!(ReplyEntry, |reply, attributes: Attributes| {
+    reply.entry(&CACHE_TTL, &to_file_attr(&attributes), GENERATION)
+});
+
+implement_reply!(ReplyCreate, |reply, (attributes, (handle, flags)): (Attributes, (FileHandle, FopenFlags))| {
+    reply.created(&CACHE_TTL, &to_file_attr(&attributes), GENERATION, handle, flags)
+});
+
+// A buffer size of 0 asks for the size of the value.
+implement_reply!(ReplyXattr, |reply, (value, buffer_size): (Bytes, u32)| match buffer_size as usize {
+    0 => reply.size(value.len() as u32),
+    size if size < value.len() => reply.error(Errno::ERANGE),
+    _ => reply.data(&value),
+});
+
+implement_reply!(ReplyStatfs, |reply, (usage, statistics): (DiskUsage, Statistics)| {
+    let [total, free] = [usage.total_bytes, usage.available_bytes].map(|bytes| bytes / u64::from(STATFS_BLOCK_BYTES));
+    let inode_count = statistics.file_count + statistics.directory_count + FREE_INODE_COUNT;
+    let block_bytes = STATFS_BLOCK_BYTES;
+    reply.statfs(total, free, free, inode_count, FREE_INODE_COUNT, block_bytes, MAX_NAME_BYTES as u32, block_bytes)
+});

@@ -1,8 +1,8 @@
 //! Connection setup: mutual TLS 1.3, then a greeting in each direction.
 //!
-//! A greeting is the protocol version and the body length, both big-endian `u16`, and a body: the sender's role and a
-//! hash of its layout. The role is accepted only if the sender's certificate names it. The dialer sends no request
-//! before the greetings are exchanged, so a failed handshake implies that nothing was executed.
+//! A greeting is the protocol version and the body length, both big-endian `u16`, and a body. The dialer's body is its
+//! role, which its certificate must name, and a hash of its layout. The acceptor's body is the reason for a refusal, if
+//! any. The dialer sends no request before it is accepted, so a failed handshake implies that nothing was executed.
 
 use std::io;
 use std::sync::Arc;
@@ -15,6 +15,8 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::ServerName;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -71,50 +73,53 @@ impl Handshaker {
         let mut stream = self.connector.connect(get_server_name(Role::Node(node)), prepare_socket(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
         let mut stream = stream.into();
-        self.exchange_greetings(&mut stream).await?;
-        Ok(stream)
+        write_greeting(&mut stream, &(self.role, self.layout_hash)).await?;
+        match read_greeting::<Option<String>>(&mut stream).await? {
+            None => Ok(stream),
+            Some(reason) => Err(create_protocol_error(format!("the node refused the connection: {reason:?}"))),
+        }
     }
 
+    /// Also returns the authenticated role of the dialer.
     pub async fn accept_stream(&self, socket: TcpStream) -> io::Result<(Stream, Role)> {
         let mut stream = self.acceptor.accept(prepare_socket(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
         let mut stream = stream.into();
-        let role = self.exchange_greetings(&mut stream).await?;
-        Ok((stream, role))
+        let role = self.authenticate_dialer(&mut stream).await;
+        write_greeting(&mut stream, &role.as_ref().err().map(io::Error::to_string)).await?;
+        Ok((stream, role?))
     }
 
-    /// Returns the authenticated role of the peer.
-    async fn exchange_greetings(&self, stream: &mut Stream) -> io::Result<Role> {
-        let body = encode(&(self.role, self.layout_hash));
-        stream
-            .write_all(&[&PROTOCOL_VERSION.to_be_bytes(), &(body.len() as u16).to_be_bytes(), &*body].concat())
-            .await?;
-        stream.flush().await?;
-
-        let version = stream.read_u16().await?;
-        if version != PROTOCOL_VERSION {
-            let message = format!("the peer uses protocol version {version}; expected {PROTOCOL_VERSION}");
-            return Err(create_protocol_error(message));
-        }
-        let mut body = vec![0; stream.read_u16().await?.into()];
-        stream.read_exact(&mut body).await?;
-        let (role, layout_hash): (Role, LayoutHash) =
-            decode(&body).map_err(|error| create_protocol_error(error.to_string()))?;
-        if layout_hash != self.layout_hash {
-            let message = "the peer's cluster file has different sites, nodes or data_shard_count";
-            return Err(create_protocol_error(message.into()));
-        }
+    async fn authenticate_dialer(&self, stream: &mut Stream) -> io::Result<Role> {
+        let (role, layout_hash) = read_greeting::<(Role, LayoutHash)>(stream).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let certificate =
+            certificate.ok_or(rustls::Error::NoCertificatesPresented).and_then(ParsedCertificate::try_from);
         certificate
-            .ok_or(rustls::Error::NoCertificatesPresented)
-            .and_then(|certificate| {
-                verify_server_name(&ParsedCertificate::try_from(certificate)?, &get_server_name(role))
-            })
-            .map_err(|error| {
-                create_protocol_error(format!("the peer's certificate does not grant {role:?}: {error}"))
-            })?;
+            .and_then(|certificate| verify_server_name(&certificate, &get_server_name(role)))
+            .map_err(|error| create_protocol_error(format!("the certificate does not grant {role:?}: {error}")))?;
+        if layout_hash != self.layout_hash {
+            return Err(create_protocol_error("the cluster files differ in sites, nodes or data_shard_count".into()));
+        }
         Ok(role)
     }
+}
+
+async fn write_greeting(stream: &mut Stream, body: &impl Serialize) -> io::Result<()> {
+    let body = encode(body);
+    stream.write_all(&[&PROTOCOL_VERSION.to_be_bytes(), &(body.len() as u16).to_be_bytes(), &*body].concat()).await?;
+    stream.flush().await
+}
+
+async fn read_greeting<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+    let version = stream.read_u16().await?;
+    if version != PROTOCOL_VERSION {
+        let message = format!("the peer uses protocol version {version}; expected {PROTOCOL_VERSION}");
+        return Err(create_protocol_error(message));
+    }
+    let mut body = vec![0; stream.read_u16().await?.into()];
+    stream.read_exact(&mut body).await?;
+    decode(&body).map_err(|error| create_protocol_error(error.to_string()))
 }
 
 fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {

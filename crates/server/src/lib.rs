@@ -1,1 +1,42 @@
-//! One node, assembled from the layers.
+//! One node, assembled from the other crates.
+//!
+//! A node has two planes, each with its own storage. [`start_metadata_plane`] and [`start_data_plane`] build them from
+//! injected interfaces, so `run_node` and `SimulatedCluster` run the same code.
+
+#[cfg(feature = "production")]
+mod data_directory;
+mod planes;
+#[cfg(feature = "production")]
+mod production;
+#[cfg(feature = "simulation")]
+mod simulation;
+mod status;
+
+use std::io;
+use std::path::PathBuf;
+
+use pandofs_consensus::ConsensusError;
+pub use pandofs_consensus::{ConsensusStatus, GroupStatus};
+pub use planes::{NodeOptions, PlaneResources, start_data_plane, start_metadata_plane};
+#[cfg(feature = "production")]
+pub use production::run_node;
+#[cfg(feature = "simulation")]
+pub use simulation::{NodeStorage, SimulatedCluster};
+pub use status::{NodeStatus, get_node_status};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("cannot use the data directory {}: {reason}", path.display())]
+    DataDirectory { path: PathBuf, reason: String },
+    #[error(transparent)]
+    Consensus(#[from] ConsensusError),
+    #[error("cannot start the data plane: {0}")]
+    DataPlane(io::Error),
+    #[error("the node has stopped: {0}")]
+    Stopped(String),
+    #[cfg(feature = "production")]
+    #[error(transparent)]
+    Host(#[from] pandofs_host::HostError),
+}

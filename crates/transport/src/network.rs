@@ -96,8 +96,9 @@ pub struct Request {
 pub type Handler = Rc<dyn Fn(Request)>;
 
 /// Authenticated, multiplexed RPC. Messages can be lost, delayed, duplicated or reordered; between failures, those
-/// from one sender to one plane of one node arrive in order. A handler is never invoked from within `call` or
-/// `send_message`, even if the destination is the sender.
+/// from one sender to one plane of one node arrive in order. The exceptions have their own connections:
+/// [`Service::RaftTransfer`] is ordered only with itself, and [`Plane::Data`] is unordered between sites. A handler is
+/// never invoked from within `call` or `send_message`, even if the destination is the sender.
 pub trait Network {
     /// Queues the request at once, before the returned future is polled.
     fn call(

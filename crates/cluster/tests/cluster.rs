@@ -1,0 +1,81 @@
+//! The cluster file and the cluster directory.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use pandofs_cluster::{ClusterConfig, ClusterDirectory, ClusterError, DEFAULT_DATA_SHARD_COUNT};
+use pandofs_transport::{Layout, Role};
+
+const SAMPLE: &str = include_str!("sample.toml");
+
+#[test]
+fn sample_is_parsed_however_it_was_saved() {
+    let config = ClusterConfig::parse(SAMPLE).unwrap();
+    assert_eq!(config.to_layout(), Layout::create_uniform(&["austin"], 3, DEFAULT_DATA_SHARD_COUNT));
+    assert_eq!((config.tuning.cache_mib, config.tuning.write_buffer_mib), (512, 64));
+    for text in [config.to_toml(), SAMPLE.replace('\n', " \r\n"), format!("\u{feff}{SAMPLE}")] {
+        assert_eq!(ClusterConfig::parse(&text).as_ref(), Ok(&config));
+    }
+}
+
+#[test]
+fn errors_name_the_line_and_the_cause() {
+    let last_node = &SAMPLE[SAMPLE.rfind("[[sites.nodes]]").unwrap()..];
+    let cases = [
+        ("format_version = 1", "format_version = 2\nnew_key = 1", "line 1: format_version is 2"),
+        ("format_version = 1", "", "line 1: missing field `format_version`"),
+        ("\n\n[tuning]", "\ndata_shard_count = 0\n[tuning]", "line 2: data_shard_count is 0; expected 1 to 4096"),
+        ("cache_mib", "cache_size", "line 4: unknown field `cache_size`"),
+        ("512", "0", "line 4: tuning.cache_mib is 0"),
+        ("\"austin\"", "\"Austin\"", "line 7: site name \"Austin\" may contain only a-z and 0-9"),
+        ("\"austin\"", "\"\"", "line 7: the length of the site name is 0"),
+        ("\"austin\"", "austin", "line 7: "),
+        (last_node, "", "line 7: the number of nodes of site \"austin\" is 2; expected 3"),
+        (":7000", "", "line 8: address \"gateway.austin.example\" is not HOST:PORT"),
+        ("austin-1", "austin-0", "line 17: duplicate node name \"austin-0\""),
+        ("austin-1", "../x", "line 17: node name \"../x\""),
+        ("10:7101", "10:7100", "line 13: duplicate address \"192.0.2.10:7100\""),
+        ("\"/var/lib/pandofs\"", "\"\"", "line 14: data_directory is empty"),
+    ];
+    for (old, new, expected) in cases {
+        let message = ClusterConfig::parse(&SAMPLE.replace(old, new)).unwrap_err().to_string();
+        assert!(message.starts_with(expected), "{message:?} does not start with {expected:?}");
+    }
+}
+
+#[test]
+fn initialisation_writes_private_keys_and_never_overwrites() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, source) = (root.path().join("cluster"), root.path().join("source.toml"));
+    fs::write(&source, SAMPLE).unwrap();
+    let cluster_id = ClusterDirectory::initialize_from_file(&path, &source).unwrap().load_cluster_id().unwrap();
+    let result = ClusterDirectory::initialize_from_file(&path, &source);
+    assert!(matches!(result, Err(ClusterError::AlreadyInitialized { .. })));
+
+    let cluster = ClusterDirectory::load(&path).unwrap();
+    assert_eq!(cluster.load_cluster_id().unwrap(), cluster_id);
+    assert_eq!(fs::read_to_string(path.join("cluster.toml")).unwrap(), SAMPLE);
+    let files = fs::read_dir(path.join("certificates")).unwrap().map(|entry| entry.unwrap().path());
+    let keys = files.filter(|file| file.extension().unwrap() == "key");
+    assert_eq!(Vec::from_iter(keys.map(|key| key.metadata().unwrap().permissions().mode() & 0o777)), [0o600; 7]);
+
+    let [first, second] = ["austin-0", "austin-1"].map(|name| cluster.find_node(name).unwrap());
+    cluster.load_credentials(Role::Node(second)).unwrap();
+    assert_eq!(cluster.get_data_directory(first), Path::new("/var/lib/pandofs"));
+    assert_eq!(cluster.get_data_directory(second), path.join("data/austin-1"));
+    let message = cluster.find_site("munich").unwrap_err().to_string();
+    assert_eq!(message, "the cluster has no site named \"munich\"; expected one of: austin");
+}
+
+#[test]
+fn addresses_can_change_but_the_layout_cannot() {
+    let root = tempfile::tempdir().unwrap();
+    let mut config = ClusterConfig::parse(SAMPLE).unwrap();
+    let mut cluster = ClusterDirectory::initialize(root.path(), &config).unwrap();
+    config.sites[0].nodes[0].address = "192.0.2.99:1".into();
+    cluster.replace_config(&config).unwrap();
+    assert_eq!(ClusterDirectory::load(root.path()).unwrap().get_config(), &config);
+    config.sites[0].nodes.swap(0, 1);
+    assert!(matches!(cluster.replace_config(&config), Err(ClusterError::LayoutChanged)));
+}

@@ -1,0 +1,248 @@
+//! The network contract, on loopback sockets.
+
+mod support;
+
+use std::cell::{Cell, RefCell};
+use std::fs;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{join_all, select};
+use pandofs_cluster::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory};
+use pandofs_host::{GatewayPreamble, HostNetwork, Identity, run_on_runtime};
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_transport::{CallError, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Request, Role, Service, SiteId};
+use support::TestCluster;
+use tokio::io::{AsyncReadExt, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+
+const TIMEOUT: Duration = Duration::from_secs(600);
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const LOCAL: NodeId = NodeId { site: SiteId(0), index: 0 };
+const NEIGHBOR: NodeId = NodeId { site: SiteId(0), index: 1 };
+const REMOTE: NodeId = NodeId { site: SiteId(1), index: 2 };
+const CLIENT: Identity = Identity::Client { site: SiteId(0), is_root_trusted: false };
+
+fn run_test(test: impl AsyncFnOnce(TestCluster)) {
+    run_on_runtime(async |_| timeout(TEST_TIMEOUT, test(TestCluster::create())).await.expect("the test timed out"));
+}
+
+async fn call_node(network: &HostNetwork, node: NodeId, service: Service) -> Result<Bytes, CallError> {
+    network.call(node, service, "request".into(), TIMEOUT).await
+}
+
+async fn wait_for_reply(network: &HostNetwork, node: NodeId, service: Service) {
+    while call_node(network, node, service).await.is_err() {
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+#[derive(Default)]
+struct Gateway {
+    preambles: RefCell<Vec<GatewayPreamble>>,
+    /// Makes the current connections stop relaying without closing them.
+    stall: Notify,
+}
+
+async fn start_gateway(cluster: &mut TestCluster) -> Rc<Gateway> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = cluster.directory.get_config().clone();
+    config.sites[0].gateway = Some(listener.local_addr().unwrap().to_string());
+    cluster.directory.replace_config(&config).unwrap();
+    let gateway = Rc::new(Gateway::default());
+    let shared = gateway.clone();
+    spawn_local(async move {
+        loop {
+            let (mut source, _) = listener.accept().await.unwrap();
+            let mut bytes = [0; GatewayPreamble::LENGTH];
+            source.read_exact(&mut bytes).await.unwrap();
+            let preamble = GatewayPreamble::decode(&bytes).unwrap();
+            shared.preambles.borrow_mut().push(preamble);
+            let mut target =
+                TcpStream::connect(config.find_address(preamble.node, preamble.plane).unwrap()).await.unwrap();
+            let shared = shared.clone();
+            spawn_local(async move {
+                select(Box::pin(copy_bidirectional(&mut source, &mut target)), Box::pin(shared.stall.notified())).await;
+                std::future::pending::<()>().await;
+            });
+        }
+    });
+    gateway
+}
+
+#[test]
+fn payloads_of_all_sizes_are_multiplexed() {
+    run_test(async |cluster| {
+        let _server = cluster.start_echo_node(LOCAL, Service::Chunk).await;
+        let client = HostNetwork::new(&cluster.directory, CLIENT).unwrap();
+        let create_payload = |length: usize| Bytes::from_iter((0..length).map(|index| (index % 251 + length) as u8));
+        let payloads = Vec::from_iter((0..23).flat_map(|power| [(1 << power) - 1, 1 << power, 3]).map(create_payload));
+        let replies =
+            join_all(payloads.iter().map(|payload| client.call(LOCAL, Service::Chunk, payload.clone(), TIMEOUT)));
+        assert!(replies.await.into_iter().eq(payloads.into_iter().map(Ok)));
+
+        let largest = Bytes::from(vec![1; MAX_MESSAGE_BYTES]);
+        assert!(client.call(LOCAL, Service::Chunk, largest.clone(), TIMEOUT).await == Ok(largest));
+        let too_large = vec![0; MAX_MESSAGE_BYTES + 1].into();
+        assert_eq!(client.call(LOCAL, Service::Chunk, too_large, TIMEOUT).await, Err(CallError::Rejected));
+    });
+}
+
+#[test]
+fn messages_arrive_in_order_and_never_synchronously() {
+    run_test(async |cluster| {
+        let server = cluster.start_echo_node(LOCAL, Service::Merge).await;
+        let received = Rc::new(RefCell::new(Vec::<u32>::new()));
+        let log = received.clone();
+        server.register_handler(
+            Service::Raft,
+            Rc::new(move |request| log.borrow_mut().push(decode(&request.payload).unwrap())),
+        );
+        for sender in [server.clone(), HostNetwork::new(&cluster.directory, Identity::Node(NEIGHBOR)).unwrap()] {
+            (0..1000u32).for_each(|index| sender.send_message(LOCAL, Service::Raft, encode(&index)));
+            assert!(received.borrow().is_empty());
+            call_node(&sender, LOCAL, Service::Merge).await.unwrap();
+            assert_eq!(received.take(), Vec::from_iter(0..1000));
+        }
+    });
+}
+
+#[test]
+fn certificate_decides_role_and_rights() {
+    run_test(async |cluster| {
+        let server = cluster.start_echo_node(LOCAL, Service::Raft).await;
+        let report_role = |request: Request| (request.responder)(Ok(encode(&request.caller.role)));
+        server.register_handler(Service::Namespace, Rc::new(report_role));
+        for (identity, role) in [
+            (CLIENT, Role::Client { is_root_trusted: false }),
+            (Identity::Client { site: SiteId(0), is_root_trusted: true }, Role::Client { is_root_trusted: true }),
+            (Identity::Administrator, Role::Administrator),
+            (Identity::Node(REMOTE), Role::Node(REMOTE)),
+        ] {
+            let network = HostNetwork::new(&cluster.directory, identity).unwrap();
+            assert_eq!(call_node(&network, LOCAL, Service::Namespace).await, Ok(encode(&role)));
+            let expected = (role != Role::Node(REMOTE)).then_some(CallError::Rejected);
+            assert_eq!(call_node(&network, LOCAL, Service::Raft).await.err(), expected);
+        }
+    });
+}
+
+#[test]
+fn handshake_refuses_wrong_certificates_layouts_and_nodes() {
+    run_test(async |mut cluster| {
+        let _server = cluster.start_echo_node(LOCAL, Service::Namespace).await;
+        let other_cluster = TestCluster::create();
+        let [own, foreign] =
+            [&cluster, &other_cluster].map(|cluster| cluster.directory.get_path().join("certificates"));
+        for (source, stem) in [(&own, "client"), (&foreign, "administrator")] {
+            for extension in ["pem", "key"] {
+                fs::copy(
+                    source.join(stem).with_extension(extension),
+                    own.join("administrator").with_extension(extension),
+                )
+                .unwrap();
+            }
+            let network = HostNetwork::new(&cluster.directory, Identity::Administrator).unwrap();
+            assert_eq!(call_node(&network, LOCAL, Service::Namespace).await, Err(CallError::NotSent));
+        }
+
+        let mut config = cluster.directory.get_config().clone();
+        let path = cluster.directory.get_path();
+        fs::write(path.join(CLUSTER_FILE_NAME), ClusterConfig { data_shard_count: 1, ..config.clone() }.to_toml())
+            .unwrap();
+        let network = HostNetwork::new(&ClusterDirectory::load(path).unwrap(), CLIENT).unwrap();
+        assert_eq!(call_node(&network, LOCAL, Service::Namespace).await, Err(CallError::NotSent));
+
+        let [first, second] = config.sites[0].nodes.get_disjoint_mut([0, 1]).unwrap();
+        std::mem::swap(&mut first.address, &mut second.address);
+        cluster.directory.replace_config(&config).unwrap();
+        let network = HostNetwork::new(&cluster.directory, CLIENT).unwrap();
+        assert_eq!(call_node(&network, NEIGHBOR, Service::Namespace).await, Err(CallError::NotSent));
+    });
+}
+
+#[test]
+fn errors_tell_whether_a_request_can_have_been_executed() {
+    run_test(async |cluster| {
+        let client = HostNetwork::new(&cluster.directory, CLIENT).unwrap();
+        assert_eq!(call_node(&client, LOCAL, Service::Namespace).await, Err(CallError::NotSent));
+        let server = cluster.start_echo_node(LOCAL, Service::Namespace).await;
+        wait_for_reply(&client, LOCAL, Service::Namespace).await;
+        assert_eq!(call_node(&client, LOCAL, Service::Progress).await, Err(CallError::NotSent));
+        server.register_handler(Service::Progress, Rc::new(drop));
+        assert_eq!(call_node(&client, LOCAL, Service::Progress).await, Err(CallError::NoReply));
+
+        let unanswered = RefCell::new(Vec::new());
+        server.register_handler(Service::Progress, Rc::new(move |request| unanswered.borrow_mut().push(request)));
+        let long_call = client.call(LOCAL, Service::Progress, Bytes::new(), TIMEOUT);
+        for caller in [&client, &server] {
+            let short_call = caller.call(LOCAL, Service::Progress, Bytes::new(), Duration::from_millis(20));
+            assert_eq!(short_call.await, Err(CallError::NoReply));
+        }
+        drop(server);
+        assert_eq!(long_call.await, Err(CallError::NoReply));
+
+        let _server = cluster.start_echo_node(LOCAL, Service::Namespace).await;
+        wait_for_reply(&client, LOCAL, Service::Namespace).await;
+    });
+}
+
+#[test]
+fn slow_handler_is_not_a_dead_connection() {
+    run_test(async |cluster| {
+        let server = HostNetwork::listen(&cluster.directory, LOCAL, Plane::Metadata).await.unwrap();
+        let reply_late = |request: Request| {
+            spawn_local(async {
+                sleep(Duration::from_secs(6)).await;
+                (request.responder)(Ok(request.payload));
+            });
+        };
+        server.register_handler(Service::Namespace, Rc::new(reply_late));
+        call_node(&HostNetwork::new(&cluster.directory, CLIENT).unwrap(), LOCAL, Service::Namespace).await.unwrap();
+    });
+}
+
+#[test]
+fn only_connections_between_sites_use_the_gateway() {
+    run_test(async |mut cluster| {
+        let gateway = start_gateway(&mut cluster).await;
+        let _servers = join_all([LOCAL, REMOTE].map(|node| cluster.start_echo_node(node, Service::Chunk))).await;
+        let [client, administrator] =
+            [CLIENT, Identity::Administrator].map(|identity| HostNetwork::new(&cluster.directory, identity).unwrap());
+        call_node(&client, LOCAL, Service::Chunk).await.unwrap();
+        call_node(&administrator, REMOTE, Service::Chunk).await.unwrap();
+        assert!(gateway.preambles.borrow().is_empty());
+        for _ in 0..10 {
+            call_node(&client, REMOTE, Service::Chunk).await.unwrap();
+        }
+        assert_eq!(gateway.preambles.take(), [GatewayPreamble { node: REMOTE, plane: Plane::Data }; 4]);
+    });
+}
+
+#[test]
+fn stalled_connection_is_replaced() {
+    run_test(async |mut cluster| {
+        let gateway = start_gateway(&mut cluster).await;
+        let server = cluster.start_echo_node(REMOTE, Service::Namespace).await;
+        let has_received = Rc::new(Cell::new(false));
+        let flag = has_received.clone();
+        server.register_handler(Service::Progress, Rc::new(move |_| flag.set(true)));
+        let client = HostNetwork::new(&cluster.directory, CLIENT).unwrap();
+        call_node(&client, REMOTE, Service::Namespace).await.unwrap();
+
+        gateway.stall.notify_waiters();
+        assert_eq!(call_node(&client, REMOTE, Service::Namespace).await, Err(CallError::NoReply));
+        wait_for_reply(&client, REMOTE, Service::Namespace).await;
+
+        gateway.stall.notify_waiters();
+        while !has_received.get() {
+            client.send_message(REMOTE, Service::Progress, Bytes::new());
+            sleep(Duration::from_millis(50)).await;
+        }
+        assert_eq!(gateway.preambles.borrow().len(), 3);
+    });
+}

@@ -1,0 +1,163 @@
+//! The data directory of a node.
+//!
+//! | Entry | Contents |
+//! |---|---|
+//! | `lock` | Empty; locked by the running process |
+//! | `identity.toml` | `format_version`, `cluster_id`, `node_name` and the `layout` at the first start |
+//! | `log/`, `metadata/` | The Raft log and the engine of the metadata plane |
+//! | `chunks/`, `chunk-index/` | The segments and the engine of the data plane |
+//!
+//! The identity is durable before any subdirectory is created.
+
+use std::fs::{self, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use pandofs_host::HostDisk;
+use pandofs_runtime::disk::Disk;
+use pandofs_transport::{Layout, Plane};
+use serde::{Deserialize, Serialize};
+
+use crate::ServerError;
+
+const FORMAT_VERSION: u32 = 1;
+const LOCK_FILE_NAME: &str = "lock";
+const IDENTITY_FILE_NAME: &str = "identity.toml";
+const TEMPORARY_FILE_NAME: &str = "identity.toml.new";
+
+#[derive(Serialize, Deserialize)]
+struct IdentityFile<T> {
+    format_version: u32,
+    #[serde(flatten)]
+    identity: T,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct NodeIdentity {
+    pub cluster_id: String,
+    pub node_name: String,
+    pub layout: Layout,
+}
+
+/// Exclusive access to a data directory that belongs to this node.
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    _lock_file: fs::File,
+}
+
+impl DataDirectory {
+    /// Creates the directory if it does not exist.
+    pub fn open(path: &Path, identity: &NodeIdentity) -> Result<Self, ServerError> {
+        let refuse = |reason: String| ServerError::DataDirectory { path: path.into(), reason };
+        let disk = HostDisk::open(path).map_err(attach_path(path))?;
+        let lock_path = path.join(LOCK_FILE_NAME);
+        let lock_file = fs::File::create(&lock_path).map_err(attach_path(&lock_path))?;
+        lock_file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => refuse("another process is using it".into()),
+            TryLockError::Error(cause) => attach_path(&lock_path)(cause),
+        })?;
+        let directory = Self { path: path.into(), _lock_file: lock_file };
+
+        let identity_path = path.join(IDENTITY_FILE_NAME);
+        match fs::read_to_string(&identity_path) {
+            Ok(text) => check_identity(&text, identity).map_err(refuse)?,
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(attach_path(&identity_path)(cause)),
+            Err(_) if directory.has_data() => return Err(refuse(format!("it has data but no {IDENTITY_FILE_NAME}"))),
+            Err(_) => write_identity(&*disk, identity).map_err(attach_path(&identity_path))?,
+        }
+        Ok(directory)
+    }
+
+    /// The directories of the disk and of the engine of `plane`.
+    pub fn get_plane_paths(&self, plane: Plane) -> [PathBuf; 2] {
+        let names = match plane {
+            Plane::Metadata => ["log", "metadata"],
+            Plane::Data => ["chunks", "chunk-index"],
+        };
+        names.map(|name| self.path.join(name))
+    }
+
+    fn has_data(&self) -> bool {
+        [Plane::Metadata, Plane::Data]
+            .into_iter()
+            .flat_map(|plane| self.get_plane_paths(plane))
+            .any(|path| path.exists())
+    }
+}
+
+pub(crate) fn attach_path(path: &Path) -> impl FnOnce(io::Error) -> ServerError {
+    move |cause| ServerError::Io { path: path.into(), cause }
+}
+
+fn write_identity(disk: &dyn Disk, identity: &NodeIdentity) -> io::Result<()> {
+    let text = toml::to_string(&IdentityFile { format_version: FORMAT_VERSION, identity }).map_err(io::Error::other)?;
+    let file = disk.open_file(TEMPORARY_FILE_NAME)?;
+    file.set_length(0)?;
+    file.write_at(text.as_bytes(), 0)?;
+    file.sync_data()?;
+    disk.rename_file(TEMPORARY_FILE_NAME, IDENTITY_FILE_NAME)?;
+    disk.sync_directory()
+}
+
+/// The error is the reason for which the directory cannot be used.
+fn check_identity(text: &str, expected: &NodeIdentity) -> Result<(), String> {
+    let format_error = |error: toml::de::Error| format!("{IDENTITY_FILE_NAME} is invalid: {}", error.message());
+    let IdentityFile::<toml::Table> { format_version, identity } = toml::from_str(text).map_err(format_error)?;
+    if format_version != FORMAT_VERSION {
+        return Err(format!("it has format version {format_version}, but this program reads only {FORMAT_VERSION}"));
+    }
+    let stored: NodeIdentity = identity.try_into().map_err(format_error)?;
+    if stored.cluster_id != expected.cluster_id {
+        Err(format!("it belongs to cluster {}, not {}", stored.cluster_id, expected.cluster_id))
+    } else if stored.node_name != expected.node_name {
+        Err(format!("it belongs to node {}, not {}", stored.node_name, expected.node_name))
+    } else if stored.layout != expected.layout {
+        Err(format!(
+            "the sites, nodes or data_shard_count of the cluster file differ from those in {IDENTITY_FILE_NAME}"
+        ))
+    } else {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_identity() -> NodeIdentity {
+        let layout = Layout::create_uniform(&["austin", "munich"], 3, 4);
+        NodeIdentity { cluster_id: "first".into(), node_name: "austin-0".into(), layout }
+    }
+
+    fn assert_refused(path: &Path, identity: &NodeIdentity, expected: &str) {
+        let message = DataDirectory::open(path, identity).err().expect("the directory is refused").to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+
+    #[test]
+    fn directory_is_exclusive_and_can_be_reopened() {
+        let root = tempfile::tempdir().unwrap();
+        let (path, identity) = (root.path().join("data/node"), create_identity());
+        let directory = DataDirectory::open(&path, &identity).unwrap();
+        assert_refused(&path, &identity, "another process");
+        drop(directory);
+        DataDirectory::open(&path, &identity).unwrap();
+    }
+
+    #[test]
+    fn foreign_directories_are_refused() {
+        let root = tempfile::tempdir().unwrap();
+        let (path, identity) = (root.path(), create_identity());
+        DataDirectory::open(path, &identity).unwrap();
+        assert_refused(path, &NodeIdentity { cluster_id: "second".into(), ..create_identity() }, "cluster first, not");
+        assert_refused(path, &NodeIdentity { node_name: "austin-1".into(), ..create_identity() }, "node austin-0, not");
+        let layout = Layout::create_uniform(&["munich", "austin"], 3, 4);
+        assert_refused(path, &NodeIdentity { layout, ..create_identity() }, "differ");
+
+        fs::write(path.join(IDENTITY_FILE_NAME), "format_version = 2").unwrap();
+        assert_refused(path, &identity, "format version 2");
+        fs::remove_file(path.join(IDENTITY_FILE_NAME)).unwrap();
+        fs::create_dir(path.join("log")).unwrap();
+        assert_refused(path, &identity, "no identity.toml");
+    }
+}

@@ -1,0 +1,111 @@
+//! A node as a process: one thread per plane, on sockets, files and RocksDB.
+//!
+//! There is no shutdown procedure. Everything acknowledged is durable, so the process can be killed at any time.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::thread;
+
+use futures_util::future::{Either, select};
+use pandofs_cluster::ClusterDirectory;
+use pandofs_host::{HostDisk, HostError, HostNetwork, run_on_runtime};
+use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions};
+use pandofs_runtime::SharedRuntime;
+use pandofs_transport::{NodeId, Plane};
+use tokio::sync::oneshot;
+
+use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
+use crate::{NodeOptions, PlaneResources, ServerError, start_data_plane, start_metadata_plane};
+
+/// The chunk index gets one part in this many of `cache_mib`.
+const CHUNK_INDEX_CACHE_DIVISOR: usize = 8;
+
+/// Runs `node` on the calling thread and one more. Returns only if the node cannot start or cannot continue.
+pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<Infallible, ServerError> {
+    let identity = NodeIdentity {
+        cluster_id: cluster.load_cluster_id().map_err(HostError::from)?,
+        node_name: cluster.get_layout().get_node_name(node).into(),
+        layout: cluster.get_layout().clone(),
+    };
+    let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
+    let host = &NodeHost { cluster, node, directory };
+    // Each plane stops when the other has dropped its end of a channel.
+    let (ready_sender, ready_receiver) = oneshot::channel();
+    thread::scope(|scope| {
+        let data_plane = move || run_on_runtime(async |runtime| host.run_data_plane(runtime, ready_sender).await);
+        let builder = thread::Builder::new().name("data-plane".into());
+        builder.spawn_scoped(scope, data_plane).map_err(ServerError::DataPlane)?;
+        run_on_runtime(async |runtime| {
+            let data_plane_stop = ready_receiver.await.map_err(|_| create_data_plane_error())??;
+            host.run_metadata_plane(runtime, data_plane_stop).await
+        })
+    })
+}
+
+fn create_data_plane_error() -> ServerError {
+    ServerError::Stopped("the data plane panicked".into())
+}
+
+/// Resolves when the data plane has stopped, and stops the data plane when it is dropped.
+type StopReceiver = oneshot::Receiver<Infallible>;
+
+struct NodeHost<'a> {
+    cluster: &'a ClusterDirectory,
+    node: NodeId,
+    directory: DataDirectory,
+}
+
+impl NodeHost<'_> {
+    async fn open_resources(&self, runtime: SharedRuntime, plane: Plane) -> Result<PlaneResources, ServerError> {
+        let [disk_path, engine_path] = self.directory.get_plane_paths(plane);
+        let cache_bytes = (self.cluster.get_config().tuning.cache_mib as usize) << 20;
+        let block_cache_bytes = match plane {
+            Plane::Metadata => cache_bytes - cache_bytes / CHUNK_INDEX_CACHE_DIVISOR,
+            Plane::Data => cache_bytes / CHUNK_INDEX_CACHE_DIVISOR,
+        };
+        // `HostDisk::open` makes the engine's directory durable.
+        let engine = HostDisk::open(&engine_path)
+            .and_then(|_| RocksDbEngine::open(&engine_path, &RocksDbOptions { block_cache_bytes }))
+            .map_err(attach_path(&engine_path))?;
+        Ok(PlaneResources {
+            node: self.node,
+            layout: Rc::new(self.cluster.get_layout().clone()),
+            runtime,
+            disk: HostDisk::open(&disk_path).map_err(attach_path(&disk_path))?,
+            engine: Arc::new(engine),
+            network: HostNetwork::listen(self.cluster, self.node, plane).await?,
+        })
+    }
+
+    async fn run_data_plane(&self, runtime: SharedRuntime, ready: oneshot::Sender<Result<StopReceiver, ServerError>>) {
+        let started = async {
+            let resources = self.open_resources(runtime, Plane::Data).await?;
+            Ok((resources.network.clone(), start_data_plane(resources).await?))
+        };
+        let (mut stop_sender, stop_receiver) = oneshot::channel();
+        match started.await {
+            Ok(_running) => {
+                drop(ready.send(Ok(stop_receiver)));
+                stop_sender.closed().await;
+            }
+            Err(error) => drop(ready.send(Err(error))),
+        }
+    }
+
+    async fn run_metadata_plane(
+        &self,
+        runtime: SharedRuntime,
+        data_plane_stop: StopReceiver,
+    ) -> Result<Infallible, ServerError> {
+        let mut options = NodeOptions::default();
+        options.consensus.checkpoint_dirty_bytes = u64::from(self.cluster.get_config().tuning.write_buffer_mib) << 20;
+        let consensus = start_metadata_plane(self.open_resources(runtime, Plane::Metadata).await?, options)?;
+        tracing::info!(node = self.cluster.get_layout().get_node_name(self.node), "node started");
+        Err(match select(pin!(consensus.wait_for_failure()), data_plane_stop).await {
+            Either::Left((failure, _)) => ServerError::Stopped(failure),
+            Either::Right(_) => create_data_plane_error(),
+        })
+    }
+}

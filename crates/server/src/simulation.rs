@@ -1,0 +1,167 @@
+//! A whole cluster on the deterministic simulator.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pandofs_consensus::ConsensusError;
+use pandofs_engine::MemoryEngine;
+use pandofs_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId};
+
+use crate::{NodeOptions, PlaneResources, ServerError, get_node_status, start_data_plane, start_metadata_plane};
+
+const STATUS_TIMEOUT: Duration = Duration::from_millis(100);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Everything of a node that outlives its process. Clones refer to the same storage.
+#[derive(Clone)]
+pub struct NodeStorage {
+    pub log_disk: SimulatedDisk,
+    pub metadata_engine: Arc<MemoryEngine>,
+    pub chunk_disk: SimulatedDisk,
+    pub chunk_engine: Arc<MemoryEngine>,
+}
+
+impl NodeStorage {
+    pub fn create_empty(simulation: &Simulation) -> Self {
+        Self {
+            log_disk: simulation.create_disk(),
+            metadata_engine: Arc::default(),
+            chunk_disk: simulation.create_disk(),
+            chunk_engine: Arc::default(),
+        }
+    }
+
+    /// An independent backup of the current contents.
+    pub fn create_copy(&self) -> Self {
+        Self {
+            log_disk: self.log_disk.create_copy(),
+            metadata_engine: Arc::new(self.metadata_engine.create_copy()),
+            chunk_disk: self.chunk_disk.create_copy(),
+            chunk_engine: Arc::new(self.chunk_engine.create_copy()),
+        }
+    }
+}
+
+/// The nodes of a layout. Inject network faults through [`Self::simulation`], and process faults through
+/// [`Self::get_process`].
+pub struct SimulatedCluster {
+    pub simulation: Simulation,
+    pub layout: Rc<Layout>,
+    /// A router with the administrator's certificate, which partitions between sites do not affect.
+    pub administrator: Rc<ShardRouter>,
+    options: NodeOptions,
+    nodes: RefCell<BTreeMap<NodeId, (Process, NodeStorage)>>,
+}
+
+impl SimulatedCluster {
+    /// Starts all nodes with empty storage, and returns when every shard has a leader.
+    pub async fn start(simulation: &Simulation, layout: Layout, options: NodeOptions) -> Rc<Self> {
+        let layout = Rc::new(layout);
+        let administrator = simulation.start_administrator().create_router(layout.clone());
+        let cluster =
+            Self { simulation: simulation.clone(), layout, administrator, options, nodes: RefCell::default() };
+        cluster.list_nodes().into_iter().for_each(|node| cluster.wipe_and_restart_node(node));
+        cluster.wait_for_leaders().await;
+        Rc::new(cluster)
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.layout.list_sites().flat_map(|site| self.layout.list_nodes(site)).collect()
+    }
+
+    /// The router of a new client process at `site`.
+    pub fn create_client_router(&self, site: SiteId, is_root_trusted: bool) -> Rc<ShardRouter> {
+        self.simulation.start_client(site, is_root_trusted).create_router(self.layout.clone())
+    }
+
+    /// The most recently started process of `node`.
+    pub fn get_process(&self, node: NodeId) -> Process {
+        self.nodes.borrow()[&node].0.clone()
+    }
+
+    pub fn get_storage(&self, node: NodeId) -> NodeStorage {
+        self.nodes.borrow()[&node].1.clone()
+    }
+
+    pub fn kill_node(&self, node: NodeId) {
+        self.get_process(node).kill();
+    }
+
+    pub fn kill_node_with_power_loss(&self, node: NodeId) {
+        let storage = self.get_storage(node);
+        self.get_process(node).kill_with_power_loss(&[&storage.log_disk, &storage.chunk_disk]);
+    }
+
+    /// Starts a new process for `node`, after killing the previous one if it is still alive.
+    pub fn restart_node(&self, node: NodeId) {
+        self.restart_node_with_storage(node, self.get_storage(node));
+    }
+
+    pub fn wipe_and_restart_node(&self, node: NodeId) {
+        self.restart_node_with_storage(node, NodeStorage::create_empty(&self.simulation));
+    }
+
+    /// As in production, the process exits if its disk fails or it cannot start because its disk is full.
+    pub fn restart_node_with_storage(&self, node: NodeId, storage: NodeStorage) {
+        let process = self.simulation.start_node(node);
+        let create_resources = |disk: &SimulatedDisk, engine: &Arc<MemoryEngine>| PlaneResources {
+            node,
+            layout: self.layout.clone(),
+            runtime: process.get_runtime(),
+            network: process.get_network(),
+            disk: disk.to_shared(),
+            engine: engine.clone(),
+        };
+        let data_resources = create_resources(&storage.chunk_disk, &storage.chunk_engine);
+        let metadata_resources = create_resources(&storage.log_disk, &storage.metadata_engine);
+        let (options, own_process) = (self.options.clone(), process.clone());
+        process.get_runtime().spawn(async move {
+            let result = async {
+                let _chunk_server = start_data_plane(data_resources).await?;
+                Ok(start_metadata_plane(metadata_resources, options)?.wait_for_failure().await)
+            };
+            match result.await {
+                Err(error) if !is_storage_full(&error) => panic!("{node:?} cannot start: {error}"),
+                _ => own_process.kill(),
+            }
+        });
+        self.nodes.borrow_mut().insert(node, (process, storage));
+    }
+
+    /// The reachable replica of `shard` that accepts proposals in the highest term.
+    pub async fn find_leader(&self, site: SiteId, shard: ShardId) -> Option<NodeId> {
+        let get_term = async |node| {
+            let status = get_node_status(&self.administrator, node, STATUS_TIMEOUT).await.ok()?;
+            let group = status.consensus.groups.into_iter().find(|group| group.shard == shard && group.is_leading)?;
+            Some((group.term, node))
+        };
+        let terms = join_all(self.layout.get_replicas(site, shard).map(get_term)).await;
+        terms.into_iter().flatten().max().map(|(_, node)| node)
+    }
+
+    /// # Panics
+    /// If a shard has no leader after a minute.
+    pub async fn wait_for_leaders(&self) {
+        let deadline = self.simulation.get_time() + ELECTION_TIMEOUT;
+        for site in self.layout.list_sites() {
+            for shard in self.layout.list_shards() {
+                while self.find_leader(site, shard).await.is_none() {
+                    assert!(self.simulation.get_time() < deadline, "{shard} of {site:?} has no leader");
+                    self.simulation.sleep(STATUS_TIMEOUT).await;
+                }
+            }
+        }
+    }
+}
+
+fn is_storage_full(error: &ServerError) -> bool {
+    let (ServerError::DataPlane(cause) | ServerError::Consensus(ConsensusError::Io(cause))) = error else {
+        return false;
+    };
+    cause.kind() == std::io::ErrorKind::StorageFull
+}

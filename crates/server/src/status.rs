@@ -1,0 +1,42 @@
+//! [`Service::NodeStatus`]. The request is empty, and the reply is a [`NodeStatus`].
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_consensus::{Consensus, ConsensusStatus};
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::disk::{Disk, DiskUsage};
+use pandofs_transport::{CallError, NodeId, Request, Service, ShardRouter};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub program_version: String,
+    pub uptime: Duration,
+    pub consensus: ConsensusStatus,
+    /// The file system of the Raft log, or `None` if it cannot be queried.
+    pub disk_usage: Option<DiskUsage>,
+}
+
+/// A node answers once both of its planes serve requests. `router` must have a node or administrator certificate.
+pub async fn get_node_status(router: &ShardRouter, node: NodeId, timeout: Duration) -> Result<NodeStatus, CallError> {
+    let reply = router.network.call(node, Service::NodeStatus, Bytes::new(), timeout).await?;
+    decode(&reply).map_err(|_| CallError::Rejected)
+}
+
+pub(crate) fn register_status_service(router: &ShardRouter, consensus: Rc<Consensus>, disk: Arc<dyn Disk>) {
+    let (runtime, start_time) = (router.runtime.clone(), router.runtime.get_monotonic_time());
+    let handler = move |request: Request| {
+        let (disk, consensus) = (disk.clone(), consensus.get_status());
+        let uptime = runtime.get_monotonic_time() - start_time;
+        let disk_usage = runtime.run_blocking(move || disk.get_usage().ok());
+        runtime.spawn(async move {
+            let program_version = env!("CARGO_PKG_VERSION").into();
+            let status = NodeStatus { program_version, uptime, consensus, disk_usage: disk_usage.await };
+            (request.responder)(Ok(encode(&status)));
+        });
+    };
+    router.network.register_handler(Service::NodeStatus, Rc::new(handler));
+}

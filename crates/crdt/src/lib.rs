@@ -1,1 +1,34 @@
-//! Replicated records, merge rules and pins, as pure functions.
+//! The replicated records of the file system, and the tree derived from them. No I/O, clocks or shards.
+//!
+//! An [`Operation`] changes one [`FileRecord`], [`DirectoryRecord`] or [`DirectoryAttributes`]. Given causal,
+//! exactly-once delivery, concurrent operations commute, and the tree is a pure function of the records:
+//!
+//! 1. Each record yields [`Claim`]s to names: [`FileRecord::list_claims`] for files, and [`Topology`], which pops
+//!    cycles and revives ancestors, for directories.
+//! 2. [`assign_names`] turns the claims of one name group into uniquely named [`Entry`]s.
+//!
+//! Both steps are incremental. A merge applies operations, collects [`ClaimChange`]s from [`diff_claims`] and
+//! [`Topology::evaluate_records`], and passes them to [`update_entries`]. A local call goes through [`plan_call`],
+//! which runs the same steps and adds the pins that keep the call free of side effects.
+
+mod attributes;
+mod claim;
+mod directory;
+mod entries;
+mod file;
+mod identifiers;
+mod names;
+mod operation;
+mod planner;
+mod topology;
+
+pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime, Ownership, Register, Stamp};
+pub use claim::{Claim, ClaimChange, FileKind, diff_claims};
+pub use directory::{DirectoryChange, DirectoryRecord, DirectoryState, Placement, PlacementTimestamp};
+pub use entries::{Entry, EntryChange, EntrySource, assign_names, update_entries};
+pub use file::{Content, FileRecord, Link, Tombstone, Version};
+pub use identifiers::{Inode, LinkId, Location, Name, Timestamp};
+pub use names::{MAX_NAME_LENGTH, NameGroup, format_conflict_name, get_stem, hash_name, is_plain_name};
+pub use operation::{Change, CopySource, FileChange, Operation, PinTarget};
+pub use planner::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View, plan_call};
+pub use topology::{StateChange, Topology, TopologyChanges, UndoneMove};

@@ -1,0 +1,195 @@
+//! Last-writer-wins attributes. Every update commutes with every other, in any order, and is idempotent.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+
+const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
+
+/// A time that users see. It is only a value, and never orders operations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileTime {
+    /// Seconds since the Unix epoch.
+    pub seconds: i64,
+    pub nanoseconds: u32,
+}
+
+impl FileTime {
+    pub fn from_nanoseconds(since_epoch: u64) -> Self {
+        Self {
+            seconds: (since_epoch / NANOSECONDS_PER_SECOND) as i64,
+            nanoseconds: (since_epoch % NANOSECONDS_PER_SECOND) as u32,
+        }
+    }
+}
+
+/// When an operation ran: its position in the merge order, and the time that it assigns to ctimes and mtimes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub timestamp: Timestamp,
+    pub wall_time: FileTime,
+}
+
+/// One register, so that a merge never grants a combination of access rights that nobody chose.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ownership {
+    pub uid: u32,
+    pub gid: u32,
+    /// The permission, set-id and sticky bits.
+    pub mode: u32,
+}
+
+/// The priority of a register's value, lowest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Priority {
+    #[default]
+    Initial,
+    /// Taken by a conflict copy from its file. A pin writes it, so it must lose to every call on the copy.
+    Inherited(Timestamp),
+    Assigned(Timestamp),
+}
+
+/// A last-writer-wins register.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Register<T> {
+    priority: Priority,
+    pub value: T,
+}
+
+impl<T: Clone + Ord> Register<T> {
+    /// A register whose `value` loses to every assignment.
+    pub fn new(value: T) -> Self {
+        Self { priority: Priority::Initial, value }
+    }
+
+    pub fn assign(&mut self, timestamp: Timestamp, value: T) {
+        self.merge(&Self { priority: Priority::Assigned(timestamp), value });
+    }
+
+    /// Values are compared only if the priorities are equal, which takes transactions on different records.
+    pub fn merge(&mut self, other: &Self) {
+        if *other > *self {
+            self.clone_from(other);
+        }
+    }
+
+    pub(crate) fn to_inherited(&self) -> Self {
+        let priority = match self.priority {
+            Priority::Assigned(timestamp) => Priority::Inherited(timestamp),
+            priority => priority,
+        };
+        Self { priority, value: self.value.clone() }
+    }
+}
+
+/// The attributes that a call sets. Every update also sets the ctime.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeUpdate {
+    pub ownership: Option<Ownership>,
+    pub atime: Option<FileTime>,
+    pub mtime: Option<FileTime>,
+    /// Names and values. `None` removes the extended attribute.
+    pub xattrs: Vec<(Bytes, Option<Bytes>)>,
+}
+
+/// The attributes common to files and directories. A file's size and mtime belong to its version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    pub ownership: Register<Ownership>,
+    pub atime: Register<FileTime>,
+    pub ctime: Register<FileTime>,
+    /// Sorted by name. A removed attribute remains as `None`, to win against older assignments.
+    xattrs: Vec<(Bytes, Register<Option<Bytes>>)>,
+}
+
+impl Attributes {
+    pub fn new(ownership: Ownership, created_at: FileTime) -> Self {
+        let time = Register::new(created_at);
+        Self { ownership: Register::new(ownership), atime: time.clone(), ctime: time, xattrs: Vec::new() }
+    }
+
+    pub fn get_xattr(&self, name: &[u8]) -> Option<&Bytes> {
+        self.xattrs[self.find_xattr(name).ok()?].1.value.as_ref()
+    }
+
+    /// Names and values, sorted by name.
+    pub fn list_xattrs(&self) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        self.xattrs.iter().filter_map(|(name, register)| Some((name, register.value.as_ref()?)))
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.ownership.merge(&other.ownership);
+        self.atime.merge(&other.atime);
+        self.ctime.merge(&other.ctime);
+        for (name, register) in &other.xattrs {
+            self.get_xattr_register(name).merge(register);
+        }
+    }
+
+    /// Applies everything in `update` except the mtime.
+    pub(crate) fn apply_update(&mut self, stamp: Stamp, update: &AttributeUpdate) {
+        self.update_ctime(stamp);
+        if let Some(ownership) = update.ownership {
+            self.ownership.assign(stamp.timestamp, ownership);
+        }
+        if let Some(atime) = update.atime {
+            self.atime.assign(stamp.timestamp, atime);
+        }
+        for (name, value) in &update.xattrs {
+            self.get_xattr_register(name).assign(stamp.timestamp, value.clone());
+        }
+    }
+
+    pub(crate) fn update_ctime(&mut self, stamp: Stamp) {
+        self.ctime.assign(stamp.timestamp, stamp.wall_time);
+    }
+
+    pub(crate) fn to_inherited(&self) -> Self {
+        Self {
+            ownership: self.ownership.to_inherited(),
+            atime: self.atime.to_inherited(),
+            ctime: self.ctime.to_inherited(),
+            xattrs: self.xattrs.iter().map(|(name, register)| (name.clone(), register.to_inherited())).collect(),
+        }
+    }
+
+    fn find_xattr(&self, name: &[u8]) -> Result<usize, usize> {
+        self.xattrs.binary_search_by(|(other, _)| other[..].cmp(name))
+    }
+
+    fn get_xattr_register(&mut self, name: &Bytes) -> &mut Register<Option<Bytes>> {
+        let index = self.find_xattr(name).unwrap_or_else(|index| {
+            self.xattrs.insert(index, (name.clone(), Register::default()));
+            index
+        });
+        &mut self.xattrs[index].1
+    }
+}
+
+/// The attributes of a directory. The default value is the identity of [`merge`](Self::merge).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryAttributes {
+    pub common: Attributes,
+    pub mtime: Register<FileTime>,
+}
+
+impl DirectoryAttributes {
+    pub fn apply_update(&mut self, stamp: Stamp, update: &AttributeUpdate) {
+        self.common.apply_update(stamp, update);
+        if let Some(mtime) = update.mtime {
+            self.mtime.assign(stamp.timestamp, mtime);
+        }
+    }
+
+    /// Sets the mtime and ctime for an operation that lists this directory in its `touched_parents`.
+    pub fn apply_touch(&mut self, stamp: Stamp) {
+        self.common.update_ctime(stamp);
+        self.mtime.assign(stamp.timestamp, stamp.wall_time);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.common.merge(&other.common);
+        self.mtime.merge(&other.mtime);
+    }
+}

@@ -1,0 +1,80 @@
+//! Claims: the names that records ask for, before clashes are resolved.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Inode, LinkId, Location, Timestamp};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum FileKind {
+    #[default]
+    Regular,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    BlockDevice,
+    CharacterDevice,
+}
+
+/// A request for a name by a directory, a link or a conflict copy. A write that causes no conflict changes no claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub inode: Inode,
+    pub link_id: LinkId,
+    pub kind: FileKind,
+    /// The literal name. For a conflict copy, that of its file's first link.
+    pub location: Location,
+    /// The timestamp of the placement, or of a conflict copy's version.
+    pub timestamp: Timestamp,
+    /// The object was deleted, and is visible because of a concurrent change.
+    pub is_revived: bool,
+    /// For a conflict copy, which has no record of its own: the file that holds its version.
+    pub copy_of: Option<Inode>,
+}
+
+impl Claim {
+    pub fn is_directory(&self) -> bool {
+        self.kind == FileKind::Directory
+    }
+
+    /// The lowest keeps the name: directories (live, then oldest), then links (newest), then copies (newest).
+    pub(crate) fn get_priority(&self) -> impl Ord + use<> {
+        let Timestamp { time, origin, sequence } = self.timestamp;
+        let directory_priority = self.is_directory().then_some((self.is_revived, self.timestamp));
+        let file_priority = (self.copy_of.is_some(), Reverse(time), origin, Reverse(sequence));
+        (!self.is_directory(), directory_priority, file_priority, self.inode, self.link_id)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimChange {
+    Remove(Claim),
+    Add(Claim),
+}
+
+impl ClaimChange {
+    pub fn get_claim(&self) -> &Claim {
+        match self {
+            Self::Remove(claim) | Self::Add(claim) => claim,
+        }
+    }
+}
+
+/// Appends to `changes` the difference between the claims of one record `before` and `after` a batch of operations.
+pub fn diff_claims(mut before: Vec<Claim>, mut after: Vec<Claim>, changes: &mut Vec<ClaimChange>) {
+    let get_identity = |claim: &Claim| (claim.inode, claim.link_id);
+    before.sort_unstable_by_key(get_identity);
+    after.sort_unstable_by_key(get_identity);
+    let mut after = after.into_iter().peekable();
+    for claim in before {
+        while let Some(added) = after.next_if(|other| get_identity(other) < get_identity(&claim)) {
+            changes.push(ClaimChange::Add(added));
+        }
+        if after.next_if_eq(&claim).is_none() {
+            changes.push(ClaimChange::Remove(claim));
+        }
+    }
+    changes.extend(after.map(ClaimChange::Add));
+}

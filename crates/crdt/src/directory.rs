@@ -1,0 +1,103 @@
+//! The record of a directory: a stack of placements, and an observed-remove set of keep tokens.
+
+use pandofs_transport::SiteId;
+use serde::{Deserialize, Serialize};
+
+use crate::file::insert_sorted;
+use crate::{Location, Timestamp};
+
+/// The number of unstable placements that one site keeps for one directory. It bounds the stack, and the cost of a
+/// late move, however long a partition lasts.
+const MAX_UNSTABLE_PLACEMENTS: usize = 4;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DirectoryState {
+    /// It has a keep token.
+    Live,
+    /// It has no keep token, but has a visible child.
+    Revived,
+    /// It is invisible, or has no record.
+    #[default]
+    Deleted,
+}
+
+/// The position of a placement in its stack. A pin is backdated: it sorts just above the placement that it covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PlacementTimestamp {
+    pub base: Timestamp,
+    /// For a pin: the number of consecutive pins up to this one, and the timestamp of its operation.
+    pub pin: Option<(u32, Timestamp)>,
+}
+
+impl PlacementTimestamp {
+    fn get_author(&self) -> SiteId {
+        self.pin.map_or(self.base, |(_, pinned_at)| pinned_at).origin
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    pub timestamp: PlacementTimestamp,
+    pub location: Location,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryChange {
+    pub observed_tokens: Vec<Timestamp>,
+    /// Adds the operation's timestamp as a token.
+    pub adds_token: bool,
+    pub placement: Option<Placement>,
+    /// An older placement of the same site, removed to bound the stack.
+    pub retracted: Option<PlacementTimestamp>,
+}
+
+impl DirectoryChange {
+    /// Whether the directory can be left without a token, so that a merge must set its `file_partitions`.
+    pub fn can_remove_last_token(&self) -> bool {
+        !self.adds_token && !self.observed_tokens.is_empty()
+    }
+}
+
+/// The default value is the state before the first operation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryRecord {
+    /// Sorted by timestamp.
+    pub placements: Vec<Placement>,
+    /// Sorted.
+    pub tokens: Vec<Timestamp>,
+    /// Site-local: a bit for each partition of the directory that has an entry other than a directory. Merges maintain
+    /// it while there is no token, and adding a token clears it.
+    pub file_partitions: u32,
+}
+
+impl DirectoryRecord {
+    /// Requires causal, exactly-once delivery.
+    pub fn apply_change(&mut self, timestamp: Timestamp, change: &DirectoryChange) {
+        self.tokens.retain(|token| !change.observed_tokens.contains(token));
+        if change.adds_token {
+            insert_sorted(&mut self.tokens, timestamp, |token| *token);
+            self.file_partitions = 0;
+        }
+        if let Some(placement) = &change.placement {
+            insert_sorted(&mut self.placements, placement.clone(), |placement| placement.timestamp);
+        }
+        if let Some(retracted) = change.retracted {
+            self.placements.retain(|placement| placement.timestamp != retracted);
+        }
+    }
+
+    /// The position of a pin that loses to every unmerged move, all of which are newer than `horizon`.
+    pub(crate) fn backdate_pin(&self, pinned_at: Timestamp, horizon: u64) -> PlacementTimestamp {
+        let top = self.placements.last().map(|placement| placement.timestamp);
+        let base = top.map(|top| top.base).unwrap_or_default();
+        let depth = top.and_then(|top| top.pin).map_or(0, |(depth, _)| depth);
+        PlacementTimestamp { base: Timestamp { time: base.time.max(horizon), ..base }, pin: Some((depth + 1, pinned_at)) }
+    }
+
+    /// The placement that `origin` must retract when it adds another. The bottom placement is never retracted.
+    pub(crate) fn find_excess_placement(&self, origin: SiteId, horizon: u64) -> Option<PlacementTimestamp> {
+        let timestamps = self.placements.iter().skip(1).map(|placement| placement.timestamp);
+        let mut unstable = timestamps.filter(|timestamp| timestamp.base.time > horizon && timestamp.get_author() == origin);
+        unstable.next().filter(|_| 1 + unstable.count() >= MAX_UNSTABLE_PLACEMENTS)
+    }
+}

@@ -1,0 +1,177 @@
+//! Name assignment: from the claims of a name group to its directory entries.
+//!
+//! Every claim has exactly one entry, which stores the claim. A group's entries are therefore all that is needed to
+//! reassign its names.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use pandofs_runtime::codec::{self, DecodeError};
+use pandofs_runtime::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{Claim, ClaimChange, Location, Name, NameGroup, format_conflict_name, is_plain_name};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The visible name.
+    pub name: Name,
+    pub claim: Claim,
+    /// Another claim has the same literal name.
+    pub is_contested: bool,
+}
+
+impl Entry {
+    pub fn get_location(&self) -> Location {
+        Location::new(self.claim.location.parent, self.name.clone())
+    }
+
+    /// Whether the entry has a generated name: it lost a name clash, or is a conflict copy.
+    pub fn has_generated_name(&self) -> bool {
+        self.name != self.claim.location.name
+    }
+
+    /// Encodes everything but the visible location, which the key of a row holds.
+    pub fn encode_value(&self) -> Bytes {
+        let Claim { inode, link_id, kind, location, timestamp, is_revived, copy_of } = &self.claim;
+        let literal_name = self.has_generated_name().then_some(&location.name);
+        codec::encode(&(inode, link_id, kind, literal_name, timestamp, is_revived, copy_of, self.is_contested))
+    }
+
+    /// The inverse of [`encode_value`](Self::encode_value), for the entry visible at `location`.
+    pub fn decode_value(location: Location, value: &[u8]) -> Result<Self, DecodeError> {
+        let (inode, link_id, kind, literal_name, timestamp, is_revived, copy_of, is_contested) = codec::decode(value)?;
+        let Location { parent, name } = location;
+        let location = Location::new(parent, Option::<Name>::unwrap_or_else(literal_name, || name.clone()));
+        Ok(Self { name, claim: Claim { inode, link_id, kind, location, timestamp, is_revived, copy_of }, is_contested })
+    }
+}
+
+/// A change of the entry visible at `location`. `before` and `after` differ.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EntryChange {
+    pub location: Location,
+    pub before: Option<Entry>,
+    pub after: Option<Entry>,
+}
+
+/// Stored entries. Both methods read for update: they lock the name group.
+pub trait EntrySource {
+    type Error;
+
+    /// The entry whose visible name is `location`.
+    fn read_entry(&mut self, location: &Location) -> Result<Option<Entry>, Self::Error>;
+
+    /// All entries of `group`, in any order.
+    fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, Self::Error>;
+}
+
+/// Gives each of the `claims` of one name group a unique name. `site_names` is indexed by site id.
+///
+/// Literal names are assigned first, so a generated name never displaces one.
+pub fn assign_names(mut claims: Vec<Claim>, site_names: &[String]) -> Vec<Entry> {
+    claims.sort_unstable_by_key(Claim::get_priority);
+    let mut claim_counts: HashMap<Name, usize> = HashMap::default();
+    for claim in &claims {
+        *claim_counts.entry(claim.location.name.clone()).or_default() += 1;
+    }
+    let mut used_names = HashSet::default();
+    let (winners, losers): (Vec<_>, Vec<_>) =
+        claims.into_iter().partition(|claim| claim.copy_of.is_none() && used_names.insert(claim.location.name.clone()));
+    let create_entry = |name, claim: Claim| Entry { name, is_contested: claim_counts[&claim.location.name] > 1, claim };
+    let mut entries: Vec<_> = winners.into_iter().map(|claim| create_entry(claim.location.name.clone(), claim)).collect();
+    for claim in losers {
+        let site_name = site_names.get(claim.timestamp.origin.to_index()).map_or("unknown", String::as_str);
+        let inode = claim.copy_of.unwrap_or(claim.inode);
+        let name = (1..)
+            .map(|ordinal| format_conflict_name(&claim.location.name, site_name, inode, ordinal))
+            .find(|name| used_names.insert(name.clone()))
+            .expect("a group has fewer names than there are ordinals");
+        entries.push(create_entry(name, claim));
+    }
+    entries
+}
+
+/// The changes to the entries of `source` that follow from `claim_changes`, sorted by name group.
+///
+/// `claim_changes` holds at most one diff of each record, in any order. Uncontested plain names cost one
+/// [`read_entry`](EntrySource::read_entry) each; any other change reads its whole group.
+pub fn update_entries<S: EntrySource>(
+    source: &mut S,
+    claim_changes: &[ClaimChange],
+    site_names: &[String],
+) -> Result<Vec<EntryChange>, S::Error> {
+    let mut changes: Vec<_> = claim_changes.iter().map(|change| (change.get_claim().location.get_group(), change)).collect();
+    changes.sort_by_key(|(group, change)| (*group, &change.get_claim().location.name, matches!(change, ClaimChange::Add(_))));
+    let mut entry_changes = Vec::with_capacity(changes.len());
+    for group_changes in changes.chunk_by(|left, right| left.0 == right.0) {
+        let previous_length = entry_changes.len();
+        if !update_uncontested_names(source, group_changes, &mut entry_changes)? {
+            entry_changes.truncate(previous_length);
+            let entries = source.read_name_group(group_changes[0].0)?;
+            reassign_group(entries, group_changes, site_names, &mut entry_changes);
+        }
+    }
+    Ok(entry_changes)
+}
+
+/// The changes of one group, sorted by literal name, with the removals of each name first.
+type GroupChanges<'a> = [(NameGroup, &'a ClaimChange)];
+
+/// The fast path. Returns false unless every name is plain and has at most one claim, both before and after.
+fn update_uncontested_names<S: EntrySource>(
+    source: &mut S,
+    changes: &GroupChanges<'_>,
+    entry_changes: &mut Vec<EntryChange>,
+) -> Result<bool, S::Error> {
+    for name_changes in changes.chunk_by(|left, right| left.1.get_claim().location == right.1.get_claim().location) {
+        let location = &name_changes[0].1.get_claim().location;
+        if !is_plain_name(&location.name) {
+            return Ok(false);
+        }
+        let before = source.read_entry(location)?;
+        if before.as_ref().is_some_and(|entry| entry.is_contested) {
+            return Ok(false);
+        }
+        let mut holder = before.as_ref().map(|entry| &entry.claim);
+        for (_, change) in name_changes {
+            holder = match change {
+                ClaimChange::Remove(claim) if holder == Some(claim) => None,
+                ClaimChange::Add(claim) if holder.is_none() && claim.copy_of.is_none() => Some(claim),
+                _ => return Ok(false),
+            };
+        }
+        let after = holder.map(|claim| Entry { name: location.name.clone(), claim: claim.clone(), is_contested: false });
+        if before != after {
+            entry_changes.push(EntryChange { location: location.clone(), before, after });
+        }
+    }
+    Ok(true)
+}
+
+fn reassign_group(
+    entries: Vec<Entry>,
+    changes: &GroupChanges<'_>,
+    site_names: &[String],
+    entry_changes: &mut Vec<EntryChange>,
+) {
+    let mut removed = HashSet::default();
+    let mut claims = Vec::new();
+    for (_, change) in changes {
+        match change {
+            ClaimChange::Remove(claim) => drop(removed.insert((claim.inode, claim.link_id))),
+            ClaimChange::Add(claim) => claims.push(claim.clone()),
+        }
+    }
+    let existing = entries.iter().map(|entry| &entry.claim);
+    claims.extend(existing.filter(|claim| !removed.contains(&(claim.inode, claim.link_id))).cloned());
+
+    let mut transitions: BTreeMap<Location, (Option<Entry>, Option<Entry>)> =
+        entries.into_iter().map(|entry| (entry.get_location(), (Some(entry), None))).collect();
+    for entry in assign_names(claims, site_names) {
+        let transition = transitions.entry(entry.get_location()).or_default();
+        transition.1 = Some(entry);
+    }
+    let changed = transitions.into_iter().filter(|(_, (before, after))| before != after);
+    entry_changes.extend(changed.map(|(location, (before, after))| EntryChange { location, before, after }));
+}

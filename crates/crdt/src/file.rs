@@ -1,0 +1,261 @@
+//! The record of everything that is not a directory.
+//!
+//! Links and versions are observed-remove sets. A version is removed only by a site that holds a newer one, so a
+//! record always has a version. All collections are sorted, so equal sets of operations give equal records.
+
+use bytes::Bytes;
+use pandofs_runtime::HashSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attributes, Claim, CopySource, FileChange, FileKind, FileTime, Inode, LinkId, Location, PinTarget, Register, Stamp,
+    Timestamp,
+};
+
+/// Opaque content, such as a manifest or a symlink's target. Concurrent versions with equal content do not conflict.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Content {
+    pub data: Bytes,
+    pub size: u64,
+}
+
+/// One placement of a hard link. Concurrent renames give a link several placements, of which the newest is visible.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    pub timestamp: Timestamp,
+    pub link_id: LinkId,
+    pub location: Location,
+    /// The newest pin of this placement.
+    pub pinned_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// Identifies the version, also after its conflict copy has become an independent file.
+    pub timestamp: Timestamp,
+    pub content: Content,
+    pub mtime: Register<FileTime>,
+    /// The inode of this version's conflict copy. A record's first version has none: every write supersedes it.
+    pub copy_inode: Option<Inode>,
+    /// Set by an unlink of the last link. A released version cannot revive its file.
+    pub is_released: bool,
+    /// The `removed_at` of each tombstone that the writer had merged.
+    pub observed_unlinks: Vec<Timestamp>,
+}
+
+impl Version {
+    fn new(timestamp: Timestamp, content: Content, mtime: Register<FileTime>) -> Self {
+        Self { timestamp, content, mtime, copy_inode: None, is_released: false, observed_unlinks: Vec::new() }
+    }
+
+    fn is_concurrent_with(&self, tombstone: &Tombstone) -> bool {
+        !tombstone.observed_versions.contains(&self.timestamp) && !self.observed_unlinks.contains(&tombstone.removed_at)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tombstone {
+    pub removed_at: Timestamp,
+    /// The visible placement of the removed link.
+    pub link: Link,
+    pub observed_versions: Vec<Timestamp>,
+}
+
+/// The default value is the state before the first operation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileRecord {
+    pub kind: FileKind,
+    pub device_number: u64,
+    pub attributes: Attributes,
+    /// Sorted by timestamp.
+    pub links: Vec<Link>,
+    /// Sorted by timestamp.
+    pub versions: Vec<Version>,
+    /// The newest unlink of each site, sorted by `removed_at`.
+    pub tombstones: Vec<Tombstone>,
+    /// The placements that a pin created, sorted. Each is created at most once.
+    pub materialized: Vec<Timestamp>,
+}
+
+impl FileRecord {
+    /// Requires causal, exactly-once delivery.
+    pub fn apply_change(&mut self, stamp: Stamp, change: &FileChange) {
+        let timestamp = stamp.timestamp;
+        match change {
+            FileChange::Create { kind, device_number, ownership, location, content } => {
+                self.kind = *kind;
+                self.device_number = *device_number;
+                self.attributes = Attributes::new(*ownership, stamp.wall_time);
+                self.insert_link(timestamp, LinkId::Initial, location);
+                self.insert_version(Version::new(timestamp, content.clone(), Register::new(stamp.wall_time)));
+            }
+            FileChange::Link { observed, link_id, location } => {
+                self.links.retain(|link| !observed.contains(&link.timestamp));
+                self.insert_link(timestamp, *link_id, location);
+                self.attributes.update_ctime(stamp);
+            }
+            FileChange::Unlink { observed, tombstone, is_last_link } => {
+                self.links.retain(|link| !observed.contains(&link.timestamp));
+                for version in &mut self.versions {
+                    version.is_released |= *is_last_link && tombstone.observed_versions.contains(&version.timestamp);
+                }
+                self.tombstones.retain(|other| other.removed_at.origin != timestamp.origin);
+                insert_sorted(&mut self.tombstones, tombstone.clone(), |other| other.removed_at);
+                self.attributes.update_ctime(stamp);
+            }
+            FileChange::Write { observed, observed_unlinks, content, mtime, copy_inode } => {
+                self.remove_versions(observed);
+                self.insert_version(Version {
+                    copy_inode: Some(*copy_inode),
+                    observed_unlinks: observed_unlinks.clone(),
+                    ..Version::new(timestamp, content.clone(), Register::new(*mtime))
+                });
+                self.attributes.update_ctime(stamp);
+            }
+            FileChange::SetAttributes { update, version } => {
+                self.attributes.apply_update(stamp, update);
+                if let (Some(mtime), Some(version)) = (update.mtime, self.get_version_mut(*version)) {
+                    version.mtime.assign(timestamp, mtime);
+                }
+            }
+            FileChange::DetachVersions { observed } => self.remove_versions(observed),
+            FileChange::Pin { placement, link_id, location, target } => {
+                self.materialize_placement(*placement, *link_id, location, target);
+                let link = self.links.iter_mut().find(|link| link.timestamp == *placement);
+                if let Some(link) = link.filter(|link| link.pinned_at < Some(timestamp)) {
+                    link.link_id = *link_id;
+                    link.location = location.clone();
+                    link.pinned_at = Some(timestamp);
+                }
+            }
+        }
+    }
+
+    fn materialize_placement(&mut self, placement: Timestamp, link_id: LinkId, location: &Location, target: &PinTarget) {
+        let is_first_pin = !matches!(target, PinTarget::Link) && !self.materialized.contains(&placement);
+        if is_first_pin {
+            insert_sorted(&mut self.materialized, placement, |timestamp| *timestamp);
+            self.insert_link(placement, link_id, location);
+        }
+        if let PinTarget::Copy(source) = target {
+            // Concurrent pins of one copy agree on the content, but can have observed different attributes.
+            self.kind = source.kind;
+            self.attributes.merge(&source.attributes);
+            if is_first_pin {
+                self.insert_version(source.version.clone());
+            } else if let Some(version) = self.get_version_mut(source.version.timestamp) {
+                version.mtime.merge(&source.version.mtime);
+            }
+        }
+    }
+
+    fn insert_link(&mut self, timestamp: Timestamp, link_id: LinkId, location: &Location) {
+        let link = Link { timestamp, link_id, location: location.clone(), pinned_at: None };
+        insert_sorted(&mut self.links, link, |link| link.timestamp);
+    }
+
+    fn insert_version(&mut self, version: Version) {
+        insert_sorted(&mut self.versions, version, |version| version.timestamp);
+    }
+
+    fn remove_versions(&mut self, observed: &[Timestamp]) {
+        self.versions.retain(|version| !observed.contains(&version.timestamp));
+    }
+
+    fn get_version_mut(&mut self, timestamp: Timestamp) -> Option<&mut Version> {
+        self.versions.iter_mut().find(|version| version.timestamp == timestamp)
+    }
+
+    pub fn get_version(&self, timestamp: Timestamp) -> Option<&Version> {
+        self.versions.iter().find(|version| version.timestamp == timestamp)
+    }
+
+    /// The versions that can be visible, newest first: the unreleased ones, or all if all are released.
+    fn list_candidate_versions(&self) -> impl Iterator<Item = &Version> {
+        let are_all_released = self.versions.iter().all(|version| version.is_released);
+        self.versions.iter().rev().filter(move |version| are_all_released || !version.is_released)
+    }
+
+    /// The version that the file's names show. `None` only for the default record.
+    pub fn get_head_version(&self) -> Option<&Version> {
+        self.list_candidate_versions().next()
+    }
+
+    /// The versions shown as conflict copies and their inodes, newest first. A deleted file has none.
+    pub fn list_copies(&self) -> Vec<(Inode, &Version)> {
+        if self.versions.len() < 2 || self.is_deleted() {
+            return Vec::new();
+        }
+        let mut contents = HashSet::default();
+        let distinct_versions = self.list_candidate_versions().filter(|version| contents.insert(&version.content));
+        distinct_versions.skip(1).filter_map(|version| Some((version.copy_inode?, version))).collect()
+    }
+
+    /// The version that the conflict copy `copy_inode` shows.
+    pub fn get_copy_version(&self, copy_inode: Inode) -> Option<&Version> {
+        self.list_copies().into_iter().find(|(inode, _)| *inode == copy_inode).map(|(_, version)| version)
+    }
+
+    pub(crate) fn create_copy_source(&self, version: &Version) -> CopySource {
+        let version = Version::new(version.timestamp, version.content.clone(), version.mtime.to_inherited());
+        CopySource { kind: self.kind, attributes: self.attributes.to_inherited(), version }
+    }
+
+    /// The newest unlink, if the file has no link left and an edit raced any unlink.
+    pub fn find_reviving_tombstone(&self) -> Option<&Tombstone> {
+        let has_raced = |version: &Version| {
+            !version.is_released && self.tombstones.iter().any(|tombstone| version.is_concurrent_with(tombstone))
+        };
+        self.tombstones.last().filter(|_| self.links.is_empty() && self.versions.iter().any(has_raced))
+    }
+
+    /// Whether the file has no name. The record remains until no concurrent operation can arrive.
+    pub fn is_deleted(&self) -> bool {
+        self.links.is_empty() && self.find_reviving_tombstone().is_none()
+    }
+
+    /// The visible placement of each link, sorted by link id.
+    pub fn list_visible_links(&self) -> Vec<&Link> {
+        if let Some(tombstone) = self.find_reviving_tombstone() {
+            return vec![&tombstone.link];
+        }
+        let mut links: Vec<&Link> = self.links.iter().rev().collect();
+        links.sort_by_key(|link| link.link_id);
+        links.dedup_by_key(|link| link.link_id);
+        links
+    }
+
+    pub fn get_link_count(&self) -> usize {
+        if self.links.len() == 1 { 1 } else { self.list_visible_links().len() }
+    }
+
+    /// One claim per link of the file `inode`, followed by one per conflict copy.
+    pub fn list_claims(&self, inode: Inode) -> Vec<Claim> {
+        let create_claim = |link: &Link| Claim {
+            inode,
+            link_id: link.link_id,
+            kind: self.kind,
+            location: link.location.clone(),
+            timestamp: link.timestamp,
+            is_revived: self.links.is_empty(),
+            copy_of: None,
+        };
+        let mut claims: Vec<Claim> = self.list_visible_links().into_iter().map(create_claim).collect();
+        for (copy_inode, version) in self.list_copies() {
+            claims.push(Claim {
+                inode: copy_inode,
+                link_id: LinkId::Initial,
+                timestamp: version.timestamp,
+                is_revived: false,
+                copy_of: Some(inode),
+                ..claims[0].clone()
+            });
+        }
+        claims
+    }
+}
+
+pub(crate) fn insert_sorted<T, K: Ord>(items: &mut Vec<T>, item: T, get_key: impl Fn(&T) -> K) {
+    let key = get_key(&item);
+    items.insert(items.partition_point(|other| get_key(other) < key), item);
+}

@@ -1,0 +1,59 @@
+//! Identifiers of objects, names and operations.
+
+use std::fmt;
+
+use bytes::Bytes;
+use pandofs_transport::SiteId;
+use serde::{Deserialize, Serialize};
+
+/// An inode number. It is equal at all sites and is never reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Inode(pub u64);
+
+impl Inode {
+    /// The root directory, which has no record and is always live.
+    pub const ROOT: Self = Self(1);
+}
+
+impl fmt::Display for Inode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// One path component. Names are never normalized.
+pub type Name = Bytes;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub parent: Inode,
+    pub name: Name,
+}
+
+impl Location {
+    pub fn new(parent: Inode, name: impl Into<Name>) -> Self {
+        Self { parent, name: name.into() }
+    }
+}
+
+/// Orders operations consistently with causality.
+///
+/// It is unique within one record, but not across records: comparisons across records break ties by inode.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Timestamp {
+    /// The timestamp of the transaction.
+    pub time: u64,
+    pub origin: SiteId,
+    /// The index of the operation in its transaction.
+    pub sequence: u32,
+}
+
+/// Identifies one hard link of a file across renames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LinkId {
+    /// The link that an object is created with.
+    #[default]
+    Initial,
+    /// Derived from a placement of `inode`: the one that created the link, or the one that the link replaced.
+    Derived { timestamp: Timestamp, inode: Inode },
+}

@@ -1,0 +1,83 @@
+//! Replicated operations. Each changes exactly one record, and is never refused.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttributeUpdate, Attributes, Content, DirectoryChange, FileKind, FileTime, Inode, LinkId, Location, Ownership,
+    Stamp, Timestamp, Tombstone, Version,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operation {
+    pub inode: Inode,
+    pub stamp: Stamp,
+    /// Each of these directories gets [`apply_touch`](crate::DirectoryAttributes::apply_touch) with `stamp`.
+    pub touched_parents: [Option<Inode>; 2],
+    pub change: Change,
+}
+
+impl Operation {
+    pub fn list_touched_parents(&self) -> impl Iterator<Item = Inode> + use<> {
+        self.touched_parents.into_iter().flatten()
+    }
+
+    /// The content that the operation introduces into its record, which a receiving site must fetch.
+    pub fn get_content(&self) -> Option<&Content> {
+        match &self.change {
+            Change::File(FileChange::Create { content, .. } | FileChange::Write { content, .. }) => Some(content),
+            Change::File(FileChange::Pin { target: PinTarget::Copy(source), .. }) => Some(&source.version.content),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// For [`FileRecord::apply_change`](crate::FileRecord::apply_change).
+    File(FileChange),
+    /// For [`DirectoryRecord::apply_change`](crate::DirectoryRecord::apply_change).
+    Directory(DirectoryChange),
+    /// For [`DirectoryAttributes::apply_update`](crate::DirectoryAttributes::apply_update).
+    DirectoryAttributes(AttributeUpdate),
+}
+
+/// Fields named `observed` list the elements of an observed-remove set that the change removes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileChange {
+    Create { kind: FileKind, device_number: u64, ownership: Ownership, location: Location, content: Content },
+    /// A rename, or with no `observed` placements a new hard link.
+    Link { observed: Vec<Timestamp>, link_id: LinkId, location: Location },
+    /// Unlinking the last link releases the versions that `tombstone` observed.
+    Unlink { observed: Vec<Timestamp>, tombstone: Tombstone, is_last_link: bool },
+    Write {
+        observed: Vec<Timestamp>,
+        observed_unlinks: Vec<Timestamp>,
+        content: Content,
+        mtime: FileTime,
+        copy_inode: Inode,
+    },
+    /// The mtime applies to `version` only, so it never overrides the mtime of a concurrent or later write.
+    SetAttributes { update: AttributeUpdate, version: Timestamp },
+    /// Removes the versions of a conflict copy that the same transaction pins.
+    DetachVersions { observed: Vec<Timestamp> },
+    /// Relabels `placement`, unless a concurrent rename or unlink removed it.
+    Pin { placement: Timestamp, link_id: LinkId, location: Location, target: PinTarget },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PinTarget {
+    /// An existing placement.
+    Link,
+    /// A revived file. The first pin creates the placement.
+    Revived,
+    /// A conflict copy. The first pin creates the record.
+    Copy(Box<CopySource>),
+}
+
+/// What a conflict copy takes from its file when it becomes an independent file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopySource {
+    pub kind: FileKind,
+    pub attributes: Attributes,
+    pub version: Version,
+}

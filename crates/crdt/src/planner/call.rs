@@ -1,0 +1,123 @@
+//! The interface of the planner.
+
+use pandofs_transport::SiteId;
+
+use crate::{
+    AttributeUpdate, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource, FileKind, FileRecord, FileTime,
+    Inode, Location, Operation, Ownership, StateChange, Timestamp, Topology,
+};
+
+/// A local call. Locations are visible names, and a file's `inode` may be that of a conflict copy.
+///
+/// The caller allocates new inodes, and has checked permissions, name validity, that a replaced entry has a compatible
+/// kind, and that a removed or replaced directory is empty.
+#[derive(Clone, Debug)]
+pub enum Call {
+    MakeDirectory { location: Location, inode: Inode, ownership: Ownership },
+    CreateFile {
+        location: Location,
+        inode: Inode,
+        kind: FileKind,
+        device_number: u64,
+        ownership: Ownership,
+        content: Content,
+    },
+    WriteFile {
+        inode: Inode,
+        /// The version that the write supersedes; `None` for the visible one. If `base` is no longer the visible
+        /// version, that one becomes a conflict copy.
+        base: Option<Timestamp>,
+        content: Content,
+        mtime: FileTime,
+        /// An unused inode, reserved for the new version's conflict copy.
+        copy_inode: Inode,
+        /// Attributes to set in the same transaction, after the write.
+        attributes: Option<AttributeUpdate>,
+    },
+    SetFileAttributes { inode: Inode, update: AttributeUpdate },
+    SetDirectoryAttributes { inode: Inode, update: AttributeUpdate },
+    LinkFile { inode: Inode, target: Location },
+    /// `unlink` or `rmdir`.
+    RemoveEntry { location: Location },
+    /// Replaces the entry at `target`, if any. The plan is empty if both names refer to one inode.
+    RenameEntry { source: Location, target: Location },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CallContext<'a> {
+    pub origin: SiteId,
+    /// The transaction's timestamp. It exceeds that of every operation on the records that the call reads.
+    pub time: u64,
+    pub wall_time: FileTime,
+    /// Every operation that this site has not merged is newer than this. `u64::MAX` if there is no other site.
+    pub horizon: u64,
+    /// Indexed by site id.
+    pub site_names: &'a [String],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TopologyLock {
+    /// The plan depends on this directory's parent: it is an ancestor of a destination.
+    Read(Inode),
+    /// The plan changes this directory's record, claim or state.
+    Write(Inode),
+    /// The plan involves a popped cycle, so it can depend on any directory and change any.
+    Cycles,
+}
+
+/// The state of one site, as one transaction sees it. It stays unchanged while a call is planned.
+///
+/// The planner returns the first error at once and leaves no state behind, so an error can request a rerun.
+pub trait View: EntrySource {
+    /// Reads the record of `inode` for update.
+    fn read_file(&mut self, inode: Inode) -> Result<Option<FileRecord>, Self::Error>;
+
+    /// The file whose [`FileRecord::list_copies`] includes `inode`. Called only if `inode` has no record.
+    fn read_copy_owner(&mut self, inode: Inode) -> Result<Option<Inode>, Self::Error>;
+
+    /// The state of `location.parent`, which must not change until the transaction ends. The name selects a partition.
+    fn read_parent_state(&mut self, location: &Location) -> Result<DirectoryState, Self::Error>;
+
+    /// After this returns, the topology must reflect every transaction that held a conflicting lock. The planner can
+    /// request a lock repeatedly, and `Write` after `Read`.
+    fn lock_topology(&mut self, lock: TopologyLock) -> Result<(), Self::Error>;
+
+    /// Runs `access`, which leaves the topology unchanged. Called only after [`lock_topology`](Self::lock_topology).
+    fn access_topology<T>(&mut self, access: impl FnOnce(&mut Topology) -> T) -> Result<T, Self::Error>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileUpdate {
+    pub inode: Inode,
+    pub before: Option<FileRecord>,
+    pub after: FileRecord,
+}
+
+/// What a call's transaction must publish and write.
+///
+/// The caller also applies the `touched_parents` and [`Change::DirectoryAttributes`](crate::Change) of `operations`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    pub operations: Vec<Operation>,
+    pub files: Vec<FileUpdate>,
+    /// To be set in the topology once the transaction has committed.
+    pub directories: Vec<(Inode, DirectoryRecord)>,
+    pub entries: Vec<EntryChange>,
+    /// A new directory changes from `Deleted` to `Live`.
+    pub states: Vec<StateChange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError<E> {
+    #[error(transparent)]
+    View(#[from] E),
+    #[error("the entry, file or parent directory does not exist")]
+    NotFound,
+    #[error("the target name exists")]
+    AlreadyExists,
+    #[error("the target is inside the directory to be moved")]
+    MoveIntoDescendant,
+    /// The stored entries disagree with the records.
+    #[error("the entries of inode {0} are inconsistent with its record")]
+    Inconsistent(Inode),
+}

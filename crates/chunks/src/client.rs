@@ -1,0 +1,281 @@
+//! Cached, verified reads and bounded uploads at one site.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use pandofs_runtime::SharedRuntime;
+use pandofs_runtime::disk::DiskUsage;
+use pandofs_transport::{Layout, Service, SharedNetwork, SiteId};
+use tokio::sync::{Notify, Semaphore};
+
+use crate::cache::Cache;
+use crate::chunk::{BLOCK_BYTES, ChunkId, MAX_CHUNK_BYTES};
+use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT, MAX_ROOT_ENTRY_COUNT, decode_page};
+use crate::protocol::{Purpose, PutMessage, Subtree, list_subtrees};
+use crate::replicas::Replicas;
+use crate::single_flight::{SingleFlight, TaskHandle};
+use crate::tree::find_extents;
+use crate::{ChunkError, FileEditor, MAX_INLINE_BYTES, Manifest};
+
+const PAGE_CACHE_BYTES: usize = 16 << 20;
+const CACHE_ENTRY_OVERHEAD_BYTES: usize = 256;
+/// The bytes that all reads together may have requested from servers.
+const MAX_READ_BYTES: usize = 32 << 20;
+/// The pieces of one read that are fetched at a time.
+pub(crate) const READ_CONCURRENCY: usize = 32;
+const READ_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The four tree parameters default to the format's limits. Tests lower them to get deep trees from small files.
+#[derive(Clone, Debug)]
+pub struct ChunkOptions {
+    /// The capacity of the cache of chunk bytes.
+    pub cache_bytes: usize,
+    /// Writes wait while this many bytes, of all files together, are not yet durable.
+    pub upload_bytes: usize,
+    /// How long a read waits for a chunk that no reachable node holds.
+    pub read_timeout: Duration,
+    pub inline_bytes: usize,
+    pub chunk_bytes: usize,
+    pub root_entry_count: usize,
+    pub page_entry_count: usize,
+}
+
+impl Default for ChunkOptions {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 128 << 20,
+            upload_bytes: 48 << 20,
+            read_timeout: Duration::from_secs(15),
+            inline_bytes: MAX_INLINE_BYTES,
+            chunk_bytes: MAX_CHUNK_BYTES,
+            root_entry_count: MAX_ROOT_ENTRY_COUNT,
+            page_entry_count: MAX_PAGE_ENTRY_COUNT,
+        }
+    }
+}
+
+/// Where a run of a file's bytes comes from.
+pub(crate) enum Piece {
+    Zeros { length: usize },
+    Memory(Bytes),
+    Stored { chunk: ChunkId, range: Range<usize> },
+}
+
+/// A chunk and an aligned range of it.
+type BlockRange = (ChunkId, Range<usize>);
+
+/// The access of one process to its site's chunks.
+pub struct ChunkClient {
+    pub(crate) options: ChunkOptions,
+    pub(crate) runtime: SharedRuntime,
+    replicas: Rc<Replicas>,
+    block_cache: RefCell<Cache<BlockRange, Bytes>>,
+    /// Keyed by the parent entry that the page was validated against.
+    page_cache: RefCell<Cache<Entry, Rc<[Entry]>>>,
+    reads: SingleFlight<BlockRange, Result<Bytes, ChunkError>>,
+    read_budget: Semaphore,
+    uploading_bytes: Cell<usize>,
+    upload_finished: Notify,
+}
+
+impl ChunkClient {
+    /// # Panics
+    ///
+    /// If a tree parameter in `options` is outside the format's limits.
+    pub fn new(
+        runtime: SharedRuntime,
+        network: SharedNetwork,
+        layout: Rc<Layout>,
+        site: SiteId,
+        options: ChunkOptions,
+    ) -> Rc<Self> {
+        assert!(
+            options.inline_bytes <= MAX_INLINE_BYTES
+                && (1..=MAX_CHUNK_BYTES).contains(&options.chunk_bytes)
+                && (1..=MAX_ROOT_ENTRY_COUNT).contains(&options.root_entry_count)
+                && (3..=MAX_PAGE_ENTRY_COUNT).contains(&options.page_entry_count),
+            "a tree parameter is outside the format's limits: {options:?}"
+        );
+        Rc::new(Self {
+            replicas: Replicas::new(runtime.clone(), network, layout, site, Service::Chunk),
+            block_cache: RefCell::new(Cache::new(options.cache_bytes)),
+            page_cache: RefCell::new(Cache::new(PAGE_CACHE_BYTES)),
+            reads: SingleFlight::new(runtime.clone()),
+            read_budget: Semaphore::new(MAX_READ_BYTES),
+            uploading_bytes: Cell::new(0),
+            upload_finished: Notify::new(),
+            options,
+            runtime,
+        })
+    }
+
+    /// The capacity of the reachable nodes of this site, divided by the replica count.
+    pub async fn get_site_usage(&self) -> Result<DiskUsage, ChunkError> {
+        self.replicas.get_site_usage().await
+    }
+
+    /// Reads `length` bytes at `offset`, or fewer at the end of the file.
+    pub async fn read_range(
+        self: &Rc<Self>,
+        manifest: &Manifest,
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes, ChunkError> {
+        let range = clip_read(offset, length, manifest.get_size());
+        let mut pieces = Vec::new();
+        self.find_pieces(manifest, range.clone(), &mut pieces).await?;
+        self.read_pieces(pieces, (range.end - range.start) as usize).await
+    }
+
+    /// Stores `content` durably as a whole file.
+    pub async fn write_content(self: &Rc<Self>, content: &[u8]) -> Result<Manifest, ChunkError> {
+        let editor = FileEditor::new(self.clone(), Manifest::default());
+        for data in content.chunks(MAX_CHUNK_BYTES) {
+            editor.append(data).await?;
+        }
+        editor.flush().await
+    }
+
+    /// Returns once this site durably holds every chunk and page of `manifest`. The chunk servers fetch what is missing
+    /// from `origin` or any other site; no file data passes through the caller. Progress survives an error.
+    pub async fn ensure_content_local(&self, manifest: &Manifest, origin: SiteId) -> Result<(), ChunkError> {
+        self.ensure_content(manifest, Purpose::Shipping { origin }).await
+    }
+
+    pub(crate) async fn ensure_content(&self, manifest: &Manifest, purpose: Purpose) -> Result<(), ChunkError> {
+        self.replicas.ensure_subtrees(list_subtrees(manifest.get_root()), purpose).await
+    }
+
+    /// Appends the sources of `range` to `pieces`. Bytes beyond the end of the file are zeros.
+    pub(crate) async fn find_pieces(
+        self: &Rc<Self>,
+        manifest: &Manifest,
+        range: Range<u64>,
+        pieces: &mut Vec<Piece>,
+    ) -> Result<(), ChunkError> {
+        let mut offset = range.start;
+        if let Some(content) = manifest.get_inline_content().filter(|_| offset < manifest.get_size()) {
+            offset = range.end.min(manifest.get_size());
+            pieces.push(Piece::Memory(content.slice(range.start as usize..offset as usize)));
+        }
+        for extent in find_extents(self, manifest.get_root(), &range).await? {
+            let extent = extent.clip_extent(&range);
+            pieces.extend((offset < extent.start).then(|| Piece::Zeros { length: (extent.start - offset) as usize }));
+            pieces.push(Piece::Stored { chunk: extent.chunk, range: extent.get_chunk_range() });
+            offset = extent.end;
+        }
+        pieces.extend((offset < range.end).then(|| Piece::Zeros { length: (range.end - offset) as usize }));
+        Ok(())
+    }
+
+    /// Concatenates `pieces`, which have `total_length` bytes.
+    pub(crate) async fn read_pieces(
+        self: &Rc<Self>,
+        mut pieces: Vec<Piece>,
+        total_length: usize,
+    ) -> Result<Bytes, ChunkError> {
+        if pieces.len() == 1 {
+            return self.read_piece(pieces.remove(0)).await;
+        }
+        let mut buffer = Vec::with_capacity(total_length);
+        let mut reads = stream::iter(pieces).map(|piece| self.read_piece(piece)).buffered(READ_CONCURRENCY);
+        while let Some(data) = reads.next().await {
+            buffer.extend_from_slice(&data?);
+        }
+        Ok(buffer.into())
+    }
+
+    async fn read_piece(self: &Rc<Self>, piece: Piece) -> Result<Bytes, ChunkError> {
+        match piece {
+            Piece::Zeros { length } => Ok(vec![0; length].into()),
+            Piece::Memory(data) => Ok(data),
+            Piece::Stored { chunk, range } => self.read_chunk(chunk, range).await,
+        }
+    }
+
+    /// Fetches only the blocks of `range`, unless they are most of the chunk or the whole chunk is at hand.
+    pub(crate) async fn read_chunk(self: &Rc<Self>, chunk: ChunkId, range: Range<usize>) -> Result<Bytes, ChunkError> {
+        let (whole, aligned) = ((chunk, chunk.get_full_range()), chunk.align_range(&range));
+        let use_whole = 2 * aligned.len() > chunk.get_length()
+            || self.block_cache.borrow_mut().get(&whole).is_some()
+            || self.reads.find_task(&whole).is_some();
+        let key = if use_whole { whole } else { (chunk, aligned) };
+        let (start, cached) = (key.1.start, self.block_cache.borrow_mut().get(&key));
+        let data = match cached {
+            Some(data) => data,
+            None => self.reads.start_task(key.clone(), self.clone().load_blocks(key)).join().await?,
+        };
+        Ok(data.slice(range.start - start..range.end - start))
+    }
+
+    async fn load_blocks(self: Rc<Self>, (chunk, range): BlockRange) -> Result<Bytes, ChunkError> {
+        let deadline = self.runtime.get_monotonic_time() + self.options.read_timeout;
+        let mut retry_delay = Duration::ZERO;
+        loop {
+            let permit = self.read_budget.acquire_many(range.len().max(BLOCK_BYTES) as u32).await;
+            if let Some(data) = self.replicas.read_local(chunk, range.clone()).await {
+                let weight = data.len() + chunk.get_proof_length() + CACHE_ENTRY_OVERHEAD_BYTES;
+                self.block_cache.borrow_mut().insert((chunk, range), data.clone(), weight);
+                return Ok(data);
+            }
+            drop(permit);
+            self.runtime.sleep(retry_delay).await;
+            retry_delay = READ_RETRY_DELAY;
+            let timeout = deadline.checked_sub(self.runtime.get_monotonic_time()).ok_or(ChunkError::Unavailable)?;
+            // The next read decides: a fetch that fails to reach a quorum can still leave one replica.
+            let fetch = self.replicas.ensure_subtrees(vec![Subtree { chunk, height: 0 }], Purpose::Read);
+            let _ = self.runtime.run_with_timeout(timeout, fetch).await;
+        }
+    }
+
+    /// The entries of the page that `parent` refers to.
+    pub(crate) async fn read_page(self: &Rc<Self>, parent: &Entry) -> Result<Rc<[Entry]>, ChunkError> {
+        if let Some(entries) = self.page_cache.borrow_mut().get(parent) {
+            return Ok(entries);
+        }
+        let encoded = self.read_chunk(parent.chunk, parent.chunk.get_full_range()).await?;
+        let entries: Rc<[Entry]> = decode_page(&encoded, parent.get_height())?.into();
+        if Entry::create_parent(parent.chunk, &entries) != *parent {
+            return Err(ChunkError::MalformedManifest);
+        }
+        self.cache_page(*parent, entries.clone());
+        Ok(entries)
+    }
+
+    pub(crate) fn cache_page(&self, parent: Entry, entries: Rc<[Entry]>) {
+        let weight = size_of_val(&*entries) + CACHE_ENTRY_OVERHEAD_BYTES;
+        self.page_cache.borrow_mut().insert(parent, entries, weight);
+    }
+
+    pub(crate) async fn wait_for_upload_capacity(&self) {
+        while self.uploading_bytes.get() >= self.options.upload_bytes {
+            self.upload_finished.notified().await;
+        }
+    }
+
+    /// Writes a chunk in the background, and passes the result to `on_finish` before any waiter sees it.
+    pub(crate) fn start_upload(
+        self: &Rc<Self>,
+        message: PutMessage,
+        on_finish: impl FnOnce(Result<(), ChunkError>) + 'static,
+    ) -> TaskHandle<Result<(), ChunkError>> {
+        let (client, weight) = (self.clone(), message.payload.len().max(BLOCK_BYTES));
+        self.uploading_bytes.set(self.uploading_bytes.get() + weight);
+        TaskHandle::spawn(&self.runtime, async move {
+            let result = client.replicas.write_chunk(&message).await;
+            on_finish(result);
+            client.uploading_bytes.set(client.uploading_bytes.get() - weight);
+            client.upload_finished.notify_waiters();
+            result
+        })
+    }
+}
+
+/// The part of a read that lies within a file of `size` bytes.
+pub(crate) fn clip_read(offset: u64, length: usize, size: u64) -> Range<u64> {
+    offset.min(size)..offset.saturating_add(length as u64).min(size)
+}

@@ -1,0 +1,243 @@
+//! The state of an open file.
+//!
+//! The editor keeps a log of the uncommitted edits. The overlay that reads and flushes use is the result of replaying
+//! that log on the base, so a rebase and a commit both just replay it again.
+
+mod overlay;
+mod read_ahead;
+mod staging;
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+
+use self::overlay::{Edit, Overlay, Span};
+use self::read_ahead::{ReadAhead, prefetch_range};
+use self::staging::Staging;
+use crate::client::{Piece, clip_read};
+use crate::manifest::Entry;
+use crate::protocol::Purpose;
+use crate::tree::{Change, TreeWriter, list_unchanged_ranges};
+use crate::{ChunkClient, ChunkError, MAX_FILE_BYTES, Manifest};
+
+/// A log of this length and its overlay occupy about 10 MiB.
+const COMMIT_EDIT_COUNT: usize = 1 << 16;
+
+/// An open file: a base manifest and the edits made since. Read-only handles use it too, for its read-ahead.
+///
+/// To commit, call [`flush`](Self::flush) and submit the manifest. If the base is stale, call [`rebase`](Self::rebase)
+/// and flush again; on success call [`mark_committed`](Self::mark_committed). Only one such sequence may run at a time.
+/// All other methods may be called concurrently with it and with each other.
+pub struct FileEditor {
+    client: Rc<ChunkClient>,
+    state: RefCell<State>,
+}
+
+struct State {
+    base: Manifest,
+    /// Whether this site is known to hold all chunks of `base`.
+    is_base_local: bool,
+    edits: Vec<Edit>,
+    /// The number of edits that the last flush included.
+    flushed_edit_count: usize,
+    dirty_bytes: u64,
+    overlay: Overlay,
+    staging: Staging,
+    read_ahead: ReadAhead,
+}
+
+impl State {
+    fn add_edit(&mut self, edit: Edit) {
+        self.overlay.apply_edit(&edit);
+        if !self.edits[self.flushed_edit_count..].last_mut().is_some_and(|last| last.try_extend(&edit)) {
+            self.edits.push(edit);
+        }
+    }
+
+    fn replace_base(&mut self, base: Manifest, is_base_local: bool) {
+        self.overlay = Overlay::new(base.get_size(), &self.edits);
+        (self.base, self.is_base_local, self.flushed_edit_count) = (base, is_base_local, 0);
+    }
+}
+
+impl FileEditor {
+    pub fn new(client: Rc<ChunkClient>, base: Manifest) -> Self {
+        let state = State {
+            overlay: Overlay::new(base.get_size(), []),
+            base,
+            is_base_local: false,
+            edits: Vec::new(),
+            flushed_edit_count: 0,
+            dirty_bytes: 0,
+            staging: Staging::default(),
+            read_ahead: ReadAhead::default(),
+        };
+        Self { client, state: RefCell::new(state) }
+    }
+
+    pub fn get_base(&self) -> Manifest {
+        self.state.borrow().base.clone()
+    }
+
+    /// The size, including uncommitted edits.
+    pub fn get_size(&self) -> u64 {
+        self.state.borrow().overlay.get_size()
+    }
+
+    /// Whether there are uncommitted edits.
+    pub fn is_dirty(&self) -> bool {
+        !self.state.borrow().edits.is_empty()
+    }
+
+    /// The total length of the uncommitted writes.
+    pub fn get_dirty_bytes(&self) -> u64 {
+        self.state.borrow().dirty_bytes
+    }
+
+    /// Whether the edit log is so long that the caller must commit before it writes more, to bound memory.
+    pub fn needs_commit(&self) -> bool {
+        self.state.borrow().edits.len() >= COMMIT_EDIT_COUNT
+    }
+
+    /// Reads `length` bytes at `offset`, or fewer at the end of the file, as of the first poll.
+    pub async fn read_range(&self, offset: u64, length: usize) -> Result<Bytes, ChunkError> {
+        let (base, range) = (self.get_base(), clip_read(offset, length, self.get_size()));
+        let spans = self.state.borrow().overlay.list_spans(&range);
+        if base.has_chunks()
+            && let Some(window) = self.state.borrow_mut().read_ahead.record_read(&range)
+        {
+            // A read that needs the bytes repeats a prefetch that has failed, and reports the error.
+            self.client.runtime.spawn(prefetch_range(self.client.clone(), base.clone(), window).map(drop));
+        }
+        self.read_overlay(&base, spans, range).await
+    }
+
+    /// Waits while too many uploads are in flight, then copies all of `data`. A write that fails has no effect.
+    pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), ChunkError> {
+        self.write_bytes(Some(offset), data).await
+    }
+
+    /// Like [`Self::write_at`] at the end of the file, also after a [`Self::rebase`].
+    pub async fn append(&self, data: &[u8]) -> Result<(), ChunkError> {
+        self.write_bytes(None, data).await
+    }
+
+    pub fn set_size(&self, size: u64) -> Result<(), ChunkError> {
+        check_size(size)?;
+        self.state.borrow_mut().add_edit(Edit::SetSize(size));
+        Ok(())
+    }
+
+    /// Deallocates a range. The size does not change.
+    pub fn punch_hole(&self, offset: u64, length: u64) {
+        self.state.borrow_mut().add_edit(Edit::PunchHole(offset..offset.saturating_add(length)));
+    }
+
+    /// Returns the base with all edits so far, once this site durably holds all of its chunks, including those that it
+    /// keeps from the base. The edits are kept, also after an error.
+    pub async fn flush(&self) -> Result<Manifest, ChunkError> {
+        let (base, size) = (self.get_base(), self.get_size());
+        let (spans, is_base_local) = {
+            let mut state = self.state.borrow_mut();
+            state.flushed_edit_count = state.edits.len();
+            (state.overlay.list_spans(&(0..u64::MAX)), state.is_base_local)
+        };
+        check_size(size)?;
+        if size <= self.client.options.inline_bytes as u64 {
+            let spans = self.state.borrow().overlay.list_spans(&(0..size));
+            let content = self.read_overlay(&base, spans, 0..size).await?;
+            return Ok(Manifest::create_inline(&content).expect("inline_bytes is within the format's limit"));
+        }
+
+        let changes: Vec<_> = spans.iter().map(|span| self.upload_span(span)).collect();
+        let keeps_base = !list_unchanged_ranges(&changes, 0..base.get_size()).is_empty();
+        let writer = TreeWriter::new(&self.client);
+        let root = match base.get_inline_content() {
+            _ if !keeps_base => Vec::new(),
+            Some(content) => vec![Entry::create_extent(0, writer.write_chunk(&content).await, 0..content.len())],
+            None => base.get_root().to_vec(),
+        };
+        let manifest = Manifest::create_tree(size, writer.update_root(&root, &changes).await?);
+        for source in spans.iter().filter_map(|span| span.source.as_ref()) {
+            source.chunk.wait_for_upload().await?;
+        }
+        if keeps_base && base.has_chunks() && !is_base_local {
+            self.client.ensure_content(&manifest, Purpose::Commit).await?;
+        }
+        Ok(manifest)
+    }
+
+    /// Makes `manifest`, the result of the last [`Self::flush`], the base, and drops the edits that it includes.
+    pub fn mark_committed(&self, manifest: Manifest) {
+        let state = &mut *self.state.borrow_mut();
+        for edit in state.edits.drain(..state.flushed_edit_count) {
+            if let Edit::Write { length, .. } = edit {
+                state.dirty_bytes -= length;
+            }
+        }
+        state.replace_base(manifest, true);
+    }
+
+    /// Replaces the base, and re-applies all uncommitted edits on it.
+    pub fn rebase(&self, base: Manifest) {
+        let mut state = self.state.borrow_mut();
+        let is_base_local = state.is_base_local && base == state.base;
+        state.replace_base(base, is_base_local);
+    }
+
+    async fn write_bytes(&self, mut offset: Option<u64>, mut data: &[u8]) -> Result<(), ChunkError> {
+        self.client.wait_for_upload_capacity().await;
+        // Failed chunks stay in memory, so no more bytes are accepted until they are durable.
+        let failed_chunks = self.state.borrow().staging.list_failed_chunks();
+        for chunk in &failed_chunks {
+            chunk.start_upload(&self.client);
+        }
+        for chunk in &failed_chunks {
+            chunk.wait_for_upload().await?;
+        }
+
+        check_size(offset.unwrap_or(self.get_size()).saturating_add(data.len() as u64))?;
+        let mut state = self.state.borrow_mut();
+        state.dirty_bytes += data.len() as u64;
+        while !data.is_empty() {
+            let (source, length) = state.staging.stage_bytes(&self.client, data);
+            state.add_edit(Edit::Write { offset, length: length as u64, source });
+            (offset, data) = (offset.map(|offset| offset + length as u64), &data[length..]);
+        }
+        Ok(())
+    }
+
+    /// Starts the upload of the chunk that `span` refers to, and returns the change to the tree.
+    fn upload_span(&self, Span { range, source }: &Span) -> Change {
+        let extent = source.as_ref().map(|source| {
+            Entry::create_extent(range.start, source.chunk.start_upload(&self.client), source.get_chunk_range(range))
+        });
+        Change { range: range.clone(), extent }
+    }
+
+    /// Reads `range` from `spans`, which lie within it, and from `base` between them.
+    async fn read_overlay(&self, base: &Manifest, spans: Vec<Span>, range: Range<u64>) -> Result<Bytes, ChunkError> {
+        let (mut pieces, mut offset) = (Vec::new(), range.start);
+        for span in spans {
+            if offset < span.range.start {
+                self.client.find_pieces(base, offset..span.range.start, &mut pieces).await?;
+            }
+            pieces.push(match span.source {
+                Some(source) => source.chunk.get_piece(source.get_chunk_range(&span.range)),
+                None => Piece::Zeros { length: (span.range.end - span.range.start) as usize },
+            });
+            offset = span.range.end;
+        }
+        if offset < range.end {
+            self.client.find_pieces(base, offset..range.end, &mut pieces).await?;
+        }
+        self.client.read_pieces(pieces, (range.end - range.start) as usize).await
+    }
+}
+
+fn check_size(size: u64) -> Result<(), ChunkError> {
+    if size <= MAX_FILE_BYTES { Ok(()) } else { Err(ChunkError::FileTooLarge) }
+}

@@ -1,0 +1,117 @@
+//! Written bytes on their way into chunks.
+//!
+//! Writes are appended to one buffer per file, whatever their offsets, so small random writes share a chunk. A full
+//! buffer is *sealed*: hashed and uploaded. Its bytes stay in memory until it is durable, so a failed upload can be
+//! repeated.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+
+use bytes::Bytes;
+
+use crate::chunk::ChunkId;
+use crate::client::Piece;
+use crate::protocol::PutMessage;
+use crate::single_flight::TaskHandle;
+use crate::{ChunkClient, ChunkError};
+
+enum State {
+    Open(Vec<u8>),
+    Uploading(PutMessage, TaskHandle<Result<(), ChunkError>>),
+    Failed(PutMessage, ChunkError),
+    Durable(ChunkId),
+}
+
+pub struct StagedChunk(RefCell<State>);
+
+impl StagedChunk {
+    pub fn get_piece(&self, range: Range<usize>) -> Piece {
+        match &*self.0.borrow() {
+            State::Open(buffer) => Piece::Memory(Bytes::copy_from_slice(&buffer[range])),
+            State::Uploading(message, _) | State::Failed(message, _) => Piece::Memory(message.get_data().slice(range)),
+            State::Durable(chunk) => Piece::Stored { chunk: *chunk, range },
+        }
+    }
+
+    /// Seals the chunk if it is open, and repeats its upload if that has failed.
+    pub fn start_upload(self: &Rc<Self>, client: &Rc<ChunkClient>) -> ChunkId {
+        let message = match &*self.0.borrow() {
+            State::Open(buffer) => PutMessage::new(ChunkId::compute(buffer), buffer),
+            State::Failed(message, _) => message.clone(),
+            State::Uploading(PutMessage { chunk, .. }, _) | State::Durable(chunk) => return *chunk,
+        };
+        let (staged, retained, chunk) = (self.clone(), message.clone(), message.chunk);
+        let upload = client.start_upload(message.clone(), move |result| {
+            staged.0.replace(result.map_or_else(|error| State::Failed(retained, error), |()| State::Durable(chunk)));
+        });
+        self.0.replace(State::Uploading(message, upload));
+        chunk
+    }
+
+    /// The result of the latest upload.
+    pub async fn wait_for_upload(&self) -> Result<(), ChunkError> {
+        let upload = match &*self.0.borrow() {
+            State::Open(_) => unreachable!("chunk is not sealed"),
+            State::Uploading(_, upload) => upload.clone(),
+            State::Failed(_, error) => return Err(*error),
+            State::Durable(_) => return Ok(()),
+        };
+        upload.join().await
+    }
+}
+
+/// A position in a staged chunk.
+#[derive(Clone)]
+pub struct StagedBytes {
+    pub chunk: Rc<StagedChunk>,
+    pub offset: usize,
+}
+
+impl StagedBytes {
+    /// The part of the chunk that holds `file_range`, which starts at this position.
+    pub fn get_chunk_range(&self, file_range: &Range<u64>) -> Range<usize> {
+        self.offset..self.offset + (file_range.end - file_range.start) as usize
+    }
+
+    pub fn skip_bytes(&self, byte_count: u64) -> Self {
+        Self { chunk: self.chunk.clone(), offset: self.offset + byte_count as usize }
+    }
+
+    /// Whether `next` is the position `byte_count` bytes after this one.
+    pub fn is_followed_by(&self, byte_count: u64, next: &Self) -> bool {
+        Rc::ptr_eq(&self.chunk, &next.chunk) && self.offset + byte_count as usize == next.offset
+    }
+}
+
+/// The chunks of one file that are not yet durable, oldest first. Edits own them, so they go when no edit needs them.
+#[derive(Default)]
+pub struct Staging(Vec<Weak<StagedChunk>>);
+
+impl Staging {
+    /// Copies as much of `data` as fits the open chunk, and returns its position and length.
+    pub fn stage_bytes(&mut self, client: &Rc<ChunkClient>, data: &[u8]) -> (StagedBytes, usize) {
+        let newest = self.0.last().and_then(Weak::upgrade);
+        let chunk = newest.filter(|chunk| matches!(*chunk.0.borrow(), State::Open(_))).unwrap_or_else(|| {
+            let chunk = Rc::new(StagedChunk(RefCell::new(State::Open(Vec::new()))));
+            self.0.retain(|old| old.upgrade().is_some_and(|old| !matches!(*old.0.borrow(), State::Durable(_))));
+            self.0.push(Rc::downgrade(&chunk));
+            chunk
+        });
+        let capacity = client.options.chunk_bytes;
+        let (offset, length) = {
+            let State::Open(buffer) = &mut *chunk.0.borrow_mut() else { unreachable!("chunk is open") };
+            let (offset, length) = (buffer.len(), data.len().min(capacity - buffer.len()));
+            buffer.extend_from_slice(&data[..length]);
+            (offset, length)
+        };
+        if offset + length == capacity {
+            chunk.start_upload(client);
+        }
+        (StagedBytes { chunk, offset }, length)
+    }
+
+    pub fn list_failed_chunks(&self) -> Vec<Rc<StagedChunk>> {
+        self.0.iter().filter_map(Weak::upgrade).filter(|chunk| matches!(*chunk.0.borrow(), State::Failed(..))).collect()
+    }
+}

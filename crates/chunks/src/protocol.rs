@@ -1,0 +1,123 @@
+//! The wire format of `Service::Chunk` and `Service::ChunkPeer`.
+//!
+//! A message is a version byte, the big-endian `u32` length of its header, the header (a [`Request`] or [`Reply`]), and
+//! a body of raw bytes that the receiver uses without a copy. Every request is idempotent.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::disk::DiskUsage;
+use pandofs_transport::SiteId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::ChunkError;
+use crate::chunk::ChunkId;
+use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT};
+
+const WIRE_VERSION: u8 = 1;
+
+/// A server answers [`Reply::Pending`] to a request that it has not completed in this time.
+pub const PENDING_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most chunks or subtrees in one request.
+pub const MAX_BATCH_LENGTH: usize = MAX_PAGE_ENTRY_COUNT;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    Ping,
+    GetUsage,
+    /// Stores the body durably on this node.
+    Put {
+        chunk: ChunkId,
+    },
+    /// Reads an aligned range from this node's disk.
+    Read {
+        chunk: ChunkId,
+        range: Range<usize>,
+    },
+    /// Asks which chunks are durable on this node.
+    Probe {
+        chunks: Vec<ChunkId>,
+    },
+    /// Makes this node's site hold `subtrees` durably.
+    Ensure {
+        subtrees: Vec<Subtree>,
+        purpose: Purpose,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Failed(ChunkError),
+    /// The request is in progress, or the server is overloaded. The caller repeats it.
+    Pending,
+    Usage(DiskUsage),
+    /// The body is the chunk's proof and the requested range.
+    Data,
+    /// One flag for each probed chunk.
+    Present(Vec<bool>),
+}
+
+/// A chunk and, if it is a page (`height` > 0), everything that it refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Subtree {
+    pub chunk: ChunkId,
+    pub height: u8,
+}
+
+/// The distinct subtrees that `entries` refer to.
+pub fn list_subtrees(entries: &[Entry]) -> Vec<Subtree> {
+    let mut subtrees: Vec<_> =
+        entries.iter().map(|entry| Subtree { chunk: entry.chunk, height: entry.get_height() }).collect();
+    subtrees.sort_unstable();
+    subtrees.dedup();
+    subtrees
+}
+
+/// Why a site needs chunks. Each purpose has its own queues, so that none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A version from `origin` has arrived.
+    Shipping { origin: SiteId },
+    /// A local write keeps chunks of its base.
+    Commit,
+    /// A reader has found no intact replica.
+    Read,
+}
+
+pub fn encode_message(header: &impl Serialize, body: &[u8]) -> Bytes {
+    let header = encode(header);
+    [&[WIRE_VERSION][..], &(header.len() as u32).to_be_bytes(), &header, body].concat().into()
+}
+
+/// The header and the body, or `None` if `payload` is malformed or of another version.
+pub fn decode_message<T: DeserializeOwned>(payload: &Bytes) -> Option<(T, Bytes)> {
+    let (&version, rest) = payload.split_first()?;
+    if version != WIRE_VERSION {
+        tracing::warn!("chunk message has wire version {version}, but this build supports only {WIRE_VERSION}");
+        return None;
+    }
+    let (header_length, rest) = rest.split_first_chunk()?;
+    let (header, body) = rest.split_at_checked(u32::from_be_bytes(*header_length) as usize)?;
+    Some((decode(header).ok()?, payload.slice_ref(body)))
+}
+
+/// An encoded [`Request::Put`]. All replicas and retries share its buffer.
+#[derive(Clone)]
+pub struct PutMessage {
+    pub chunk: ChunkId,
+    pub payload: Bytes,
+}
+
+impl PutMessage {
+    pub fn new(chunk: ChunkId, data: &[u8]) -> Self {
+        Self { chunk, payload: encode_message(&Request::Put { chunk }, data) }
+    }
+
+    pub fn get_data(&self) -> Bytes {
+        self.payload.slice(self.payload.len() - self.chunk.get_length()..)
+    }
+}

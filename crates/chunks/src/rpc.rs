@@ -1,0 +1,111 @@
+//! Calls that tell a slow node from a dead one.
+//!
+//! An `fsync` can take many seconds, so no short timeout fits a write. Instead, a waiting call pings its node, and
+//! fails once the node has answered nothing at all for the call's *silence timeout*. The node is then *suspect* until
+//! it answers again, and callers avoid it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_runtime::{HashMap, SharedRuntime};
+use pandofs_transport::{NodeId, Service, SharedNetwork};
+
+use crate::protocol::{PENDING_TIMEOUT, Reply, Request, decode_message, encode_message};
+
+const CALL_TIMEOUT: Duration = PENDING_TIMEOUT.saturating_mul(2);
+const MIN_PING_INTERVAL: Duration = Duration::from_millis(200);
+/// Silence is counted in timer intervals, so that a pause of the caller itself counts as only one.
+const SILENT_INTERVAL_LIMIT: u32 = 4;
+
+/// The node is down, silent, or rejects the request.
+#[derive(Clone, Copy, Debug)]
+pub struct Unreachable;
+
+#[derive(Default)]
+struct NodeHealth {
+    reply_count: Cell<u64>,
+    is_suspect: Cell<bool>,
+    next_ping_time: Cell<Duration>,
+}
+
+impl NodeHealth {
+    fn record_reply(&self) {
+        self.reply_count.set(self.reply_count.get() + 1);
+        self.is_suspect.set(false);
+    }
+}
+
+pub struct Rpc {
+    runtime: SharedRuntime,
+    network: SharedNetwork,
+    service: Service,
+    nodes: RefCell<HashMap<NodeId, Rc<NodeHealth>>>,
+}
+
+impl Rpc {
+    pub fn new(runtime: SharedRuntime, network: SharedNetwork, service: Service) -> Self {
+        Self { runtime, network, service, nodes: RefCell::default() }
+    }
+
+    /// Whether `node` is suspect. If so, it is pinged, so that it stops being suspect soon after it recovers.
+    pub fn check_suspect(&self, node: NodeId) -> bool {
+        let is_suspect = self.get_health(node).is_suspect.get();
+        if is_suspect {
+            self.send_ping(node);
+        }
+        is_suspect
+    }
+
+    /// Returns the reply and its body. A reply that a responsive node has not delivered in time counts as
+    /// [`Reply::Pending`].
+    pub async fn call_node(
+        &self,
+        node: NodeId,
+        payload: Bytes,
+        silence_timeout: Duration,
+    ) -> Result<(Reply, Bytes), Unreachable> {
+        let (health, deadline) = (self.get_health(node), self.runtime.get_monotonic_time() + CALL_TIMEOUT);
+        let mut reply = self.network.call(node, self.service, payload, CALL_TIMEOUT);
+        let mut silent_interval_count = 0;
+        while silent_interval_count < SILENT_INTERVAL_LIMIT {
+            let reply_count = health.reply_count.get();
+            match self.runtime.run_with_timeout(silence_timeout / SILENT_INTERVAL_LIMIT, &mut reply).await {
+                Ok(Ok(payload)) => {
+                    health.record_reply();
+                    return decode_message(&payload).ok_or(Unreachable);
+                }
+                Ok(Err(_)) if self.runtime.get_monotonic_time() >= deadline => {
+                    return Ok((Reply::Pending, Bytes::new()));
+                }
+                Ok(Err(_)) => break,
+                Err(_) if health.reply_count.get() != reply_count => silent_interval_count = 0,
+                Err(_) => {
+                    silent_interval_count += 1;
+                    self.send_ping(node);
+                }
+            }
+        }
+        health.is_suspect.set(true);
+        Err(Unreachable)
+    }
+
+    fn get_health(&self, node: NodeId) -> Rc<NodeHealth> {
+        self.nodes.borrow_mut().entry(node).or_default().clone()
+    }
+
+    fn send_ping(&self, node: NodeId) {
+        let (health, now) = (self.get_health(node), self.runtime.get_monotonic_time());
+        if now < health.next_ping_time.get() {
+            return;
+        }
+        health.next_ping_time.set(now + MIN_PING_INTERVAL);
+        let reply = self.network.call(node, self.service, encode_message(&Request::Ping, &[]), CALL_TIMEOUT);
+        self.runtime.spawn(async move {
+            if reply.await.is_ok() {
+                health.record_reply();
+            }
+        });
+    }
+}

@@ -1,0 +1,114 @@
+//! Restores the third replica of a chunk.
+//!
+//! A node that stores a chunk records durably that the chunk's other two replicas have yet to confirm it. Shortly
+//! afterwards it probes them, and sends the chunk to one that lacks it, however long that node is down. So a missed
+//! write does not depend on the writer staying alive. A node also replaces its own replica when a read finds it missing
+//! or corrupt.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pandofs_transport::NodeId;
+use tokio::sync::Semaphore;
+
+use super::segment::Position;
+use super::store::Store;
+use crate::ChunkError;
+use crate::chunk::ChunkId;
+use crate::protocol::PutMessage;
+use crate::replicas::{Replicas, place_chunk};
+use crate::single_flight::SingleFlight;
+
+/// The time that the original write has to reach a peer, and the interval between attempts.
+const REPAIR_DELAY: Duration = Duration::from_secs(2);
+/// The chunks in memory for all repairs together.
+const REPAIR_CONCURRENCY: usize = 16;
+/// Further repairs of local replicas are dropped. A later read requests them again.
+const MAX_QUEUED_REPAIR_COUNT: usize = 1024;
+
+pub struct Repair {
+    node: NodeId,
+    store: Rc<Store>,
+    replicas: Rc<Replicas>,
+    local_repairs: SingleFlight<ChunkId, ()>,
+    slots: Semaphore,
+}
+
+impl Repair {
+    pub fn start(node: NodeId, store: Rc<Store>, replicas: Rc<Replicas>) -> Rc<Self> {
+        let local_repairs = SingleFlight::new(replicas.runtime.clone());
+        let repair = Rc::new(Self { node, store, replicas, local_repairs, slots: Semaphore::new(REPAIR_CONCURRENCY) });
+        for peer in repair.replicas.layout.list_nodes(node.site).filter(|&peer| peer != node) {
+            repair.replicas.runtime.spawn(repair.clone().run_peer_repair(peer));
+        }
+        repair
+    }
+
+    /// Replaces this node's replica of `chunk` in the background, if another node of the site has an intact one.
+    pub fn request_local_repair(self: &Rc<Self>, chunk: ChunkId) {
+        if self.local_repairs.get_task_count() >= MAX_QUEUED_REPAIR_COUNT
+            || !place_chunk(&self.replicas.layout, self.node.site, &chunk).contains(&self.node)
+        {
+            return;
+        }
+        let repair = self.clone();
+        self.local_repairs.start_task(chunk, async move {
+            if repair.replace_replica(chunk).await.is_err() {
+                // The failed reads have requested repairs on the other replicas, whose reads must not restart this one.
+                repair.replicas.runtime.sleep(REPAIR_DELAY).await;
+            }
+        });
+    }
+
+    async fn replace_replica(&self, chunk: ChunkId) -> Result<(), ChunkError> {
+        let _permit = self.slots.acquire().await;
+        let data = self.replicas.read_local(chunk, chunk.get_full_range()).await.ok_or(ChunkError::Unavailable)?;
+        self.replicas.write_replica(self.node, &PutMessage::new(chunk, &data)).await
+    }
+
+    /// Skips an unreadable replica, so that it does not block those after it. Its repair adds a new record to confirm.
+    async fn send_replica(self: &Rc<Self>, chunk: ChunkId, peer: NodeId) -> Result<(), ChunkError> {
+        let _permit = self.slots.acquire().await;
+        let Some(body) = self.store.read_chunk(chunk, chunk.get_full_range()).await else {
+            self.request_local_repair(chunk);
+            return Ok(());
+        };
+        self.replicas.write_replica(peer, &PutMessage::new(chunk, &body[chunk.get_proof_length()..])).await
+    }
+
+    async fn run_peer_repair(self: Rc<Self>, peer: NodeId) {
+        let mut cursor = Position::default();
+        loop {
+            let end = self.store.index.get_end();
+            if cursor >= end {
+                self.store.wait_for_unconfirmed(peer).await;
+                continue;
+            }
+            self.replicas.runtime.sleep(REPAIR_DELAY).await;
+            while cursor < end {
+                let records = self.store.index.list_unconfirmed(peer, cursor..end);
+                match records.last() {
+                    None => cursor = end,
+                    Some((chunk, position)) if self.confirm_records(peer, &records).await.is_ok() => {
+                        cursor = position.skip_record(chunk);
+                    }
+                    Some(_) => break,
+                }
+            }
+        }
+    }
+
+    async fn confirm_records(self: &Rc<Self>, peer: NodeId, records: &[(ChunkId, Position)]) -> Result<(), ChunkError> {
+        let chunks = records.iter().map(|(chunk, _)| *chunk).collect();
+        let flags = self.replicas.probe_node(peer, chunks).await.ok_or(ChunkError::NoQuorum)?;
+        let confirmations = records.iter().zip(flags).map(|(&(chunk, position), is_present)| async move {
+            if !is_present {
+                self.send_replica(chunk, peer).await?;
+            }
+            self.store.index.mark_confirmed(peer, position);
+            Ok(())
+        });
+        stream::iter(confirmations).buffer_unordered(REPAIR_CONCURRENCY).try_collect().await
+    }
+}

@@ -1,0 +1,66 @@
+//! A limit on the bytes in flight from another site that adapts to the link.
+//!
+//! The window must exceed the link's bandwidth-delay product to fill it. Any excess waits in send queues, where it
+//! delays the chunks that readers are waiting for, and on a slow link would make calls time out. So the window doubles
+//! each round trip while fetches are fast, and halves while they are slow.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::chunk::{BLOCK_BYTES, ChunkId, MAX_CHUNK_BYTES};
+
+const MIN_WINDOW_BYTES: usize = 2 * MAX_CHUNK_BYTES;
+const INITIAL_WINDOW_BYTES: usize = 8 << 20;
+/// Each node has its own window, so three nodes fill 3 Gbit/s at a round-trip time of 250 ms.
+const MAX_WINDOW_BYTES: usize = 32 << 20;
+const TARGET_LATENCY: Duration = Duration::from_millis(1500);
+
+pub struct Window {
+    size: Cell<usize>,
+    free_bytes: Semaphore,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { size: Cell::new(INITIAL_WINDOW_BYTES), free_bytes: Semaphore::new(INITIAL_WINDOW_BYTES) }
+    }
+}
+
+impl Window {
+    pub async fn reserve_bytes(&self, chunk: &ChunkId) -> SemaphorePermit<'_> {
+        let weight = chunk.get_length().max(BLOCK_BYTES) as u32;
+        self.free_bytes.acquire_many(weight).await.expect("the semaphore is never closed")
+    }
+
+    /// Ends a reservation whose fetch took `latency`.
+    pub fn release_bytes(&self, mut permit: SemaphorePermit<'_>, latency: Duration) {
+        let (size, weight) = (self.size.get(), permit.num_permits());
+        if latency <= TARGET_LATENCY {
+            self.size.set((size + weight).min(MAX_WINDOW_BYTES));
+            self.free_bytes.add_permits(self.size.get() - size);
+        } else {
+            self.size.set((size - weight / 2).max(MIN_WINDOW_BYTES));
+            permit.split(size - self.size.get()).expect("the decrease is at most the weight").forget();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn the_window_follows_the_latency_between_its_limits() {
+        let (window, chunk) = (Window::default(), ChunkId { hash: [0; 32], length: 1 << 20 });
+        for (latency, expected) in [(TARGET_LATENCY * 2, MIN_WINDOW_BYTES), (TARGET_LATENCY, MAX_WINDOW_BYTES)] {
+            for _ in 0..100 {
+                window.release_bytes(window.reserve_bytes(&chunk).now_or_never().unwrap(), latency);
+            }
+            assert_eq!(window.free_bytes.available_permits(), expected);
+        }
+    }
+}

@@ -12,6 +12,7 @@ use pandofs_transport::SiteId;
 use crate::launch::Launcher;
 use crate::mount::unmount;
 use crate::process::{Process, stop_processes};
+use crate::readiness::wait_for_nodes;
 use crate::state::{ClusterSummary, State, get_data_directory, get_mount_point, lock_directory};
 use crate::wan::{Request, send_request};
 use crate::{SITE_NAMES, UsageError};
@@ -69,7 +70,8 @@ impl DevCluster {
     pub fn control_node(&self, name: &str, action: NodeAction) -> Result<()> {
         let _lock = lock_directory(&self.directory)?;
         let mut state = State::load(&self.directory)?;
-        let node = ClusterDirectory::load(&self.directory)?.find_node(name)?;
+        let cluster = ClusterDirectory::load(&self.directory)?;
+        let node = cluster.find_node(name)?;
         let process = state.nodes.get(name).filter(|process| process.is_running()).cloned();
         let require_process = || process.as_ref().with_context(|| format!("node {name} is not running"));
         match action {
@@ -78,7 +80,8 @@ impl DevCluster {
                 ensure!(state.emulator.as_ref().is_some_and(Process::is_running), self.describe_stopped_cluster());
                 let is_paused = process.is_some_and(|process| process.is_paused());
                 ensure!(!is_paused, "node {name} is paused; `pandofs dev node resume` continues it");
-                Launcher { directory: &self.directory, executable, state: &mut state }.start_nodes(&[node])?;
+                let mut launcher = Launcher { directory: &self.directory, executable, state: &mut state };
+                wait_for_nodes(&cluster, &launcher.spawn_nodes(&[node])?, |_| true)?;
             }
             NodeAction::Pause => require_process()?.apply_signal(Signal::SIGSTOP, Process::is_paused)?,
             NodeAction::Resume => require_process()?.apply_signal(Signal::SIGCONT, |process| !process.is_paused())?,

@@ -3,10 +3,8 @@
 //! Each process is recorded in the state before it is waited for, so `dev down` finds it after an interrupted start.
 
 use std::fs;
-use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use pandofs_cluster::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory, NodeConfig, SiteConfig};
@@ -17,13 +15,11 @@ use crate::cluster::stop_cluster;
 use crate::mount::{MountProcess, unmount};
 use crate::ports::to_loopback_address;
 use crate::process::{Process, Startup};
-use crate::readiness::wait_for_leaders;
+use crate::readiness::{STARTUP_TIMEOUT, wait_for_leaders, wait_for_nodes};
 use crate::settings::{Settings, SettingsRequest};
 use crate::state::{ClusterSummary, STATE_FILE_NAME, State, get_log_path, get_mount_point, lock_directory};
 use crate::wan::{Request, send_request};
 
-/// Of each step. It covers the replay of a long log on a busy machine.
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
 /// What a new cluster creates, apart from its logs and its lock.
 const CREATED_NAMES: [&str; 7] =
     [CLUSTER_FILE_NAME, "certificates", "data", "mounts", "wan.sock", "cluster.json", STATE_FILE_NAME];
@@ -89,8 +85,10 @@ impl Launcher<'_> {
         let cluster = self.write_cluster_file()?;
         let layout = cluster.get_layout();
         let nodes: Vec<_> = layout.list_sites().flat_map(|site| layout.list_nodes(site)).collect();
-        let startups = self.start_nodes(&nodes)?;
-        wait_for_leaders(&cluster, STARTUP_TIMEOUT, || startups.iter().try_for_each(Startup::check_running))?;
+        let startups = self.spawn_nodes(&nodes)?;
+        // Until every replica votes, the cluster does not tolerate the loss of a node.
+        wait_for_nodes(&cluster, &startups, |status| status.consensus.groups.iter().all(|group| group.is_voter))?;
+        wait_for_leaders(&cluster)?;
         self.start_mounts(&cluster)
     }
 
@@ -136,8 +134,8 @@ impl Launcher<'_> {
         self.state.ports[self.state.settings.find_port_index(node, plane).expect("node is in the layout")]
     }
 
-    /// Starts those of `nodes` that are not running, and waits until they accept connections.
-    pub fn start_nodes(&mut self, nodes: &[NodeId]) -> Result<Vec<Startup>> {
+    /// Starts those of `nodes` that are not running.
+    pub fn spawn_nodes(&mut self, nodes: &[NodeId]) -> Result<Vec<(NodeId, Startup)>> {
         let (layout, mut startups) = (self.state.settings.to_layout(), Vec::new());
         let result = nodes.iter().try_for_each(|&node| {
             let name = layout.get_node_name(node);
@@ -147,11 +145,7 @@ impl Launcher<'_> {
             anyhow::Ok(())
         });
         self.state.save(self.directory).and(result)?;
-        for (node, startup) in &startups {
-            let is_listening = |plane| TcpStream::connect(to_loopback_address(self.get_port(*node, plane))).is_ok();
-            startup.wait_until(STARTUP_TIMEOUT, || is_listening(Plane::Metadata) && is_listening(Plane::Data))?;
-        }
-        Ok(startups.into_iter().map(|(_, startup)| startup).collect())
+        Ok(startups)
     }
 
     fn spawn_node(&mut self, name: &str) -> Result<Startup> {

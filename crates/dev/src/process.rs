@@ -108,12 +108,16 @@ impl Startup {
 
     pub fn wait_until(&self, timeout: Duration, mut is_ready: impl FnMut() -> bool) -> Result<()> {
         if !poll_until(timeout, || !self.process.is_running() || is_ready()) {
-            return Err(self.create_error(&format!("was not ready after {timeout:?}")));
+            return Err(self.create_timeout_error(timeout));
         }
         self.check_running()
     }
 
-    pub fn create_error(&self, problem: &str) -> anyhow::Error {
+    pub fn create_timeout_error(&self, timeout: Duration) -> anyhow::Error {
+        self.create_error(&format!("was not ready after {timeout:?}"))
+    }
+
+    fn create_error(&self, problem: &str) -> anyhow::Error {
         let mut bytes = Vec::new();
         // An unreadable log leaves the excerpt empty.
         drop(

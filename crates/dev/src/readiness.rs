@@ -1,35 +1,52 @@
-//! Waiting until a cluster serves requests.
+//! Waiting until started nodes serve requests.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use pandofs_cluster::ClusterDirectory;
 use pandofs_host::{Identity, run_with_router};
+use pandofs_server::{NodeStatus, get_node_status};
 use pandofs_store::progress::get_site_progress;
+use pandofs_transport::NodeId;
 
-const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
+use crate::process::Startup;
 
-/// Waits until every shard of every site has a leader. An error from `check_processes` ends the wait early.
-pub fn wait_for_leaders(
+/// Of each step of a start. It covers the replay of a long log on a busy machine.
+pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Waits until the status of each node satisfies `is_ready`. Fails at once if one of them exits.
+pub fn wait_for_nodes(
     cluster: &ClusterDirectory,
-    timeout: Duration,
-    check_processes: impl Fn() -> Result<()>,
+    startups: &[(NodeId, Startup)],
+    is_ready: impl Fn(&NodeStatus) -> bool,
 ) -> Result<()> {
-    let (layout, deadline) = (cluster.get_layout(), Instant::now() + timeout);
+    let deadline = Instant::now() + STARTUP_TIMEOUT;
     run_with_router(cluster, Identity::Administrator, async |router| {
-        loop {
-            let sites =
-                join_all(layout.list_sites().map(|site| get_site_progress(&router, site, ATTEMPT_TIMEOUT))).await;
-            check_processes()?;
-            let mut sites = layout.list_sites().zip(&sites);
-            let Some((site, shard)) =
-                sites.find_map(|(site, progress)| Some((site, progress.unavailable_shards.first()?)))
-            else {
-                return Ok(());
-            };
-            let (site_name, logs) = (layout.get_site_name(site), cluster.get_path().join("logs"));
-            ensure!(Instant::now() < deadline, "{shard} of {site_name} has no leader after {timeout:?}; see {logs:?}");
+        for (node, startup) in startups {
+            while !get_node_status(&router, *node, ATTEMPT_TIMEOUT).await.is_ok_and(|status| is_ready(&status)) {
+                startups.iter().try_for_each(|(_, startup)| startup.check_running())?;
+                ensure!(Instant::now() < deadline, startup.create_timeout_error(STARTUP_TIMEOUT));
+                router.runtime.sleep(POLL_INTERVAL).await;
+            }
         }
+        Ok(())
     })?
+}
+
+/// Waits until the leader of every shard of every site answers.
+pub fn wait_for_leaders(cluster: &ClusterDirectory) -> Result<()> {
+    let layout = cluster.get_layout();
+    let sites = run_with_router(cluster, Identity::Administrator, async |router| {
+        join_all(layout.list_sites().map(|site| get_site_progress(&router, site, STARTUP_TIMEOUT))).await
+    })?;
+    for (site, progress) in layout.sites.iter().zip(sites) {
+        if let Some(shard) = progress.unavailable_shards.first() {
+            let logs = cluster.get_path().join("logs");
+            bail!("{shard} of {} has no leader after {STARTUP_TIMEOUT:?}; the logs are in {logs:?}", site.name);
+        }
+    }
+    Ok(())
 }

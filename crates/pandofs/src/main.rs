@@ -1,1 +1,89 @@
-fn main() {}
+//! The `pandofs` command: logging, argument parsing and exit status.
+
+mod arguments;
+mod commands;
+mod output;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use clap::Parser;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use pandofs_cluster::ClusterError;
+use pandofs_dev::UsageError;
+use tracing_subscriber::EnvFilter;
+
+use crate::commands::Command;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const USAGE_EXIT_STATUS: u8 = 2;
+/// `fuser` warns about each optional call that is left to the kernel.
+const SERVICE_LOG_FILTER: &str = "info,fuser=error";
+
+/// A file system that distant sites share as one directory tree
+#[derive(Parser)]
+#[command(
+    name = "pandofs",
+    version,
+    after_help = "\
+Examples:
+  pandofs dev up /tmp/demo                      Start five sites on this machine
+  echo hello > /tmp/demo/mounts/austin-0/file   Write at one site
+  pandofs sync --cluster /tmp/demo              Wait for replication
+  cat /tmp/demo/mounts/sydney-0/file            Read at another site
+  pandofs dev down /tmp/demo                    Stop, and keep the data
+
+Exit status: 0 for success, 1 for a failure or timeout, 2 for wrong usage.
+Logs go to standard error. PANDOFS_LOG sets their level, as in PANDOFS_LOG=debug."
+)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let CommandLine { command } = CommandLine::parse();
+    initialize_logging(if command.is_service() { SERVICE_LOG_FILTER } else { "warn" });
+    if let Err(error) = raise_file_limit() {
+        tracing::warn!(%error, "cannot raise the limit of open files");
+    }
+    let Err(error) = command.run() else { return ExitCode::SUCCESS };
+    eprintln!("pandofs: {error:#}");
+    if is_usage_error(&error) { USAGE_EXIT_STATUS.into() } else { ExitCode::FAILURE }
+}
+
+fn initialize_logging(default_filter: &str) {
+    let filter = EnvFilter::try_from_env("PANDOFS_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter);
+    subscriber.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+}
+
+/// The usual soft limit of 1,024 is below the connection count of a large cluster.
+fn raise_file_limit() -> nix::Result<()> {
+    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)
+}
+
+fn is_usage_error(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(ClusterError::UnknownName { .. } | ClusterError::Config { .. }) => true,
+        Some(ClusterError::Io { cause, .. }) => {
+            matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+        }
+        _ => error.is::<UsageError>(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn the_command_line_definition_is_consistent() {
+        CommandLine::command().debug_assert();
+    }
+}

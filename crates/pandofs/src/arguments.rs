@@ -1,0 +1,28 @@
+//! Arguments that several commands share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use pandofs_cluster::ClusterDirectory;
+
+const MAX_SECONDS: f64 = 1e9;
+
+#[derive(Args)]
+pub struct ClusterArgument {
+    /// The directory of connection settings and credentials, from `init` or `dev up`
+    #[arg(long = "cluster", value_name = "DIR")]
+    path: PathBuf,
+}
+
+impl ClusterArgument {
+    pub fn load(&self) -> Result<ClusterDirectory> {
+        ClusterDirectory::load(&self.path).context("--cluster does not name a valid cluster directory")
+    }
+}
+
+pub fn parse_seconds(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..=MAX_SECONDS).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or_else(|| format!("expected a number of seconds from 0 to {MAX_SECONDS}"))
+}

@@ -1,0 +1,44 @@
+//! One module per command.
+
+mod conflicts;
+mod dev;
+mod init;
+mod mount;
+mod server;
+mod status;
+mod sync;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+#[derive(Subcommand)]
+pub enum Command {
+    #[command(subcommand)]
+    Dev(dev::DevCommand),
+    Init(init::InitCommand),
+    Server(server::ServerCommand),
+    Mount(mount::MountCommand),
+    Sync(sync::SyncCommand),
+    Status(status::StatusCommand),
+    #[command(subcommand)]
+    Conflicts(conflicts::ConflictsCommand),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Dev(command) => command.run(),
+            Self::Init(command) => command.run(),
+            Self::Server(command) => command.run(),
+            Self::Mount(command) => command.run(),
+            Self::Sync(command) => command.run(),
+            Self::Status(command) => command.run(),
+            Self::Conflicts(command) => command.run(),
+        }
+    }
+
+    /// Whether the command runs until it is stopped, and so logs more by default.
+    pub fn is_service(&self) -> bool {
+        matches!(self, Self::Server(_) | Self::Mount(_) | Self::Dev(dev::DevCommand::Wan { .. }))
+    }
+}

@@ -1,0 +1,28 @@
+//! `pandofs server`.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use pandofs_server::run_node;
+
+use crate::arguments::ClusterArgument;
+
+/// Run one node, until it is killed
+///
+/// Everything that a node has acknowledged is durable, so any signal is a safe way to stop it.
+#[derive(Args)]
+#[command(after_help = "Example:\n  pandofs server --cluster /etc/pandofs --node austin-0")]
+pub struct ServerCommand {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// The name of the node in the cluster file
+    #[arg(long)]
+    node: String,
+}
+
+impl ServerCommand {
+    pub fn run(self) -> Result<()> {
+        let cluster = self.cluster.load()?;
+        let Err(error) = run_node(&cluster, cluster.find_node(&self.node)?);
+        Err(error).with_context(|| format!("node {}", self.node))
+    }
+}

@@ -1,0 +1,129 @@
+//! The status of a cluster, as `--json` prints it. All nodes are asked at once, and a missing answer is `None`.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, join3};
+use pandofs_client::{Client, Credentials};
+use pandofs_server::get_node_status;
+use pandofs_store::progress::{Lag, get_site_progress};
+use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteId};
+use serde::Serialize;
+
+/// Long enough to pass over one paused replica. A report takes about twice this time at most.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize)]
+pub struct ClusterReport {
+    pub verdict: Verdict,
+    pub sites: Vec<SiteReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Healthy,
+    /// Every shard serves calls, but a node or a link between sites does not work.
+    Degraded,
+    /// A shard has no leader.
+    Unavailable,
+}
+
+#[derive(Serialize)]
+pub struct SiteReport {
+    pub name: String,
+    /// Every shard has a leader and every node is up.
+    pub healthy: bool,
+    pub tombstone_count: Option<u64>,
+    pub lag: Vec<LagReport>,
+    pub unavailable_shards: Vec<ShardId>,
+    /// The sites from which no message has arrived directly for some seconds.
+    pub silent_sites: Option<Vec<String>>,
+    pub nodes: Vec<NodeReport>,
+}
+
+#[derive(Serialize)]
+pub struct LagReport {
+    pub to: String,
+    pub metadata_seconds: Option<f64>,
+    pub data_seconds: Option<f64>,
+    pub data_bytes: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub state: NodeState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    /// It started with an empty or old disk, and does not vote yet.
+    CatchingUp,
+    /// A disk error has stopped it.
+    Failed,
+    Unreachable,
+}
+
+impl ClusterReport {
+    pub fn new(sites: Vec<SiteReport>) -> Self {
+        Self { verdict: sites.iter().map(SiteReport::get_verdict).max().unwrap_or(Verdict::Healthy), sites }
+    }
+}
+
+impl SiteReport {
+    pub fn get_verdict(&self) -> Verdict {
+        if !self.unavailable_shards.is_empty() {
+            Verdict::Unavailable
+        } else if self.healthy && self.silent_sites.as_ref().is_some_and(Vec::is_empty) {
+            Verdict::Healthy
+        } else {
+            Verdict::Degraded
+        }
+    }
+}
+
+pub async fn collect_report(router: &Rc<ShardRouter>) -> ClusterReport {
+    ClusterReport::new(join_all(router.layout.list_sites().map(|site| collect_site_report(router, site))).await)
+}
+
+async fn collect_site_report(router: &Rc<ShardRouter>, site: SiteId) -> SiteReport {
+    let (layout, client) = (&router.layout, Client::new(router.clone(), site, Credentials::ROOT));
+    let (progress, statistics, nodes) = join3(
+        get_site_progress(router, site, QUERY_TIMEOUT),
+        router.runtime.run_with_timeout(2 * QUERY_TIMEOUT, client.get_statistics()),
+        join_all(layout.list_nodes(site).map(|node| collect_node_report(router, node))),
+    )
+    .await;
+    let get_name = |site| layout.get_site_name(site).to_string();
+    let create_lag_report = |to| {
+        let lag: Option<&Lag> = progress.lag.iter().flatten().find(|lag| lag.to == to);
+        LagReport {
+            to: get_name(to),
+            metadata_seconds: lag.map(|lag| lag.metadata_age.as_secs_f64()),
+            data_seconds: lag.map(|lag| lag.data_age.as_secs_f64()),
+            data_bytes: lag.map(|lag| lag.data_bytes),
+        }
+    };
+    SiteReport {
+        name: get_name(site),
+        healthy: progress.unavailable_shards.is_empty() && nodes.iter().all(|node| node.state == NodeState::Up),
+        tombstone_count: statistics.ok().and_then(Result::ok).map(|statistics| statistics.tombstone_count),
+        lag: layout.list_sites().filter(|&to| to != site).map(create_lag_report).collect(),
+        unavailable_shards: progress.unavailable_shards,
+        silent_sites: progress.position.map(|position| position.silent_sites.into_iter().map(get_name).collect()),
+        nodes,
+    }
+}
+
+async fn collect_node_report(router: &ShardRouter, node: NodeId) -> NodeReport {
+    let state = match get_node_status(router, node, QUERY_TIMEOUT).await.map(|status| status.consensus) {
+        Err(_) => NodeState::Unreachable,
+        Ok(consensus) if consensus.failure.is_some() => NodeState::Failed,
+        Ok(consensus) if consensus.groups.iter().all(|group| group.is_voter) => NodeState::Up,
+        Ok(_) => NodeState::CatchingUp,
+    };
+    NodeReport { name: router.layout.get_node_name(node).into(), state }
+}

@@ -1,0 +1,127 @@
+//! The status of a cluster for a reader: the verdict, the lag, each site, then each problem.
+
+use indicatif::HumanBytes;
+
+use super::report::{ClusterReport, LagReport, NodeState, SiteReport, Verdict};
+use crate::output::format_table;
+
+pub fn format_report(report: &ClusterReport) -> String {
+    let mut sections = vec![format_verdict(report)];
+    if report.sites.len() > 1 {
+        let rows = report.sites.iter().flat_map(|site| site.lag.iter().map(|lag| format_lag(&site.name, lag)));
+        sections.push(format_table(["FROM", "TO", "METADATA LAG", "DATA LAG", "DATA PENDING"], rows));
+    }
+    sections.push(format_table(["SITE", "NODES UP", "TOMBSTONES"], report.sites.iter().map(format_site)));
+    let problems: Vec<String> = report.sites.iter().flat_map(list_problems).collect();
+    if !problems.is_empty() {
+        sections.push(problems.join("\n"));
+    }
+    sections.join("\n\n")
+}
+
+fn format_verdict(report: &ClusterReport) -> String {
+    let affected_sites = report.sites.iter().filter(|site| site.get_verdict() == report.verdict);
+    let names = affected_sites.map(|site| site.name.as_str()).collect::<Vec<_>>().join(", ");
+    let health = match report.verdict {
+        Verdict::Healthy => "HEALTHY: every node and link is up".into(),
+        Verdict::Degraded => format!("DEGRADED: every site serves calls, but nodes or links are down at {names}"),
+        Verdict::Unavailable => format!("UNAVAILABLE: shards have no leader at {names}"),
+    };
+    let mut lags = report.sites.iter().flat_map(|site| &site.lag);
+    let largest_lag =
+        lags.try_fold(0.0, |largest, lag| Some(lag.data_seconds?.max(lag.metadata_seconds?).max(largest)));
+    format!("{health}; the largest lag is {}.", format_seconds(largest_lag))
+}
+
+fn format_lag(origin_name: &str, lag: &LagReport) -> [String; 5] {
+    let byte_count = format_if_known(lag.data_bytes.map(HumanBytes));
+    [
+        origin_name.into(),
+        lag.to.clone(),
+        format_seconds(lag.metadata_seconds),
+        format_seconds(lag.data_seconds),
+        byte_count,
+    ]
+}
+
+fn format_site(site: &SiteReport) -> [String; 3] {
+    let up_count = site.nodes.iter().filter(|node| node.state == NodeState::Up).count();
+    [site.name.clone(), format!("{up_count} of {}", site.nodes.len()), format_if_known(site.tombstone_count)]
+}
+
+fn list_problems(site: &SiteReport) -> Vec<String> {
+    let list_nodes =
+        |state| site.nodes.iter().filter(|node| node.state == state).map(|node| node.name.clone()).collect();
+    let problems: [(&str, Vec<String>); 5] = [
+        (
+            "no leader, so calls fail and replication stops",
+            site.unavailable_shards.iter().map(ToString::to_string).collect(),
+        ),
+        ("no answer", list_nodes(NodeState::Unreachable)),
+        ("stopped by a disk error", list_nodes(NodeState::Failed)),
+        ("catching up", list_nodes(NodeState::CatchingUp)),
+        ("no direct link", site.silent_sites.clone().unwrap_or_default()),
+    ];
+    let problems = problems.into_iter().filter(|(_, subjects)| !subjects.is_empty());
+    problems.map(|(problem, subjects)| format!("{}: {problem}: {}", site.name, subjects.join(", "))).collect()
+}
+
+/// Rounds up, so that a lag is never shown as less than it is.
+fn format_seconds(seconds: Option<f64>) -> String {
+    format_if_known(seconds.map(|seconds| format!("{} s", (seconds * 100.0).ceil() / 100.0)))
+}
+
+fn format_if_known(value: Option<impl ToString>) -> String {
+    value.map_or("unknown".into(), |value| value.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use pandofs_transport::ShardId;
+
+    use super::super::report::NodeReport;
+    use super::*;
+
+    fn create_site(name: &str, to: &str, seconds: Option<f64>) -> SiteReport {
+        let data_bytes = seconds.map(|_| 2048);
+        SiteReport {
+            name: name.into(),
+            healthy: true,
+            tombstone_count: seconds.map(|_| 7),
+            lag: vec![LagReport { to: to.into(), metadata_seconds: seconds, data_seconds: seconds, data_bytes }],
+            unavailable_shards: Vec::new(),
+            silent_sites: Some(Vec::new()),
+            nodes: vec![NodeReport { name: format!("{name}-0"), state: NodeState::Up }],
+        }
+    }
+
+    #[test]
+    fn a_small_lag_is_not_rounded_to_zero() {
+        let sites = vec![create_site("austin", "munich", Some(0.001)), create_site("munich", "austin", Some(0.0))];
+        let text = format_report(&ClusterReport::new(sites));
+        assert_eq!(text.lines().next(), Some("HEALTHY: every node and link is up; the largest lag is 0.01 s."));
+    }
+
+    #[test]
+    fn the_lag_of_an_unavailable_site_is_unknown() {
+        let mut sites = vec![create_site("austin", "munich", Some(1.5)), create_site("munich", "austin", None)];
+        sites[0].silent_sites = Some(vec!["munich".into()]);
+        sites[1].unavailable_shards = vec![ShardId::TOPOLOGY, ShardId(3)];
+        sites[1].nodes[0].state = NodeState::Unreachable;
+        let expected = "\
+UNAVAILABLE: shards have no leader at munich; the largest lag is unknown.
+
+FROM    TO      METADATA LAG  DATA LAG  DATA PENDING
+austin  munich  1.5 s         1.5 s     2.00 KiB
+munich  austin  unknown       unknown   unknown
+
+SITE    NODES UP  TOMBSTONES
+austin  1 of 1    7
+munich  0 of 1    unknown
+
+austin: no direct link: munich
+munich: no leader, so calls fail and replication stops: topology shard, shard 3
+munich: no answer: munich-0";
+        assert_eq!(format_report(&ClusterReport::new(sites)), expected);
+    }
+}

@@ -1,0 +1,180 @@
+//! Durability and availability while nodes fail.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use pandofs_cluster::ClusterDirectory;
+
+use crate::harness::{TestCluster, assert_same_tree, generate_bytes, read_tree, wait_until};
+
+const WRITERS_PER_SITE: usize = 2;
+/// The promised bound on a write without a quorum.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Sets the flag even if the test panics, so that scoped threads end.
+struct StopGuard<'a>(&'a AtomicBool);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Alternates between content that is stored inline and content that is stored in chunks.
+fn generate_content(index: usize) -> Vec<u8> {
+    generate_bytes(index as u64, [100, 100_000][index % 2])
+}
+
+fn save_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(content)?;
+    file.sync_all()
+}
+
+fn get_saved_path(writer_index: usize, file_index: usize) -> PathBuf {
+    format!("writer-{writer_index}/saved/{file_index}").into()
+}
+
+/// Counts each file once it has been written and moved to another directory. Every call must succeed.
+fn run_writer(mount: &Path, writer_index: usize, saved_count: &AtomicUsize, is_stopped: &AtomicBool) {
+    let temporary_path = mount.join(format!("writer-{writer_index}/temporary"));
+    fs::create_dir_all(temporary_path.with_file_name("saved")).unwrap();
+    while !is_stopped.load(Ordering::Relaxed) {
+        let index = saved_count.load(Ordering::Relaxed);
+        save_file(&temporary_path, &generate_content(index)).unwrap();
+        fs::rename(&temporary_path, mount.join(get_saved_path(writer_index, index))).unwrap();
+        saved_count.fetch_add(1, Ordering::Relaxed);
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn killing_one_node_per_site_under_load_loses_no_acknowledged_write() {
+    let cluster = TestCluster::start("--sites 3");
+    let (sites, mounts) = (cluster.load_summary().sites, cluster.list_mounts());
+    let saved_counts: Vec<_> = (0..mounts.len() * WRITERS_PER_SITE).map(|_| AtomicUsize::new(0)).collect();
+    let is_stopped = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _guard = StopGuard(is_stopped);
+        let writers = mounts.iter().cycle().zip(&saved_counts).enumerate();
+        let writers: Vec<_> = writers
+            .map(|(index, (mount, count))| scope.spawn(move || run_writer(mount, index, count, is_stopped)))
+            .collect();
+        let wait_for_progress = || {
+            for (writer, count) in writers.iter().zip(&saved_counts) {
+                let target = count.load(Ordering::Relaxed) + 10;
+                wait_until("each writer saves more files", || {
+                    writer.is_finished() || count.load(Ordering::Relaxed) >= target
+                });
+                assert!(!writer.is_finished(), "a call failed");
+            }
+        };
+        for node_index in 0..3 {
+            for action in ["kill", "start"] {
+                wait_for_progress();
+                for site in &sites {
+                    cluster.run_command(&format!("dev node {action} DIR {}", site.nodes[node_index].name));
+                }
+            }
+            wait_until("the restarted nodes vote", || cluster.query_json("status")["verdict"] == "healthy");
+        }
+    });
+
+    let tree = cluster.assert_converged();
+    let saved_counts: Vec<_> = saved_counts.into_iter().map(AtomicUsize::into_inner).collect();
+    for (writer_index, &count) in saved_counts.iter().enumerate() {
+        for index in 0..count {
+            let path = get_saved_path(writer_index, index);
+            let content = tree.get(&path).and_then(|entry| entry.content.as_ref());
+            assert!(content == Some(&generate_content(index)), "{path:?} is missing or has wrong content");
+        }
+    }
+    assert_eq!(tree.values().filter(|entry| entry.content.is_some()).count(), saved_counts.iter().sum::<usize>());
+}
+
+#[test]
+fn writes_are_refused_with_two_of_three_nodes_down() {
+    let cluster = TestCluster::start("--sites 2 --wan none");
+    let mounts = cluster.list_mounts();
+    let mut open_file = File::create(mounts[0].join("open")).unwrap();
+    open_file.write_all(&generate_content(1)).unwrap();
+    cluster.run_command("dev node kill DIR austin-1");
+    cluster.run_command("dev node pause DIR austin-2");
+
+    let start = Instant::now();
+    thread::scope(|scope| {
+        scope.spawn(|| fs::create_dir(mounts[0].join("refused")).unwrap_err());
+        scope.spawn(|| open_file.sync_all().unwrap_err());
+    });
+    assert!(start.elapsed() <= REFUSAL_TIMEOUT, "the writes were refused after {:?}", start.elapsed());
+
+    save_file(&mounts[1].join("other-site"), b"accepted").unwrap();
+    let status = cluster.query_json("status");
+    assert_eq!(status["verdict"], "unavailable");
+    assert_eq!((&status["sites"][0]["healthy"], &status["sites"][1]["healthy"]), (&false.into(), &true.into()));
+    assert!(status["sites"][0]["lag"][0]["metadata_seconds"].is_null(), "{status}");
+    assert!(status["sites"][1]["lag"][0]["metadata_seconds"].as_f64().unwrap() > 0.0, "{status}");
+    cluster.assert_failure("sync --cluster DIR --timeout 1", 1, "of austin has no reachable leader");
+
+    cluster.run_command("dev node resume DIR austin-2");
+    drop(open_file);
+    save_file(&mounts[0].join("accepted"), &generate_content(1)).unwrap();
+    let tree = cluster.assert_converged();
+    assert!(tree.contains_key(Path::new("accepted")) && tree.contains_key(Path::new("other-site")));
+}
+
+#[test]
+fn a_wiped_node_catches_up_and_then_replaces_another() {
+    let cluster = TestCluster::start("--sites 1");
+    let mount = &cluster.list_mounts()[0];
+    (0..20).for_each(|index| save_file(&mount.join(index.to_string()), &generate_content(index)).unwrap());
+    let expected = cluster.assert_converged();
+
+    cluster.assert_failure("dev node wipe DIR austin-0", 1, "is running");
+    cluster.run_command("dev node kill DIR austin-0");
+    cluster.run_command("dev node wipe DIR austin-0");
+    let node = &cluster.load_summary().sites[0].nodes[0];
+    assert_eq!((node.pid, fs::read_dir(&node.data_directory).unwrap().count()), (None, 0));
+    cluster.run_command("dev node start DIR austin-0");
+    wait_until("the wiped node votes", || cluster.query_json("status")["verdict"] == "healthy");
+    cluster.run_command("dev node kill DIR austin-1");
+
+    assert_same_tree(&cluster.assert_converged(), &expected, "the trees after and before the wipe");
+    save_file(&mount.join("new"), &generate_content(1)).unwrap();
+}
+
+#[test]
+fn down_then_up_keeps_everything() {
+    let cluster = TestCluster::start("--sites 2 --nodes 4");
+    let mounts = cluster.list_mounts();
+    fs::create_dir(mounts[0].join("directory")).unwrap();
+    for index in 0..20 {
+        save_file(&mounts[0].join(format!("directory/{index}")), &generate_content(index)).unwrap();
+    }
+    cluster.sync_sites();
+    cluster.run_command("dev partition DIR austin munich");
+    save_file(&mounts[1].join("directory/not-yet-replicated"), &generate_content(1)).unwrap();
+    let expected = read_tree(&mounts[1]);
+    let nodes = cluster.load_summary().sites.into_iter().flat_map(|site| site.nodes);
+    let pids: Vec<_> = nodes.map(|node| node.pid.unwrap()).collect();
+
+    cluster.run_command("dev node pause DIR munich-0");
+    cluster.run_command("dev down DIR");
+    assert!(mounts.iter().all(|mount| fs::read_dir(mount).unwrap().count() == 0));
+    assert!(pids.iter().all(|pid| fs::read_link(format!("/proc/{pid}/exe")).is_err()));
+    cluster.run_command("dev down DIR");
+    cluster.assert_failure("dev heal DIR", 1, "is not running");
+    cluster.assert_failure("dev up DIR --nodes 3", 2, "--nodes 3 contradicts");
+    let config = ClusterDirectory::load(&cluster.get_directory()).unwrap().get_config().clone();
+    // The bind fails only if another cluster has taken the port already, which serves the test as well.
+    let _taken_port = TcpListener::bind(&config.sites[0].nodes[0].address);
+    cluster.run_command("dev up DIR");
+
+    assert_eq!(cluster.load_summary().sites[1].nodes.len(), 4);
+    assert_same_tree(&cluster.assert_converged(), &expected, "the trees after and before the restart");
+}

@@ -1,0 +1,10 @@
+//! The `pandofs` binary, on real processes, sockets, disks and FUSE mounts.
+//!
+//! These tests share one binary so that the harness can run their clusters one at a time.
+
+mod commands;
+mod faults;
+mod harness;
+mod replication;
+mod scenarios;
+mod usage;

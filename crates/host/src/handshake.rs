@@ -17,7 +17,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -26,10 +26,8 @@ use crate::frame::create_protocol_error;
 
 /// Covers the frames and the messages of all services.
 const PROTOCOL_VERSION: u16 = 1;
-/// The most bytes that one system call reads or writes. Without a read buffer, rustls reads one record per call.
-const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 
-pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+pub(crate) type Stream = TlsStream<TcpStream>;
 type LayoutHash = [u8; 32];
 
 pub(crate) struct Handshaker {
@@ -70,9 +68,8 @@ impl Handshaker {
 
     /// Fails unless the other end of `socket` is `node`.
     pub async fn connect_stream(&self, socket: TcpStream, node: NodeId) -> io::Result<Stream> {
-        let mut stream = self.connector.connect(get_server_name(Role::Node(node)), prepare_socket(socket)?).await?;
-        stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
-        let mut stream = stream.into();
+        socket.set_nodelay(true)?;
+        let mut stream = self.connector.connect(get_server_name(Role::Node(node)), socket).await?.into();
         write_greeting(&mut stream, &(self.role, self.layout_hash)).await?;
         match read_greeting::<Option<String>>(&mut stream).await? {
             None => Ok(stream),
@@ -82,9 +79,8 @@ impl Handshaker {
 
     /// Also returns the authenticated role of the dialer.
     pub async fn accept_stream(&self, socket: TcpStream) -> io::Result<(Stream, Role)> {
-        let mut stream = self.acceptor.accept(prepare_socket(socket)?).await?;
-        stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
-        let mut stream = stream.into();
+        socket.set_nodelay(true)?;
+        let mut stream = self.acceptor.accept(socket).await?.into();
         let role = self.authenticate_dialer(&mut stream).await;
         write_greeting(&mut stream, &role.as_ref().err().map(io::Error::to_string)).await?;
         Ok((stream, role?))
@@ -120,11 +116,6 @@ async fn read_greeting<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T
     let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
     decode(&body).map_err(|error| create_protocol_error(error.to_string()))
-}
-
-fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-    socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
 }
 
 fn get_server_name(role: Role) -> ServerName<'static> {

@@ -13,7 +13,7 @@ use crate::{
 pub struct Request {
     pub protocol_version: u8,
     pub credentials: Credentials,
-    /// Makes the retries of a mutation exactly-once. Reads ignore it.
+    /// Makes the retries of a mutation exactly-once, and is required for one. Reads ignore it.
     pub request_id: Option<RequestId>,
     pub call: Call,
 }
@@ -29,8 +29,8 @@ impl Request {
 pub enum Call {
     /// `Entry`. The content is included on request, if the user may read it and the record is on the entry's shard.
     Lookup { parent: Inode, name: Bytes, with_content: bool },
-    /// `Attributes`, also of a deleted inode until it is purged. Unless `combine_partitions` is set, the times and the
-    /// link count of a split directory are those of its home partition: enough for a path walk, but not for `stat`.
+    /// `Attributes`, also of a deleted inode until it is purged. Unless `combine_partitions` is set, the times of a
+    /// split directory are those of its home partition: enough for a path walk, but not for `stat`.
     GetAttributes { inode: Inode, combine_partitions: bool },
     /// `Done`.
     CheckAccess { inode: Inode, mask: AccessMask },
@@ -38,6 +38,9 @@ pub enum Call {
     /// needs one bit of `mask` or more. With `is_open`, the caller has a handle: the file may be unlinked, and only a
     /// root-owned file at a host whose root is squashed has its permissions checked again.
     Open { inode: Inode, mask: AccessMask, is_open: bool },
+    /// `File` with the version for which a [`Commit`] on `base` without `rebase_on_remote` would be stale, else `Done`.
+    /// Permissions are checked as for `Open` with `is_open`.
+    CheckVersion { inode: Inode, base: VersionId },
     /// `File`.
     Create(Create),
     /// `Attributes`.
@@ -70,6 +73,8 @@ pub enum Call {
     ListConflicts { cursor: Bytes },
     /// `Statistics`. The sum over all shards describes the site.
     GetStatistics { shard: ShardId },
+    /// `Peer`. One partition's share of a call that another node serves. Needs a node certificate.
+    Peer { shard: ShardId, payload: Bytes },
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -188,6 +193,7 @@ impl Call {
             Self::GetAttributes { inode, .. }
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }
+            | Self::CheckVersion { inode, .. }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }
             | Self::ListXattrs { inode }
@@ -195,7 +201,7 @@ impl Call {
             | Self::RemoveXattr { inode, .. }
             | Self::Commit(Commit { inode, .. })
             | Self::ListDirectory(ListDirectory { directory: inode, .. }) => shards.get_home_shard(*inode),
-            Self::GetStatistics { shard } => *shard,
+            Self::GetStatistics { shard } | Self::Peer { shard, .. } => *shard,
         }
     }
 }

@@ -52,6 +52,8 @@ pub enum Error {
     NotSupported,
     #[error("the shard has no inode numbers left")]
     InodesExhausted,
+    #[error("the directory entries disagree with the records; run `pandofs fsck`")]
+    Inconsistent,
 }
 
 impl Error {
@@ -67,7 +69,7 @@ impl Error {
             Self::NotPermitted => libc::EPERM,
             Self::NameTooLong => libc::ENAMETOOLONG,
             Self::InvalidName | Self::MoveIntoDescendant | Self::InvalidArgument => libc::EINVAL,
-            Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard => libc::EIO,
+            Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard | Self::Inconsistent => libc::EIO,
             Self::TooManyLinks => libc::EMLINK,
             Self::NoXattr => libc::ENODATA,
             Self::InvalidXattrName => libc::ERANGE,

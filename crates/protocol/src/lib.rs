@@ -22,7 +22,7 @@ pub use reply::{
     CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, ListingId, OpenFile,
     PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
 };
-pub use routing::{NameHash, ShardMap, compose_inode};
+pub use routing::{NameHash, ShardMap, compose_inode, is_directory_inode};
 
 /// The version of the wire format. A node refuses a request with another version.
 pub const PROTOCOL_VERSION: u8 = 1;

@@ -35,6 +35,7 @@ pub enum Reply {
     Path(Vec<PathComponent>),
     Conflicts(ConflictPage),
     Statistics(Statistics),
+    Peer(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

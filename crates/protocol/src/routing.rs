@@ -12,11 +12,16 @@ const MEMBER_BITS: u32 = 22;
 const ORIGIN_BITS: u32 = 10;
 const COUNTER_BITS: u32 = 41;
 
-/// An inode number on data shard `shard`: 12 slot bits, 10 origin bits and 41 counter bits. `None` if `counter` is too
-/// large. Counters 0 and 1 are reserved.
-pub fn compose_inode(shard: ShardId, origin: SiteId, counter: u64) -> Option<Inode> {
+/// An inode number on data shard `shard`: 12 slot bits, 10 origin bits and 41 counter bits, of which the lowest is set
+/// for a directory. `counter` must be positive. `None` if it is too large.
+pub fn compose_inode(shard: ShardId, origin: SiteId, counter: u64, is_directory: bool) -> Option<Inode> {
     let prefix = u64::from(shard.0 - 1) << ORIGIN_BITS | u64::from(origin.0);
-    (counter >> COUNTER_BITS == 0).then_some(Inode(prefix << COUNTER_BITS | counter))
+    let is_in_range = counter >> (COUNTER_BITS - 1) == 0;
+    is_in_range.then_some(Inode(prefix << COUNTER_BITS | counter << 1 | u64::from(is_directory)))
+}
+
+pub fn is_directory_inode(inode: Inode) -> bool {
+    inode.0 & 1 == 1
 }
 
 fn get_slot(inode: Inode) -> u16 {
@@ -100,7 +105,11 @@ impl ShardMap {
     }
 
     /// The shards of the partitions of `directory` in hash order, starting with its home shard.
-    pub fn list_partition_shards(self, directory: Inode, is_split: bool) -> impl Iterator<Item = ShardId> + Clone {
+    pub fn list_partition_shards(
+        self,
+        directory: Inode,
+        is_split: bool,
+    ) -> impl Iterator<Item = ShardId> + Clone + use<> {
         let partition_count = if is_split { self.get_partition_count() } else { 1 };
         (0..partition_count).map(move |index| self.get_shard_of_partition(directory, index))
     }

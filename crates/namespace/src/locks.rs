@@ -1,0 +1,39 @@
+//! The locks that protect rows.
+//!
+//! | Lock | Protects | Shared | Exclusive |
+//! |---|---|---|---|
+//! | file | the `File`, `Tombstone` and `Alias` rows of an inode | | every change |
+//! | group | the `Entry` and `Conflict` rows of a name group | | every change |
+//! | header | a partition's header | changes of its entries and times | changes of state and ownership, splits |
+//! | directory | a directory's record | it is an ancestor of a destination | it changes |
+//! | topology | all directory records | with each directory lock | merges, and calls that involve a cycle |
+
+use pandofs_crdt::Inode;
+use pandofs_protocol::NameHash;
+use pandofs_store::LockId;
+
+pub(crate) const TOPOLOGY_LOCK: LockId = compose_lock(1, Inode::ROOT, 0);
+
+/// Never held: `Counts` changes only by deltas, and its readers accept a value that lags.
+pub(crate) const COUNTS_LOCK: LockId = compose_lock(0, Inode::ROOT, 0);
+
+pub(crate) fn get_directory_lock(inode: Inode) -> LockId {
+    compose_lock(2, inode, 0)
+}
+
+pub(crate) fn get_file_lock(inode: Inode) -> LockId {
+    compose_lock(3, inode, 0)
+}
+
+pub(crate) fn get_header_lock(directory: Inode) -> LockId {
+    compose_lock(4, directory, 0)
+}
+
+pub(crate) fn get_group_lock(directory: Inode, hash: NameHash) -> LockId {
+    compose_lock(5, directory, hash.get_group_start().0 >> 8)
+}
+
+/// `detail` has at most 56 bits.
+const fn compose_lock(kind: u8, inode: Inode, detail: u64) -> LockId {
+    LockId((kind as u128) << 120 | (detail as u128) << 64 | inode.0 as u128)
+}

@@ -1,0 +1,64 @@
+//! Steps 0 and 2 of a merge on the topology shard.
+
+use pandofs_crdt::{Change, DirectoryChange, DirectoryRecord, Inode, Operation};
+use pandofs_runtime::HashMap;
+use pandofs_store::{JobAborted, JobStep, LockMode};
+
+use super::message::{Outbox, take_messages};
+use crate::application::NodeState;
+use crate::locks::TOPOLOGY_LOCK;
+use crate::rows::{Counts, HeaderDelta};
+use crate::writes::{write_counts, write_directory};
+
+fn list_changes(operations: &[Operation]) -> impl Iterator<Item = (&Operation, &DirectoryChange)> {
+    operations.iter().filter_map(|operation| match &operation.change {
+        Change::Directory(change) => Some((operation, change)),
+        _ => None,
+    })
+}
+
+pub(super) fn announce_directories(operations: &[Operation], outbox: &mut Outbox<'_>) {
+    for (operation, _) in list_changes(operations).filter(|(_, change)| change.can_remove_last_token()) {
+        outbox.add_announcement(operation.inode);
+    }
+}
+
+pub(super) async fn apply_operations(
+    state: &NodeState,
+    step: &mut JobStep,
+    operations: &[Operation],
+    outbox: &mut Outbox<'_>,
+) -> Result<(), JobAborted> {
+    step.lock(TOPOLOGY_LOCK, LockMode::Exclusive).await?;
+    let mut records: HashMap<Inode, DirectoryRecord> = HashMap::default();
+    let load_record = |inode| state.topology.borrow().get_record(inode).unwrap_or_default();
+    let mut new_record_count = 0;
+    for (operation, change) in list_changes(operations) {
+        step.yield_if_due().await?;
+        let record = records.entry(operation.inode).or_insert_with(|| load_record(operation.inode));
+        new_record_count += usize::from(record.placements.is_empty());
+        record.apply_change(operation.stamp.timestamp, change);
+    }
+    for (sender, message) in take_messages(step) {
+        for (directory, has_files) in message.reports {
+            let record = records.entry(directory).or_insert_with(|| load_record(directory));
+            let index = state.shards.list_partition_shards(directory, true).position(|shard| shard == sender);
+            let bit = 1 << index.expect("a report comes from a partition");
+            if record.tokens.is_empty() {
+                record.file_partitions = record.file_partitions & !bit | if has_files { bit } else { 0 };
+            }
+        }
+    }
+    let records: Vec<_> = records.into_iter().collect();
+    let changes = state.topology.borrow_mut().evaluate_records(&records);
+    for (inode, record) in &records {
+        step.yield_if_due().await?;
+        write_directory(*inode, record, &mut |write| step.write(write));
+    }
+    write_counts(Counts::from_state_changes(new_record_count, &changes.states), &mut |write| step.write(write));
+    for change in changes.states {
+        outbox.add_header_delta(change.inode, HeaderDelta::from_state(change.after));
+    }
+    changes.claims.into_iter().for_each(|change| outbox.add_claim_change(change));
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! Turns a plan into the writes and stream items of its transaction.
+
+use std::collections::BTreeMap;
+
+use pandofs_crdt::{EntryChange, FileUpdate, Inode, Plan, Stamp};
+use pandofs_protocol::NameHash;
+use pandofs_store::{Interrupt, LockMode};
+use pandofs_transport::ShardId;
+
+use super::Mutation;
+use crate::locks::get_file_lock;
+use crate::rows::{Counts, HeaderDelta};
+use crate::stream::publish_operation;
+use crate::writes::{FileSummary, write_counts, write_directory, write_entry, write_file, write_header};
+
+type HeaderDeltas = BTreeMap<(Inode, ShardId), HeaderDelta>;
+
+impl Mutation<'_, '_> {
+    pub(super) fn apply_plan(&mut self, plan: &Plan) -> Result<(), Interrupt> {
+        let mut deltas = HeaderDeltas::new();
+        for update in &plan.files {
+            self.apply_file_update(update)?;
+        }
+        for change in &plan.entries {
+            self.apply_entry_change(change, &mut deltas)?;
+        }
+        for change in &plan.states {
+            self.add_header_delta(change.inode, HeaderDelta::from_state(change.after), &mut deltas)?;
+        }
+        for operation in &plan.operations {
+            for parent in operation.list_touched_parents() {
+                self.add_touch(parent, operation.stamp, &mut deltas)?;
+            }
+            if let Some(delta) = HeaderDelta::from_operation(operation) {
+                self.add_header_delta(operation.inode, delta, &mut deltas)?;
+            }
+            publish_operation(self.transaction, self.state.shards, operation);
+        }
+        for (&(directory, shard), delta) in &deltas {
+            write_header(directory, delta, &mut |write| self.transaction.write(shard, write));
+        }
+        let new_record_count = plan.directories.iter().filter(|(inode, _)| Some(*inode) == *self.new_inode).count();
+        let write = &mut |write| self.transaction.write(ShardId::TOPOLOGY, write);
+        plan.directories.iter().for_each(|(inode, record)| write_directory(*inode, record, write));
+        write_counts(Counts::from_state_changes(new_record_count, &plan.states), write);
+        Ok(())
+    }
+
+    fn apply_file_update(&mut self, FileUpdate { inode, before, after }: &FileUpdate) -> Result<(), Interrupt> {
+        let shard = self.state.shards.get_home_shard(*inode);
+        if Some(*inode) == *self.new_inode {
+            self.transaction.lock(shard, get_file_lock(*inode), LockMode::Exclusive)?;
+        }
+        let (mut counts, write) = (Counts::default(), &mut |write| self.transaction.write(shard, write));
+        let copies = write_file(*inode, before.as_ref().map(FileSummary::new), after, &mut counts, write);
+        write_counts(counts, write);
+        let results =
+            copies.into_iter().map(|copy| self.transaction.lock(shard, get_file_lock(copy), LockMode::Exclusive));
+        results.fold(Ok(()), Result::and)
+    }
+
+    fn apply_entry_change(&mut self, change: &EntryChange, deltas: &mut HeaderDeltas) -> Result<(), Interrupt> {
+        let (parent, before, after) = (change.location.parent, change.before.as_ref(), change.after.as_ref());
+        let shard = self.lock_partition(parent, NameHash::compute(&change.location.name))?.shard;
+        deltas.entry((parent, shard)).or_default().file_count +=
+            write_entry(before, after, &mut |write| self.transaction.write(shard, write));
+        let [was_directory, is_directory] =
+            [before, after].map(|entry| entry.is_some_and(|each| each.claim.is_directory()));
+        let subdirectory_count = i64::from(is_directory) - i64::from(was_directory);
+        if subdirectory_count != 0 {
+            self.add_header_delta(parent, HeaderDelta { subdirectory_count, ..HeaderDelta::default() }, deltas)?;
+        }
+        Ok(())
+    }
+
+    /// Any partition can take the new mtime, so it goes to one that is locked already.
+    fn add_touch(&mut self, directory: Inode, stamp: Stamp, deltas: &mut HeaderDeltas) -> Result<(), Interrupt> {
+        match self.headers.iter().find(|each| each.directory == directory) {
+            Some(locked) => deltas.entry((directory, locked.shard)).or_default().merge(HeaderDelta::from_touch(stamp)),
+            None => self.add_header_delta(directory, HeaderDelta::from_touch(stamp), deltas)?,
+        }
+        Ok(())
+    }
+
+    /// Adds `delta` to the home partition, and to the others what they keep a copy of.
+    fn add_header_delta(
+        &mut self,
+        directory: Inode,
+        delta: HeaderDelta,
+        deltas: &mut HeaderDeltas,
+    ) -> Result<(), Interrupt> {
+        if delta.is_exclusive() {
+            for shard in self.lock_all_partitions(directory)?.0.into_iter().skip(1) {
+                deltas.entry((directory, shard)).or_default().merge(delta.to_partition_copy());
+            }
+        } else {
+            self.lock_home_header(directory, LockMode::Shared)?;
+        }
+        deltas.entry((directory, self.state.shards.get_home_shard(directory))).or_default().merge(delta);
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! Calls that add, remove and move names. Their checks are in the order of Linux, which decides the error.
+
+use pandofs_crdt::{Call, Claim, DirectoryState, Entry, EntrySource, FileKind, Inode, Location, Ownership, Plan};
+use pandofs_protocol::limits::MAX_LINK_COUNT;
+use pandofs_protocol::{AccessMask, Attributes, Error, NameHash, RemovedLink, Rename, is_directory_inode};
+use pandofs_store::LockMode;
+use pandofs_transport::ShardId;
+
+use super::attributes::{list_own_deltas, take_file};
+use super::{CallResult, Mutation};
+use crate::permissions::User;
+use crate::rows::Header;
+
+/// A locked name in a visible directory that the user may search.
+pub(super) struct Slot {
+    pub directory: Ownership,
+    pub entry: Option<Entry>,
+}
+
+impl Slot {
+    pub fn check_writable(&self, user: &User) -> Result<(), Error> {
+        user.check_access(self.directory, FileKind::Directory, AccessMask::WRITE_EXECUTE)
+    }
+
+    fn check_insertable(&self, user: &User) -> Result<(), Error> {
+        if self.entry.is_some() { Err(Error::AlreadyExists) } else { self.check_writable(user) }
+    }
+
+    fn get_claim(&self) -> Option<&Claim> {
+        self.entry.as_ref().map(|entry| &entry.claim)
+    }
+}
+
+impl Mutation<'_, '_> {
+    pub(super) fn look_up_slot(&mut self, location: &Location) -> CallResult<Slot> {
+        let entry = self.read_entry(location)?;
+        let header = &self.lock_partition(location.parent, NameHash::compute(&location.name))?.header;
+        let directory = header.is_visible().then(|| header.get_ownership()).ok_or(Error::NotFound)?;
+        self.user.check_access(directory, FileKind::Directory, AccessMask::EXECUTE)?;
+        Ok(Slot { directory, entry })
+    }
+
+    pub(super) fn make_directory(&mut self, location: Location, mode: u16) -> CallResult<Attributes> {
+        self.require_topology()?;
+        let shard_index =
+            self.service.store.router.runtime.generate_random() % u64::from(self.state.shards.get_data_shard_count());
+        let inode = self.allocate_inode(ShardId(1 + shard_index as u16), true)?;
+        let own_lock = self.lock_home_header(inode, LockMode::Exclusive).map(drop);
+        let slot = self.look_up_slot(&location)?;
+        own_lock?;
+        slot.check_insertable(self.user)?;
+        let ownership = self.user.create_ownership(slot.directory, FileKind::Directory, mode);
+        let plan = self.execute_call(&Call::MakeDirectory { location, inode, ownership })?;
+        let mut header = Header { state: DirectoryState::Live, ..Header::default() };
+        list_own_deltas(&plan, inode).for_each(|delta| header.apply_delta(&delta));
+        Ok(header.to_attributes(inode))
+    }
+
+    pub(super) fn link_file(&mut self, inode: Inode, target: Location) -> CallResult<Attributes> {
+        let file = if is_directory_inode(inode) { Err(Error::NotPermitted.into()) } else { self.lock_file(inode) };
+        self.look_up_slot(&target)?.check_insertable(self.user)?;
+        match file?.get_link_count() {
+            0 => return Err(Error::NotFound.into()),
+            MAX_LINK_COUNT.. => return Err(Error::TooManyLinks.into()),
+            _ => {}
+        }
+        Ok(take_file(self.execute_call(&Call::LinkFile { inode, target })?, inode).get_attributes())
+    }
+
+    /// `rmdir` if `is_directory`, else `unlink`.
+    pub(super) fn remove_entry(&mut self, location: Location, is_directory: bool) -> CallResult<RemovedLink> {
+        let slot = self.look_up_slot(&location)?;
+        let claim = slot.get_claim().ok_or(Error::NotFound)?;
+        self.check_deletable(&slot, claim, is_directory)?;
+        Ok(describe_removal(&self.execute_call(&Call::RemoveEntry { location })?, claim.inode))
+    }
+
+    pub(super) fn rename_entry(&mut self, rename: &Rename) -> CallResult<Option<RemovedLink>> {
+        let source = Location::new(rename.source_parent, rename.source_name.clone());
+        let target = Location::new(rename.target_parent, rename.target_name.clone());
+        let (source_slot, target_slot) = (self.look_up_slot(&source), self.look_up_slot(&target));
+        let source_slot = source_slot?;
+        let moved = source_slot.get_claim().ok_or(Error::NotFound)?;
+        if moved.is_directory() {
+            self.require_topology()?;
+        }
+        let moved_ownership = self.lock_ownership(moved);
+        let (target_slot, moved_ownership) = (target_slot?, moved_ownership?);
+        let replaced = target_slot.get_claim();
+        match replaced {
+            Some(_) if rename.no_replace => return Err(Error::AlreadyExists.into()),
+            Some(replaced) if replaced.inode == moved.inode => return Ok(None),
+            _ => {}
+        }
+        source_slot.check_writable(self.user)?;
+        self.user.check_sticky_removal(source_slot.directory, moved_ownership)?;
+        match replaced {
+            Some(replaced) => self.check_deletable(&target_slot, replaced, moved.is_directory())?,
+            None => target_slot.check_writable(self.user)?,
+        }
+        if moved.is_directory() && source.parent != target.parent {
+            self.user.check_access(moved_ownership, FileKind::Directory, AccessMask::WRITE)?;
+        }
+        let plan = self.execute_call(&Call::RenameEntry { source, target })?;
+        Ok(replaced.map(|replaced| describe_removal(&plan, replaced.inode)))
+    }
+
+    /// Checks that the entry of `claim` can be removed, or replaced by one that is a directory if `is_directory`.
+    fn check_deletable(&mut self, slot: &Slot, claim: &Claim, is_directory: bool) -> CallResult<()> {
+        slot.check_writable(self.user)?;
+        // The exclusive locks come first, because upgrading a shared one can deadlock.
+        let header =
+            (is_directory && claim.is_directory()).then(|| self.lock_all_partitions(claim.inode)).transpose()?;
+        if self.user.is_restricted_in(slot.directory) {
+            self.user.check_sticky_removal(slot.directory, self.lock_ownership(claim)?)?;
+        }
+        match header {
+            Some((_, header)) if header.get_entry_count() > 0 => Err(Error::NotEmpty.into()),
+            None if is_directory => Err(Error::NotDirectory.into()),
+            None if claim.is_directory() => Err(Error::IsDirectory.into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn lock_ownership(&mut self, claim: &Claim) -> CallResult<Ownership> {
+        if claim.is_directory() {
+            return Ok(self.lock_home_header(claim.inode, LockMode::Shared)?.get_ownership());
+        }
+        Ok(self.lock_file(claim.inode)?.get_ownership())
+    }
+}
+
+fn describe_removal(plan: &Plan, inode: Inode) -> RemovedLink {
+    let update = plan.files.iter().find(|update| update.inode == inode);
+    RemovedLink { inode, remaining_link_count: update.map_or(0, |update| update.after.get_link_count() as u32) }
+}

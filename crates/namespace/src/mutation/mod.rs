@@ -1,0 +1,155 @@
+//! Calls that change the tree. Each is one store transaction, which checks what POSIX requires, lets the planner of
+//! the `crdt` crate derive the operations and their effects, and writes those.
+//!
+//! The store reruns a call until all its rows are available, with one round trip per run. A call therefore asks for
+//! independent rows before it propagates the first interrupt.
+
+mod apply;
+mod attributes;
+mod content;
+mod entries;
+mod view;
+
+use bytes::Bytes;
+use pandofs_crdt::{CallContext, FileTime, Inode, Location, Plan, PlanError, plan_call};
+use pandofs_protocol::{
+    Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
+};
+use pandofs_store::{Interrupt, StoreError, Transaction};
+use pandofs_transport::ShardId;
+
+use self::view::LockedHeader;
+use crate::application::NodeState;
+use crate::permissions::User;
+use crate::service::{Failure, NamespaceService, create_response};
+use crate::xattrs::authorize_xattr_change;
+
+type CallResult<T> = Result<T, Failure<Interrupt>>;
+
+/// One run of one call.
+struct Mutation<'a, 'b> {
+    service: &'a NamespaceService,
+    state: &'a NodeState,
+    transaction: &'a mut Transaction<'b>,
+    /// The shard whose leader coordinates the transaction.
+    shard: ShardId,
+    user: &'a User,
+    now: FileTime,
+    /// Kept across runs, because the locks that a call needs depend on it.
+    new_inode: &'a mut Option<Inode>,
+    headers: Vec<LockedHeader>,
+}
+
+impl NamespaceService {
+    pub async fn serve_mutation(
+        &self,
+        shard: ShardId,
+        user: &User,
+        request_id: RequestId,
+        call: &Call,
+    ) -> Result<Response, StoreError> {
+        let mut allocated_inode = None;
+        let body = |transaction: &mut Transaction| {
+            let now = FileTime::from_nanoseconds(self.store.router.runtime.get_wall_time());
+            let (state, new_inode, headers) = (&*self.state, &mut allocated_inode, Vec::new());
+            let mut mutation = Mutation { service: self, state, transaction, shard, user, now, new_inode, headers };
+            let response = create_response(mutation.run_call(call))?;
+            if matches!(response, Response::Redirect(_)) {
+                transaction.discard();
+            }
+            Ok(response)
+        };
+        self.store.run_transaction(shard, request_id, body).await
+    }
+}
+
+impl Mutation<'_, '_> {
+    fn run_call(&mut self, call: &Call) -> CallResult<Reply> {
+        self.check_route(call)?;
+        let locate = |parent: &Inode, name: &Bytes| Location::new(*parent, name.clone());
+        match call {
+            Call::Create(create) => self.create_file(create).map(Reply::File),
+            Call::MakeDirectory { parent, name, mode } => {
+                self.make_directory(locate(parent, name), *mode).map(Reply::Attributes)
+            }
+            Call::Unlink { parent, name } => {
+                self.remove_entry(locate(parent, name), false).map(Some).map(Reply::Removed)
+            }
+            Call::RemoveDirectory { parent, name } => {
+                self.remove_entry(locate(parent, name), true).map(Some).map(Reply::Removed)
+            }
+            Call::Link { inode, parent, name } => self.link_file(*inode, locate(parent, name)).map(Reply::Attributes),
+            Call::Rename(rename) => self.rename_entry(rename).map(Reply::Removed),
+            Call::Commit(commit) => self.commit_content(commit).map(Reply::Commit),
+            Call::SetAttributes { inode, changes } => {
+                let (user, now) = (self.user, self.now);
+                self.update_attributes(*inode, |kind, current| {
+                    user.authorize_changes(current.ownership.value, kind, changes, now)
+                })
+                .map(Reply::Attributes)
+            }
+            Call::SetXattr { inode, name, value, mode } => self.change_xattr(*inode, (name, Some(value), *mode)),
+            Call::RemoveXattr { inode, name } => self.change_xattr(*inode, (name, None, XattrMode::Replace)),
+            _ => unreachable!("{call:?} is not a mutation"),
+        }
+    }
+
+    fn change_xattr(&mut self, inode: Inode, change: (&Bytes, Option<&Bytes>, XattrMode)) -> CallResult<Reply> {
+        let user = self.user;
+        self.update_attributes(inode, |kind, current| authorize_xattr_change(user, kind, current, change))?;
+        Ok(Reply::Done)
+    }
+
+    /// Any leader can coordinate the call, but that of the entry's shard usually needs no other node.
+    fn check_route(&self, call: &Call) -> CallResult<()> {
+        let (Call::Create(Create { parent, name, .. })
+        | Call::Unlink { parent, name }
+        | Call::Link { parent, name, .. }
+        | Call::Rename(Rename { source_parent: parent, source_name: name, .. })) = call
+        else {
+            return Ok(());
+        };
+        let is_home = self.shard == self.state.shards.get_home_shard(*parent);
+        if is_home && self.state.get_entry_shard(self.shard, *parent, NameHash::compute(name)) != self.shard {
+            return Err(Failure::Redirect(Redirect::SplitDirectory(*parent)));
+        }
+        Ok(())
+    }
+
+    fn require_topology(&self) -> CallResult<()> {
+        if self.shard == ShardId::TOPOLOGY { Ok(()) } else { Err(Failure::Redirect(Redirect::Topology)) }
+    }
+
+    /// A call allocates at most one inode.
+    fn allocate_inode(&mut self, home: ShardId, is_directory: bool) -> CallResult<Inode> {
+        if let Some(inode) = *self.new_inode {
+            return Ok(inode);
+        }
+        let inode = compose_inode(home, self.service.store.site, self.transaction.allocate_counter()?, is_directory);
+        Ok(*self.new_inode.insert(inode.ok_or(Error::InodesExhausted)?))
+    }
+
+    fn create_plan(&mut self, call: &pandofs_crdt::Call) -> CallResult<Plan> {
+        let store = &self.service.store;
+        // Only directory placements use the horizon, and only the topology leader plans them.
+        let horizon = if self.shard == ShardId::TOPOLOGY { store.get_horizon() } else { 0 };
+        let (time, site_names) = (self.transaction.get_timestamp(), &self.state.site_names);
+        let context = CallContext { origin: store.site, time, wall_time: self.now, horizon, site_names };
+        plan_call(self, &context, call).map_err(|error| match error {
+            PlanError::View(failure) => failure,
+            PlanError::NotFound => Error::NotFound.into(),
+            PlanError::AlreadyExists => Error::AlreadyExists.into(),
+            PlanError::MoveIntoDescendant => Error::MoveIntoDescendant.into(),
+            PlanError::Inconsistent(inode) => {
+                tracing::error!("refusing {call:?}: the entries of inode {inode} are inconsistent with its record");
+                Error::Inconsistent.into()
+            }
+        })
+    }
+
+    fn execute_call(&mut self, call: &pandofs_crdt::Call) -> CallResult<Plan> {
+        let plan = self.create_plan(call)?;
+        self.apply_plan(&plan)?;
+        Ok(plan)
+    }
+}

@@ -1,0 +1,246 @@
+//! POSIX permission rules, with the choices of Linux where POSIX leaves one.
+
+use pandofs_crdt::{AttributeUpdate, FileKind, FileTime, Ownership};
+use pandofs_protocol::{AccessMask, AttributeChanges, Credentials, Error, TimeUpdate, mode_bits};
+use pandofs_transport::Role;
+
+const NOBODY: u32 = 65_534;
+const SET_UID: u32 = mode_bits::SET_UID as u32;
+const SET_GID: u32 = mode_bits::SET_GID as u32;
+const STICKY: u32 = mode_bits::STICKY as u32;
+const GROUP_EXECUTE: u32 = mode_bits::GROUP_EXECUTE as u32;
+const ANY_EXECUTE: u32 = mode_bits::ANY_EXECUTE as u32;
+const ALL_MODE_BITS: u32 = mode_bits::ALL as u32;
+
+/// The effective user of a call.
+pub(crate) struct User {
+    credentials: Credentials,
+    is_root_trusted: bool,
+}
+
+impl User {
+    pub fn new(mut credentials: Credentials, role: Role) -> Self {
+        let is_root_trusted = role != Role::Client { is_root_trusted: false };
+        if !is_root_trusted {
+            let Credentials { uid, gid, groups } = &mut credentials;
+            [uid, gid].into_iter().chain(groups).filter(|id| **id == 0).for_each(|id| *id = NOBODY);
+        }
+        Self { credentials, is_root_trusted }
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.credentials.is_root()
+    }
+
+    pub fn is_owner_or_root(&self, ownership: Ownership) -> bool {
+        self.is_root() || self.credentials.uid == ownership.uid
+    }
+
+    pub fn check_access(&self, ownership: Ownership, kind: FileKind, mask: AccessMask) -> Result<(), Error> {
+        let Ownership { uid, gid, mode } = ownership;
+        let granted = if self.is_root() {
+            if kind == FileKind::Directory || mode & ANY_EXECUTE != 0 { 0o7 } else { 0o6 }
+        } else if self.credentials.uid == uid {
+            mode >> 6
+        } else if self.credentials.is_in_group(gid) {
+            mode >> 3
+        } else {
+            mode
+        };
+        if u32::from(mask.0) & !(granted & 0o7) == 0 { Ok(()) } else { Err(Error::AccessDenied) }
+    }
+
+    /// Opening a regular file reveals its manifest, so it needs at least one permission.
+    pub fn check_open(&self, ownership: Ownership, kind: FileKind, mask: AccessMask) -> Result<(), Error> {
+        if kind == FileKind::Regular && mask == AccessMask::NONE {
+            return Err(Error::InvalidArgument);
+        }
+        self.check_access(ownership, kind, mask)
+    }
+
+    /// A handle keeps the rights with which it was opened. Nodes do not track handles, but a host can claim to be any
+    /// owner except a squashed root, so believing that it has a handle grants nothing more unless root owns the file.
+    pub fn check_handle_access(&self, ownership: Ownership, mask: AccessMask) -> Result<(), Error> {
+        if self.is_root_trusted || ownership.uid != 0 {
+            return Ok(());
+        }
+        self.check_access(ownership, FileKind::Regular, if mask == AccessMask::NONE { AccessMask::READ } else { mask })
+    }
+
+    /// Whether [`Self::check_sticky_removal`] depends on the ownership of the entry.
+    pub fn is_restricted_in(&self, directory: Ownership) -> bool {
+        directory.mode & STICKY != 0 && !self.is_owner_or_root(directory)
+    }
+
+    pub fn check_sticky_removal(&self, directory: Ownership, entry: Ownership) -> Result<(), Error> {
+        if self.is_restricted_in(directory) && !self.is_owner_or_root(entry) {
+            Err(Error::NotPermitted)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The ownership of a new inode in `directory`.
+    pub fn create_ownership(&self, directory: Ownership, kind: FileKind, mode: u16) -> Ownership {
+        let inherits_group = directory.mode & SET_GID != 0;
+        let gid = if inherits_group { directory.gid } else { self.credentials.gid };
+        let mode = u32::from(mode) & ALL_MODE_BITS;
+        let mode = match kind {
+            FileKind::Symlink => 0o777,
+            FileKind::Directory => mode & !(SET_UID | SET_GID) | directory.mode & SET_GID,
+            _ if mode & GROUP_EXECUTE != 0 && !self.can_set_gid_bit(gid) => mode & !SET_GID,
+            _ => mode,
+        };
+        Ownership { uid: self.credentials.uid, gid, mode }
+    }
+
+    /// The ownership of a file after this user wrote to it, if that differs.
+    pub fn get_ownership_after_write(&self, ownership: Ownership) -> Option<Ownership> {
+        let mode = self.clear_set_id_bits(ownership);
+        (!self.is_root() && mode != ownership.mode).then_some(Ownership { mode, ..ownership })
+    }
+
+    /// Checks `changes` against the `current` ownership, and adds their side effects.
+    pub fn authorize_changes(
+        &self,
+        current: Ownership,
+        kind: FileKind,
+        changes: &AttributeChanges,
+        now: FileTime,
+    ) -> Result<AttributeUpdate, Error> {
+        if !self.is_owner_or_root(current) {
+            for update in [changes.atime, changes.mtime].into_iter().flatten() {
+                match update {
+                    TimeUpdate::At(_) => return Err(Error::NotPermitted),
+                    TimeUpdate::Now => self.check_access(current, kind, AccessMask::WRITE)?,
+                }
+            }
+        }
+        let is_ownership_assigned = changes.mode.is_some() || changes.uid.is_some() || changes.gid.is_some();
+        Ok(AttributeUpdate {
+            ownership: is_ownership_assigned.then(|| self.change_ownership(current, kind, changes)).transpose()?,
+            atime: changes.atime.map(|update| resolve_time(update, now)).transpose()?,
+            mtime: changes.mtime.map(|update| resolve_time(update, now)).transpose()?,
+            xattrs: Vec::new(),
+        })
+    }
+
+    fn change_ownership(
+        &self,
+        current: Ownership,
+        kind: FileKind,
+        changes: &AttributeChanges,
+    ) -> Result<Ownership, Error> {
+        let (uid, gid) = (changes.uid.unwrap_or(current.uid), changes.gid.unwrap_or(current.gid));
+        let is_chown = changes.uid.is_some() || changes.gid.is_some();
+        let requested_mode = changes.mode.map(|mode| u32::from(mode) & ALL_MODE_BITS);
+        let is_permitted = if self.is_owner_or_root(current) {
+            self.is_root() || uid == current.uid && (gid == current.gid || self.credentials.is_in_group(gid))
+        } else {
+            // The kernel clears the set-id bits with a `chmod` on behalf of any user who writes to the file.
+            let clears_set_id =
+                |mode: u32| mode < current.mode && (mode ^ current.mode) & (mode | !(SET_UID | SET_GID)) == 0;
+            let is_writer = kind == FileKind::Regular && self.check_access(current, kind, AccessMask::WRITE).is_ok();
+            !is_chown && is_writer && requested_mode.is_some_and(clears_set_id)
+        };
+        if !is_permitted {
+            return Err(Error::NotPermitted);
+        }
+        let mode = match requested_mode {
+            Some(mode) if self.can_set_gid_bit(gid) => mode,
+            Some(mode) => mode & !SET_GID,
+            None if kind == FileKind::Directory => current.mode,
+            None => self.clear_set_id_bits(current),
+        };
+        Ok(Ownership { uid, gid, mode })
+    }
+
+    fn clear_set_id_bits(&self, Ownership { gid, mode, .. }: Ownership) -> u32 {
+        let keeps_set_gid = mode & GROUP_EXECUTE == 0 && self.can_set_gid_bit(gid);
+        mode & !if keeps_set_gid { SET_UID } else { SET_UID | SET_GID }
+    }
+
+    fn can_set_gid_bit(&self, gid: u32) -> bool {
+        self.is_root() || self.credentials.is_in_group(gid)
+    }
+}
+
+pub(crate) fn resolve_time(update: TimeUpdate, now: FileTime) -> Result<FileTime, Error> {
+    match update {
+        TimeUpdate::Now => Ok(now),
+        TimeUpdate::At(time) if time.nanoseconds < 1_000_000_000 => Ok(time),
+        TimeUpdate::At(_) => Err(Error::InvalidArgument),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: FileKind = FileKind::Regular;
+
+    fn create_user(uid: u32, groups: &[u32]) -> User {
+        User::new(Credentials { uid, gid: uid, groups: groups.to_vec() }, Role::Client { is_root_trusted: true })
+    }
+
+    fn create_ownership(mode: u32) -> Ownership {
+        Ownership { uid: 10, gid: 20, mode }
+    }
+
+    fn change(user: &User, mode: u32, changes: AttributeChanges) -> Result<Option<Ownership>, Error> {
+        Ok(user.authorize_changes(create_ownership(mode), FILE, &changes, FileTime::default())?.ownership)
+    }
+
+    #[test]
+    fn only_the_first_matching_class_applies() {
+        let can_read = |user: User, mode| user.check_access(create_ownership(mode), FILE, AccessMask::READ).is_ok();
+        assert!(!can_read(create_user(10, &[20]), 0o077));
+        assert!(!can_read(create_user(11, &[20]), 0o707));
+        assert!(can_read(create_user(11, &[20]), 0o040));
+        assert!(can_read(create_user(0, &[]), 0));
+        assert!(create_user(0, &[]).check_access(create_ownership(0o666), FILE, AccessMask::EXECUTE).is_err());
+    }
+
+    #[test]
+    fn squashed_root_has_no_rights_even_through_a_handle() {
+        let user = User::new(Credentials::ROOT, Role::Client { is_root_trusted: false });
+        let ownership = Ownership { uid: 0, gid: 0, mode: 0o660 };
+        assert_eq!(user.check_access(ownership, FILE, AccessMask::READ), Err(Error::AccessDenied));
+        assert_eq!(user.check_handle_access(ownership, AccessMask::NONE), Err(Error::AccessDenied));
+        assert_eq!(user.check_handle_access(create_ownership(0), AccessMask::WRITE), Ok(()));
+    }
+
+    #[test]
+    fn owner_changes_only_the_group_and_loses_set_id_bits() {
+        let (owner, none) = (create_user(10, &[30]), AttributeChanges::default());
+        let expected = Ownership { uid: 10, gid: 30, mode: 0o755 };
+        assert_eq!(change(&owner, 0o6755, AttributeChanges { gid: Some(30), ..none }), Ok(Some(expected)));
+        assert_eq!(change(&owner, 0o755, AttributeChanges { gid: Some(31), ..none }), Err(Error::NotPermitted));
+        assert_eq!(change(&owner, 0o755, AttributeChanges { uid: Some(11), ..none }), Err(Error::NotPermitted));
+        assert_eq!(
+            change(&owner, 0, AttributeChanges { mode: Some(0o2755), ..none }),
+            Ok(Some(create_ownership(0o755)))
+        );
+    }
+
+    #[test]
+    fn writer_can_only_clear_set_id_bits_and_touch() {
+        let (writer, none) = (create_user(11, &[]), AttributeChanges::default());
+        let set_mode = |from, to| change(&writer, from, AttributeChanges { mode: Some(to), ..none });
+        assert_eq!(set_mode(0o4777, 0o777), Ok(Some(create_ownership(0o777))));
+        assert_eq!(set_mode(0o4777, 0o2777), Err(Error::NotPermitted));
+        assert_eq!(set_mode(0o4777, 0o775), Err(Error::NotPermitted));
+        assert_eq!(set_mode(0o777, 0o777), Err(Error::NotPermitted));
+        let set_mtime = |mode, update| change(&writer, mode, AttributeChanges { mtime: Some(update), ..none });
+        assert_eq!(set_mtime(0o666, TimeUpdate::Now), Ok(None));
+        assert_eq!(set_mtime(0o644, TimeUpdate::Now), Err(Error::AccessDenied));
+        assert_eq!(set_mtime(0o666, TimeUpdate::At(FileTime::default())), Err(Error::NotPermitted));
+    }
+
+    #[test]
+    fn set_gid_directory_passes_on_its_group() {
+        let create = |kind| create_user(11, &[]).create_ownership(create_ownership(0o2777), kind, 0o2750);
+        assert_eq!(create(FileKind::Directory), Ownership { uid: 11, gid: 20, mode: 0o2750 });
+        assert_eq!(create(FILE), Ownership { uid: 11, gid: 20, mode: 0o750 });
+    }
+}

@@ -1,0 +1,149 @@
+//! Calls that read a few rows of one shard.
+
+use pandofs_crdt::{Attributes as StoredAttributes, FileKind, Location};
+use pandofs_protocol::{
+    AccessMask, Attributes, Call, Entry, Error, Inode, NameHash, OpenFile, Redirect, Reply, ShardMap, Statistics,
+    is_directory_inode,
+};
+use pandofs_store::{Interrupt, ReadView};
+use pandofs_transport::{ShardId, SiteId};
+
+use crate::file::{File, get_content};
+use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
+use crate::permissions::User;
+use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
+use crate::service::Failure;
+use crate::xattrs::{get_xattr, list_xattr_names};
+
+type ReadResult<T> = Result<T, Failure<Interrupt>>;
+
+pub(super) struct PointReader<'a, 'b> {
+    pub view: &'a mut ReadView<'b>,
+    pub shards: ShardMap,
+    pub shard: ShardId,
+}
+
+impl PointReader<'_, '_> {
+    pub fn serve_call(&mut self, site: SiteId, user: &User, call: &Call) -> ReadResult<Reply> {
+        Ok(match call {
+            Call::Lookup { parent, name, with_content } => {
+                Reply::Entry(self.look_up_entry(user, Location::new(*parent, name.clone()), *with_content)?)
+            }
+            Call::GetAttributes { inode, .. } => {
+                Reply::Attributes(self.read_attributes(*inode)?.ok_or(Error::StaleInode)?)
+            }
+            Call::CheckAccess { inode, mask } => {
+                let (kind, attributes) = self.read_stored_attributes(*inode)?;
+                user.check_access(attributes.ownership.value, kind, *mask)?;
+                Reply::Done
+            }
+            Call::Open { inode, mask, is_open } => {
+                Reply::File(self.open_file(user, *inode, *mask, *is_open)?.to_open_file(false))
+            }
+            Call::CheckVersion { inode, base } => {
+                let file = self.open_file(user, *inode, AccessMask::NONE, true)?;
+                file.find_successor(*base, site, false).map_or(Reply::Done, |version| {
+                    let (attributes, content) = (file.get_version_attributes(version), get_content(version));
+                    Reply::File(OpenFile { attributes, content, is_created: false })
+                })
+            }
+            Call::GetXattr { inode, name } => {
+                let (kind, attributes) = self.read_stored_attributes(*inode)?;
+                Reply::Xattr(get_xattr(user, kind, &attributes, name)?)
+            }
+            Call::ListXattrs { inode } => {
+                Reply::XattrNames(list_xattr_names(user, &self.read_stored_attributes(*inode)?.1))
+            }
+            Call::GetStatistics { .. } => Reply::Statistics(self.read_statistics()?),
+            _ => unreachable!("{call:?} is not a point read"),
+        })
+    }
+
+    /// The header with the counts and times of all acknowledged calls.
+    pub fn read_current_header(&mut self, directory: Inode) -> Result<Header, Interrupt> {
+        self.view.wait_for_deltas(get_header_lock(directory))?;
+        self.read_header(directory)
+    }
+
+    /// `None` if the inode is unknown, or has another home shard.
+    pub fn read_attributes(&mut self, inode: Inode) -> Result<Option<Attributes>, Interrupt> {
+        if is_directory_inode(inode) && self.shards.get_home_shard(inode) == self.shard {
+            let header = self.read_current_header(inode)?;
+            return Ok(header.is_known().then(|| header.to_attributes(inode)));
+        }
+        Ok(self.read_file(inode)?.map(|file| file.get_attributes()))
+    }
+
+    fn look_up_entry(&mut self, user: &User, location: Location, with_content: bool) -> ReadResult<Entry> {
+        let (parent, hash) = (location.parent, NameHash::compute(&location.name));
+        let header = self.read_header(parent)?;
+        if header.is_split && self.shards.get_partition_shard(parent, hash) != self.shard {
+            return Err(Failure::Redirect(Redirect::SplitDirectory(parent)));
+        } else if !header.is_split && self.shards.get_home_shard(parent) != self.shard {
+            return Err(Error::WrongShard.into());
+        } else if !header.is_visible() {
+            return Err(Error::NotFound.into());
+        }
+        user.check_access(header.get_ownership(), FileKind::Directory, AccessMask::EXECUTE)?;
+        let value = self.view.get(get_group_lock(parent, hash), &RowKey::Entry(location.clone()).encode())?;
+        let claim = decode_entry(location, &value.ok_or(Error::NotFound)?).claim;
+        let mut entry = Entry { inode: claim.inode, kind: claim.kind, attributes: None, content: None };
+        if claim.is_directory() {
+            entry.attributes = self.read_attributes(claim.inode)?;
+        } else if let Some(file) = self.read_file(claim.inode)? {
+            let is_readable = || user.check_access(file.get_ownership(), claim.kind, AccessMask::READ).is_ok();
+            entry.attributes = Some(file.get_attributes());
+            entry.content = (with_content && is_readable()).then(|| get_content(file.get_version()));
+        }
+        Ok(entry)
+    }
+
+    fn open_file(&mut self, user: &User, inode: Inode, mask: AccessMask, is_open: bool) -> ReadResult<File> {
+        if is_directory_inode(inode) {
+            return Err(Error::IsDirectory.into());
+        }
+        let file =
+            self.read_file(inode)?.filter(|file| is_open || file.get_link_count() > 0).ok_or(Error::StaleInode)?;
+        if is_open {
+            user.check_handle_access(file.get_ownership(), mask)?;
+        } else {
+            user.check_open(file.get_ownership(), file.record.kind, mask)?;
+        }
+        Ok(file)
+    }
+
+    fn read_statistics(&mut self) -> Result<Statistics, Interrupt> {
+        let value = self.view.get(COUNTS_LOCK, &RowKey::Counts.encode())?;
+        let counts: Counts = value.map(|value| decode_stored(&value)).unwrap_or_default();
+        let mut statistics = Statistics { tombstone_count: counts.tombstone_count as u64, ..Statistics::default() };
+        match self.shard {
+            ShardId::TOPOLOGY => statistics.directory_count = counts.visible_count as u64,
+            _ => statistics.file_count = counts.visible_count as u64,
+        }
+        Ok(statistics)
+    }
+
+    fn read_stored_attributes(&mut self, inode: Inode) -> ReadResult<(FileKind, StoredAttributes)> {
+        let attributes = if is_directory_inode(inode) {
+            Some(self.read_header(inode)?)
+                .filter(Header::is_known)
+                .map(|header| (FileKind::Directory, header.attributes.common))
+        } else {
+            self.read_file(inode)?.map(|file| (file.record.kind, file.record.attributes))
+        };
+        Ok(attributes.ok_or(Error::StaleInode)?)
+    }
+
+    /// The header with its current state and ownership.
+    fn read_header(&mut self, directory: Inode) -> Result<Header, Interrupt> {
+        let value = self.view.get(get_header_lock(directory), &RowKey::Header(directory).encode())?;
+        Ok(Header::decode(directory, value.as_deref()))
+    }
+
+    fn read_file(&mut self, inode: Inode) -> Result<Option<File>, Interrupt> {
+        if self.shards.get_home_shard(inode) != self.shard {
+            return Ok(None);
+        }
+        File::load(inode, |lock, key| self.view.get(lock, key))
+    }
+}

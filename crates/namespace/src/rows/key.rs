@@ -1,0 +1,175 @@
+//! Row keys and key ranges.
+
+use bytes::{Buf, BufMut, Bytes};
+use pandofs_crdt::{Inode, Location};
+use pandofs_protocol::NameHash;
+
+const FILE: u8 = 1;
+const TOMBSTONE: u8 = 2;
+const ALIAS: u8 = 3;
+const PARTITION: u8 = 4;
+const CONFLICT: u8 = 5;
+const SPLIT: u8 = 6;
+const DIRECTORY: u8 = 7;
+const COUNTS: u8 = 8;
+/// The first tag of the store's own rows.
+const RESERVED: u8 = 0xF0;
+
+const HEADER: u8 = 0;
+const ENTRY: u8 = 1;
+/// The offset of the hash in `Entry` and `Conflict` keys.
+const HASH_OFFSET: usize = 10;
+/// A hash is stored shifted by this many bits, so that the bits of its name group fill whole bytes.
+const HASH_SHIFT: u32 = 2;
+const GROUP_BYTES: usize = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RowKey {
+    File(Inode),
+    Tombstone(Inode),
+    Alias(Inode),
+    Header(Inode),
+    Entry(Location),
+    Conflict { is_directory: bool, location: Location },
+    Split(Inode),
+    Directory(Inode),
+    Counts,
+}
+
+impl RowKey {
+    pub fn encode(&self) -> Bytes {
+        match self {
+            Self::File(inode) => encode_prefix(&[FILE], *inode, &[], 0),
+            Self::Tombstone(inode) => encode_prefix(&[TOMBSTONE], *inode, &[], 0),
+            Self::Alias(inode) => encode_prefix(&[ALIAS], *inode, &[], 0),
+            Self::Header(inode) => encode_prefix(&[PARTITION], *inode, &[HEADER], 0),
+            Self::Entry(location) => encode_location(&[PARTITION], location, &[ENTRY]),
+            Self::Conflict { is_directory, location } => {
+                encode_location(&[CONFLICT, u8::from(!is_directory)], location, &[])
+            }
+            Self::Split(inode) => encode_prefix(&[SPLIT], *inode, &[], 0),
+            Self::Directory(inode) => encode_prefix(&[DIRECTORY], *inode, &[], 0),
+            Self::Counts => return Bytes::from_static(&[COUNTS]),
+        }
+        .into()
+    }
+
+    /// `None` for a key of another layer, or a malformed one.
+    pub fn decode(mut key: &[u8]) -> Option<Self> {
+        let tag = key.try_get_u8().ok()?;
+        if tag == COUNTS {
+            return key.is_empty().then_some(Self::Counts);
+        }
+        let is_directory = tag == CONFLICT && key.try_get_u8().ok()? == 0;
+        let inode = Inode(key.try_get_u64().ok()?);
+        let decode_location = |rest: &[u8]| Some(Location::new(inode, Bytes::copy_from_slice(rest.get(8..)?)));
+        match (tag, key) {
+            (FILE, []) => Some(Self::File(inode)),
+            (TOMBSTONE, []) => Some(Self::Tombstone(inode)),
+            (ALIAS, []) => Some(Self::Alias(inode)),
+            (PARTITION, [HEADER]) => Some(Self::Header(inode)),
+            (PARTITION, [ENTRY, rest @ ..]) => decode_location(rest).map(Self::Entry),
+            (CONFLICT, rest) => Some(Self::Conflict { is_directory, location: decode_location(rest)? }),
+            (SPLIT, []) => Some(Self::Split(inode)),
+            (DIRECTORY, []) => Some(Self::Directory(inode)),
+            _ => None,
+        }
+    }
+
+    /// Whether [`Self::decode`] can return `Split` or `Directory`, the rows that replicas mirror in memory.
+    pub(crate) fn is_mirrored(key: &[u8]) -> bool {
+        matches!(key.first(), Some(&(SPLIT | DIRECTORY)))
+    }
+}
+
+fn encode_prefix(before: &[u8], inode: Inode, after: &[u8], extra_capacity: usize) -> Vec<u8> {
+    let mut key = Vec::with_capacity(before.len() + 8 + after.len() + extra_capacity);
+    key.put_slice(before);
+    key.put_u64(inode.0);
+    key.put_slice(after);
+    key
+}
+
+fn encode_location(before: &[u8], location: &Location, after: &[u8]) -> Vec<u8> {
+    let mut key = encode_prefix(before, location.parent, after, 8 + location.name.len());
+    key.put_u64(NameHash::compute(&location.name).0 << HASH_SHIFT);
+    key.put_slice(&location.name);
+    key
+}
+
+/// The hash in the key of an `Entry` row.
+pub(crate) fn read_entry_hash(key: &[u8]) -> NameHash {
+    NameHash((&key[HASH_OFFSET..]).get_u64() >> HASH_SHIFT)
+}
+
+pub(crate) mod ranges {
+    use pandofs_engine::KeyRange;
+
+    use super::*;
+
+    /// The header and the entries of `directory`.
+    pub fn get_partition_range(directory: Inode) -> KeyRange {
+        KeyRange::with_prefix(encode_prefix(&[PARTITION], directory, &[], 0))
+    }
+
+    /// The entries of `directory` from `start` on, which is below [`NameHash::END`].
+    pub fn get_entry_range(directory: Inode, start: NameHash) -> KeyRange {
+        KeyRange { start: encode_entry_prefix(directory, start).into(), ..get_partition_range(directory) }
+    }
+
+    /// The prefix of the entries in the name group of `hash`.
+    pub fn get_group_prefix(directory: Inode, hash: NameHash) -> Vec<u8> {
+        let mut prefix = encode_entry_prefix(directory, hash);
+        prefix.truncate(HASH_OFFSET + GROUP_BYTES);
+        prefix
+    }
+
+    pub fn get_conflict_range(is_directory: bool) -> KeyRange {
+        KeyRange::with_prefix([CONFLICT, u8::from(!is_directory)])
+    }
+
+    pub fn get_split_range() -> KeyRange {
+        KeyRange::with_prefix([SPLIT])
+    }
+
+    pub fn get_directory_range() -> KeyRange {
+        KeyRange::with_prefix([DIRECTORY])
+    }
+
+    /// The rows that only a newer build writes.
+    pub fn get_unknown_range() -> KeyRange {
+        KeyRange::new(vec![COUNTS + 1], vec![RESERVED])
+    }
+
+    fn encode_entry_prefix(directory: Inode, hash: NameHash) -> Vec<u8> {
+        let mut prefix = encode_prefix(&[PARTITION], directory, &[ENTRY], 8);
+        prefix.put_u64(hash.0 << HASH_SHIFT);
+        prefix
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_survive_a_round_trip() {
+        let (inode, location) = (Inode(0x0102), Location::new(Inode(7), "top.v"));
+        let keys = [RowKey::File, RowKey::Tombstone, RowKey::Alias, RowKey::Header, RowKey::Split, RowKey::Directory];
+        let conflicts = [false, true].map(|is_directory| RowKey::Conflict { is_directory, location: location.clone() });
+        let others = [RowKey::Entry(location), RowKey::Counts];
+        for key in keys.map(|create| create(inode)).into_iter().chain(conflicts).chain(others) {
+            assert_eq!(RowKey::decode(&key.encode()), Some(key));
+        }
+    }
+
+    #[test]
+    fn group_prefix_covers_exactly_the_names_with_one_stem() {
+        let encode = |name: &'static str| RowKey::Entry(Location::new(Inode(7), name)).encode();
+        let prefix = ranges::get_group_prefix(Inode(7), NameHash::compute(b"top.v"));
+        assert!(encode("top.v").starts_with(&prefix));
+        assert!(encode("top.v.conflict-p-1k").starts_with(&prefix));
+        assert!(!encode("top.w").starts_with(&prefix));
+        assert_eq!(read_entry_hash(&encode("top.w")), NameHash::compute(b"top.w"));
+    }
+}

@@ -1,0 +1,88 @@
+//! The stored format.
+//!
+//! A key is a tag and big-endian fields. A value is encoded with `pandofs_runtime::codec`, except that an [`Entry`] is
+//! encoded with [`Entry::encode_value`]. The tag is the format version of its row: a changed format takes a new tag,
+//! and a node refuses a table that has a tag above those that it knows.
+//!
+//! | [`RowKey`] | Key | Value | Shard |
+//! |---|---|---|---|
+//! | `File` | `01` inode | [`FileRecord`] | the inode's home |
+//! | `Tombstone` | `02` inode | [`FileRecord`] of a deleted file | the inode's home |
+//! | `Alias` | `03` inode of a visible conflict copy | [`Inode`] of its file | the home of both |
+//! | `Header` | `04` directory `00` | [`Header`] | each partition of the directory |
+//! | `Entry` | `04` parent `01` hash name | [`Entry`] | the partition of the name |
+//! | `Conflict` | `05` is-file parent hash name | [`Entry`] that is revived or has a generated name | that of the entry |
+//! | `Split` | `06` directory | empty | every shard |
+//! | `Directory` | `07` inode | [`DirectoryRecord`] | topology |
+//! | `Counts` | `08` | [`Counts`] | every shard |
+//!
+//! `File`, `Tombstone`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
+//! and can differ between sites in its partitioning. The root's header is absent until it first changes.
+//!
+//! [`FileRecord`]: pandofs_crdt::FileRecord
+//! [`DirectoryRecord`]: pandofs_crdt::DirectoryRecord
+
+mod header;
+mod key;
+
+pub use header::Header;
+pub(crate) use header::HeaderDelta;
+pub use key::RowKey;
+pub(crate) use key::{ranges, read_entry_hash};
+#[cfg(doc)]
+use pandofs_crdt::Inode;
+use pandofs_crdt::{DirectoryState, Entry, Location, NameGroup, StateChange};
+use pandofs_runtime::codec::decode;
+use pandofs_store::Row;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The number of file records on a data shard, or of directory records on the topology shard. Also its own delta.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub visible_count: i64,
+    pub tombstone_count: i64,
+}
+
+impl Counts {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.visible_count += other.visible_count;
+        self.tombstone_count += other.tombstone_count;
+    }
+
+    pub(crate) fn add_records(&mut self, is_deleted: bool, record_count: i64) {
+        *(if is_deleted { &mut self.tombstone_count } else { &mut self.visible_count }) += record_count;
+    }
+
+    /// The change for `new_record_count` new directories, each of which starts as deleted, and then `changes`.
+    pub(crate) fn from_state_changes(new_record_count: usize, changes: &[StateChange]) -> Self {
+        let mut counts = Self { visible_count: 0, tombstone_count: new_record_count as i64 };
+        for change in changes {
+            counts.add_records(change.before == DirectoryState::Deleted, -1);
+            counts.add_records(change.after == DirectoryState::Deleted, 1);
+        }
+        counts
+    }
+}
+
+/// Decodes what this site has stored or sent to itself. A failure means corruption that checksums did not detect.
+pub(crate) fn decode_stored<T: DeserializeOwned>(value: &[u8]) -> T {
+    decode(value).unwrap_or_else(|error| panic!("a namespace row is corrupt: {error}"))
+}
+
+pub(crate) fn decode_entry(location: Location, value: &[u8]) -> Entry {
+    Entry::decode_value(location, value).unwrap_or_else(|error| panic!("a directory entry is corrupt: {error}"))
+}
+
+/// Decodes an `Entry` or `Conflict` row.
+pub(crate) fn decode_entry_row((key, value): &Row) -> Entry {
+    match RowKey::decode(key) {
+        Some(RowKey::Entry(location) | RowKey::Conflict { location, .. }) => decode_entry(location, value),
+        _ => panic!("the key {key:?} is not that of a directory entry"),
+    }
+}
+
+/// Decodes the rows under the key prefix of `group`. The prefix has only part of the hash, so other groups can share it.
+pub(crate) fn decode_name_group(group: NameGroup, rows: &[Row]) -> Vec<Entry> {
+    rows.iter().map(decode_entry_row).filter(|entry| entry.claim.location.get_group() == group).collect()
+}

@@ -1,0 +1,114 @@
+//! `Service::Namespace`: the validation and dispatch of requests.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use pandofs_protocol::limits::{MAX_GROUP_COUNT, validate_name};
+use pandofs_protocol::{
+    Call, Create, Error, Inode, ListDirectory, PROTOCOL_VERSION, Redirect, Rename, Reply, Request, Response,
+    is_directory_inode,
+};
+use pandofs_store::{Interrupt, Store, StoreError};
+use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_service};
+
+use crate::application::NodeState;
+use crate::permissions::User;
+use crate::query::Listings;
+
+/// Why a call has no [`Reply`]. `E` is [`Interrupt`] in the body of a transaction or read, and [`StoreError`] outside.
+pub(crate) enum Failure<E> {
+    Error(Error),
+    Redirect(Redirect),
+    Store(E),
+}
+
+impl<E> From<Error> for Failure<E> {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+impl From<Interrupt> for Failure<Interrupt> {
+    fn from(interrupt: Interrupt) -> Self {
+        Self::Store(interrupt)
+    }
+}
+
+impl From<StoreError> for Failure<StoreError> {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+pub(crate) fn create_response<E>(result: Result<Reply, Failure<E>>) -> Result<Response, E> {
+    match result {
+        Ok(reply) => Ok(Response::Reply(reply)),
+        Err(Failure::Error(error)) => Ok(Response::Error(error)),
+        Err(Failure::Redirect(redirect)) => Ok(Response::Redirect(redirect)),
+        Err(Failure::Store(error)) => Err(error),
+    }
+}
+
+pub(crate) struct NamespaceService {
+    pub store: Rc<Store>,
+    pub state: Rc<NodeState>,
+    pub listings: RefCell<Listings>,
+}
+
+impl NamespaceService {
+    pub fn register(store: Rc<Store>, state: Rc<NodeState>) {
+        let router = store.router.clone();
+        let listings = RefCell::new(Listings::new(router.runtime.generate_random()));
+        let service = Rc::new(Self { store, state, listings });
+        register_shard_service(&router, Service::Namespace, move |request| {
+            let service = service.clone();
+            async move { service.serve_request(request).await.map_err(StoreError::to_route_error) }
+        });
+    }
+
+    async fn serve_request(&self, request: ShardRequest<Request>) -> Result<Response, StoreError> {
+        let ShardRequest { caller, shard, body } = request;
+        if let Err(error) = self.validate_request(caller.role, shard, &body) {
+            return Ok(Response::Error(error));
+        }
+        let user = User::new(body.credentials, caller.role);
+        match body.request_id {
+            _ if !body.call.is_mutation() => self.serve_query(shard, &user, &body.call).await,
+            Some(request_id) => self.serve_mutation(shard, &user, request_id, &body.call).await,
+            None => Err(StoreError::InvalidRequest),
+        }
+    }
+
+    /// The checks that need no rows.
+    fn validate_request(&self, role: Role, shard: ShardId, request: &Request) -> Result<(), Error> {
+        let Request { protocol_version, credentials, call, .. } = request;
+        if *protocol_version != PROTOCOL_VERSION {
+            return Err(Error::UnsupportedVersion);
+        }
+        if credentials.groups.len() > MAX_GROUP_COUNT {
+            return Err(Error::InvalidArgument);
+        }
+        let validate_directory = |inode: &Inode| is_directory_inode(*inode).then_some(()).ok_or(Error::NotDirectory);
+        let validate_location = |parent, name| validate_directory(parent).and_then(|()| validate_name(name));
+        match call {
+            Call::Lookup { parent, name, .. }
+            | Call::Create(Create { parent, name, .. })
+            | Call::MakeDirectory { parent, name, .. }
+            | Call::Unlink { parent, name }
+            | Call::RemoveDirectory { parent, name }
+            | Call::Link { parent, name, .. } => validate_location(parent, name)?,
+            Call::Rename(Rename { source_parent, source_name, target_parent, target_name, .. }) => {
+                validate_location(source_parent, source_name)?;
+                validate_location(target_parent, target_name)?;
+            }
+            Call::ListDirectory(ListDirectory { directory, .. }) | Call::GetPath { directory } => {
+                validate_directory(directory)?;
+            }
+            Call::Peer { .. } if !matches!(role, Role::Node(_)) => return Err(Error::NotPermitted),
+            _ => {}
+        }
+        let is_served = (shard == ShardId::TOPOLOGY && call.is_mutation())
+            || [false, true].into_iter().any(|is_split| call.get_shard(self.state.shards, |_| is_split) == shard);
+        if is_served { Ok(()) } else { Err(Error::WrongShard) }
+    }
+}

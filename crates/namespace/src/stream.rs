@@ -1,0 +1,43 @@
+//! The format in which operations travel between sites: a version byte, then one [`Operation`].
+//!
+//! An operation is published on the shard that holds its record, and a manifest that refers to chunks is attached.
+
+use bytes::Bytes;
+use pandofs_chunks::Manifest;
+use pandofs_crdt::{Change, FileChange, FileKind, Operation};
+use pandofs_protocol::ShardMap;
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_store::{Attachment, JobAborted, RemoteOperations, Transaction};
+use pandofs_transport::ShardId;
+
+const STREAM_VERSION: u8 = 1;
+
+pub(crate) fn publish_operation(transaction: &mut Transaction, shards: ShardMap, operation: &Operation) {
+    let shard = match operation.change {
+        Change::Directory(_) => ShardId::TOPOLOGY,
+        Change::File(_) | Change::DirectoryAttributes(_) => shards.get_home_shard(operation.inode),
+    };
+    transaction.publish(shard, encode(&(STREAM_VERSION, operation)), create_attachment(operation));
+}
+
+fn create_attachment(operation: &Operation) -> Option<Attachment> {
+    if matches!(operation.change, Change::File(FileChange::Create { kind, .. }) if kind != FileKind::Regular) {
+        return None;
+    }
+    let descriptor: &Bytes = &operation.get_content()?.data;
+    let manifest = Manifest::decode(descriptor.clone()).ok().filter(Manifest::has_chunks)?;
+    Some(Attachment { descriptor: descriptor.clone(), byte_count: manifest.get_allocated_bytes() })
+}
+
+/// An operation cannot be skipped, so one that this build cannot read stops merging until the node is upgraded.
+pub(crate) fn decode_operation(item: &RemoteOperations) -> Result<Operation, JobAborted> {
+    let (origin, version) = (item.origin.0, item.payload.first().copied());
+    if version != Some(STREAM_VERSION) {
+        tracing::error!("site {origin} sends operations of version {version:?}; this build reads {STREAM_VERSION}");
+        return Err(JobAborted);
+    }
+    decode(&item.payload[1..]).map_err(|error| {
+        tracing::error!("site {origin} sent a malformed operation: {error}");
+        JobAborted
+    })
+}

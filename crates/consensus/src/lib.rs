@@ -14,7 +14,7 @@
 //! |---|---|
 //! | `consensus` | The public handle, and the tasks that wait for time, disk and network |
 //! | `node` | The synchronous state of all groups, back-pressure, checkpoints and trimming |
-//! | `group` | One replica: Raft, read barriers, leadership transfer, admission and snapshot installation |
+//! | `group` | One replica: Raft, read barriers, handover, admission and snapshot installation |
 //! | `peers` | Sessions, and the detection of old disks |
 //! | `transfer` | The sender of a snapshot |
 //! | `wal` | The log on disk |

@@ -19,6 +19,8 @@ const DIRTY_BYTES_FACTOR: u64 = 3;
 /// A reachable follower can lag by this multiple of `retained_log_bytes`, which must exceed what is written during a
 /// snapshot transfer.
 const CATCH_UP_FACTOR: u64 = 16;
+/// A node hands over its leaderships when a log write takes this long.
+const DISK_STALL_TICKS: usize = 30;
 
 pub struct Node {
     options: ConsensusOptions,
@@ -31,6 +33,8 @@ pub struct Node {
     recovered_position: Option<u64>,
     /// Proposed bytes that are not yet applied.
     pub unapplied_bytes: u64,
+    /// The ticks since the start of the log write that is in progress.
+    write_ticks: usize,
     is_checkpointing: bool,
     /// `Wal::written_bytes` and the current segment at the start of the last checkpoint.
     checkpoint_written_bytes: u64,
@@ -73,6 +77,7 @@ impl Node {
             recovered_position: Some(wal.durable_position),
             wal,
             unapplied_bytes: 0,
+            write_ticks: 0,
             is_checkpointing: false,
             checkpoint_written_bytes: 0,
             checkpoint_segment: 0,
@@ -160,11 +165,13 @@ impl Node {
 
     pub fn handle_tick(&mut self) {
         self.peers.retry_greetings();
-        self.groups.iter_mut().for_each(Group::handle_tick);
+        self.write_ticks += usize::from(self.wal.is_writing);
+        self.groups.iter_mut().for_each(|group| group.handle_tick(self.write_ticks >= DISK_STALL_TICKS));
     }
 
     pub fn complete_write(&mut self, written: Written) {
         self.wal.complete_write(written);
+        self.write_ticks = 0;
         self.peers.release_messages(self.wal.durable_position);
         for group in &mut self.groups {
             group.handle_durable_position(self.wal.durable_position);

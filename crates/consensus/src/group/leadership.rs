@@ -1,24 +1,26 @@
-//! The leader's side of a group: proposals, barriers, snapshots for followers, and the return of leadership to the
-//! preferred replica.
+//! A term of leadership: proposals, barriers, and the handover to the preferred replica or away from a stalled disk.
 //!
-//! To transfer its leadership, a leader refuses further proposals, applies those that it has accepted, tells a follower
-//! with the whole log to campaign, and steps down. It never resumes: once a proposal has been refused, all are refused
-//! until the next `start_leading`, which has a higher term.
+//! To hand over, a leader refuses further proposals, applies those that it has accepted, tells a follower with the
+//! whole log to campaign, and steps down. It never resumes: once a proposal has been refused, all are refused until the
+//! next `start_leading`, which has a higher term.
 
 use bytes::Bytes;
-use raft::{ProgressState, eraftpb};
+use raft::eraftpb;
 
 use super::barrier::{Barrier, BarrierReceiver};
-use super::{Event, Group, LEASE_TICKS, PREFERRED_ID, get_rank, get_replicated_keys};
+use super::{Event, Group, PREFERRED_ID};
 use crate::NotLeader;
 use crate::commands::CommandQueue;
 use crate::message::Body;
-use crate::transfer::Transfer;
 
-/// How long the preferred replica must keep up before it receives the leadership.
-const STABLE_TICKS: usize = 5;
-/// How long a transfer waits for the preferred replica before it selects the other follower.
-const DRAIN_TICKS: usize = 2;
+/// How long a handover waits for its target before it accepts the other follower.
+const HANDOVER_TICKS: usize = 2;
+
+#[derive(Clone, Copy)]
+struct Handover {
+    target: u64,
+    elapsed_ticks: usize,
+}
 
 /// Exists from `start_leading` to `stop_leading`.
 #[derive(Default)]
@@ -27,28 +29,7 @@ pub struct Leadership {
     proposals: CommandQueue,
     pub unapplied_bytes: u64,
     barrier: Barrier,
-    /// The last index at the previous tick, and the consecutive ticks at which the preferred replica had reached it.
-    previous_last_index: u64,
-    stable_ticks: usize,
-    /// The ticks since the start of a leadership transfer.
-    drain_ticks: Option<usize>,
-}
-
-#[derive(Default)]
-pub struct Follower {
-    /// The ticks since the last heartbeat reply.
-    silent_ticks: usize,
-    can_lead: bool,
-    /// The index of the last snapshot for this follower, which needs the entries after it.
-    snapshot_index: u64,
-    /// Increases whenever a snapshot transfer starts or becomes obsolete.
-    transfer_number: u64,
-}
-
-impl Follower {
-    pub fn handle_heartbeat_reply(&mut self, can_lead: bool) {
-        (self.silent_ticks, self.can_lead) = (0, can_lead);
-    }
+    handover: Option<Handover>,
 }
 
 impl Group {
@@ -62,12 +43,12 @@ impl Group {
     }
 
     pub(super) fn is_accepting_proposals(&self) -> bool {
-        self.is_leading() && self.leadership.as_ref().is_some_and(|leadership| leadership.drain_ticks.is_none())
+        self.is_leading() && self.leadership.as_ref().is_some_and(|leadership| leadership.handover.is_none())
     }
 
     /// Whether this follower would start to lead without delay.
     pub(super) fn can_lead(&self) -> bool {
-        self.can_campaign() && !self.has_backlog
+        self.can_campaign() && !self.has_backlog && !self.is_disk_stalled
     }
 
     pub(super) fn update_leadership(&mut self) -> Option<Event> {
@@ -140,113 +121,24 @@ impl Group {
         }
     }
 
-    fn get_matched_index(&self, id: u64) -> u64 {
-        self.raft.prs().get(id).map_or(0, |progress| progress.matched)
-    }
-
-    /// The follower that receives the leadership, if a transfer is ready for it.
+    /// The follower that receives the leadership, if a handover is ready for it.
     fn find_successor(&self) -> Option<u64> {
         let leadership = self.leadership.as_ref().filter(|leadership| leadership.unapplied_bytes == 0)?;
-        let is_overdue = leadership.drain_ticks? >= DRAIN_TICKS;
-        let mut candidates = self.list_peer_ids().filter(|&id| self.is_leading() && (id == PREFERRED_ID || is_overdue));
+        let Handover { target, elapsed_ticks } = leadership.handover.filter(|_| self.is_leading())?;
+        let mut candidates = self.list_peer_ids().filter(|&id| id == target || elapsed_ticks >= HANDOVER_TICKS);
         candidates.find(|&id| self.get_matched_index(id) == self.applied.index)
     }
 
     pub(super) fn tick_leadership(&mut self) {
-        for follower in &mut self.followers {
-            follower.silent_ticks += 1;
-        }
-        let preferred = &self.followers[get_rank(PREFERRED_ID)];
-        let is_preferred_ready = self.raft.id != PREFERRED_ID && preferred.can_lead && preferred.silent_ticks <= 2;
-        let (matched_index, last_index) = (self.get_matched_index(PREFERRED_ID), self.raft.raft_log.last_index());
+        let mut eligible = self.list_peer_ids().filter(|&id| id == PREFERRED_ID || self.is_disk_stalled);
+        let target = eligible.find(|&id| self.is_ready_to_lead(id));
         let Some(leadership) = self.get_leadership() else { return };
-        let is_stable = is_preferred_ready && matched_index >= leadership.previous_last_index;
-        leadership.stable_ticks = if is_stable { leadership.stable_ticks + 1 } else { 0 };
-        leadership.previous_last_index = last_index;
-        leadership.drain_ticks = match leadership.drain_ticks {
-            Some(ticks) => Some(ticks + 1),
-            None => (leadership.stable_ticks >= STABLE_TICKS).then_some(0),
-        };
+        match &mut leadership.handover {
+            Some(handover) => handover.elapsed_ticks += 1,
+            None => leadership.handover = target.map(|target| Handover { target, elapsed_ticks: 0 }),
+        }
         if let Some(round) = leadership.barrier.get_unconfirmed_round() {
             self.request_confirmation(round);
-        }
-    }
-
-    /// The last index that the follower `id` does not need.
-    fn get_follower_index(&self, id: u64) -> u64 {
-        self.get_matched_index(id).max(self.followers[get_rank(id)].snapshot_index)
-    }
-
-    /// The last index that no follower needs.
-    pub(super) fn get_replicated_index(&self) -> u64 {
-        if !self.is_raft_leader() {
-            return self.replicated_index;
-        }
-        self.list_peer_ids().map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
-    }
-
-    /// The last index that no reachable follower of this replica needs.
-    pub(super) fn get_reachable_replicated_index(&self) -> u64 {
-        let reachable = self.list_peer_ids().filter(|&id| self.is_raft_leader() && self.is_reachable(id));
-        reachable.map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
-    }
-
-    fn is_reachable(&self, id: u64) -> bool {
-        self.followers[get_rank(id)].silent_ticks <= 4 * LEASE_TICKS
-    }
-
-    /// Forgets what the follower `id` has acknowledged, and ends its snapshot transfer.
-    pub(super) fn reset_follower(&mut self, id: u64) -> &mut raft::Progress {
-        let follower = &mut self.followers[get_rank(id)];
-        *follower = Follower { transfer_number: follower.transfer_number + 1, ..Follower::default() };
-        let next_index = self.raft.raft_log.last_index() + 1;
-        let progress = self.raft.mut_prs().get_mut(id).expect("each replica has a progress");
-        let recent_active = progress.recent_active;
-        *progress =
-            raft::Progress { recent_active, ..raft::Progress::new(next_index, super::MAX_INFLIGHT_APPEND_COUNT) };
-        progress
-    }
-
-    pub(super) fn start_transfer(&mut self, id: u64) -> Option<Transfer> {
-        let applied = self.applied;
-        if !self.is_raft_leader() {
-            return None;
-        }
-        self.raft.mut_store().release_fetched_entries(u64::MAX);
-        self.reset_follower(id).become_snapshot(applied.index);
-        let follower = &mut self.followers[get_rank(id)];
-        follower.snapshot_index = applied.index;
-        Some(Transfer {
-            shard: self.shard,
-            node_index: self.replicas[get_rank(id)],
-            term: self.raft.term,
-            number: follower.transfer_number,
-            applied,
-            snapshot: self.table.create_snapshot(&get_replicated_keys()),
-        })
-    }
-
-    /// The Raft id of the receiver of `transfer`, unless the transfer is obsolete.
-    fn find_transfer_receiver(&self, transfer: &Transfer) -> Option<u64> {
-        self.find_peer_id(transfer.node_index).filter(|&id| {
-            (self.is_raft_leader() && self.raft.term == transfer.term)
-                && self.followers[get_rank(id)].transfer_number == transfer.number
-                && self.raft.prs().get(id).is_some_and(|progress| progress.state == ProgressState::Snapshot)
-        })
-    }
-
-    pub fn should_continue_transfer(&self, transfer: &Transfer) -> bool {
-        self.find_transfer_receiver(transfer).is_some_and(|id| self.is_reachable(id))
-    }
-
-    /// After a failure, the next heartbeat reply starts a probe, which leads to another transfer.
-    pub fn end_transfer(&mut self, transfer: &Transfer, is_complete: bool) {
-        let Some(id) = self.find_transfer_receiver(transfer) else { return };
-        if is_complete {
-            self.raft.mut_prs().get_mut(id).expect("each replica has a progress").become_probe();
-            self.raft.send_append(id);
-        } else {
-            self.reset_follower(id).pause();
         }
     }
 }

@@ -6,18 +6,22 @@
 
 mod admission;
 mod barrier;
+mod followers;
 mod install;
 mod leadership;
 mod log;
 mod retention;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::mem;
 
 use admission::Admission;
 use bytes::Bytes;
+use followers::Follower;
 use install::Install;
-use leadership::{Follower, Leadership};
+use leadership::Leadership;
 pub use log::GroupLog;
 use pandofs_engine::Table;
 use pandofs_transport::{REPLICA_COUNT, ShardId};
@@ -69,6 +73,7 @@ pub struct Group {
     /// False until both peers have had the opportunity to report that this node's disk is old.
     is_started: bool,
     has_seen_leader: bool,
+    is_disk_stalled: bool,
     leadership: Option<Leadership>,
     /// By rank. Meaningful while Raft is the leader.
     followers: [Follower; REPLICA_COUNT],
@@ -149,6 +154,7 @@ impl Group {
             admission: if state.is_voter { Admission::Voter } else { Admission::default() },
             is_started: false,
             has_seen_leader: false,
+            is_disk_stalled: false,
             leadership: None,
             followers: Default::default(),
             install: None,
@@ -249,7 +255,8 @@ impl Group {
         }
     }
 
-    pub fn handle_tick(&mut self) {
+    pub fn handle_tick(&mut self, is_disk_stalled: bool) {
+        self.is_disk_stalled = is_disk_stalled;
         self.query_peers();
         if self.can_campaign() {
             self.raft.tick();
@@ -257,6 +264,7 @@ impl Group {
         } else {
             self.raft.election_elapsed += 1;
         }
+        self.tick_followers();
         self.tick_leadership();
     }
 
@@ -278,7 +286,7 @@ impl Group {
         let (last_index, is_durable) = (log.last_index(), log.persisted == log.last_index());
         match message.body {
             Body::LastEntryRequest => return self.answer_query(from),
-            Body::LastEntryReply { last } => return self.handle_query_reply(from, term, last),
+            Body::LastEntryReply { last } if last.is_valid() => return self.handle_query_reply(from, term, last),
             _ if !self.is_participating() => return,
             Body::BarrierRequest { round } if self.is_voter() && term >= self.raft.term => {
                 return self.send_message(from, term, Body::BarrierReply { round });

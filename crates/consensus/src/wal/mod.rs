@@ -21,6 +21,7 @@ use pandofs_runtime::disk::{Disk, File};
 use pandofs_transport::ShardId;
 
 const FILE_PREFIX: &str = "log-";
+const EXTENSIONS_PER_SEGMENT: u64 = 32;
 
 fn format_file_name(file_number: u64) -> String {
     format!("{FILE_PREFIX}{file_number}")
@@ -32,6 +33,31 @@ struct Segment {
     byte_count: u64,
 }
 
+struct SegmentFile {
+    file: Arc<dyn File>,
+    length: u64,
+}
+
+impl SegmentFile {
+    fn open(disk: &dyn Disk, file_number: u64) -> io::Result<Self> {
+        let file = disk.open_file(&format_file_name(file_number))?;
+        Ok(Self { length: file.get_length()?, file })
+    }
+
+    /// Writes `frame` durably, and returns its length. A frame that extends the file is followed by zeros up to a
+    /// multiple of `extension_bytes`, so that the next frames overwrite allocated blocks.
+    fn write_frame(&mut self, mut frame: Vec<u8>, offset: u64, extension_bytes: u64) -> io::Result<u64> {
+        let frame_length = frame.len() as u64;
+        if offset + frame_length > self.length {
+            self.length = (offset + frame_length).next_multiple_of(extension_bytes.max(1));
+            frame.resize((self.length - offset) as usize, 0);
+        }
+        self.file.write_at(&frame, offset)?;
+        self.file.sync_data()?;
+        Ok(frame_length)
+    }
+}
+
 pub struct Wal {
     disk: Arc<dyn Disk>,
     segment_bytes: u64,
@@ -41,14 +67,14 @@ pub struct Wal {
     spare_file_numbers: Vec<u64>,
     next_file_number: u64,
     /// The file of the last segment, once it has a frame.
-    open_file: Option<Arc<dyn File>>,
+    open_file: Option<SegmentFile>,
     /// The next batch to write, and its segment.
     batch: Batch,
     batch_segment: u64,
     /// The latest state of each group, for the first batch of a segment.
     states: BTreeMap<ShardId, HardState>,
     is_metadata_changed: bool,
-    is_writing: bool,
+    pub is_writing: bool,
     pub durable_position: u64,
     /// The entry data of the next batch.
     pub buffered_bytes: u64,
@@ -137,11 +163,10 @@ impl Wal {
         (self.is_writing, self.is_metadata_changed) = (true, false);
 
         let (disk, open_file) = (self.disk.clone(), self.open_file.take());
+        let extension_bytes = self.segment_bytes / EXTENSIONS_PER_SEGMENT;
         Some(move || {
-            let file = open_file.map_or_else(|| disk.open_file(&format_file_name(file_number)), Ok)?;
-            let frame = encode_frame(segment, offset, &batch);
-            file.write_at(&frame, offset)?;
-            file.sync_data()?;
+            let mut file = open_file.map_or_else(|| SegmentFile::open(&*disk, file_number), Ok)?;
+            let byte_count = file.write_frame(encode_frame(segment, offset, &batch), offset, extension_bytes)?;
             if is_new_file {
                 disk.sync_directory()?;
             }
@@ -149,7 +174,7 @@ impl Wal {
                 disk.remove_file(&format_file_name(file_number))?;
             }
             let Batch { position, first_segment, .. } = batch;
-            Ok(Written { file, byte_count: frame.len() as u64, position, first_segment })
+            Ok(Written { file, byte_count, position, first_segment })
         })
     }
 
@@ -192,7 +217,7 @@ impl Wal {
 
 /// The result of a durable write.
 pub struct Written {
-    file: Arc<dyn File>,
+    file: SegmentFile,
     byte_count: u64,
     position: u64,
     first_segment: u64,

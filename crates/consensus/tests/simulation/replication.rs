@@ -108,6 +108,17 @@ fn writes_resume_after_a_leader_dies_and_leadership_returns_without_loss() {
 }
 
 #[test]
+fn a_leader_with_a_stalled_disk_hands_over_and_does_not_return() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        cluster.get_process(0).set_blocking_delay(from_millis(1_000_000_000));
+        cluster.run_load(100, from_millis(10_000)).await;
+        assert!(cluster.get_group_status(1).is_leading);
+        assert_eq!((cluster.get_group_status(1).term, cluster.history.borrow().abandoned_count), (2, 0));
+    });
+}
+
+#[test]
 fn short_stalls_and_a_partitioned_follower_cause_no_election() {
     Simulation::run(1, async |simulation| {
         let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
@@ -218,7 +229,7 @@ fn a_disk_error_stops_the_node() {
     Simulation::run(1, async |simulation| {
         let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
         cluster.storages[0].disk.set_capacity(0);
-        assert!(cluster.get_machine(0).propose_command(SHARD, 100_000));
+        assert!(cluster.get_machine(0).propose_command(SHARD, 1 << 20));
         assert!(cluster.get_machine(0).consensus.wait_for_failure().await.contains("cannot write the log"));
         cluster.commit_command(1, 100).await;
         assert!(!cluster.get_group_status(0).is_leading);

@@ -1,0 +1,129 @@
+//! What a leader knows about its followers in addition to Raft's progress, and the snapshots that it sends them.
+
+use raft::ProgressState;
+
+use super::{Group, LEASE_TICKS, MAX_INFLIGHT_APPEND_COUNT, get_rank, get_replicated_keys};
+use crate::transfer::Transfer;
+
+/// How long a follower must keep up before it can receive the leadership.
+const STABLE_TICKS: usize = 5;
+/// A follower is unreachable after this long without a heartbeat reply.
+const UNREACHABLE_TICKS: usize = 4 * LEASE_TICKS;
+
+#[derive(Default)]
+pub struct Follower {
+    /// The ticks since the last heartbeat reply.
+    silent_ticks: usize,
+    can_lead: bool,
+    /// The leader's last index at the previous tick, and the consecutive ticks at which the follower had reached it.
+    target_index: u64,
+    stable_ticks: usize,
+    /// The index of the last snapshot for this follower, which needs the entries after it.
+    snapshot_index: u64,
+    /// Increases whenever a snapshot transfer starts or becomes obsolete.
+    transfer_number: u64,
+}
+
+impl Follower {
+    pub fn handle_heartbeat_reply(&mut self, can_lead: bool) {
+        (self.silent_ticks, self.can_lead) = (0, can_lead);
+    }
+}
+
+impl Group {
+    pub(super) fn get_matched_index(&self, id: u64) -> u64 {
+        self.raft.prs().get(id).map_or(0, |progress| progress.matched)
+    }
+
+    pub(super) fn tick_followers(&mut self) {
+        for id in self.list_peer_ids() {
+            let (matched_index, last_index) = (self.get_matched_index(id), self.raft.raft_log.last_index());
+            let follower = &mut self.followers[get_rank(id)];
+            let is_stable = follower.can_lead && follower.silent_ticks <= 1 && matched_index >= follower.target_index;
+            follower.stable_ticks = if is_stable { follower.stable_ticks + 1 } else { 0 };
+            follower.target_index = last_index;
+            follower.silent_ticks += 1;
+        }
+    }
+
+    pub(super) fn is_ready_to_lead(&self, id: u64) -> bool {
+        self.followers[get_rank(id)].stable_ticks >= STABLE_TICKS
+    }
+
+    /// The last index that the follower `id` does not need.
+    fn get_follower_index(&self, id: u64) -> u64 {
+        self.get_matched_index(id).max(self.followers[get_rank(id)].snapshot_index)
+    }
+
+    /// The last index that no follower needs.
+    pub(super) fn get_replicated_index(&self) -> u64 {
+        if !self.is_raft_leader() {
+            return self.replicated_index;
+        }
+        self.list_peer_ids().map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
+    }
+
+    /// The last index that no reachable follower of this replica needs.
+    pub(super) fn get_reachable_replicated_index(&self) -> u64 {
+        let reachable = self.list_peer_ids().filter(|&id| self.is_raft_leader() && self.is_reachable(id));
+        reachable.map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
+    }
+
+    fn is_reachable(&self, id: u64) -> bool {
+        self.followers[get_rank(id)].silent_ticks <= UNREACHABLE_TICKS
+    }
+
+    /// Forgets what the follower `id` has acknowledged, and ends its snapshot transfer.
+    pub(super) fn reset_follower(&mut self, id: u64) -> &mut raft::Progress {
+        let follower = &mut self.followers[get_rank(id)];
+        *follower = Follower { transfer_number: follower.transfer_number + 1, ..Follower::default() };
+        let next_index = self.raft.raft_log.last_index() + 1;
+        let progress = self.raft.mut_prs().get_mut(id).expect("each replica has a progress");
+        let recent_active = progress.recent_active;
+        *progress = raft::Progress { recent_active, ..raft::Progress::new(next_index, MAX_INFLIGHT_APPEND_COUNT) };
+        progress
+    }
+
+    pub(super) fn start_transfer(&mut self, id: u64) -> Option<Transfer> {
+        let applied = self.applied;
+        if !self.is_raft_leader() {
+            return None;
+        }
+        self.raft.mut_store().release_fetched_entries(u64::MAX);
+        self.reset_follower(id).become_snapshot(applied.index);
+        let follower = &mut self.followers[get_rank(id)];
+        follower.snapshot_index = applied.index;
+        Some(Transfer {
+            shard: self.shard,
+            node_index: self.replicas[get_rank(id)],
+            term: self.raft.term,
+            number: follower.transfer_number,
+            applied,
+            snapshot: self.table.create_snapshot(&get_replicated_keys()),
+        })
+    }
+
+    /// The Raft id of the receiver of `transfer`, unless the transfer is obsolete.
+    fn find_transfer_receiver(&self, transfer: &Transfer) -> Option<u64> {
+        self.find_peer_id(transfer.node_index).filter(|&id| {
+            (self.is_raft_leader() && self.raft.term == transfer.term)
+                && self.followers[get_rank(id)].transfer_number == transfer.number
+                && self.raft.prs().get(id).is_some_and(|progress| progress.state == ProgressState::Snapshot)
+        })
+    }
+
+    pub fn should_continue_transfer(&self, transfer: &Transfer) -> bool {
+        self.find_transfer_receiver(transfer).is_some_and(|id| self.is_reachable(id))
+    }
+
+    /// After a failure, the next heartbeat reply starts a probe, which leads to another transfer.
+    pub fn end_transfer(&mut self, transfer: &Transfer, is_complete: bool) {
+        let Some(id) = self.find_transfer_receiver(transfer) else { return };
+        if is_complete {
+            self.raft.mut_prs().get_mut(id).expect("each replica has a progress").become_probe();
+            self.raft.send_append(id);
+        } else {
+            self.reset_follower(id).pause();
+        }
+    }
+}

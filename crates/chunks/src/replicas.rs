@@ -37,7 +37,7 @@ const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The unacknowledged bytes that one node is sent. A replica that falls further behind the other two misses writes.
-const MAX_PUT_BYTES_PER_NODE: usize = 32 << 20;
+const MAX_PUT_BYTES_PER_NODE: usize = 48 << 20;
 
 /// The site's nodes as one process sees them.
 pub struct Replicas {

@@ -16,7 +16,7 @@ use futures_util::FutureExt;
 
 use self::overlay::{Edit, Overlay, Span};
 use self::read_ahead::{ReadAhead, prefetch_range};
-use self::staging::Staging;
+use self::staging::{StagedChunk, Staging};
 use crate::client::{Piece, clip_read};
 use crate::manifest::Entry;
 use crate::protocol::Purpose;
@@ -152,6 +152,8 @@ impl FileEditor {
             return Ok(Manifest::create_inline(&content).expect("inline_bytes is within the format's limit"));
         }
 
+        let chunks = || spans.iter().filter_map(|span| Some(&span.source.as_ref()?.chunk));
+        let earlier_uploads: Vec<_> = chunks().filter(|chunk| chunk.is_uploading()).collect();
         let changes: Vec<_> = spans.iter().map(|span| self.upload_span(span)).collect();
         let keeps_base = !list_unchanged_ranges(&changes, 0..base.get_size()).is_empty();
         let writer = TreeWriter::new(&self.client);
@@ -161,8 +163,13 @@ impl FileEditor {
             None => base.get_root().to_vec(),
         };
         let manifest = Manifest::create_tree(size, writer.update_root(&root, &changes).await?);
-        for source in spans.iter().filter_map(|span| span.source.as_ref()) {
-            source.chunk.wait_for_upload().await?;
+        // An upload that started before this flush can fail for a cause that has ended since.
+        for chunk in &earlier_uploads {
+            let _ = chunk.wait_for_upload().await;
+        }
+        self.upload_chunks(earlier_uploads).await?;
+        for chunk in chunks() {
+            chunk.wait_for_upload().await?;
         }
         if keeps_base && base.has_chunks() && !is_base_local {
             self.client.ensure_content(&manifest, Purpose::Commit).await?;
@@ -192,12 +199,7 @@ impl FileEditor {
         self.client.wait_for_upload_capacity().await;
         // Failed chunks stay in memory, so no more bytes are accepted until they are durable.
         let failed_chunks = self.state.borrow().staging.list_failed_chunks();
-        for chunk in &failed_chunks {
-            chunk.start_upload(&self.client);
-        }
-        for chunk in &failed_chunks {
-            chunk.wait_for_upload().await?;
-        }
+        self.upload_chunks(failed_chunks.iter().collect()).await?;
 
         check_size(offset.unwrap_or(self.get_size()).saturating_add(data.len() as u64))?;
         let mut state = self.state.borrow_mut();
@@ -206,6 +208,17 @@ impl FileEditor {
             let (source, length) = state.staging.stage_bytes(&self.client, data);
             state.add_edit(Edit::Write { offset, length: length as u64, source });
             (offset, data) = (offset.map(|offset| offset + length as u64), &data[length..]);
+        }
+        Ok(())
+    }
+
+    /// Uploads those of `chunks` that are not durable, in parallel.
+    async fn upload_chunks(&self, chunks: Vec<&Rc<StagedChunk>>) -> Result<(), ChunkError> {
+        for chunk in &chunks {
+            chunk.start_upload(&self.client);
+        }
+        for chunk in chunks {
+            chunk.wait_for_upload().await?;
         }
         Ok(())
     }

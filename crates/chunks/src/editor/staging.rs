@@ -26,6 +26,10 @@ enum State {
 pub struct StagedChunk(RefCell<State>);
 
 impl StagedChunk {
+    pub fn is_uploading(&self) -> bool {
+        matches!(*self.0.borrow(), State::Uploading(..))
+    }
+
     pub fn get_piece(&self, range: Range<usize>) -> Piece {
         match &*self.0.borrow() {
             State::Open(buffer) => Piece::Memory(Bytes::copy_from_slice(&buffer[range])),

@@ -114,12 +114,18 @@ impl Shipping {
         if has_local_copy && let Some(data) = replicas.read_local(chunk, range.clone()).await {
             return Ok(data);
         }
-        if let Purpose::Shipping { origin } = purpose
-            && let [node, ..] = replicas.list_replicas(origin, &chunk)
-            && !replicas.rpc.check_suspect(node)
-            && let Some(data) = replicas.read_replica(node, chunk, range.clone()).await
-        {
-            return Ok(data);
+        if let Purpose::Shipping { origin } = purpose {
+            // One replica can lag, so the next one is tried. Silence can mean a partition, which the probes handle.
+            for node in replicas.list_replicas(origin, &chunk).into_iter().take(QUORUM) {
+                if replicas.rpc.check_suspect(node) {
+                    break;
+                }
+                match replicas.read_replica(node, chunk, range.clone()).await {
+                    Some(data) => return Ok(data),
+                    None if replicas.rpc.check_suspect(node) => break,
+                    None => {}
+                }
+            }
         }
         let nodes = replicas.layout.list_sites().flat_map(|site| place_chunk(&replicas.layout, site, &chunk));
         let mut holders = std::pin::pin!(self.find_holders(chunk, nodes.collect()));

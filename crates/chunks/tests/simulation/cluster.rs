@@ -1,0 +1,162 @@
+//! Simulated sites of chunk servers, with counters of their traffic.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, ChunkServer, Manifest};
+use pandofs_engine::{Database, MemoryEngine};
+use pandofs_runtime::LocalBoxFuture;
+use pandofs_runtime::disk::Disk;
+use pandofs_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_transport::{CallError, Handler, Layout, Network, NodeId, Service, SharedNetwork, SiteId};
+
+pub const MIB: usize = 1 << 20;
+pub const SITES: [SiteId; 3] = [SiteId(0), SiteId(1), SiteId(2)];
+pub const HOME: SiteId = SITES[0];
+
+pub fn get_home_node(index: u16) -> NodeId {
+    NodeId { site: HOME, index }
+}
+
+/// Options under which a file of a kilobyte has several levels of pages.
+pub fn create_tiny_options() -> ChunkOptions {
+    ChunkOptions {
+        cache_bytes: 4096,
+        inline_bytes: 24,
+        chunk_bytes: 32,
+        root_entry_count: 2,
+        page_entry_count: 4,
+        ..ChunkOptions::default()
+    }
+}
+
+#[derive(Default)]
+pub struct Traffic {
+    pub call_count: Cell<usize>,
+    pub sent_bytes: Cell<usize>,
+    pub received_bytes: Cell<usize>,
+    pub wan_received_bytes: Cell<usize>,
+}
+
+struct CountingNetwork {
+    network: SharedNetwork,
+    site: SiteId,
+    traffic: Rc<Traffic>,
+}
+
+impl Network for CountingNetwork {
+    fn call(
+        &self,
+        node: NodeId,
+        service: Service,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> LocalBoxFuture<'static, Result<Bytes, CallError>> {
+        let (traffic, is_remote) = (self.traffic.clone(), node.site != self.site);
+        traffic.call_count.update(|count| count + 1);
+        traffic.sent_bytes.update(|count| count + payload.len());
+        let reply = self.network.call(node, service, payload, timeout);
+        Box::pin(async move {
+            let payload = reply.await?;
+            let counter = if is_remote { &traffic.wan_received_bytes } else { &traffic.received_bytes };
+            counter.update(|count| count + payload.len());
+            Ok(payload)
+        })
+    }
+
+    fn send_message(&self, node: NodeId, service: Service, payload: Bytes) {
+        self.network.send_message(node, service, payload);
+    }
+
+    fn register_handler(&self, service: Service, handler: Handler) {
+        self.network.register_handler(service, handler);
+    }
+}
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    pub layout: Rc<Layout>,
+    pub client_traffic: Rc<Traffic>,
+    pub server_traffic: Rc<Traffic>,
+    storage: BTreeMap<NodeId, (SimulatedDisk, Arc<MemoryEngine>)>,
+    processes: RefCell<BTreeMap<NodeId, Process>>,
+}
+
+impl Cluster {
+    pub async fn start(simulation: &Simulation, site_count: usize, node_count: u16) -> Self {
+        let layout = Rc::new(Layout::create_uniform(&["a", "b", "c"][..site_count], node_count, 1));
+        let nodes = layout.list_sites().flat_map(|site| layout.list_nodes(site));
+        let cluster = Self {
+            storage: nodes.map(|node| (node, (simulation.create_disk(), Arc::default()))).collect(),
+            simulation: simulation.clone(),
+            layout,
+            client_traffic: Rc::default(),
+            server_traffic: Rc::default(),
+            processes: RefCell::default(),
+        };
+        for &node in cluster.storage.keys() {
+            cluster.start_node(node).await.unwrap();
+        }
+        cluster
+    }
+
+    pub async fn start_node(&self, node: NodeId) -> io::Result<()> {
+        self.start_with_engine(node, self.storage[&node].1.clone()).await
+    }
+
+    pub async fn start_with_engine(&self, node: NodeId, engine: Arc<MemoryEngine>) -> io::Result<()> {
+        let process = self.simulation.start_node(node);
+        let (runtime, traffic) = (process.get_runtime(), self.server_traffic.clone());
+        let network = Rc::new(CountingNetwork { network: process.get_network(), site: node.site, traffic });
+        self.processes.borrow_mut().insert(node, process);
+        let (disk, database) = (self.get_disk(node).to_shared(), Database::new(runtime.clone(), engine));
+        ChunkServer::start(runtime, network, self.layout.clone(), node, disk, database).await.map(drop)
+    }
+
+    pub fn get_process(&self, node: NodeId) -> Process {
+        self.processes.borrow()[&node].clone()
+    }
+
+    pub fn get_disk(&self, node: NodeId) -> &SimulatedDisk {
+        &self.storage[&node].0
+    }
+
+    pub fn get_stored_bytes(&self, node: NodeId) -> usize {
+        let usage = self.get_disk(node).get_usage().unwrap();
+        (usage.total_bytes - usage.available_bytes) as usize
+    }
+
+    pub fn start_client(&self, site: SiteId, options: ChunkOptions) -> Rc<ChunkClient> {
+        let (process, traffic) = (self.simulation.start_client(site, false), self.client_traffic.clone());
+        let network = Rc::new(CountingNetwork { network: process.get_network(), site, traffic });
+        ChunkClient::new(process.get_runtime(), network, self.layout.clone(), site, options)
+    }
+
+    pub fn generate_bytes(&self, length: usize) -> Vec<u8> {
+        let seed = self.simulation.generate_random_below(u64::MAX);
+        let mut bytes = vec![0; length];
+        blake3::Hasher::new().update(&seed.to_be_bytes()).finalize_xof().fill(&mut bytes);
+        bytes
+    }
+
+    /// Writes a file of random bytes at the home site.
+    pub async fn write_file(&self, length: usize, options: ChunkOptions) -> (Manifest, Vec<u8>) {
+        let content = self.generate_bytes(length);
+        (self.start_client(HOME, options).write_content(&content).await.unwrap(), content)
+    }
+
+    /// Reads a whole file from its encoded manifest, with an empty cache.
+    pub async fn read_file(&self, site: SiteId, manifest: &Manifest) -> Result<Bytes, ChunkError> {
+        let manifest = Manifest::decode(manifest.to_bytes())?;
+        self.start_client(site, ChunkOptions::default()).read_range(&manifest, 0, usize::MAX).await
+    }
+
+    pub async fn assert_content(&self, site: SiteId, manifest: &Manifest, expected: &[u8]) {
+        assert!(self.read_file(site, manifest).await.unwrap() == expected, "the content at {site:?} differs");
+    }
+}

@@ -1,0 +1,218 @@
+//! Quorums, recovery and repair within one site.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{join, join_all};
+use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor};
+use pandofs_runtime::disk::Disk;
+use pandofs_sim::{Process, Simulation};
+use pandofs_transport::{CallError, Service};
+
+use crate::cluster::{Cluster, HOME, MIB, create_tiny_options, get_home_node};
+
+const REPAIR_TIME: Duration = Duration::from_secs(10);
+const FIRST_SEGMENT: &str = "0000000000000001.segment";
+
+#[test]
+fn acknowledged_files_survive_power_loss_of_the_whole_site() {
+    for seed in 0..30 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 1, 4).await;
+            let files = RefCell::new(Vec::new());
+            for _ in 0..3 {
+                let write_files = async || {
+                    loop {
+                        let length = 1 + simulation.generate_random_below(100_000) as usize;
+                        let file = cluster.write_file(length, ChunkOptions::default()).await;
+                        files.borrow_mut().push(file);
+                    }
+                };
+                let timeout = Duration::from_micros(simulation.generate_random_below(20_000));
+                let _ =
+                    simulation.get_runtime().run_with_timeout(timeout, join_all([0; 4].map(|_| write_files()))).await;
+                for node in cluster.layout.list_nodes(HOME) {
+                    cluster.get_process(node).kill_with_power_loss(&[cluster.get_disk(node)]);
+                }
+                // Two replicas are durable, so one node can stay down.
+                let down = get_home_node(simulation.generate_random_below(4) as u16);
+                for node in cluster.layout.list_nodes(HOME).filter(|&node| node != down) {
+                    cluster.start_node(node).await.unwrap();
+                }
+                for (manifest, content) in files.clone().into_inner() {
+                    cluster.assert_content(HOME, &manifest, &content).await;
+                }
+                cluster.start_node(down).await.unwrap();
+                simulation.sleep(Duration::from_secs(simulation.generate_random_below(8))).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_node_receives_the_writes_that_it_missed_even_after_its_peers_restart() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        cluster.get_process(get_home_node(0)).kill();
+        let (manifest, content) = cluster.write_file(20_000, create_tiny_options()).await;
+        simulation.sleep(Duration::from_secs(60)).await;
+        for node in cluster.layout.list_nodes(HOME) {
+            cluster.start_node(node).await.unwrap();
+        }
+        simulation.sleep(REPAIR_TIME).await;
+
+        cluster.server_traffic.call_count.take();
+        simulation.sleep(REPAIR_TIME).await;
+        assert_eq!(cluster.server_traffic.call_count.get(), 0, "an idle site sends messages");
+        for index in [1, 2] {
+            cluster.get_process(get_home_node(index)).kill();
+        }
+        cluster.assert_content(HOME, &manifest, &content).await;
+    });
+}
+
+#[test]
+fn a_paused_node_blocks_neither_writes_nor_reads() {
+    Simulation::run(2, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        cluster.get_process(get_home_node(1)).pause();
+        let (manifest, content) = cluster.write_file(40 * MIB, ChunkOptions::default()).await;
+        assert!(simulation.get_time() < Duration::from_secs(1));
+        cluster.assert_content(HOME, &manifest, &content).await;
+        assert!(simulation.get_time() < Duration::from_secs(3));
+    });
+}
+
+#[test]
+fn writes_without_a_quorum_are_refused_and_can_be_repeated() {
+    for stop_process in [Process::kill, Process::pause] {
+        Simulation::run(3, async |simulation| {
+            let cluster = Cluster::start(simulation, 1, 3).await;
+            let editor = FileEditor::new(cluster.start_client(HOME, create_tiny_options()), Default::default());
+            let content = cluster.generate_bytes(500);
+            for index in [0, 2] {
+                stop_process(&cluster.get_process(get_home_node(index)));
+            }
+            editor.append(&content).await.unwrap();
+            assert_eq!(editor.flush().await, Err(ChunkError::NoQuorum));
+            assert_eq!(editor.append(b"refused").await, Err(ChunkError::NoQuorum));
+            assert!(simulation.get_time() < Duration::from_secs(15));
+            assert_eq!(editor.read_range(0, 1000).await.unwrap(), content);
+
+            cluster.start_node(get_home_node(0)).await.unwrap();
+            let manifest = editor.flush().await.unwrap();
+            cluster.get_process(get_home_node(1)).kill();
+            cluster.assert_content(HOME, &manifest, &content).await;
+        });
+    }
+}
+
+#[test]
+fn slow_disks_delay_writes_without_failing_them() {
+    Simulation::run(4, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let set_delay = |delay| {
+            cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_process(node).set_blocking_delay(delay));
+        };
+        set_delay(Duration::from_secs(20));
+        let files =
+            join(cluster.write_file(5 * MIB, ChunkOptions::default()), cluster.write_file(900, create_tiny_options()))
+                .await;
+        set_delay(Duration::from_millis(1));
+        for (manifest, content) in [files.0, files.1] {
+            cluster.assert_content(HOME, &manifest, &content).await;
+        }
+    });
+}
+
+#[test]
+fn full_disks_refuse_writes_until_there_is_space() {
+    Simulation::run(5, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let set_capacity = |capacity_bytes| {
+            cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_disk(node).set_capacity(capacity_bytes));
+        };
+        let client = cluster.start_client(HOME, ChunkOptions::default());
+        let (editor, content) = (FileEditor::new(client.clone(), Default::default()), cluster.generate_bytes(4 * MIB));
+        set_capacity(3 << 20);
+        editor.append(&content).await.unwrap();
+        assert_eq!(editor.flush().await, Err(ChunkError::NoSpace));
+        simulation.sleep(Duration::from_secs(1)).await;
+
+        set_capacity(30 << 20);
+        cluster.assert_content(HOME, &editor.flush().await.unwrap(), &content).await;
+        let usage = client.get_site_usage().await.unwrap();
+        assert_eq!((usage.total_bytes >> 20, usage.available_bytes >> 20), (30, 25));
+    });
+}
+
+#[test]
+fn corrupt_replicas_are_never_returned_and_are_repaired() {
+    Simulation::run(6, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let (manifest, content) = cluster.write_file(MIB, ChunkOptions::default()).await;
+        let (lost_manifest, _) = cluster.write_file(MIB, ChunkOptions::default()).await;
+        simulation.sleep(REPAIR_TIME).await;
+        let corrupt_byte = |index, offset| cluster.get_disk(get_home_node(index)).corrupt_byte(FIRST_SEGMENT, offset);
+        // The node of the first rank is unknown, so each node in turn gets a corrupt replica.
+        for index in 0..3 {
+            corrupt_byte(index, 500_000).unwrap();
+            corrupt_byte(index, 1_500_000).unwrap();
+            cluster.assert_content(HOME, &manifest, &content).await;
+            simulation.sleep(REPAIR_TIME).await;
+        }
+        assert!(cluster.layout.list_nodes(HOME).any(|node| cluster.get_stored_bytes(node) > 3 * MIB));
+
+        assert_eq!(cluster.read_file(HOME, &lost_manifest).await, Err(ChunkError::Unavailable));
+        simulation.sleep(REPAIR_TIME).await;
+        cluster.server_traffic.call_count.take();
+        simulation.sleep(REPAIR_TIME).await;
+        assert_eq!(cluster.server_traffic.call_count.get(), 0, "repairs of a lost chunk do not end");
+    });
+}
+
+#[test]
+fn the_index_is_rebuilt_from_the_segments_and_a_newer_segment_is_refused() {
+    Simulation::run(7, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let (manifest, content) = cluster.write_file(5000, create_tiny_options()).await;
+        simulation.sleep(REPAIR_TIME).await;
+        for index in [1, 2] {
+            cluster.get_process(get_home_node(index)).kill();
+        }
+        let node = get_home_node(0);
+        cluster.start_with_engine(node, Arc::default()).await.unwrap();
+        cluster.assert_content(HOME, &manifest, &content).await;
+
+        cluster.get_disk(node).open_file(FIRST_SEGMENT).unwrap().write_at(&[2], 11).unwrap();
+        let error = cluster.start_node(node).await.unwrap_err();
+        assert!(error.to_string().contains("format version 2"), "{error}");
+    });
+}
+
+#[test]
+fn malformed_requests_are_rejected() {
+    Simulation::run(8, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let network = simulation.start_client(HOME, false).get_network();
+        let send_request = async |version: u8, header: &[&[u8]], body: &[u8]| {
+            let header = header.concat();
+            let payload = Bytes::from([&[version][..], &(header.len() as u32).to_be_bytes(), &header, body].concat());
+            network.call(get_home_node(0), Service::Chunk, payload, Duration::from_secs(60)).await.map(drop)
+        };
+        let (put, read, ensure) = (&[2][..], &[3][..], &[5][..]);
+        let chunk = &[&blake3::hash(b"data").as_bytes()[..], &[4]].concat()[..];
+        assert_eq!(send_request(1, &[put, chunk], b"date").await, Err(CallError::Rejected));
+        assert_eq!(send_request(2, &[put, chunk], b"data").await, Err(CallError::Rejected));
+        assert_eq!(cluster.get_stored_bytes(get_home_node(0)), 0);
+        assert_eq!(send_request(1, &[put, chunk], b"data").await, Ok(()));
+        assert_eq!(send_request(1, &[read, chunk, &[0, 4]], b"").await, Ok(()));
+        assert_eq!(send_request(1, &[read, chunk, &[0, 5]], b"").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[read, chunk, &[3, 1]], b"").await, Err(CallError::Rejected));
+        // One subtree, shipped from site 0 or from a site that does not exist.
+        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[1, 0, 0]], b"").await, Ok(()));
+        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[0, 0, 9]], b"").await, Err(CallError::Rejected));
+    });
+}

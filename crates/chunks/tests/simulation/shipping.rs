@@ -1,0 +1,155 @@
+//! Transfers between sites.
+
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor};
+use pandofs_sim::{LinkConditions, Simulation};
+use pandofs_transport::{NodeId, SiteId};
+
+use crate::cluster::{Cluster, HOME, MIB, SITES, create_tiny_options};
+
+const REMOTE: SiteId = SITES[1];
+const THIRD: SiteId = SITES[2];
+
+#[test]
+fn each_chunk_crosses_a_long_link_once_and_many_are_in_flight() {
+    Simulation::run(1, async |simulation| {
+        simulation.set_wan_conditions(LinkConditions::with_delay(Duration::from_millis(125), Duration::ZERO));
+        let cluster = Cluster::start(simulation, 2, 3).await;
+        let (manifest, content) = cluster.write_file(64 * MIB, ChunkOptions::default()).await;
+        let start = simulation.get_time();
+        let clients = [0; 5].map(|_| cluster.start_client(REMOTE, ChunkOptions::default()));
+        let results = join_all(clients.iter().map(|client| client.ensure_content_local(&manifest, HOME))).await;
+        assert_eq!(results, [Ok(()); 5]);
+        let elapsed = simulation.get_time() - start;
+        assert!(elapsed < Duration::from_millis(1100), "{elapsed:?} is more than four round trips");
+        assert_eq!(cluster.server_traffic.wan_received_bytes.get() / MIB, 64);
+        assert!(cluster.client_traffic.received_bytes.get() < 4096);
+
+        simulation.cut_link(HOME, REMOTE);
+        cluster.assert_content(REMOTE, &manifest, &content).await;
+    });
+}
+
+#[test]
+fn a_new_version_costs_only_its_new_pages() {
+    Simulation::run(2, async |simulation| {
+        let cluster = Cluster::start(simulation, 2, 5).await;
+        let (manifest, mut content) = cluster.write_file(32_000, create_tiny_options()).await;
+        let receiver = cluster.start_client(REMOTE, ChunkOptions::default());
+        receiver.ensure_content_local(&manifest, HOME).await.unwrap();
+
+        let editor = FileEditor::new(cluster.start_client(HOME, create_tiny_options()), manifest);
+        editor.append(b"more").await.unwrap();
+        content.extend(b"more");
+        let manifest = editor.flush().await.unwrap();
+        simulation.sleep(Duration::from_secs(10)).await;
+        cluster.server_traffic.call_count.take();
+        receiver.ensure_content_local(&manifest, HOME).await.unwrap();
+        let call_count = cluster.server_traffic.call_count.get();
+        // The path has at most 10 chunks. Each costs 3 probes, 1 fetch, 3 puts, 1 page read and 4 calls for children.
+        assert!(call_count <= 10 * 12, "{call_count} calls for one new path in a tree of over 1300 chunks");
+
+        simulation.cut_link(HOME, REMOTE);
+        cluster.assert_content(REMOTE, &manifest, &content).await;
+    });
+}
+
+#[test]
+fn a_partition_fails_reads_and_shipping_until_any_holder_is_reachable() {
+    Simulation::run(3, async |simulation| {
+        let cluster = Cluster::start(simulation, 3, 3).await;
+        let (manifest, content) = cluster.write_file(1000, create_tiny_options()).await;
+        simulation.cut_link(HOME, REMOTE);
+        let receiver = cluster.start_client(REMOTE, ChunkOptions::default());
+        assert_eq!(receiver.ensure_content_local(&manifest, HOME).await, Err(ChunkError::Unavailable));
+        assert_eq!(cluster.read_file(REMOTE, &manifest).await, Err(ChunkError::Unavailable));
+        assert!(simulation.get_time() < Duration::from_secs(30));
+
+        // The read fetches every chunk to the third site, which then serves them.
+        cluster.assert_content(THIRD, &manifest, &content).await;
+        receiver.ensure_content_local(&manifest, HOME).await.unwrap();
+        simulation.cut_link(THIRD, REMOTE);
+        cluster.assert_content(REMOTE, &manifest, &content).await;
+    });
+}
+
+#[test]
+fn a_read_waits_for_a_short_partition() {
+    Simulation::run(4, async |simulation| {
+        let cluster = Cluster::start(simulation, 2, 3).await;
+        let (manifest, content) = cluster.write_file(2 * MIB, ChunkOptions::default()).await;
+        simulation.cut_link(HOME, REMOTE);
+        let heal_network = async {
+            simulation.sleep(Duration::from_secs(7)).await;
+            simulation.heal_network();
+        };
+        join(cluster.assert_content(REMOTE, &manifest, &content), heal_network).await;
+    });
+}
+
+#[test]
+fn a_flush_needs_exactly_the_chunks_that_it_keeps() {
+    Simulation::run(5, async |simulation| {
+        let cluster = Cluster::start(simulation, 2, 3).await;
+        let (base, mut content) = cluster.write_file(3 * MIB, ChunkOptions::default()).await;
+        let client = cluster.start_client(REMOTE, ChunkOptions::default());
+        let [partial, replacing] = [0; 2].map(|_| FileEditor::new(client.clone(), base.clone()));
+        simulation.cut_link(HOME, REMOTE);
+        replacing.set_size(0).unwrap();
+        replacing.append(&[1; 10_000]).await.unwrap();
+        cluster.assert_content(REMOTE, &replacing.flush().await.unwrap(), &[1; 10_000]).await;
+        partial.append(b"more").await.unwrap();
+        assert_eq!(partial.flush().await, Err(ChunkError::Unavailable));
+
+        simulation.sleep(Duration::from_secs(10)).await;
+        simulation.heal_network();
+        let manifest = partial.flush().await.unwrap();
+        simulation.cut_link(HOME, REMOTE);
+        content.extend(b"more");
+        cluster.assert_content(REMOTE, &manifest, &content).await;
+    });
+}
+
+#[test]
+fn shipped_files_are_durable_despite_loss_duplication_and_restarts() {
+    for seed in 0..20 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 2, 4).await;
+            let files = join_all([0; 5].map(|_| cluster.write_file(1500, create_tiny_options()))).await;
+            let add_faults = |conditions| LinkConditions {
+                loss_probability: 0.01,
+                duplication_probability: 0.05,
+                reordering_probability: 0.05,
+                ..conditions
+            };
+            simulation.set_lan_conditions(add_faults(LinkConditions::LAN));
+            simulation.set_wan_conditions(add_faults(LinkConditions::WAN));
+            let receiver = &cluster.start_client(REMOTE, ChunkOptions::default());
+            let ship_files = join_all(files.iter().map(|(manifest, _)| async move {
+                while receiver.ensure_content_local(manifest, HOME).await.is_err() {
+                    simulation.sleep(Duration::from_millis(500)).await;
+                }
+            }));
+            let choose_node = |site| NodeId { site, index: simulation.generate_random_below(4) as u16 };
+            let restart_nodes = async {
+                for site in [REMOTE, HOME, REMOTE, REMOTE] {
+                    let node = choose_node(site);
+                    simulation.sleep(Duration::from_millis(simulation.generate_random_below(800))).await;
+                    cluster.get_process(node).kill_with_power_loss(&[cluster.get_disk(node)]);
+                    simulation.sleep(Duration::from_millis(300)).await;
+                    cluster.start_node(node).await.unwrap();
+                }
+            };
+            join(ship_files, restart_nodes).await;
+
+            simulation.set_lan_conditions(LinkConditions::LAN);
+            simulation.cut_link(HOME, REMOTE);
+            cluster.get_process(choose_node(REMOTE)).kill();
+            for (manifest, content) in &files {
+                cluster.assert_content(REMOTE, manifest, content).await;
+            }
+        });
+    }
+}

@@ -57,8 +57,9 @@ impl Store {
         // `fetches` are running for the first elements of `pending`.
         let (mut pending, mut fetches) = (VecDeque::<(u64, Bytes)>::new(), FuturesOrdered::new());
         loop {
-            while pending.len() < MAX_FETCHES_IN_FLIGHT && scanned < log.available.get() {
-                let segment = read_segment(&leader.table, origin, scanned, log.available.get(), SCAN_BYTES);
+            while pending.len() < MAX_FETCHES_IN_FLIGHT && scanned < leader.streams.get_usable(origin) {
+                let segment =
+                    read_segment(&leader.table, origin, scanned, leader.streams.get_usable(origin), SCAN_BYTES);
                 scanned = segment.through;
                 pending.extend(
                     segment.items.into_iter().filter_map(|item| Some((item.timestamp, item.attachment?.descriptor))),
@@ -66,8 +67,8 @@ impl Store {
                 log.attachments.raise_complete(pending.front().map_or(scanned, |&(timestamp, _)| timestamp - 1));
                 leader.runtime.yield_now().await;
             }
-            for (_, descriptor) in pending.iter().take(MAX_FETCHES_IN_FLIGHT).skip(fetches.len()) {
-                fetches.push_back(self.fetch_attachment(origin, descriptor.clone()));
+            for (timestamp, descriptor) in pending.iter().take(MAX_FETCHES_IN_FLIGHT).skip(fetches.len()) {
+                fetches.push_back(self.fetch_attachment(&leader, origin, *timestamp, descriptor.clone()));
             }
             if fetches.is_empty() {
                 log.changed.notified().await;
@@ -78,8 +79,10 @@ impl Store {
         }
     }
 
-    async fn fetch_attachment(&self, origin: SiteId, descriptor: Bytes) {
-        while self.get_application().fetch_attachment(origin, descriptor.clone()).await.is_err() {
+    async fn fetch_attachment(&self, leader: &Leader, origin: SiteId, timestamp: u64, descriptor: Bytes) {
+        let is_needed =
+            || leader.streams.directive.borrow().retirements.get_final_cut(origin).is_none_or(|cut| timestamp <= cut);
+        while is_needed() && self.get_application().fetch_attachment(origin, descriptor.clone()).await.is_err() {
             self.router.runtime.sleep(RETRY_DELAY).await;
         }
     }

@@ -4,7 +4,7 @@
 //! the vector, and any transaction that has seen its effects has a greater one still. Other sites therefore need one
 //! vector per merge, rather than one per operation, to keep causal order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{Service, ShardId};
 
-use crate::command::Effects;
+use crate::command::{Effects, TransactionId};
 use crate::cut::{MergeRecord, choose_cut};
 use crate::job::{JobDescription, Mailboxes, StepRequest};
 use crate::leader::{Leader, Token};
@@ -22,6 +22,7 @@ use crate::participant::ParticipantRequest;
 use crate::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
 use crate::progress::SitePosition;
 use crate::rows::{MERGE_STATE_KEY, MergeState};
+use crate::stability::{Announcement, Generations, LocalProgress};
 use crate::{JobKind, Store, StoreError, Vector, Write};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(700);
@@ -42,6 +43,12 @@ struct Coordinator {
     step_timeout: Duration,
     last_trim: Duration,
     last_change: Duration,
+    /// The parts of the site's position that the merge state does not hold.
+    position: SitePosition,
+    generations: Generations,
+    announcement: Announcement,
+    /// Announced once the transactions that had joined by this timestamp have ended, since they saw an earlier horizon.
+    next_announcement: Option<(u64, Announcement)>,
 }
 
 impl Store {
@@ -49,7 +56,18 @@ impl Store {
         let now = leader.runtime.get_monotonic_time();
         let directive = Directive { epoch: (leader.term, 0), cut_bytes: 4 * MIN_CUT_BYTES, ..Directive::default() };
         let (store, step_timeout) = (self, MIN_STEP_TIMEOUT);
-        let mut coordinator = Coordinator { store, leader, directive, step_timeout, last_trim: now, last_change: now };
+        let mut coordinator = Coordinator {
+            store,
+            leader,
+            directive,
+            step_timeout,
+            last_trim: now,
+            last_change: now,
+            position: SitePosition::default(),
+            generations: Generations::default(),
+            announcement: Announcement::default(),
+            next_announcement: None,
+        };
         loop {
             let pause = coordinator.run_round().await;
             coordinator.leader.runtime.sleep(pause).await;
@@ -60,18 +78,20 @@ impl Store {
 impl Coordinator {
     /// Returns the pause before the next round.
     async fn run_round(&mut self) -> Duration {
-        // The merged vector is final only when the previous job, which an earlier leader may have run, is resolved.
-        let previous_job = self.leader.transactions.borrow().job;
-        if self.leader.wait_for_transactions(previous_job.into_iter().collect()).await.is_err() {
-            return IDLE_INTERVAL;
-        }
+        // An earlier leader may have left a job.
+        self.wait_for_last_job().await;
         let merge_interval = self.store.options.merge_interval;
+        self.apply_retire_request().await;
         let Some(reports) = self.poll_shards().await else { return merge_interval };
+        self.advance_generations();
         let has_backlog = self.merge_cut(&reports).await;
         let shards = self.store.router.layout.list_shards().zip(&reports);
         let shards: Vec<_> = shards.filter_map(|(shard, report)| report.needs_maintenance.then_some(shard)).collect();
-        if !shards.is_empty() {
-            let _ = self.run_job(JobKind::Maintenance, shards, Vector::default()).await;
+        if !shards.is_empty() && self.run_job(JobKind::Maintenance, shards, self.store.load_merge_state()).await.is_ok()
+        {
+            // The rows that the job changed become stable only after the watermarks have passed it.
+            self.directive.published = self.store.router.clock.get_highest_timestamp();
+            self.last_change = self.get_time();
         }
         match self.get_time() - self.last_change {
             _ if has_backlog => merge_interval / 10,
@@ -80,13 +100,20 @@ impl Coordinator {
         }
     }
 
+    /// The merge state is final only when the last job is resolved.
+    async fn wait_for_last_job(&self) {
+        let job = self.leader.transactions.borrow().job;
+        // This fails only when the term ends, and then no further job can join.
+        let _ = self.leader.wait_for_transactions(job.into_iter().collect()).await;
+    }
+
     fn get_time(&self) -> Duration {
         self.leader.runtime.get_monotonic_time()
     }
 
     /// One report per shard, or `None` if a shard did not answer.
     async fn poll_shards(&mut self) -> Option<Vec<ShardReport>> {
-        self.update_directive(Vector::default());
+        self.update_directive();
         let now = self.get_time();
         self.directive.epoch.1 += 1;
         self.directive.should_trim = now - self.last_trim >= TRIM_INTERVAL;
@@ -106,25 +133,69 @@ impl Coordinator {
         if reports.len() < shard_count {
             return None;
         }
-        self.directive.site_watermark = reports.iter().map(|report| report.watermark).min()?;
+        let site_watermark = reports.iter().map(|report| report.watermark).min()?;
+        self.directive.site_watermark = self.directive.site_watermark.max(site_watermark);
+        let restored_sites: BTreeSet<_> =
+            reports.iter().flat_map(|report| report.restored_sites.iter().copied()).collect();
+        self.position.restored_sites = restored_sites.into_iter().collect();
         Some(reports)
     }
 
     /// Refreshes the site's own report and the directive from the merge state and from what other sites have reported.
-    fn update_directive(&mut self, received: Vector) {
-        let (MergeState { merged, complete }, now) = (self.store.load_merge_state(), self.get_time());
+    fn update_directive(&mut self) {
+        let (MergeState { merged, complete, retirements }, now) = (self.store.load_merge_state(), self.get_time());
         let (directive, site, mut gossip) = (&mut self.directive, self.store.site, self.store.gossip.borrow_mut());
-        directive.merged = merged.clone();
         directive.complete.raise_all(&complete);
-        let position =
-            SitePosition { received, merged, complete: directive.complete.clone(), silent_sites: Vec::new() };
-        gossip.update_report(site, self.leader.term, now, &position);
-        directive.stable = gossip.compute_stable();
-        if self.store.list_peer_sites().next().is_none() {
+        let position = SitePosition {
+            merged: merged.clone(),
+            complete: directive.complete.clone(),
+            retirements: retirements.clone(),
+            ..self.position.clone()
+        };
+        gossip.update_report(site, self.leader.term, now, position, &self.announcement);
+        directive.stable = gossip.compute_stable(&retirements);
+        if self.store.list_peer_sites().all(|peer| retirements.get_final_cut(peer).is_some()) {
             directive.stable.set(site, directive.site_watermark);
         }
         directive.peer_merged = gossip.list_positions().into_iter().map(|position| position.merged).collect();
         directive.relays = gossip.list_relay_duties(site);
+        directive.is_refused = gossip.is_refused(site);
+        (directive.merged, directive.retirements) = (merged, retirements);
+    }
+
+    /// Runs between a poll and the merge that follows it, so that the merged vector covers the site's watermark.
+    fn advance_generations(&mut self) {
+        let (store, state) = (&self.store, self.store.load_merge_state());
+        let (captured_at, next) = self.next_announcement.get_or_insert_with(|| {
+            let next = Announcement { merged: state.merged.clone(), horizon: store.get_horizon(), published: 0 };
+            (store.router.clock.generate_timestamp(), next)
+        });
+        if self.leader.transactions.borrow().participants.values().all(|participant| participant.hold >= *captured_at) {
+            let published = store.get_replica(ShardId::TOPOLOGY).borrow().marks.published;
+            self.announcement = Announcement { published, ..std::mem::take(next) };
+            self.next_announcement = None;
+        }
+        let (gossip, Directive { site_watermark, published, .. }) = (store.gossip.borrow(), &self.directive);
+        let peers = state.list_open_origins(store.list_peer_sites());
+        let announcements: Vec<_> = peers.map(|peer| (peer, gossip.get_announcement(peer))).collect();
+        let local = LocalProgress {
+            site: store.site,
+            announcement: &self.announcement,
+            merged: &state.merged,
+            watermark: *site_watermark,
+            published: *published,
+        };
+        self.generations.advance(self.leader.runtime.get_monotonic_time(), &local, &announcements);
+        self.directive.collectable = self.generations.stable;
+        self.position.blocking_sites.clone_from(&self.generations.blocking_sites);
+    }
+
+    async fn apply_retire_request(&mut self) {
+        let Some(request) = self.store.retire_request.take() else { return };
+        let mut state = self.store.load_merge_state();
+        state.retirements.apply_request(request, state.merged.get(request.site));
+        // The administrator repeats the request until it is stored.
+        let _ = self.run_job(JobKind::Maintenance, Vec::new(), state).await;
     }
 
     /// Merges as much as `reports` allow. Returns whether a cut was merged and more is waiting.
@@ -143,7 +214,8 @@ impl Coordinator {
                 |report: &ShardReport| report.first_operations.iter().any(|&(origin, first)| first <= cut.get(origin));
             let shards = self.store.router.layout.list_shards().zip(reports);
             let shards = shards.filter_map(|(shard, report)| has_operations(report).then_some(shard)).collect();
-            let is_merged = self.run_job(JobKind::Merge, shards, cut).await.is_ok();
+            let state = MergeState { merged: cut, ..self.store.load_merge_state() };
+            let is_merged = self.run_job(JobKind::Merge, shards, state).await.is_ok();
             has_backlog = is_merged && reports.iter().any(|report| report.has_backlog);
             self.resize_cuts(self.get_time() - start, has_backlog);
         }
@@ -153,7 +225,8 @@ impl Coordinator {
         if !merged.covers(&received) {
             self.last_change = start;
         }
-        self.update_directive(received);
+        self.position.received = received;
+        self.update_directive();
         has_backlog
     }
 
@@ -180,16 +253,17 @@ impl Coordinator {
         }
     }
 
-    /// Runs a job whose first step is on `shards`. `through` is the cut of a merge.
-    async fn run_job(&mut self, kind: JobKind, shards: Vec<ShardId>, through: Vector) -> Result<(), StoreError> {
+    /// Runs a job whose first step is on `shards`. A merge goes up to `state.merged`. The job stores `state`.
+    async fn run_job(&mut self, kind: JobKind, shards: Vec<ShardId>, state: MergeState) -> Result<(), StoreError> {
         self.directive.epoch.1 += 1;
-        let (id, epoch, after) = (self.store.generate_id(), self.directive.epoch, self.directive.merged.clone());
-        let job = JobDescription { id, epoch, kind, after, through };
+        let (id, epoch, after) = (self.store.generate_id(), self.directive.epoch, self.store.load_merge_state().merged);
+        let job = JobDescription { id, epoch, kind, after, through: state.merged.clone() };
         // This registration ties the commit to the term in which the merged vector was read.
         let mut tokens = BTreeMap::from([(ShardId::TOPOLOGY, self.leader.join_job(id, epoch, None)?)]);
-        let has_steps = !shards.is_empty();
+        // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
+        let needs_record = kind == JobKind::Merge && !shards.is_empty();
         let result = match self.run_steps(&job, shards, &mut tokens).await {
-            Ok(()) => self.commit_job(job, has_steps, &tokens).await,
+            Ok(()) => self.commit_job(id, state, needs_record, &tokens).await,
             Err(error) => Err(error),
         };
         self.step_timeout = if result.is_ok() { MIN_STEP_TIMEOUT } else { MAX_STEP_TIMEOUT.min(2 * self.step_timeout) };
@@ -198,6 +272,7 @@ impl Coordinator {
             self.leader.transactions.borrow_mut().abandon(id);
             tokens.keys().for_each(|&shard| self.store.notify_participant(shard, ParticipantRequest::Release { id }));
         }
+        self.wait_for_last_job().await;
         result
     }
 
@@ -235,27 +310,23 @@ impl Coordinator {
 
     async fn commit_job(
         &self,
-        job: JobDescription,
-        has_steps: bool,
+        id: TransactionId,
+        mut state: MergeState,
+        needs_record: bool,
         tokens: &BTreeMap<ShardId, Token>,
     ) -> Result<(), StoreError> {
         let clock = &self.store.router.clock;
-        job.through.iterate().for_each(|(_, timestamp)| clock.observe_timestamp(timestamp));
-        let timestamp = clock.generate_timestamp();
-        let mut branches: Vec<_> = tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
-        if job.kind == JobKind::Merge {
-            let (_, _, topology) = &mut branches[0];
-            // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
-            if has_steps {
-                let mut items = Vec::new();
-                Item { timestamp, is_merge_record: true, payload: encode(&job.through), attachment: None }
-                    .encode(&mut items);
-                topology.items = items.into();
-            }
-            let value = encode(&MergeState { merged: job.through, complete: self.directive.complete.clone() });
-            topology.writes.push(Write::Put { key: Bytes::from_static(MERGE_STATE_KEY), value });
+        state.merged.iterate().for_each(|(_, timestamp)| clock.observe_timestamp(timestamp));
+        let (timestamp, mut items) = (clock.generate_timestamp(), Vec::new());
+        if needs_record {
+            Item { timestamp, is_merge_record: true, payload: encode(&state.merged), attachment: None }
+                .encode(&mut items);
         }
-        self.store.commit_branches(job.id, timestamp, branches).await
+        state.complete.raise_all(&self.directive.complete);
+        let writes = vec![Write::Put { key: Bytes::from_static(MERGE_STATE_KEY), value: encode(&state) }];
+        let mut branches: Vec<_> = tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
+        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items: items.into() };
+        self.store.commit_branches(id, timestamp, branches).await
     }
 
     async fn call_shard(

@@ -49,6 +49,9 @@ impl Store {
             return Err(StoreError::InvalidRequest);
         }
         let leader = self.get_leader(shard)?;
+        if leader.streams.directive.borrow().is_refused {
+            return Err(StoreError::SiteRefused);
+        }
         self.consensus.wait_for_capacity().await;
         let deadline = leader.runtime.get_monotonic_time() + TRANSACTION_TIMEOUT;
         let (mut contended, mut is_outcome_unknown) = (None, false);

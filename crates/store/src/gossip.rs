@@ -7,9 +7,12 @@ use std::time::Duration;
 use pandofs_transport::{Service, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
+use crate::continuity::StreamPosition;
 use crate::job::Epoch;
 use crate::leader::Leader;
 use crate::progress::SitePosition;
+use crate::retirement::Retirements;
+use crate::stability::Announcement;
 use crate::stream::PeerRequest;
 use crate::{Store, StoreError, Vector};
 
@@ -22,6 +25,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct SiteReport {
     version: Epoch,
     position: SitePosition,
+    announcement: Announcement,
     /// Pairs of a silent origin and the site that is asked to relay it.
     relay_requests: Vec<(SiteId, SiteId)>,
 }
@@ -47,22 +51,46 @@ impl Gossip {
     }
 
     /// For each origin, the timestamp up to which every other site has merged it and holds its data.
-    pub fn compute_stable(&self) -> Vector {
+    pub fn compute_stable(&self, retirements: &Retirements) -> Vector {
         let compute = |origin| {
-            let others = self.iterate().filter(|&(site, _)| site != origin);
-            others.map(|(_, report)| report.position.complete.get(origin)).min()
+            let others =
+                self.iterate().filter(|&(site, _)| site != origin && retirements.get_final_cut(site).is_none());
+            let stable = others.map(|(_, report)| report.position.complete.get(origin)).min()?;
+            // What was received beyond a final cut is never merged.
+            Some(if retirements.is_finished(origin, stable) { u64::MAX - 1 } else { stable })
         };
         self.iterate().filter_map(|(origin, _)| Some((origin, compute(origin)?))).collect()
     }
 
+    pub fn get_announcement(&self, site: SiteId) -> &Announcement {
+        &self.reports[site.to_index()].announcement
+    }
+
+    /// Whether any site has retired `site` or found that it has lost history.
+    pub fn is_refused(&self, site: SiteId) -> bool {
+        let mut positions = self.reports.iter().map(|report| &report.position);
+        positions.any(|position| position.retirements.get(site).is_some() || position.restored_sites.contains(&site))
+    }
+
     /// Raises the own report of `site`, and chooses relays for the origins that are silent.
-    pub fn update_report(&mut self, site: SiteId, term: u64, now: Duration, progress: &SitePosition) {
+    pub fn update_report(
+        &mut self,
+        site: SiteId,
+        term: u64,
+        now: Duration,
+        mut position: SitePosition,
+        announcement: &Announcement,
+    ) {
         let previous = &self.reports[site.to_index()];
-        let mut position = previous.position.clone();
-        position.received.raise_all(&progress.received);
-        position.merged.raise_all(&progress.merged);
-        position.complete.raise_all(&progress.complete);
-        let is_silent = |other: &SiteId| *other != site && now - self.last_contact[other.to_index()] > SILENCE_TIMEOUT;
+
+        position.received.raise_all(&previous.position.received);
+
+        position.complete.raise_all(&previous.position.complete);
+        let retirements = position.retirements.clone();
+        let is_silent = |other: &SiteId| {
+            *other != site
+                && (now - self.last_contact[other.to_index()] > SILENCE_TIMEOUT || retirements.get(*other).is_some())
+        };
         position.silent_sites = self.iterate().map(|(other, _)| other).filter(is_silent).collect();
         let choose_relay = |&origin: &SiteId| {
             let candidates = self.iterate().filter(|(other, _)| *other != site && !is_silent(other));
@@ -74,9 +102,18 @@ impl Gossip {
             candidates.max_by_key(|(_, report)| rank(&report.position)).map(|(relay, _)| (origin, relay))
         };
         let relay_requests: Vec<_> = position.silent_sites.iter().filter_map(choose_relay).collect();
-        if position != previous.position || relay_requests != previous.relay_requests || previous.version.0 != term {
+        if position != previous.position
+            || *announcement != previous.announcement
+            || relay_requests != previous.relay_requests
+            || previous.version.0 != term
+        {
             self.change_count += 1;
-            self.reports[site.to_index()] = SiteReport { version: (term, self.change_count), position, relay_requests };
+            self.reports[site.to_index()] = SiteReport {
+                version: (term, self.change_count),
+                position,
+                announcement: announcement.clone(),
+                relay_requests,
+            };
         }
     }
 
@@ -104,7 +141,7 @@ impl Store {
                 let request = PeerRequest::Gossip { sender: self.site, reports: self.gossip.borrow().reports.clone() };
                 let router = self.router.clone();
                 runtime.spawn(async move {
-                    let _: Result<u64, _> =
+                    let _: Result<StreamPosition, _> =
                         router.call_leader(peer, ShardId::TOPOLOGY, Service::Stream, &request, CALL_TIMEOUT).await;
                 });
             }

@@ -43,6 +43,7 @@ pub struct JobStep {
     /// What the previous step sent to this shard, ordered by the sending shard.
     pub messages: Vec<(ShardId, Bytes)>,
     id: TransactionId,
+    timestamp: u64,
     leader: Rc<Leader>,
     writes: Vec<Write>,
     outbound: Vec<(ShardId, Bytes)>,
@@ -55,6 +56,12 @@ impl JobStep {
     pub async fn lock(&mut self, lock: LockId, mode: LockMode) -> Result<(), JobAborted> {
         self.yield_if_due().await?;
         self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)
+    }
+
+    /// A timestamp to record as the time of a row's last change, for [`crate::StableTimestamps`]. It becomes stable only
+    /// after this job has committed.
+    pub fn get_timestamp(&self) -> u64 {
+        self.timestamp
     }
 
     /// The committed rows, without this job's writes. Read only rows whose lock the job holds, and never write to it.
@@ -143,6 +150,7 @@ impl Store {
             operations: if index == 0 { read_cut(&leader.table, &job) } else { Vec::new() },
             messages,
             id: job.id,
+            timestamp: self.router.clock.generate_timestamp(),
             leader: leader.clone(),
             writes: Vec::new(),
             outbound: Vec::new(),

@@ -149,7 +149,7 @@ impl Leader {
             transactions: RefCell::default(),
             counters: RefCell::new(state.counter_limit..state.counter_limit),
             snapshots: RefCell::default(),
-            streams: Streams::new(store, &state.received),
+            streams: Streams::new(store, state),
             clock,
             consensus: store.consensus.clone(),
             is_stopped: Cell::new(false),

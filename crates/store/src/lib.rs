@@ -7,14 +7,15 @@
 //! | What each replica applies | `command`, `rows`, `replica` |
 //! | What a shard's leader adds | `leader`, `lock`, `participant`, `read`, `snapshot` |
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
-//! | Streams between sites | `log`, `stream`, `attachment`, `gossip` |
+//! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `gossip` |
 //! | Site-wide merges | `poll`, `cut`, `coordinator`, `job` |
-//! | Lag and waiting for replication | [`progress`] |
+//! | Lag, garbage collection and lost sites | [`progress`], `stability`, [`retirement`] |
 
 mod application;
 mod attachment;
 mod command;
 mod commit;
+mod continuity;
 mod coordinator;
 mod cut;
 mod execution;
@@ -28,9 +29,11 @@ mod poll;
 pub mod progress;
 mod read;
 mod replica;
+pub mod retirement;
 mod rows;
 mod session;
 mod snapshot;
+mod stability;
 mod store;
 mod stream;
 mod transaction;
@@ -43,5 +46,6 @@ pub use lock::{LockId, LockMode};
 pub use read::ReadView;
 pub use session::RequestId;
 pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
+pub use stability::{MAX_GENERATION_COUNT, StableTimestamps};
 pub use store::{Store, StoreError, StoreOptions};
 pub use transaction::{Interrupt, Row, Transaction};

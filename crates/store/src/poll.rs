@@ -1,7 +1,6 @@
 //! The topology leader's periodic exchange with each shard: what the site has done, and what the shard could merge.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
@@ -10,13 +9,15 @@ use crate::command::Command;
 use crate::job::{Epoch, StepReply, StepRequest};
 use crate::leader::Leader;
 use crate::log::read_segment;
-use crate::{Store, StoreError, Vector};
+use crate::retirement::Retirements;
+use crate::{StableTimestamps, Store, StoreError, Vector};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Directive {
     /// Aborts older jobs that are not prepared.
     pub epoch: Epoch,
-    /// The greatest timestamp that any shard has published. Watermarks move only when it does, so an idle site is quiet.
+    /// At least the greatest timestamp that any shard has published. Watermarks move only when it does, so an idle site
+    /// is quiet.
     pub published: u64,
     /// The least watermark of all shards.
     pub site_watermark: u64,
@@ -24,6 +25,10 @@ pub(crate) struct Directive {
     pub complete: Vector,
     /// No site needs the logs up to here.
     pub stable: Vector,
+    pub collectable: StableTimestamps,
+    pub retirements: Retirements,
+    /// Set if this site is retired or has lost history.
+    pub is_refused: bool,
     pub should_trim: bool,
     /// Indexed by site.
     pub peer_merged: Vec<Vector>,
@@ -38,6 +43,7 @@ pub(crate) struct ShardReport {
     pub published: u64,
     pub watermark: u64,
     pub needs_maintenance: bool,
+    pub restored_sites: Vec<SiteId>,
     pub received: Vector,
     pub complete: Vector,
     /// How far the next cut may go.
@@ -82,6 +88,9 @@ impl Store {
         let streams = &leader.streams;
         let previous = streams.directive.replace(directive.clone());
         let published = directive.published.max(self.get_replica(leader.shard).borrow().marks.published);
+        // A new leader must also reach what its predecessor promised, because other sites can depend on that.
+        let promised = directive.peer_merged.iter().map(|merged| merged.get(self.site));
+        let published = promised.fold(published.max(directive.site_watermark), u64::max);
         self.router.clock.observe_timestamp(published);
         // While the site publishes, going up to the present saves its newest writes a second poll.
         let is_active = directive.published > previous.published;
@@ -89,7 +98,10 @@ impl Store {
         for origin in self.list_peer_sites() {
             streams.record_durable(origin, directive.merged.get(origin));
             streams.get_log(origin).attachments.raise_complete(directive.complete.get(origin));
-            if previous.epoch == (0, 0) || previous.relays != directive.relays {
+            if previous.epoch == (0, 0)
+                || previous.relays != directive.relays
+                || previous.retirements != directive.retirements
+            {
                 streams.get_log(origin).changed.notify_waiters();
             }
         }
@@ -109,23 +121,25 @@ impl Store {
     }
 
     fn create_report(&self, leader: &Leader, directive: &Directive) -> ShardReport {
-        let now: Duration = leader.runtime.get_monotonic_time();
+        let now = leader.runtime.get_monotonic_time();
         let mut report = ShardReport {
             published: self.get_replica(leader.shard).borrow().marks.published,
             watermark: leader.streams.get_log(self.site).available.get(),
             needs_maintenance: self.get_application().needs_maintenance(leader.shard),
+            restored_sites: leader.streams.restored_sites.borrow().values().copied().collect(),
             ..ShardReport::default()
         };
         for origin in self.list_peer_sites() {
             let log = leader.streams.get_log(origin);
-            let mergeable = log.attachments.find_mergeable(log.available.get(), now, self.options.attachment_delay);
+            let available = directive.retirements.limit(origin, log.available.get());
+            let mergeable = log.attachments.find_mergeable(available, now, self.options.attachment_delay);
             let segment =
                 read_segment(&leader.table, origin, directive.merged.get(origin), mergeable, directive.cut_bytes);
             let first_operation = segment.items.iter().find(|item| !item.is_merge_record);
             report.first_operations.extend(first_operation.map(|item| (origin, item.timestamp)));
             report.has_backlog |= segment.through < mergeable;
             report.limits.set(origin, segment.through);
-            report.received.set(origin, log.available.get());
+            report.received.set(origin, available);
             report.complete.set(origin, log.attachments.complete.get());
         }
         report

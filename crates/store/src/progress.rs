@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::leader::Leader;
 use crate::log::read_segment;
+use crate::retirement::Retirements;
 use crate::rows::{Series, decode_stored, get_volume_interval};
 use crate::{Store, StoreError, Vector};
 
@@ -27,6 +28,11 @@ pub struct SitePosition {
     pub complete: Vector,
     /// The sites from which no message has arrived directly for some seconds.
     pub silent_sites: Vec<SiteId>,
+    /// The sites whose acknowledgement garbage collection has awaited for some seconds.
+    pub blocking_sites: Vec<SiteId>,
+    /// The sites, possibly including this one, that were found to have lost history. Nothing is exchanged with them.
+    pub restored_sites: Vec<SiteId>,
+    pub retirements: Retirements,
 }
 
 /// What would be missing at `to` if the reporting site were lost now. The values are upper bounds.
@@ -44,7 +50,7 @@ pub struct Lag {
 pub struct SiteProgress {
     /// `None` if the topology shard did not answer.
     pub position: Option<SitePosition>,
-    /// One value per other site. `None` unless every shard answered.
+    /// One value per other site that is not retired. `None` unless every shard answered.
     pub lag: Option<Vec<Lag>>,
     /// The shards without a reachable leader.
     pub unavailable_shards: Vec<ShardId>,
@@ -85,6 +91,15 @@ async fn send_request(
     reply.map_err(|_| SyncError::Unavailable { site, shard })
 }
 
+pub async fn get_site_position(
+    router: &Rc<ShardRouter>,
+    site: SiteId,
+    timeout: Duration,
+) -> Result<SitePosition, SyncError> {
+    let reply = send_request(router, site, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await?;
+    Ok(reply.positions.get(site.to_index()).cloned().unwrap_or_default())
+}
+
 /// Asks every shard of `site`. Takes at most about twice `timeout`.
 pub async fn get_site_progress(router: &Rc<ShardRouter>, site: SiteId, timeout: Duration) -> SiteProgress {
     let positions = send_request(router, site, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await;
@@ -103,8 +118,10 @@ pub async fn get_site_progress(router: &Rc<ShardRouter>, site: SiteId, timeout: 
             data_bytes: total.data_bytes + part.data_bytes,
         })
     };
-    let lag = (position.is_some() && unavailable_shards.is_empty())
-        .then(|| router.layout.list_sites().filter(|&to| to != site).map(sum_lag).collect());
+    let lag = position.as_ref().filter(|_| unavailable_shards.is_empty()).map(|position| {
+        let is_peer = |&to: &SiteId| to != site && position.retirements.get_final_cut(to).is_none();
+        router.layout.list_sites().filter(is_peer).map(sum_lag).collect()
+    });
     SiteProgress { position, lag, unavailable_shards }
 }
 
@@ -126,9 +143,7 @@ pub async fn wait_for_replication(
     let required = try_join_all(origins.iter().copied().map(get_last_operation)).await?;
     for &site in targets {
         loop {
-            let timeout = get_remaining_time().max(ATTEMPT_TIMEOUT);
-            let reply = send_request(router, site, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await?;
-            let complete = reply.positions.get(site.to_index()).map(|own| own.complete.clone()).unwrap_or_default();
+            let complete = get_site_position(router, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?.complete;
             match required.iter().find(|&&(origin, timestamp)| origin != site && complete.get(origin) < timestamp) {
                 None => break,
                 Some(&(origin, _)) if get_remaining_time().is_zero() => return Err(SyncError::Behind { site, origin }),

@@ -85,6 +85,7 @@ impl Replica {
             Command::Receive { origin, through, items } => {
                 if let Some(last) = decode_items(items.clone()).last() {
                     self.table.insert(Series::Log(origin).encode_key(last.timestamp, None), items);
+                    self.state.last_items.set(origin, last.timestamp);
                 }
                 self.state.received.raise(origin, through);
             }
@@ -148,7 +149,8 @@ impl Replica {
     fn trim_rows(&mut self, logs: &Vector, decisions: u64) {
         for (origin, through) in logs.iterate() {
             let start = self.state.trimmed_logs.get(origin);
-            let end = self.delete_series(Series::Log(origin), start, through + 1, TRIM_ROW_COUNT);
+            let (last, end) = self.delete_series(Series::Log(origin), start, through + 1, TRIM_ROW_COUNT);
+            self.state.last_trimmed_items.raise(origin, last);
             self.state.trimmed_logs.set(origin, end);
             if origin == self.site {
                 // Each interval has a log row, which bounds the number of intervals.
@@ -156,17 +158,16 @@ impl Replica {
             }
         }
         let start = self.state.trimmed_decisions;
-        self.state.trimmed_decisions = self.delete_series(Series::Decisions, start, decisions + 1, TRIM_ROW_COUNT);
+        self.state.trimmed_decisions = self.delete_series(Series::Decisions, start, decisions + 1, TRIM_ROW_COUNT).1;
     }
 
-    /// Deletes at most `row_count` rows of `start..end`, and returns the timestamp below which none remains.
-    fn delete_series(&self, series: Series, start: u64, end: u64, row_count: usize) -> u64 {
+    /// Deletes at most `row_count` rows of `start..end`. Returns the timestamp of the last one, or 0, and the timestamp
+    /// below which none remains.
+    fn delete_series(&self, series: Series, start: u64, end: u64, row_count: usize) -> (u64, u64) {
         let limit = ScanLimit { row_count, byte_count: 8 << 20 };
         let rows = self.table.scan(&series.get_range(start, end), limit);
         rows.iter().for_each(|(key, _)| self.table.delete(key));
-        match rows.last() {
-            Some((key, _)) if limit.is_reached(&rows) => series.decode_timestamp(key),
-            _ => end.max(start),
-        }
+        let last = rows.last().map_or(0, |(key, _)| series.decode_timestamp(key));
+        (last, if limit.is_reached(&rows) { last } else { end.max(start) })
     }
 }

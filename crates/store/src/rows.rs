@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Vector;
 use crate::command::TransactionId;
+use crate::retirement::Retirements;
 
 pub(crate) const STATE_KEY: &[u8] = &[0xF0];
 pub(crate) const MARKS_KEY: &[u8] = &[0xF1];
@@ -39,6 +40,9 @@ pub(crate) struct ShardState {
     pub counter_limit: u64,
     /// The log holds every item of each origin up to this timestamp, unless it was trimmed.
     pub received: Vector,
+    /// The last item of each origin that was received, and the last that was trimmed.
+    pub last_items: Vector,
+    pub last_trimmed_items: Vector,
     /// No log row below these timestamps remains.
     pub trimmed_logs: Vector,
     pub trimmed_decisions: u64,
@@ -58,6 +62,14 @@ pub(crate) struct MergeState {
     pub merged: Vector,
     /// At most `merged`. The site holds all attachments up to these timestamps.
     pub complete: Vector,
+    pub retirements: Retirements,
+}
+
+impl MergeState {
+    /// The origins of which more can still be merged.
+    pub fn list_open_origins(&self, peers: impl Iterator<Item = SiteId>) -> impl Iterator<Item = SiteId> {
+        peers.filter(|&origin| !self.retirements.is_finished(origin, self.merged.get(origin)))
+    }
 }
 
 /// Rows whose keys are a prefix, a timestamp and an optional transaction id.

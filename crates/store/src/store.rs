@@ -13,10 +13,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Application;
+use crate::StableTimestamps;
 use crate::command::TransactionId;
 use crate::gossip::Gossip;
 use crate::leader::Leader;
 use crate::replica::Replica;
+use crate::retirement::RetireRequest;
 use crate::rows::{MERGE_STATE_KEY, MergeState, load_or_default};
 
 #[derive(Clone, Debug)]
@@ -57,6 +59,8 @@ pub enum StoreError {
     InvalidRequest,
     #[error("the snapshot has expired, or its shard has a new leader")]
     SnapshotExpired,
+    #[error("this site is retired or has lost part of its history, and accepts no writes")]
+    SiteRefused,
 }
 
 impl StoreError {
@@ -66,7 +70,7 @@ impl StoreError {
             Self::NotLeader { leader_index } => RouteError::NotLeader { leader_index },
             Self::Aborted | Self::SnapshotExpired => RouteError::NotLeader { leader_index: None },
             Self::OutcomeUnknown => RouteError::NoReply,
-            Self::InvalidRequest => RouteError::Rejected,
+            Self::InvalidRequest | Self::SiteRefused => RouteError::Rejected,
         }
     }
 }
@@ -93,6 +97,7 @@ pub struct Store {
     pub(crate) options: StoreOptions,
     pub(crate) consensus: Rc<Consensus>,
     pub(crate) gossip: RefCell<Gossip>,
+    pub(crate) retire_request: Cell<Option<RetireRequest>>,
     this: Weak<Self>,
     application: OnceCell<Rc<dyn Application>>,
     /// Indexed by shard. Those that this node does not hold stay empty.
@@ -116,6 +121,7 @@ impl Store {
             options,
             consensus,
             gossip: RefCell::default(),
+            retire_request: Cell::new(None),
             this: this.clone(),
             application: OnceCell::new(),
             replicas: shards.clone().map(create_replica).collect(),
@@ -141,15 +147,23 @@ impl Store {
         self.register_service(Service::Snapshot, |store, leader, request| async move {
             Ok(store.serve_snapshot(leader.shard, request).await)
         });
+        self.register_service(Service::Retirement, |store, _, request| {
+            std::future::ready(store.request_retirement(request))
+        });
         self.consensus.start(self.clone());
     }
 
     /// Every operation of another site that this site has not merged has a greater timestamp. The node must hold a
     /// replica of the topology shard.
     pub fn get_horizon(&self) -> u64 {
-        let merged = self.load_merge_state().merged;
-        let timestamps = self.list_peer_sites().map(|origin| merged.get(origin));
+        let state = self.load_merge_state();
+        let timestamps = state.list_open_origins(self.list_peer_sites()).map(|origin| state.merged.get(origin));
         timestamps.min().unwrap_or_else(|| self.router.clock.get_highest_timestamp().saturating_sub(1))
+    }
+
+    /// What may be collected on `shard`. It allows nothing unless this node leads the shard.
+    pub fn get_stable_timestamps(&self, shard: ShardId) -> StableTimestamps {
+        self.get_leader(shard).map(|leader| leader.streams.directive.borrow().collectable).unwrap_or_default()
     }
 
     pub(crate) fn load_merge_state(&self) -> MergeState {

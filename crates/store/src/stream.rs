@@ -5,7 +5,7 @@
 //! without items only moves the receiver's position, in memory: after a failover the sender finds the gap and repeats it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::Future;
 use std::pin::pin;
 use std::rc::Rc;
@@ -13,17 +13,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
-use pandofs_transport::{MAX_MESSAGE_BYTES, RouteError, Service, SiteId};
+use pandofs_transport::{MAX_MESSAGE_BYTES, Service, SiteId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::attachment::AttachmentProgress;
 use crate::command::Command;
+use crate::continuity::{Continuity, StreamPosition, check_continuity};
 use crate::gossip::SiteReport;
 use crate::leader::Leader;
 use crate::log::{Item, read_segment};
 use crate::poll::Directive;
-use crate::{Store, StoreError, Vector};
+use crate::rows::ShardState;
+use crate::{Store, StoreError};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,6 +48,8 @@ pub(crate) struct Batch {
 pub(crate) enum PeerRequest {
     /// The reply is the receiver's position afterwards.
     Batch(Batch),
+    /// The reply is the receiver's position in the log of this origin.
+    Probe(SiteId),
     /// For the topology shard.
     Gossip { sender: SiteId, reports: Vec<SiteReport> },
 }
@@ -56,7 +60,7 @@ pub(crate) struct OriginLog {
     /// The log is complete and durable up to here. For the site's own log, this is the watermark.
     pub available: Cell<u64>,
     /// Like `available`, including the proposed batches.
-    accepted: Cell<u64>,
+    accepted: Cell<StreamPosition>,
     pub attachments: AttachmentProgress,
     /// Notified when `available` rises or the relay duties change.
     pub changed: Notify,
@@ -69,13 +73,19 @@ pub(crate) struct Streams {
     logs: Vec<OriginLog>,
     /// From the last poll.
     pub directive: RefCell<Directive>,
+    /// For each peer whose stream is not continuous, the site that has lost history.
+    pub restored_sites: RefCell<BTreeMap<SiteId, SiteId>>,
 }
 
 impl Streams {
-    pub fn new(store: &Store, received: &Vector) -> Self {
+    pub fn new(store: &Store, state: &ShardState) -> Self {
         let logs = store.router.layout.list_sites().map(|_| OriginLog::default()).collect();
-        let streams = Self { site: store.site, logs, directive: RefCell::default() };
-        received.iterate().for_each(|(origin, through)| streams.record_durable(origin, through));
+        let streams =
+            Self { site: store.site, logs, directive: RefCell::default(), restored_sites: RefCell::default() };
+        for (origin, through) in state.received.iterate() {
+            streams.get_log(origin).accepted.set(StreamPosition { through, last_item: state.last_items.get(origin) });
+            streams.record_durable(origin, through);
+        }
         streams
     }
 
@@ -85,7 +95,7 @@ impl Streams {
 
     pub fn record_durable(&self, origin: SiteId, through: u64) {
         let log = self.get_log(origin);
-        log.accepted.set(log.accepted.get().max(through));
+        log.accepted.update(|accepted| StreamPosition { through: accepted.through.max(through), ..accepted });
         if through > log.available.get() {
             log.available.set(through);
             log.changed.notify_waiters();
@@ -96,12 +106,18 @@ impl Streams {
         self.record_durable(self.site, watermark);
     }
 
+    /// How far the log of `origin` is available and not beyond the cut of a retirement.
+    pub fn get_usable(&self, origin: SiteId) -> u64 {
+        self.directive.borrow().retirements.limit(origin, self.get_log(origin).available.get())
+    }
+
     /// Whether this site has to send the log of `origin` to `peer`, which has not merged all of it.
     fn is_due(&self, origin: SiteId, peer: SiteId) -> bool {
         let directive = self.directive.borrow();
         let merged = directive.peer_merged.get(peer.to_index()).map_or(0, |merged| merged.get(origin));
         (origin == self.site || directive.relays.contains(&(origin, peer)))
-            && merged < self.get_log(origin).available.get()
+            && directive.retirements.get(peer).is_none()
+            && merged < self.get_usable(origin)
     }
 }
 
@@ -116,20 +132,53 @@ impl Store {
     }
 
     async fn send_log(self: Rc<Self>, leader: Rc<Leader>, origin: SiteId, peer: SiteId) {
+        // The first probe of the site's own log finds a restored site before it has written anything.
+        let mut is_probe_due = origin == self.site;
         loop {
-            while !leader.streams.is_due(origin, peer) {
+            while !is_probe_due && !leader.streams.is_due(origin, peer) {
                 leader.streams.get_log(origin).changed.notified().await;
             }
-            if self.send_batches(&leader, origin, peer).await.is_err() {
+            if self.send_batches(&leader, origin, peer).await.is_ok() {
+                is_probe_due = false;
+            } else {
+                is_probe_due &= leader.streams.directive.borrow().retirements.get(peer).is_none();
                 leader.runtime.sleep_with_jitter(RETRY_DELAY).await;
             }
         }
     }
 
+    /// Returns the position of `peer`, if the stream can continue there.
+    async fn probe_receiver(&self, leader: &Leader, origin: SiteId, peer: SiteId) -> Result<u64, StoreError> {
+        let get_last_trimmed = || self.get_replica(leader.shard).borrow().state.last_trimmed_items.get(origin);
+        let (last_trimmed, probe) = (get_last_trimmed(), PeerRequest::Probe(origin));
+        let position: StreamPosition =
+            self.router.call_leader(peer, leader.shard, Service::Stream, &probe, PROBE_TIMEOUT).await?;
+        if origin != self.site {
+            return if position.last_item < get_last_trimmed() {
+                Err(StoreError::Aborted)
+            } else {
+                Ok(position.through)
+            };
+        }
+        // A deposed leader lacks the newest items.
+        leader.confirm_leadership().await?;
+        let restored_site = match check_continuity(&leader.table, origin, get_last_trimmed(), position) {
+            Continuity::Intact => {
+                leader.streams.restored_sites.borrow_mut().remove(&peer);
+                return Ok(position.through);
+            }
+            // The receiver has advanced, and the log was trimmed, since it answered.
+            Continuity::ReceiverLostItems if position.last_item >= last_trimmed => return Err(StoreError::Aborted),
+            Continuity::ReceiverLostItems => peer,
+            Continuity::Forked => self.site,
+        };
+        leader.streams.restored_sites.borrow_mut().insert(peer, restored_site);
+        Err(StoreError::SiteRefused)
+    }
+
     /// Asks for the position of `peer` and sends from there, until the stream is idle or has a gap.
-    async fn send_batches(&self, leader: &Leader, origin: SiteId, peer: SiteId) -> Result<(), RouteError> {
-        let probe = PeerRequest::Batch(Batch { origin, after: 0, through: 0, items: Bytes::new() });
-        let mut sent: u64 = self.router.call_leader(peer, leader.shard, Service::Stream, &probe, PROBE_TIMEOUT).await?;
+    async fn send_batches(&self, leader: &Leader, origin: SiteId, peer: SiteId) -> Result<(), StoreError> {
+        let mut sent = self.probe_receiver(leader, origin, peer).await?;
         let (log, mut in_flight) = (leader.streams.get_log(origin), VecDeque::new());
         // The window opens with each acknowledgement, so that a slow link is not given more than it can carry in time.
         let mut window = 4;
@@ -148,7 +197,7 @@ impl Store {
                 }
             };
             if let Either::Left((position, _)) = select(reply, pin!(log.changed.notified())).await {
-                let position: u64 = position?;
+                let StreamPosition { through: position, .. } = position?;
                 if position < *through {
                     return Ok(());
                 }
@@ -179,15 +228,22 @@ impl Store {
         self: Rc<Self>,
         leader: Rc<Leader>,
         request: PeerRequest,
-    ) -> impl Future<Output = Result<u64, StoreError>> {
+    ) -> impl Future<Output = Result<StreamPosition, StoreError>> {
+        let is_probe = matches!(request, PeerRequest::Probe(_));
         let accepted = match request {
+            PeerRequest::Probe(origin) => {
+                self.accept_batch(&leader, Batch { origin, after: 0, through: 0, items: Bytes::new() })
+            }
             PeerRequest::Batch(batch) => self.accept_batch(&leader, batch),
             PeerRequest::Gossip { sender, reports } => {
-                self.receive_gossip(&leader, sender, reports).map(|()| (0, None))
+                self.receive_gossip(&leader, sender, reports).map(|()| Default::default())
             }
         };
         async move {
             let (position, command) = accepted?;
+            if is_probe {
+                leader.confirm_leadership().await?;
+            }
             if let Some(applied) = command {
                 applied.await.map_err(|_| StoreError::OutcomeUnknown)?;
                 self.consensus.wait_for_capacity().await;
@@ -200,30 +256,34 @@ impl Store {
         &self,
         leader: &Leader,
         Batch { origin, after, through, items }: Batch,
-    ) -> Result<(u64, Option<tokio::sync::oneshot::Receiver<()>>), StoreError> {
+    ) -> Result<(StreamPosition, Option<oneshot::Receiver<()>>), StoreError> {
         if !self.list_peer_sites().any(|peer| peer == origin) {
             return Err(StoreError::InvalidRequest);
         }
         let log = leader.streams.get_log(origin);
         let position = log.accepted.get();
-        if after > position || through <= position {
+        if after > position.through || through <= position.through {
             return Ok((position, None));
         }
-        let items = select_new_items(&items, position, through).ok_or(StoreError::InvalidRequest)?;
-        if items.is_empty() && log.available.get() == position {
+        let (items, last_item) =
+            select_new_items(&items, position.through, through).ok_or(StoreError::InvalidRequest)?;
+        let last_item = if items.is_empty() { position.last_item } else { last_item };
+        let applied = if items.is_empty() && log.available.get() == position.through {
             leader.streams.record_durable(origin, through);
-            return Ok((through, None));
-        }
-        let applied = leader.try_propose(Command::Receive { origin, through, items })?;
-        log.accepted.set(through);
-        Ok((through, Some(applied)))
+            None
+        } else {
+            Some(leader.try_propose(Command::Receive { origin, through, items })?)
+        };
+        log.accepted.set(StreamPosition { through, last_item });
+        Ok((log.accepted.get(), applied))
     }
 }
 
-/// Decompresses a batch and drops its items up to `position`. `None` if it is malformed.
-fn select_new_items(compressed: &[u8], position: u64, through: u64) -> Option<Bytes> {
+/// Decompresses a batch and drops its items up to `position`. Also returns the timestamp of its last item. `None` if
+/// the batch is malformed.
+fn select_new_items(compressed: &[u8], position: u64, through: u64) -> Option<(Bytes, u64)> {
     if compressed.is_empty() {
-        return Some(Bytes::new());
+        return Some((Bytes::new(), 0));
     }
     let size = usize::try_from(zstd::zstd_safe::get_frame_content_size(compressed).ok()??).ok()?;
     let all_items = Bytes::from(zstd::bulk::decompress(compressed, size.min(MAX_MESSAGE_BYTES)).ok()?);
@@ -235,5 +295,5 @@ fn select_new_items(compressed: &[u8], position: u64, through: u64) -> Option<By
             new_items = rest.clone();
         }
     }
-    Some(new_items)
+    Some((new_items, previous))
 }

@@ -45,6 +45,8 @@ pub enum Service {
     /// Chunk replication and shipping.
     ChunkPeer,
     NodeStatus,
+    /// Removal of a lost site.
+    Retirement,
 }
 
 impl Service {
@@ -58,6 +60,7 @@ impl Service {
     pub fn is_allowed_for(self, role: Role) -> bool {
         match self {
             Self::Namespace | Self::Chunk | Self::Progress => true,
+            Self::Retirement => role == Role::Administrator,
             Self::Snapshot | Self::NodeStatus => !matches!(role, Role::Client { .. }),
             Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {
                 matches!(role, Role::Node(_))

@@ -10,8 +10,8 @@ use pandofs_consensus::{Consensus, ConsensusOptions};
 use pandofs_engine::{Database, KeyRange, MemoryEngine};
 use pandofs_runtime::codec::decode;
 use pandofs_sim::{Process, SimulatedDisk, Simulation};
-use pandofs_store::{SiteSnapshot, SnapshotError, Store, StoreOptions};
-use pandofs_transport::{Layout, NodeId, ShardRouter, SiteId};
+use pandofs_store::{MAX_GENERATION_COUNT, SiteSnapshot, SnapshotError, Store, StoreOptions};
+use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId};
 
 use crate::application::{Counter, SHARD_COUNT, start_ledger};
 
@@ -19,9 +19,11 @@ pub struct Cluster {
     pub simulation: Simulation,
     pub layout: Rc<Layout>,
     pub administrator: Rc<ShardRouter>,
-    storage: BTreeMap<NodeId, (SimulatedDisk, Arc<MemoryEngine>)>,
-    processes: RefCell<BTreeMap<NodeId, Process>>,
+    storage: RefCell<BTreeMap<NodeId, Storage>>,
+    processes: RefCell<BTreeMap<NodeId, (Process, Rc<Store>)>>,
 }
+
+type Storage = (SimulatedDisk, Arc<MemoryEngine>);
 
 impl Cluster {
     pub fn start(simulation: &Simulation, node_count: u16) -> Rc<Self> {
@@ -30,18 +32,20 @@ impl Cluster {
         let cluster = Self {
             simulation: simulation.clone(),
             administrator: simulation.start_administrator().create_router(layout.clone()),
-            storage: nodes.map(|node| (node, (simulation.create_disk(), Arc::new(MemoryEngine::new())))).collect(),
+            storage: RefCell::new(
+                nodes.map(|node| (node, (simulation.create_disk(), Arc::new(MemoryEngine::new())))).collect(),
+            ),
             processes: RefCell::default(),
             layout,
         };
-        cluster.storage.keys().for_each(|&node| cluster.start_node(node));
+        cluster.storage.borrow().keys().for_each(|&node| cluster.start_node(node));
         Rc::new(cluster)
     }
 
     pub fn start_node(&self, node: NodeId) {
-        let (process, (disk, engine)) = (self.simulation.start_node(node), &self.storage[&node]);
+        let (process, (disk, engine)) = (self.simulation.start_node(node), self.storage.borrow()[&node].clone());
         let router = process.create_router(self.layout.clone());
-        let database = Database::new(router.runtime.clone(), engine.clone());
+        let database = Database::new(router.runtime.clone(), engine);
         let options = ConsensusOptions {
             segment_bytes: 64 << 10,
             checkpoint_dirty_bytes: 64 << 10,
@@ -54,16 +58,40 @@ impl Cluster {
             merge_interval: Duration::from_millis(50),
             ..StoreOptions::default()
         };
-        start_ledger(Store::new(router, node.site, &database, consensus, options));
-        self.processes.borrow_mut().insert(node, process);
+        let store = Store::new(router, node.site, &database, consensus, options);
+        start_ledger(store.clone());
+        self.processes.borrow_mut().insert(node, (process, store));
     }
 
     pub fn get_process(&self, node: NodeId) -> Process {
-        self.processes.borrow()[&node].clone()
+        self.processes.borrow()[&node].0.clone()
     }
 
     pub fn crash_node(&self, node: NodeId) {
-        self.get_process(node).kill_with_power_loss(&[&self.storage[&node].0]);
+        self.get_process(node).kill_with_power_loss(&[&self.storage.borrow()[&node].0]);
+    }
+
+    pub fn back_up_site(&self, site: SiteId) -> Vec<(NodeId, Storage)> {
+        let copy = |(disk, engine): &Storage| (disk.create_copy(), Arc::new(engine.create_copy()));
+        self.layout.list_nodes(site).map(|node| (node, copy(&self.storage.borrow()[&node]))).collect()
+    }
+
+    pub fn restore_nodes(&self, backup: Vec<(NodeId, Storage)>) {
+        for (node, storage) in backup {
+            self.crash_node(node);
+            self.storage.borrow_mut().insert(node, storage);
+            self.start_node(node);
+        }
+    }
+
+    /// The timestamp up to which the first data shard of `site` may collect after the longest grace period.
+    pub fn get_collectable(&self, site: SiteId) -> u64 {
+        let get_stable = |node| self.processes.borrow()[&node].1.get_stable_timestamps(ShardId(1));
+        self.layout
+            .list_nodes(site)
+            .map(|node| get_stable(node).get_unchanged_before(MAX_GENERATION_COUNT))
+            .max()
+            .unwrap()
     }
 
     /// The counters of one snapshot, and the number of the store's own rows in it.

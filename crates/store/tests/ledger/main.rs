@@ -2,6 +2,7 @@
 
 mod application;
 mod cluster;
+mod site_failures;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,7 @@ use futures_util::future::{join, join_all, join3};
 use pandofs_sim::{LinkConditions, Simulation};
 use pandofs_store::RequestId;
 use pandofs_store::progress::{SyncError, get_site_progress, wait_for_replication};
-use pandofs_transport::{NodeId, Service, ShardRouter, SiteId};
+use pandofs_transport::{NodeId, RouteError, Service, ShardRouter, SiteId};
 
 const SITES: [SiteId; 3] = [SiteId(0), SiteId(1), SiteId(2)];
 const CLIENT_COUNT: u8 = 9;
@@ -34,19 +35,17 @@ impl Client {
         Self { index, site, router, transfer_count: Cell::new(0) }
     }
 
-    async fn send_request(&self, counter: Counter, request: Request) -> i64 {
-        let reply = self.router.call_with_retries(
-            self.site,
-            counter.get_shard(),
-            Service::Namespace,
-            &request,
-            SECOND,
-            60 * SECOND,
-        );
-        reply.await.expect("the site recovers")
+    async fn send_request(&self, counter: Counter, request: Request) -> Result<i64, RouteError> {
+        self.router
+            .call_with_retries(self.site, counter.get_shard(), Service::Namespace, &request, SECOND, 60 * SECOND)
+            .await
     }
 
     async fn transfer_amount(&self) -> i64 {
+        self.try_transfer().await.expect("the site recovers")
+    }
+
+    async fn try_transfer(&self) -> Result<i64, RouteError> {
         let draw = |limit: u8| (self.router.runtime.generate_random() % u64::from(limit)) as u8;
         let (client, counter) = (self.index, Counter::Transfers(self.index));
         self.transfer_count.set(self.transfer_count.get() + 1);
@@ -62,7 +61,7 @@ impl Client {
     }
 
     async fn read_counter(&self, counter: Counter) -> i64 {
-        self.send_request(counter, Request::Read(counter)).await
+        self.send_request(counter, Request::Read(counter)).await.expect("the site recovers")
     }
 }
 

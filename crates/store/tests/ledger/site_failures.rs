@@ -1,0 +1,98 @@
+//! Sites that are cut off, lost, or restored from a backup.
+
+use pandofs_sim::Simulation;
+use pandofs_store::progress::{get_site_position, get_site_progress, wait_for_replication};
+use pandofs_store::retirement::{list_active_sites, retire_sites};
+use pandofs_transport::RouteError;
+
+use crate::application::Counter;
+use crate::cluster::Cluster;
+use crate::{Client, SECOND, SITES, check_snapshot};
+
+/// Returns a timestamp that precedes the transfer, but not the client's earlier ones.
+async fn transfer_after_timestamp(client: &Client) -> u64 {
+    let timestamp = client.router.clock.generate_timestamp();
+    client.transfer_amount().await;
+    timestamp
+}
+
+#[test]
+fn collection_waits_for_a_site_that_is_cut_off() {
+    Simulation::run(3, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        let client = Client::new(&cluster, 0);
+        client.transfer_amount().await;
+        simulation.partition_sites(&[&SITES[..2], &SITES[2..]]);
+        let timestamp = transfer_after_timestamp(&client).await;
+        simulation.sleep(60 * SECOND).await;
+        assert!(SITES.iter().all(|&site| cluster.get_collectable(site) < timestamp));
+        let position = get_site_position(&cluster.administrator, SITES[0], SECOND).await.unwrap();
+        assert_eq!(position.blocking_sites, [SITES[2]]);
+
+        simulation.heal_network();
+        simulation
+            .wait_until(30 * SECOND, || SITES.iter().all(|&site| cluster.get_collectable(site) > timestamp))
+            .await;
+    });
+}
+
+#[test]
+fn survivors_of_a_retired_site_agree_and_collect_again() {
+    for seed in 0..4 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3);
+            let ([first, second, lost], administrator) = (SITES, &cluster.administrator);
+            let clients = [0, 1, 2].map(|index| Client::new(&cluster, index));
+            for round in 0..40 {
+                match round {
+                    20 => simulation.cut_link(first, lost),
+                    30 => simulation.cut_link(second, lost),
+                    _ => {}
+                }
+                for client in &clients {
+                    client.transfer_amount().await;
+                }
+                simulation.sleep(SECOND / 20).await;
+            }
+            let seen_count = clients[1].read_counter(Counter::Transfers(2)).await;
+            retire_sites(administrator, &[lost], 10 * SECOND).await.unwrap();
+            let timestamp = transfer_after_timestamp(&clients[0]).await;
+            simulation.heal_network();
+
+            assert_eq!(list_active_sites(administrator, SECOND).await, [first, second]);
+            wait_for_replication(administrator, &[first, second], &[first, second], 30 * SECOND).await.unwrap();
+            simulation.wait_until(30 * SECOND, || cluster.get_collectable(second) > timestamp).await;
+            let (counters, store_row_count) = cluster.read_site(first).await.unwrap();
+            check_snapshot(first, &counters);
+            assert!((seen_count..=30).contains(&counters[&Counter::Transfers(2)]));
+            assert!(store_row_count < 60, "{store_row_count} rows remain");
+            assert_eq!(clients[1].read_counter(Counter::Transfers(2)).await, counters[&Counter::Transfers(2)]);
+            assert_eq!(get_site_progress(administrator, first, SECOND).await.lag.unwrap().len(), 1);
+            assert_eq!(clients[2].try_transfer().await, Err(RouteError::Rejected));
+        });
+    }
+}
+
+#[test]
+fn site_restored_from_a_backup_is_refused() {
+    Simulation::run(4, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        let (healthy, restored) = (Client::new(&cluster, 0), Client::new(&cluster, 2));
+        restored.transfer_amount().await;
+        let backup = cluster.back_up_site(SITES[2]);
+        restored.transfer_amount().await;
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 30 * SECOND).await.unwrap();
+
+        simulation.partition_sites(&[&SITES[..2], &SITES[2..]]);
+        cluster.restore_nodes(backup);
+        restored.transfer_amount().await;
+        simulation.heal_network();
+        simulation.sleep(20 * SECOND).await;
+        assert_eq!(healthy.read_counter(Counter::Transfers(2)).await, 2);
+        assert_eq!(restored.try_transfer().await, Err(RouteError::Rejected));
+        let position = get_site_position(&cluster.administrator, SITES[2], SECOND).await.unwrap();
+        assert_eq!(position.restored_sites, [SITES[2]]);
+        healthy.transfer_amount().await;
+        wait_for_replication(&cluster.administrator, &SITES[..2], &SITES[..2], 30 * SECOND).await.unwrap();
+    });
+}

@@ -91,13 +91,17 @@ impl DirectoryRecord {
         let top = self.placements.last().map(|placement| placement.timestamp);
         let base = top.map(|top| top.base).unwrap_or_default();
         let depth = top.and_then(|top| top.pin).map_or(0, |(depth, _)| depth);
-        PlacementTimestamp { base: Timestamp { time: base.time.max(horizon), ..base }, pin: Some((depth + 1, pinned_at)) }
+        PlacementTimestamp {
+            base: Timestamp { time: base.time.max(horizon), ..base },
+            pin: Some((depth + 1, pinned_at)),
+        }
     }
 
     /// The placement that `origin` must retract when it adds another. The bottom placement is never retracted.
     pub(crate) fn find_excess_placement(&self, origin: SiteId, horizon: u64) -> Option<PlacementTimestamp> {
         let timestamps = self.placements.iter().skip(1).map(|placement| placement.timestamp);
-        let mut unstable = timestamps.filter(|timestamp| timestamp.base.time > horizon && timestamp.get_author() == origin);
+        let mut unstable =
+            timestamps.filter(|timestamp| timestamp.base.time > horizon && timestamp.get_author() == origin);
         unstable.next().filter(|_| 1 + unstable.count() >= MAX_UNSTABLE_PLACEMENTS)
     }
 }

@@ -79,7 +79,8 @@ pub fn assign_names(mut claims: Vec<Claim>, site_names: &[String]) -> Vec<Entry>
     let (winners, losers): (Vec<_>, Vec<_>) =
         claims.into_iter().partition(|claim| claim.copy_of.is_none() && used_names.insert(claim.location.name.clone()));
     let create_entry = |name, claim: Claim| Entry { name, is_contested: claim_counts[&claim.location.name] > 1, claim };
-    let mut entries: Vec<_> = winners.into_iter().map(|claim| create_entry(claim.location.name.clone(), claim)).collect();
+    let mut entries: Vec<_> =
+        winners.into_iter().map(|claim| create_entry(claim.location.name.clone(), claim)).collect();
     for claim in losers {
         let site_name = site_names.get(claim.timestamp.origin.to_index()).map_or("unknown", String::as_str);
         let inode = claim.copy_of.unwrap_or(claim.inode);
@@ -101,8 +102,11 @@ pub fn update_entries<S: EntrySource>(
     claim_changes: &[ClaimChange],
     site_names: &[String],
 ) -> Result<Vec<EntryChange>, S::Error> {
-    let mut changes: Vec<_> = claim_changes.iter().map(|change| (change.get_claim().location.get_group(), change)).collect();
-    changes.sort_by_key(|(group, change)| (*group, &change.get_claim().location.name, matches!(change, ClaimChange::Add(_))));
+    let mut changes: Vec<_> =
+        claim_changes.iter().map(|change| (change.get_claim().location.get_group(), change)).collect();
+    changes.sort_by_key(|(group, change)| {
+        (*group, &change.get_claim().location.name, matches!(change, ClaimChange::Add(_)))
+    });
     let mut entry_changes = Vec::with_capacity(changes.len());
     for group_changes in changes.chunk_by(|left, right| left.0 == right.0) {
         let previous_length = entry_changes.len();
@@ -141,7 +145,8 @@ fn update_uncontested_names<S: EntrySource>(
                 _ => return Ok(false),
             };
         }
-        let after = holder.map(|claim| Entry { name: location.name.clone(), claim: claim.clone(), is_contested: false });
+        let after =
+            holder.map(|claim| Entry { name: location.name.clone(), claim: claim.clone(), is_contested: false });
         if before != after {
             entry_changes.push(EntryChange { location: location.clone(), before, after });
         }

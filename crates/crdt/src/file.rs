@@ -131,7 +131,13 @@ impl FileRecord {
         }
     }
 
-    fn materialize_placement(&mut self, placement: Timestamp, link_id: LinkId, location: &Location, target: &PinTarget) {
+    fn materialize_placement(
+        &mut self,
+        placement: Timestamp,
+        link_id: LinkId,
+        location: &Location,
+        target: &PinTarget,
+    ) {
         let is_first_pin = !matches!(target, PinTarget::Link) && !self.materialized.contains(&placement);
         if is_first_pin {
             insert_sorted(&mut self.materialized, placement, |timestamp| *timestamp);

@@ -44,11 +44,25 @@ pub enum Change {
 /// Fields named `observed` list the elements of an observed-remove set that the change removes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileChange {
-    Create { kind: FileKind, device_number: u64, ownership: Ownership, location: Location, content: Content },
+    Create {
+        kind: FileKind,
+        device_number: u64,
+        ownership: Ownership,
+        location: Location,
+        content: Content,
+    },
     /// A rename, or with no `observed` placements a new hard link.
-    Link { observed: Vec<Timestamp>, link_id: LinkId, location: Location },
+    Link {
+        observed: Vec<Timestamp>,
+        link_id: LinkId,
+        location: Location,
+    },
     /// Unlinking the last link releases the versions that `tombstone` observed.
-    Unlink { observed: Vec<Timestamp>, tombstone: Tombstone, is_last_link: bool },
+    Unlink {
+        observed: Vec<Timestamp>,
+        tombstone: Tombstone,
+        is_last_link: bool,
+    },
     Write {
         observed: Vec<Timestamp>,
         observed_unlinks: Vec<Timestamp>,
@@ -57,11 +71,21 @@ pub enum FileChange {
         copy_inode: Inode,
     },
     /// The mtime applies to `version` only, so it never overrides the mtime of a concurrent or later write.
-    SetAttributes { update: AttributeUpdate, version: Timestamp },
+    SetAttributes {
+        update: AttributeUpdate,
+        version: Timestamp,
+    },
     /// Removes the versions of a conflict copy that the same transaction pins.
-    DetachVersions { observed: Vec<Timestamp> },
+    DetachVersions {
+        observed: Vec<Timestamp>,
+    },
     /// Relabels `placement`, unless a concurrent rename or unlink removed it.
-    Pin { placement: Timestamp, link_id: LinkId, location: Location, target: PinTarget },
+    Pin {
+        placement: Timestamp,
+        link_id: LinkId,
+        location: Location,
+        target: PinTarget,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

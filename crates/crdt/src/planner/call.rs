@@ -3,8 +3,8 @@
 use pandofs_transport::SiteId;
 
 use crate::{
-    AttributeUpdate, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource, FileKind, FileRecord, FileTime,
-    Inode, Location, Operation, Ownership, StateChange, Timestamp, Topology,
+    AttributeUpdate, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource, FileKind, FileRecord,
+    FileTime, Inode, Location, Operation, Ownership, StateChange, Timestamp, Topology,
 };
 
 /// A local call. Locations are visible names, and a file's `inode` may be that of a conflict copy.
@@ -13,7 +13,11 @@ use crate::{
 /// kind, and that a removed or replaced directory is empty.
 #[derive(Clone, Debug)]
 pub enum Call {
-    MakeDirectory { location: Location, inode: Inode, ownership: Ownership },
+    MakeDirectory {
+        location: Location,
+        inode: Inode,
+        ownership: Ownership,
+    },
     CreateFile {
         location: Location,
         inode: Inode,
@@ -34,13 +38,27 @@ pub enum Call {
         /// Attributes to set in the same transaction, after the write.
         attributes: Option<AttributeUpdate>,
     },
-    SetFileAttributes { inode: Inode, update: AttributeUpdate },
-    SetDirectoryAttributes { inode: Inode, update: AttributeUpdate },
-    LinkFile { inode: Inode, target: Location },
+    SetFileAttributes {
+        inode: Inode,
+        update: AttributeUpdate,
+    },
+    SetDirectoryAttributes {
+        inode: Inode,
+        update: AttributeUpdate,
+    },
+    LinkFile {
+        inode: Inode,
+        target: Location,
+    },
     /// `unlink` or `rmdir`.
-    RemoveEntry { location: Location },
+    RemoveEntry {
+        location: Location,
+    },
     /// Replaces the entry at `target`, if any. The plan is empty if both names refer to one inode.
-    RenameEntry { source: Location, target: Location },
+    RenameEntry {
+        source: Location,
+        target: Location,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -118,6 +136,6 @@ pub enum PlanError<E> {
     #[error("the target is inside the directory to be moved")]
     MoveIntoDescendant,
     /// The stored entries disagree with the records.
-    #[error("the entries of inode {0} are inconsistent with its record")]
+    #[error("the entries and records of inode {0} are inconsistent")]
     Inconsistent(Inode),
 }

@@ -1,33 +1,183 @@
+//! The directory tree: the effective placement and the visibility of every directory.
+//!
+//! The topology is a pure function of the records set in it, whatever their order and batching. Restoring the previous
+//! records therefore rolls a batch back, and a directory whose parent is not loaded yet is just the top of a subtree.
+
+mod pop_log;
+mod update;
+
+use std::iter;
+use std::num::NonZeroU64;
+
+use pandofs_runtime::{HashMap, codec};
 use serde::{Deserialize, Serialize};
-use crate::*;
+
+use self::pop_log::PopLog;
+use self::update::Update;
+use crate::{
+    Claim, ClaimChange, DirectoryRecord, DirectoryState, FileKind, Inode, LinkId, Location, Placement, Timestamp,
+};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StateChange { pub inode: Inode, pub before: DirectoryState, pub after: DirectoryState }
+pub struct StateChange {
+    pub inode: Inode,
+    pub before: DirectoryState,
+    pub after: DirectoryState,
+}
+
+/// The effects of a batch of records, sorted by inode.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TopologyChanges { pub claims: Vec<ClaimChange>, pub states: Vec<StateChange>, pub involves_cycles: bool }
+pub struct TopologyChanges {
+    pub claims: Vec<ClaimChange>,
+    pub states: Vec<StateChange>,
+    /// The batch popped a cycle, or changed the placements of a member of a popped cycle.
+    pub involves_cycles: bool,
+}
+
 /// A user's move that cycle popping undid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UndoneMove { pub inode: Inode, pub timestamp: Timestamp, pub destination: Location }
-/// A pure function of the directory records set in it.
+pub struct UndoneMove {
+    pub inode: Inode,
+    pub timestamp: Timestamp,
+    pub destination: Location,
+}
+
+/// What walks and visibility need is decoded; the rest of the record stays encoded, which saves memory.
 #[derive(Default)]
-pub struct Topology {}
-#[allow(unused_variables)]
+struct Node {
+    /// Empty if the node exists only to count its visible children.
+    encoded_record: Box<[u8]>,
+    parent: Option<NonZeroU64>,
+    visible_child_count: u32,
+    has_token: bool,
+    has_files: bool,
+    /// Whether `parent` counts this node while it is visible. False for a changed node during an update.
+    is_attached: bool,
+}
+
+impl Node {
+    fn get_parent(&self) -> Option<Inode> {
+        self.parent.map(|parent| Inode(parent.get()))
+    }
+
+    fn has_record(&self) -> bool {
+        !self.encoded_record.is_empty()
+    }
+
+    fn is_visible(&self) -> bool {
+        self.has_token || self.has_files || self.visible_child_count > 0
+    }
+}
+
+#[derive(Default)]
+pub struct Topology {
+    nodes: HashMap<Inode, Node>,
+    /// The number of popped placements of each directory that has any.
+    pop_counts: HashMap<Inode, usize>,
+    pop_log: PopLog,
+}
+
 impl Topology {
-    /// Sets or removes one record without computing changes: for loading (in any order) and for committed rows.
-    pub fn set_record(&mut self, inode: Inode, record: Option<&DirectoryRecord>) { todo!() }
-    /// Sets a batch and returns its effects.
-    pub fn set_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges { todo!() }
-    /// The effects that `set_records` would have. Leaves the topology unchanged.
-    pub fn evaluate_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges { todo!() }
-    pub fn get_record(&self, inode: Inode) -> Option<DirectoryRecord> { todo!() }
-    pub fn get_state(&self, inode: Inode) -> DirectoryState { todo!() }
+    /// Sets or removes one record without computing the effects: for loading, in any order, and for committed rows.
+    pub fn set_record(&mut self, inode: Inode, record: Option<&DirectoryRecord>) {
+        Update::new(self, false).apply_records([(inode, record)]);
+    }
+
+    /// Sets a batch of records and returns its effects.
+    pub fn set_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges {
+        Update::new(self, true).apply_records(records.iter().map(|(inode, record)| (*inode, Some(record))))
+    }
+
+    /// The effects that [`set_records`](Self::set_records) would have. Leaves the topology unchanged.
+    pub fn evaluate_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges {
+        let previous: Vec<_> = records.iter().map(|(inode, _)| (*inode, self.get_record(*inode))).collect();
+        let changes = self.set_records(records);
+        Update::new(self, false).apply_records(previous.iter().map(|(inode, record)| (*inode, record.as_ref())));
+        changes
+    }
+
+    pub fn get_record(&self, inode: Inode) -> Option<DirectoryRecord> {
+        let node = self.nodes.get(&inode).filter(|node| node.has_record())?;
+        Some(codec::decode(&node.encoded_record).expect("the topology encoded this record"))
+    }
+
+    pub fn get_state(&self, inode: Inode) -> DirectoryState {
+        match self.nodes.get(&inode) {
+            _ if inode == Inode::ROOT => DirectoryState::Live,
+            Some(node) if node.has_token => DirectoryState::Live,
+            Some(node) if node.has_record() && node.is_visible() => DirectoryState::Revived,
+            _ => DirectoryState::Deleted,
+        }
+    }
+
     /// The claim of a visible directory other than the root.
-    pub fn get_claim(&self, inode: Inode) -> Option<Claim> { todo!() }
-    pub fn get_parent(&self, inode: Inode) -> Option<Inode> { todo!() }
+    pub fn get_claim(&self, inode: Inode) -> Option<Claim> {
+        let is_revived = match self.get_state(inode) {
+            DirectoryState::Deleted => return None,
+            state => state == DirectoryState::Revived,
+        };
+        let Placement { timestamp, location } = self.get_placement(inode)?;
+        let (link_id, kind) = (LinkId::Initial, FileKind::Directory);
+        Some(Claim { inode, link_id, kind, location, timestamp: timestamp.base, is_revived, copy_of: None })
+    }
+
+    /// The newest placement that survives cycle popping.
+    pub fn get_placement(&self, inode: Inode) -> Option<Placement> {
+        self.get_record(inode)?.placements.into_iter().nth_back(self.get_pop_count(inode))
+    }
+
+    pub fn get_parent(&self, inode: Inode) -> Option<Inode> {
+        self.nodes.get(&inode)?.get_parent()
+    }
+
     /// `inode` and its ancestors, without the root.
-    pub fn list_ancestors(&self, inode: Inode) -> impl Iterator<Item = Inode> { std::iter::empty() }
-    pub fn is_popped(&self, inode: Inode) -> bool { todo!() }
-    pub fn list_undone_moves(&self) -> Vec<UndoneMove> { todo!() }
-    pub fn get_directory_count(&self) -> usize { todo!() }
-    /// Drops from `record` the placements that can never be effective again. No site may add or retract a placement below `horizon`.
-    pub fn prune_placements(&self, inode: Inode, record: &mut DirectoryRecord, horizon: u64) { todo!() }
+    pub fn list_ancestors(&self, inode: Inode) -> impl Iterator<Item = Inode> {
+        iter::successors(Some(inode), |inode| self.get_parent(*inode)).take_while(|inode| *inode != Inode::ROOT)
+    }
+
+    /// Whether the newest placement of `inode` is popped.
+    pub fn is_popped(&self, inode: Inode) -> bool {
+        self.pop_counts.contains_key(&inode)
+    }
+
+    /// The newest popped move of each visible directory, sorted by inode. Popped pins are not moves.
+    pub fn list_undone_moves(&self) -> Vec<UndoneMove> {
+        let find_move = |(&inode, &pop_count): (&Inode, &usize)| {
+            let mut popped = self.get_record(inode)?.placements.into_iter().rev().take(pop_count);
+            let Placement { timestamp, location } = popped.find(|placement| placement.timestamp.pin.is_none())?;
+            Some(UndoneMove { inode, timestamp: timestamp.base, destination: location })
+        };
+        let visible = self.pop_counts.iter().filter(|(inode, _)| self.get_state(**inode) != DirectoryState::Deleted);
+        let mut moves: Vec<_> = visible.filter_map(find_move).collect();
+        moves.sort_unstable_by_key(|undone_move| undone_move.inode);
+        moves
+    }
+
+    /// Includes deleted directories, and while loading, the missing parents of visible ones.
+    pub fn get_directory_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Drops from `record` the placements of `inode` that can never be effective again. The tree does not change.
+    ///
+    /// This site must have merged every placement below `horizon`, and no site may add or retract one. Every later
+    /// resolution pops at most those of them that a resolution of only these placements pops. The current resolution
+    /// gives no such bound, because a late move can change it.
+    pub fn prune_placements(&self, inode: Inode, record: &mut DirectoryRecord, horizon: u64) {
+        let mut prefix = Self::default();
+        while let Some(top) = prefix.list_ancestors(inode).last()
+            && !prefix.nodes.get(&top).is_some_and(Node::has_record)
+            && let Some(mut ancestor) = self.get_record(top)
+        {
+            ancestor.placements.retain(|placement| placement.timestamp.base.time < horizon);
+            prefix.set_record(top, Some(&ancestor));
+        }
+        if let Some(effective) = prefix.get_placement(inode) {
+            record.placements.retain(|placement| placement.timestamp >= effective.timestamp);
+        }
+    }
+
+    fn get_pop_count(&self, inode: Inode) -> usize {
+        self.pop_counts.get(&inode).copied().unwrap_or(0)
+    }
 }

@@ -1,0 +1,115 @@
+//! A local transaction under construction: its operations, applied to private copies of the records that they change.
+
+use std::collections::BTreeMap;
+
+use pandofs_runtime::HashSet;
+
+use super::reader::{PlanResult, Reader};
+use super::{CallContext, FileUpdate, Plan, TopologyLock, View};
+use crate::{
+    Change, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, Stamp, StateChange, Timestamp, diff_claims,
+    update_entries,
+};
+
+/// The directories whose mtime an operation sets.
+pub(super) type TouchedParents = [Option<Inode>; 2];
+
+pub(super) const NO_PARENTS: TouchedParents = [None, None];
+
+pub(super) struct Draft<'a, 'v, V> {
+    pub reader: &'a mut Reader<'v, V>,
+    pub context: &'a CallContext<'a>,
+    /// The directories that the draft has given a placement.
+    pub placed: HashSet<Inode>,
+    operations: Vec<Operation>,
+    files: BTreeMap<Inode, FileRecord>,
+    directories: BTreeMap<Inode, DirectoryRecord>,
+}
+
+/// The visible effects of a draft.
+pub(super) struct Effects {
+    pub entries: Vec<EntryChange>,
+    states: Vec<StateChange>,
+}
+
+impl<'a, 'v, V: View> Draft<'a, 'v, V> {
+    pub fn new(reader: &'a mut Reader<'v, V>, context: &'a CallContext<'a>) -> Self {
+        let (files, directories) = (BTreeMap::new(), BTreeMap::new());
+        Self { reader, context, placed: HashSet::default(), operations: Vec::new(), files, directories }
+    }
+
+    /// The timestamp of the next operation.
+    pub fn get_next_timestamp(&self) -> Timestamp {
+        Timestamp { time: self.context.time, origin: self.context.origin, sequence: self.operations.len() as u32 }
+    }
+
+    /// The record of a file that the draft is about to change.
+    pub fn load_file(&mut self, inode: Inode) -> Result<&mut FileRecord, V::Error> {
+        if !self.files.contains_key(&inode) {
+            self.files.insert(inode, self.reader.read_file(inode)?.cloned().unwrap_or_default());
+        }
+        Ok(self.files.entry(inode).or_default())
+    }
+
+    /// The record of a directory that the draft is about to change.
+    pub fn load_directory(&mut self, inode: Inode) -> Result<&mut DirectoryRecord, V::Error> {
+        if !self.directories.contains_key(&inode) {
+            self.reader.view.lock_topology(TopologyLock::Write(inode))?;
+            let record = self.reader.read_topology(|topology| topology.get_record(inode))?;
+            self.directories.insert(inode, record.unwrap_or_default());
+        }
+        Ok(self.directories.entry(inode).or_default())
+    }
+
+    pub fn emit_operation(
+        &mut self,
+        inode: Inode,
+        touched_parents: TouchedParents,
+        change: Change,
+    ) -> PlanResult<(), V> {
+        let stamp = Stamp { timestamp: self.get_next_timestamp(), wall_time: self.context.wall_time };
+        match &change {
+            Change::File(change) => self.load_file(inode)?.apply_change(stamp, change),
+            Change::Directory(change) => self.load_directory(inode)?.apply_change(stamp.timestamp, change),
+            Change::DirectoryAttributes(_) => {}
+        }
+        self.operations.push(Operation { inode, stamp, touched_parents, change });
+        Ok(())
+    }
+
+    /// Derives the effects in the same way as a merge, and locks the directories that they reach.
+    pub fn evaluate_effects(&mut self) -> PlanResult<Effects, V> {
+        let (mut claims, mut states) = (Vec::new(), Vec::new());
+        if !self.directories.is_empty() {
+            let records: Vec<_> = self.directories.iter().map(|(inode, record)| (*inode, record.clone())).collect();
+            let changes = self.reader.view.access_topology(|topology| topology.evaluate_records(&records))?;
+            if changes.involves_cycles {
+                self.reader.view.lock_topology(TopologyLock::Cycles)?;
+            }
+            // A directory whose state changes also changes its claim.
+            for inode in changes.claims.iter().map(|change| change.get_claim().inode) {
+                if !self.directories.contains_key(&inode) {
+                    self.reader.view.lock_topology(TopologyLock::Write(inode))?;
+                }
+            }
+            (claims, states) = (changes.claims, changes.states);
+        }
+        for (&inode, record) in &self.files {
+            let before = self.reader.read_file(inode)?.map(|record| record.list_claims(inode));
+            diff_claims(before.unwrap_or_default(), record.list_claims(inode), &mut claims);
+        }
+        Ok(Effects { entries: update_entries(self.reader, &claims, self.context.site_names)?, states })
+    }
+
+    pub fn into_plan(self, Effects { entries, states }: Effects) -> Plan {
+        let create_update = |(inode, after)| FileUpdate { inode, before: self.reader.take_file(inode), after };
+        let files = self.files.into_iter().map(create_update).collect();
+        Plan {
+            operations: self.operations,
+            files,
+            directories: self.directories.into_iter().collect(),
+            entries,
+            states,
+        }
+    }
+}

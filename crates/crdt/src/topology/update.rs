@@ -1,0 +1,180 @@
+//! One incremental update of the topology, in three phases.
+//!
+//! 1. Store the records, and undo the pops that depend on changed placements.
+//! 2. Walk up from each directory whose parent changed. While the walk finds a cycle, pop its newest placement.
+//! 3. Count the changed directories in their new parents.
+//!
+//! The parent graph can have cycles until phase 2 ends. A directory is therefore *detached* from its parent's count
+//! before it changes, and visibility propagates only along attached edges, which always form a forest.
+
+use std::collections::BTreeMap;
+use std::iter;
+use std::num::NonZeroU64;
+
+use pandofs_runtime::codec;
+
+use super::pop_log::Member;
+use super::{StateChange, Topology, TopologyChanges};
+use crate::{Claim, ClaimChange, DirectoryRecord, DirectoryState, Inode, Placement};
+
+pub(super) struct Update<'a> {
+    topology: &'a mut Topology,
+    /// The state and claim that each affected directory had before the update, if the effects are requested.
+    snapshots: Option<BTreeMap<Inode, (DirectoryState, Option<Claim>)>>,
+    detached: Vec<Inode>,
+    /// Every cycle contains one of these directories.
+    reparented: Vec<Inode>,
+    involves_cycles: bool,
+}
+
+impl<'a> Update<'a> {
+    pub fn new(topology: &'a mut Topology, reports_effects: bool) -> Self {
+        let snapshots = reports_effects.then(BTreeMap::new);
+        Self { topology, snapshots, detached: Vec::new(), reparented: Vec::new(), involves_cycles: false }
+    }
+
+    pub fn apply_records<'r>(
+        mut self,
+        records: impl IntoIterator<Item = (Inode, Option<&'r DirectoryRecord>)>,
+    ) -> TopologyChanges {
+        for (inode, record) in records {
+            self.store_record(inode, record);
+        }
+        while let Some(start) = self.reparented.pop() {
+            while let Some(member) = self.find_cycle_member(start) {
+                self.pop_cycle(member);
+            }
+        }
+        while let Some(inode) = self.detached.pop() {
+            self.attach_node(inode);
+        }
+        self.collect_effects()
+    }
+
+    fn store_record(&mut self, inode: Inode, record: Option<&DirectoryRecord>) {
+        let placements = record.map_or(&[][..], |record| &record.placements);
+        self.detach_node(inode);
+        let is_cycle_member = self.topology.pop_log.has_member(inode);
+        if is_cycle_member && self.topology.get_record(inode).is_none_or(|previous| previous.placements != placements) {
+            for Member { inode, pop_count } in self.topology.pop_log.undo_pops(inode) {
+                self.set_pop_count(inode, pop_count.min(self.topology.get_pop_count(inode)));
+            }
+        }
+        let node = self.topology.nodes.entry(inode).or_default();
+        node.encoded_record = record.map(|record| Vec::from(codec::encode(record)).into()).unwrap_or_default();
+        node.has_token = record.is_some_and(|record| !record.tokens.is_empty());
+        node.has_files = record.is_some_and(|record| record.file_partitions != 0);
+        self.set_parent(inode, placements.iter().nth_back(self.topology.get_pop_count(inode)));
+    }
+
+    fn set_pop_count(&mut self, inode: Inode, pop_count: usize) {
+        self.involves_cycles = true;
+        self.detach_node(inode);
+        match pop_count {
+            0 => self.topology.pop_counts.remove(&inode),
+            _ => self.topology.pop_counts.insert(inode, pop_count),
+        };
+        self.set_parent(inode, self.topology.get_placement(inode).as_ref());
+    }
+
+    fn set_parent(&mut self, inode: Inode, placement: Option<&Placement>) {
+        let parent = placement.and_then(|placement| NonZeroU64::new(placement.location.parent.0));
+        let node = self.topology.nodes.entry(inode).or_default();
+        if node.parent != parent {
+            node.parent = parent;
+            self.reparented.push(inode);
+        }
+    }
+
+    /// A member of the cycle that the walk up from `start` enters, if any. Brent's algorithm needs no memory.
+    fn find_cycle_member(&self, start: Inode) -> Option<Inode> {
+        let mut checkpoint = start;
+        for (inode, step_count) in self.topology.list_ancestors(start).skip(1).zip(1u64..) {
+            if inode == checkpoint {
+                return Some(inode);
+            }
+            if step_count.is_power_of_two() {
+                checkpoint = inode;
+            }
+        }
+        None
+    }
+
+    /// A `mkdir` is older than every placement inside its directory, so a directory's last placement is never popped.
+    fn pop_cycle(&mut self, start: Inode) {
+        let topology = &*self.topology;
+        let others = topology.list_ancestors(start).skip(1).take_while(|inode| *inode != start);
+        let create_member = |inode| Member { inode, pop_count: topology.get_pop_count(inode) };
+        let members: Vec<_> = iter::once(start).chain(others).map(create_member).collect();
+        let get_age = |inode| (topology.get_placement(inode).map(|placement| placement.timestamp), inode);
+        let newest = *members.iter().max_by_key(|member| get_age(member.inode)).expect("a cycle has a member");
+        self.topology.pop_log.record_pop(newest, members);
+        self.set_pop_count(newest.inode, newest.pop_count + 1);
+    }
+
+    fn detach_node(&mut self, inode: Inode) {
+        self.take_snapshot(inode);
+        self.detached.push(inode);
+        if let Some(node) = self.topology.nodes.get_mut(&inode).filter(|node| node.is_attached) {
+            node.is_attached = false;
+            if let Some(parent) = node.get_parent().filter(|_| node.is_visible()) {
+                self.add_visible_children(parent, -1);
+            }
+        }
+    }
+
+    fn attach_node(&mut self, inode: Inode) {
+        if let Some(node) = self.topology.nodes.get_mut(&inode).filter(|node| !node.is_attached) {
+            node.is_attached = true;
+            if let Some(parent) = node.get_parent().filter(|_| node.is_visible()) {
+                self.add_visible_children(parent, 1);
+            }
+            self.remove_unused_node(inode);
+        }
+    }
+
+    /// Adds `delta`, 1 or -1, to the count of `inode`, and to the parent's count of each node whose visibility changes.
+    fn add_visible_children(&mut self, mut inode: Inode, delta: i32) {
+        while inode != Inode::ROOT {
+            let node = self.topology.nodes.entry(inode).or_default();
+            let count = node.visible_child_count.checked_add_signed(delta).expect("an attached child is counted");
+            if node.has_token || node.has_files || count.min(node.visible_child_count) > 0 {
+                node.visible_child_count = count;
+                return;
+            }
+            let parent = node.get_parent().filter(|_| node.is_attached);
+            self.take_snapshot(inode);
+            self.topology.nodes.entry(inode).or_default().visible_child_count = count;
+            self.remove_unused_node(inode);
+            let Some(parent) = parent else { return };
+            inode = parent;
+        }
+    }
+
+    fn remove_unused_node(&mut self, inode: Inode) {
+        if self.topology.nodes.get(&inode).is_some_and(|node| !node.has_record() && !node.is_visible()) {
+            self.topology.nodes.remove(&inode);
+        }
+    }
+
+    fn take_snapshot(&mut self, inode: Inode) {
+        if let Some(snapshots) = &mut self.snapshots {
+            snapshots.entry(inode).or_insert_with(|| (self.topology.get_state(inode), self.topology.get_claim(inode)));
+        }
+    }
+
+    fn collect_effects(self) -> TopologyChanges {
+        let mut changes = TopologyChanges { involves_cycles: self.involves_cycles, ..TopologyChanges::default() };
+        for (inode, (before, previous_claim)) in self.snapshots.into_iter().flatten() {
+            let (after, claim) = (self.topology.get_state(inode), self.topology.get_claim(inode));
+            if before != after {
+                changes.states.push(StateChange { inode, before, after });
+            }
+            if previous_claim != claim {
+                changes.claims.extend(previous_claim.map(ClaimChange::Remove));
+                changes.claims.extend(claim.map(ClaimChange::Add));
+            }
+        }
+        changes
+    }
+}

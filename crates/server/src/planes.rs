@@ -3,11 +3,13 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use pandofs_chunks::ChunkServer;
+use pandofs_chunks::{ChunkClient, ChunkOptions, ChunkServer};
 use pandofs_consensus::{Consensus, ConsensusOptions};
 use pandofs_engine::{Database, Engine};
+use pandofs_namespace::NamespaceOptions;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
+use pandofs_store::{Store, StoreOptions};
 use pandofs_transport::{Layout, NodeId, ShardRouter, SharedNetwork};
 
 use crate::ServerError;
@@ -26,14 +28,19 @@ pub struct PlaneResources {
 #[derive(Clone, Debug, Default)]
 pub struct NodeOptions {
     pub consensus: ConsensusOptions,
+    pub store: StoreOptions,
+    pub namespace: NamespaceOptions,
 }
 
 /// Recovers the shards of the node and serves them for as long as the runtime runs.
 pub fn start_metadata_plane(resources: PlaneResources, options: NodeOptions) -> Result<Rc<Consensus>, ServerError> {
     let PlaneResources { node, layout, runtime, network, disk, engine } = resources;
     let database = Database::new(runtime.clone(), engine);
-    let router = ShardRouter::new(runtime, network, layout);
+    let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());
     let consensus = Consensus::open(router.clone(), node, disk.clone(), database.clone(), options.consensus)?;
+    let store = Store::new(router.clone(), node.site, &database, consensus.clone(), options.store);
+    let chunks = ChunkClient::new(runtime, network, layout, node.site, ChunkOptions::default());
+    pandofs_namespace::start(&store, chunks, options.namespace);
     register_status_service(&router, consensus.clone(), disk);
     Ok(consensus)
 }

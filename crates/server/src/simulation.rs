@@ -10,12 +10,14 @@ use futures_util::future::join_all;
 use pandofs_consensus::ConsensusError;
 use pandofs_engine::MemoryEngine;
 use pandofs_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId};
 
 use crate::{NodeOptions, PlaneResources, ServerError, get_node_status, start_data_plane, start_metadata_plane};
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(100);
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(60);
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Everything of a node that outlives its process. Clones refer to the same storage.
 #[derive(Clone)]
@@ -142,6 +144,16 @@ impl SimulatedCluster {
         };
         let terms = join_all(self.layout.get_replicas(site, shard).map(get_term)).await;
         terms.into_iter().flatten().max().map(|(_, node)| node)
+    }
+
+    /// Returns when everything saved before the call, data included, is durable and visible at every site.
+    ///
+    /// # Panics
+    /// If that takes more than two minutes.
+    pub async fn wait_for_replication(&self) {
+        let sites = Vec::from_iter(self.layout.list_sites());
+        let result = wait_for_replication(&self.administrator, &sites, &sites, REPLICATION_TIMEOUT).await;
+        result.expect("replication completes");
     }
 
     /// # Panics

@@ -20,6 +20,8 @@ mod identifiers;
 mod names;
 mod operation;
 mod planner;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod topology;
 
 pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime, Ownership, Register, Stamp};

@@ -1,0 +1,9 @@
+//! Tests of the merge rules on in-memory sites, against a naive resolver.
+
+mod calls;
+mod histories;
+mod names;
+mod oracle;
+mod scenarios;
+mod site;
+mod topology;

@@ -1,0 +1,199 @@
+//! Resolves an unordered set of operations from scratch. It shares only data types with the crate, applies no
+//! operation, and never prunes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pandofs_crdt::*;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Item {
+    pub inode: Inode,
+    pub literal_location: Location,
+    pub timestamp: Timestamp,
+    /// `None` for a directory.
+    pub content: Option<Content>,
+    pub is_revived: bool,
+    pub copy_of: Option<Inode>,
+}
+
+pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMap<Location, Item> {
+    let mut files: BTreeMap<Inode, Vec<(Timestamp, &FileChange)>> = BTreeMap::new();
+    let mut directories: BTreeMap<Inode, Vec<(Timestamp, &DirectoryChange)>> = BTreeMap::new();
+    for Operation { inode, stamp, change, .. } in operations {
+        match change {
+            Change::File(change) => files.entry(*inode).or_default().push((stamp.timestamp, change)),
+            Change::Directory(change) => directories.entry(*inode).or_default().push((stamp.timestamp, change)),
+            Change::DirectoryAttributes(_) => {}
+        }
+    }
+    let mut items: Vec<Item> = files.into_iter().flat_map(|(inode, changes)| resolve_file(inode, changes)).collect();
+    let (mut stacks, mut live) = (BTreeMap::new(), BTreeSet::new());
+    for (&inode, changes) in &directories {
+        let is_retained =
+            |placement: &Placement| changes.iter().all(|(_, change)| change.retracted != Some(placement.timestamp));
+        stacks.insert(
+            inode,
+            changes.iter().filter_map(|(_, change)| change.placement.clone()).filter(is_retained).collect(),
+        );
+        let is_observed = |token| changes.iter().any(|(_, change)| change.observed_tokens.contains(token));
+        if changes.iter().any(|(token, change)| change.adds_token && !is_observed(token)) {
+            live.insert(inode);
+        }
+    }
+    let placements = resolve_placements(stacks);
+    let roots = items.iter().map(|item| item.literal_location.parent).chain(live.iter().copied());
+    for inode in list_visible_directories(&placements, roots.collect()) {
+        let Placement { timestamp, location } = placements[&inode].clone();
+        let is_revived = !live.contains(&inode);
+        items.push(Item {
+            inode,
+            literal_location: location,
+            timestamp: timestamp.base,
+            content: None,
+            is_revived,
+            copy_of: None,
+        });
+    }
+    name_items(items, site_names)
+}
+
+/// While any directory is on a cycle, pops the newest placement of that cycle.
+pub fn resolve_placements(mut stacks: BTreeMap<Inode, Vec<Placement>>) -> BTreeMap<Inode, Placement> {
+    stacks.values_mut().for_each(|stack| stack.sort_by_key(|placement| placement.timestamp));
+    loop {
+        let get_top = |inode: &Inode| stacks.get(inode).map(|stack| stack.last().expect("a mkdir was popped"));
+        let find_cycle = |start: &Inode| {
+            let parents = std::iter::successors(Some(*start), |inode| Some(get_top(inode)?.location.parent));
+            let path: Vec<_> = parents.skip(1).take(stacks.len()).collect();
+            path.contains(start).then_some(path)
+        };
+        let Some(cycle) = stacks.keys().find_map(find_cycle) else { break };
+        let newest = cycle.into_iter().max_by_key(|inode| (get_top(inode).unwrap().timestamp, *inode)).unwrap();
+        stacks.get_mut(&newest).unwrap().pop();
+    }
+    stacks.into_iter().map(|(inode, mut stack)| (inode, stack.pop().unwrap())).collect()
+}
+
+/// `pending` and all their ancestors, without the root.
+pub fn list_visible_directories(placements: &BTreeMap<Inode, Placement>, mut pending: Vec<Inode>) -> BTreeSet<Inode> {
+    let mut visible = BTreeSet::new();
+    while let Some(inode) = pending.pop() {
+        if inode != Inode::ROOT && visible.insert(inode) {
+            pending.push(placements[&inode].location.parent);
+        }
+    }
+    visible
+}
+
+struct AddedVersion<'a> {
+    content: &'a Content,
+    copy_inode: Option<Inode>,
+    observed_unlinks: &'a [Timestamp],
+}
+
+fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec<Item> {
+    changes.sort_by_key(|(timestamp, _)| *timestamp);
+    let (mut placements, mut versions, mut tombstones) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    let (mut removed_placements, mut removed_versions, mut released) = (Vec::new(), Vec::new(), Vec::new());
+    let create_first_version = |content| AddedVersion { content, copy_inode: None, observed_unlinks: &[] };
+    for (timestamp, change) in changes {
+        match change {
+            FileChange::Create { location, content, .. } => {
+                placements.insert(timestamp, (LinkId::Initial, location));
+                versions.insert(timestamp, create_first_version(content));
+            }
+            FileChange::Link { observed, link_id, location } => {
+                removed_placements.extend(observed);
+                placements.insert(timestamp, (*link_id, location));
+            }
+            FileChange::Unlink { observed, tombstone, is_last_link } => {
+                removed_placements.extend(observed);
+                released.extend(tombstone.observed_versions.iter().filter(|_| *is_last_link));
+                tombstones.insert(timestamp.origin, tombstone);
+            }
+            FileChange::Write { observed, observed_unlinks, content, copy_inode, .. } => {
+                removed_versions.extend(observed);
+                versions.insert(timestamp, AddedVersion { content, copy_inode: Some(*copy_inode), observed_unlinks });
+            }
+            FileChange::DetachVersions { observed } => removed_versions.extend(observed),
+            FileChange::Pin { placement, link_id, location, target } => {
+                placements.insert(*placement, (*link_id, location));
+                if let PinTarget::Copy(source) = target {
+                    versions.insert(source.version.timestamp, create_first_version(&source.version.content));
+                }
+            }
+            FileChange::SetAttributes { .. } => {}
+        }
+    }
+    placements.retain(|timestamp, _| !removed_placements.contains(&timestamp));
+    versions.retain(|timestamp, _| !removed_versions.contains(&timestamp));
+    let has_unreleased_version = versions.keys().any(|timestamp| !released.contains(&timestamp));
+    versions.retain(|timestamp, _| !has_unreleased_version || !released.contains(&timestamp));
+
+    let mut links: BTreeMap<_, _> =
+        placements.iter().map(|(timestamp, (id, location))| (*id, (*timestamp, *location))).collect();
+    let has_raced = |tombstone: &&Tombstone| {
+        let mut unobserved = versions.iter().filter(|(timestamp, _)| !tombstone.observed_versions.contains(timestamp));
+        unobserved.any(|(_, version)| !version.observed_unlinks.contains(&tombstone.removed_at))
+    };
+    let is_revived = links.is_empty() && has_unreleased_version && tombstones.values().any(has_raced);
+    if is_revived {
+        let link = &tombstones.values().max_by_key(|tombstone| tombstone.removed_at).unwrap().link;
+        links.insert(link.link_id, (link.timestamp, &link.location));
+    }
+    let create_item = |(timestamp, location): (Timestamp, &Location)| {
+        let content = Some(versions.values().last().expect("a file has no version").content.clone());
+        Item { inode, literal_location: location.clone(), timestamp, content, is_revived, copy_of: None }
+    };
+    let mut items: Vec<Item> = links.into_values().map(create_item).collect();
+    for (&timestamp, version) in versions.iter().rev() {
+        if !items.is_empty() && items.iter().all(|item| item.content.as_ref() != Some(version.content)) {
+            items.push(Item {
+                inode: version.copy_inode.expect("a first version lost"),
+                literal_location: items[0].literal_location.clone(),
+                timestamp,
+                content: Some(version.content.clone()),
+                is_revived: false,
+                copy_of: Some(inode),
+            });
+        }
+    }
+    items
+}
+
+/// Assigns names over whole directories, without name groups.
+fn name_items(mut items: Vec<Item>, site_names: &[String]) -> BTreeMap<Location, Item> {
+    items.sort_by_key(|item| {
+        let (time, sequence) = (item.timestamp.time as i64, i64::from(item.timestamp.sequence));
+        match item.content {
+            None => (i32::from(item.is_revived), time, item.timestamp.origin, sequence, item.inode),
+            Some(_) => (2 + i32::from(item.copy_of.is_some()), -time, item.timestamp.origin, -sequence, item.inode),
+        }
+    });
+    let (mut tree, mut losers) = (BTreeMap::new(), Vec::new());
+    for item in items {
+        if item.copy_of.is_some() || tree.contains_key(&item.literal_location) {
+            losers.push(item);
+        } else {
+            tree.insert(item.literal_location.clone(), item);
+        }
+    }
+    for item in losers {
+        let (mut number, mut id) = (item.copy_of.unwrap_or(item.inode).0, String::new());
+        while number > 0 {
+            id.insert(0, char::from_digit((number % 36) as u32, 36).unwrap());
+            number /= 36;
+        }
+        let create_location = |ordinal: u32| {
+            let ordinal = if ordinal == 1 { String::new() } else { format!("-{ordinal}") };
+            let suffix = format!(".conflict-{}-{id}{ordinal}", site_names[item.timestamp.origin.to_index()]);
+            let mut name = String::from_utf8(item.literal_location.name.to_vec()).unwrap();
+            while name.len() + suffix.len() > 255 {
+                name.pop();
+            }
+            Location::new(item.literal_location.parent, name + &suffix)
+        };
+        tree.insert((1..).map(create_location).find(|location| !tree.contains_key(location)).unwrap(), item);
+    }
+    tree
+}

@@ -1,0 +1,97 @@
+//! The topology on dense random placements, which form longer and more nested cycles than valid calls do.
+
+use std::collections::BTreeMap;
+
+use pandofs_crdt::*;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
+
+use crate::histories::get_seed_count;
+use crate::oracle::{list_visible_directories, resolve_placements};
+
+type Records = BTreeMap<Inode, DirectoryRecord>;
+
+fn add_placement(record: &mut DirectoryRecord, parent: u64, time: u64) {
+    let timestamp = PlacementTimestamp { base: Timestamp { time, ..Timestamp::default() }, pin: None };
+    record.placements.retain(|placement| placement.timestamp != timestamp);
+    let placement = Some(Placement { timestamp, location: Location::new(Inode(parent), time.to_string()) });
+    record.apply_change(timestamp.base, &DirectoryChange { placement, ..DirectoryChange::default() });
+}
+
+fn change_record(rng: &mut Pcg64, record: &mut DirectoryRecord, max_inode: u64) {
+    match rng.random_range(0..10) {
+        0..2 => record.tokens = vec![Timestamp::default(); rng.random_range(0..2)],
+        2 => record.file_partitions = u32::from(rng.random_bool(0.3)),
+        3..5 if record.placements.len() > 1 => {
+            drop(record.placements.remove(rng.random_range(1..record.placements.len())))
+        }
+        // Few distinct times, so that placements of different directories tie.
+        _ => add_placement(record, rng.random_range(1..=max_inode), rng.random_range(100..130)),
+    }
+}
+
+fn resolve_claims(records: &Records) -> BTreeMap<Inode, (Location, bool)> {
+    let placements =
+        resolve_placements(records.iter().map(|(inode, record)| (*inode, record.placements.clone())).collect());
+    let roots = records.iter().filter(|(_, record)| !record.tokens.is_empty() || record.file_partitions != 0);
+    let visible = list_visible_directories(&placements, roots.map(|(inode, _)| *inode).collect());
+    visible
+        .into_iter()
+        .map(|inode| (inode, (placements[&inode].location.clone(), records[&inode].tokens.is_empty())))
+        .collect()
+}
+
+fn list_claims(topology: &Topology, records: &Records) -> BTreeMap<Inode, (Location, bool)> {
+    let claims = records.keys().filter_map(|inode| topology.get_claim(*inode));
+    claims.map(|claim| (claim.inode, (claim.location, claim.is_revived))).collect()
+}
+
+fn check_topology(seed: u64) {
+    let mut rng = Pcg64::seed_from_u64(seed);
+    let max_inode = rng.random_range(3..14);
+    let (mut topology, mut records, mut claims) = (Topology::default(), Records::new(), BTreeMap::new());
+    for inode in 2..=max_inode {
+        let record = records.entry(Inode(inode)).or_default();
+        add_placement(record, rng.random_range(1..inode), inode);
+        topology.set_record(Inode(inode), Some(record));
+    }
+    for _ in 0..60 {
+        let mut batch = Records::new();
+        for _ in 0..rng.random_range(1..5) {
+            let inode = Inode(rng.random_range(2..=max_inode));
+            change_record(&mut rng, batch.entry(inode).or_insert_with(|| records[&inode].clone()), max_inode);
+        }
+        let batch = Vec::from_iter(batch);
+        let evaluated = topology.evaluate_records(&batch);
+        assert_eq!(list_claims(&topology, &records), claims, "seed {seed}: the rollback changed the tree");
+        assert_eq!(topology.set_records(&batch), evaluated, "seed {seed}");
+        records.extend(batch);
+        for change in evaluated.claims {
+            match change {
+                ClaimChange::Remove(claim) => {
+                    assert_eq!(claims.remove(&claim.inode), Some((claim.location, claim.is_revived)))
+                }
+                ClaimChange::Add(claim) => {
+                    assert_eq!(claims.insert(claim.inode, (claim.location, claim.is_revived)), None)
+                }
+            }
+        }
+        assert_eq!(claims, resolve_claims(&records), "seed {seed}");
+    }
+
+    let mut rows: Vec<_> = records.iter().collect();
+    rows.shuffle(&mut rng);
+    let mut loaded = Topology::default();
+    rows.iter().for_each(|(inode, record)| loaded.set_record(**inode, Some(record)));
+    assert_eq!(list_claims(&loaded, &records), claims, "seed {seed}: the tree depends on the load order");
+    assert_eq!(loaded.list_undone_moves(), topology.list_undone_moves(), "seed {seed}");
+    rows.shuffle(&mut rng);
+    rows.iter().for_each(|(inode, _)| topology.set_record(**inode, None));
+    assert_eq!((topology.get_directory_count(), topology.list_undone_moves()), (0, vec![]), "seed {seed}");
+}
+
+#[test]
+fn incremental_popping_matches_the_oracle() {
+    (0..get_seed_count(300)).for_each(check_topology);
+}

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_chunks::Manifest;
-use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, OpenFile};
+use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, OpenFile, Reply};
 
 use crate::connection::{CALL_TIMEOUT, PendingCall};
 use crate::error::expect_reply;
@@ -121,12 +121,24 @@ impl Client {
         if current.content.version == state.get_base_version() {
             return Ok(None);
         }
-        let is_read_only = state.writer_count.get() == 0 && !state.is_dirty();
-        if state.is_unlinked.get() || !(is_read_only || current.content.version.origin == self.get_site()) {
+        if state.is_unlinked.get() {
             return Ok(Some(current));
         }
-        state.rebase(current.attributes, current.content)?;
-        Ok(None)
+        let is_read_only = state.writer_count.get() == 0 && !state.is_dirty();
+        let successor = if is_read_only { Some(current.clone()) } else { self.fetch_successor(state).await? };
+        let Some(OpenFile { attributes, content, .. }) = successor else { return Ok(Some(current)) };
+        let is_current = content.version >= current.content.version;
+        state.rebase(attributes, content)?;
+        Ok((!is_current).then_some(current))
+    }
+
+    /// The version with which a writer of this site has replaced the base of `state`, if there is one.
+    async fn fetch_successor(&self, state: &FileState) -> Result<Option<OpenFile>, Error> {
+        let writer = self.with_credentials(state.writer.borrow().clone());
+        match writer.send_call(Call::CheckVersion { inode: state.get_inode(), base: state.get_base_version() }).await? {
+            Reply::Done => Ok(None),
+            reply => expect_reply!(reply, File).map(Some),
+        }
     }
 
     pub(crate) async fn fetch_file(&self, inode: Inode, mask: AccessMask, is_open: bool) -> Result<OpenFile, Error> {

@@ -1,7 +1,7 @@
 //! The state that the handles of one file share: a base version, and the edits made since.
 //!
-//! The base moves to a newer version if that was written at this site, or if no handle can write. Otherwise the state
-//! keeps extending its own line of versions, so that it never blends in the bytes of a concurrent version, and new
+//! The base moves to a newer version if a writer of this site has replaced it, or if no handle can write. Otherwise the
+//! state keeps extending its own line of versions, so that it never blends in the bytes of a concurrent version, and new
 //! handles get a separate state.
 
 use std::cell::{Cell, RefCell};

@@ -1,0 +1,83 @@
+//! A simulated cluster, and the steps that the tests share.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use pandofs_client::{Client, Credentials, File, Inode, OpenOptions, Rename};
+use pandofs_server::{NodeOptions, SimulatedCluster};
+use pandofs_sim::Simulation;
+use pandofs_transport::{Layout, SiteId};
+
+pub const AUSTIN: SiteId = SiteId(0);
+pub const MUNICH: SiteId = SiteId(1);
+const DATA_SHARD_COUNT: u16 = 4;
+
+pub struct Fixture {
+    pub cluster: Rc<SimulatedCluster>,
+}
+
+/// Runs `test` on two sites of three nodes.
+pub fn run_test(seed: u64, test: impl AsyncFnOnce(Fixture)) {
+    Simulation::run(seed, async |simulation| {
+        let layout = Layout::create_uniform(&["austin", "munich"], 3, DATA_SHARD_COUNT);
+        test(Fixture { cluster: SimulatedCluster::start(simulation, layout, NodeOptions::default()).await }).await;
+    });
+}
+
+impl Fixture {
+    pub fn create_client(&self, site: SiteId) -> Client {
+        Client::new(self.cluster.create_client_router(site, true), site, Credentials::ROOT)
+    }
+
+    /// Waits for replication, and returns the names and contents in the directory at `path`, which both sites share.
+    pub async fn read_converged_files(&self, path: &str) -> Vec<(String, Bytes)> {
+        self.cluster.wait_for_replication().await;
+        let files = read_files(&self.create_client(AUSTIN), path).await;
+        assert_eq!(files, read_files(&self.create_client(MUNICH), path).await);
+        files
+    }
+}
+
+async fn read_files(client: &Client, path: &str) -> Vec<(String, Bytes)> {
+    let mut files = Vec::new();
+    for name in list_names(client, client.resolve_path(path.as_bytes()).await.unwrap()).await {
+        let content = client.read_file(format!("{path}/{name}").as_bytes()).await.unwrap();
+        files.push((name, content));
+    }
+    files
+}
+
+/// In ascending order.
+pub async fn list_names(client: &Client, directory: Inode) -> Vec<String> {
+    let entries = client.list_directory(directory).await.unwrap();
+    let mut names: Vec<_> = entries.iter().map(|entry| String::from_utf8(entry.name.to_vec()).unwrap()).collect();
+    names.sort();
+    names
+}
+
+pub async fn open_path(client: &Client, path: &str, options: OpenOptions) -> File {
+    client.open_file(client.resolve_path(path.as_bytes()).await.unwrap(), options).await.unwrap()
+}
+
+pub async fn read_whole_file(file: &File) -> Bytes {
+    file.read_at(0, file.get_size() as usize + 1).await.unwrap()
+}
+
+pub async fn rename_path(client: &Client, source: &str, target: &str) {
+    let (source_parent, source_name) = client.resolve_parent(source.as_bytes()).await.unwrap();
+    let (target_parent, target_name) = client.resolve_parent(target.as_bytes()).await.unwrap();
+    let rename = Rename {
+        source_parent,
+        source_name: Bytes::copy_from_slice(source_name),
+        target_parent,
+        target_name: Bytes::copy_from_slice(target_name),
+        no_replace: false,
+        is_directory_hint: false,
+    };
+    client.rename_entry(rename).await.unwrap();
+}
+
+/// Bytes in which no two nearby blocks are equal.
+pub fn generate_content(length: usize) -> Vec<u8> {
+    (0..length as u64).map(|index| (index.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as u8).collect()
+}

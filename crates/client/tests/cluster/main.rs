@@ -1,0 +1,7 @@
+//! The client against simulated clusters that run the production node code.
+
+mod faults;
+mod fixture;
+mod namespace;
+mod open_files;
+mod remote_changes;

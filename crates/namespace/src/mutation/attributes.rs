@@ -1,6 +1,9 @@
 //! `chmod`, `chown`, `utimensat` and changes of extended attributes.
 
-use pandofs_crdt::{AttributeUpdate, Attributes as StoredAttributes, Call, FileKind, Inode, Plan};
+use pandofs_crdt::{
+    AttributeUpdate, Attributes as StoredAttributes, Call, Change, FileChange, FileKind, FileUpdate, Inode, Operation,
+    Plan, Stamp, Timestamp,
+};
 use pandofs_protocol::{Attributes, Error, is_directory_inode};
 
 use super::{CallResult, Mutation};
@@ -17,7 +20,11 @@ impl Mutation<'_, '_> {
         if !is_directory_inode(inode) {
             let file = self.lock_file(inode)?;
             let update = authorize(file.record.kind, &file.record.attributes)?;
-            let plan = self.execute_call(&Call::SetFileAttributes { inode, update })?;
+            let plan = match file.record.is_deleted() {
+                true => self.plan_deleted_file_update(file, update),
+                false => self.create_plan(&Call::SetFileAttributes { inode, update })?,
+            };
+            self.apply_plan(&plan)?;
             return Ok(take_file(plan, inode).get_attributes());
         }
         // With all partitions locked, the update is newer than every mtime that they hold.
@@ -30,6 +37,26 @@ impl Mutation<'_, '_> {
         list_own_deltas(&plan, inode).for_each(|delta| header.apply_delta(&delta));
         Ok(header.to_attributes(inode))
     }
+
+    /// An open handle can change the attributes of a deleted file. That changes no name, so it needs no planner. It is
+    /// replicated, because a concurrent write can still revive the file.
+    fn plan_deleted_file_update(&self, File { inode, record, .. }: File, update: AttributeUpdate) -> Plan {
+        let timestamp =
+            Timestamp { time: self.transaction.get_timestamp(), origin: self.service.store.site, sequence: 0 };
+        let files = vec![FileUpdate { inode, before: Some(record.clone()), after: record }];
+        let mut plan = Plan { files, ..Plan::default() };
+        append_file_update(&mut plan, inode, Stamp { timestamp, wall_time: self.now }, update);
+        plan
+    }
+}
+
+/// Adds to `plan`, which includes the record of `inode`, an operation that sets its attributes.
+pub(super) fn append_file_update(plan: &mut Plan, inode: Inode, stamp: Stamp, update: AttributeUpdate) {
+    let record = &mut plan.files.iter_mut().find(|each| each.inode == inode).expect("the plan has the record").after;
+    let version = record.get_head_version().expect("a stored record has a version").timestamp;
+    let change = FileChange::SetAttributes { update, version };
+    record.apply_change(stamp, &change);
+    plan.operations.push(Operation { inode, stamp, touched_parents: [None; 2], change: Change::File(change) });
 }
 
 /// The file `inode` as `plan` leaves it.

@@ -2,17 +2,14 @@
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{
-    AttributeUpdate, Call, Change, Content, FileChange, FileKind, FileRecord, FileTime, Inode, Location, Operation,
-    Plan,
-};
+use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, FileRecord, FileTime, Inode, Location, Plan};
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
     AccessMask, Commit, CommitOutcome, Create, Error, NameHash, NewFile, OpenFile, TimeUpdate, is_directory_inode,
 };
 use pandofs_transport::SiteId;
 
-use super::attributes::take_file;
+use super::attributes::{append_file_update, take_file};
 use super::{CallResult, Mutation};
 use crate::file::get_content;
 use crate::permissions::resolve_time;
@@ -110,12 +107,7 @@ fn append_mtime(plan: &mut Plan, inode: Inode, mtime: FileTime) {
     let stamps = plan.operations.iter().map(|operation| operation.stamp);
     let mut stamp = stamps.max_by_key(|stamp| stamp.timestamp).expect("a creation has an operation");
     stamp.timestamp.sequence += 1;
-    let record =
-        &mut plan.files.iter_mut().find(|update| update.inode == inode).expect("the plan creates the file").after;
-    let update = AttributeUpdate { mtime: Some(mtime), ..AttributeUpdate::default() };
-    let change = FileChange::SetAttributes { update, version: record.versions[0].timestamp };
-    record.apply_change(stamp, &change);
-    plan.operations.push(Operation { inode, stamp, touched_parents: [None; 2], change: Change::File(change) });
+    append_file_update(plan, inode, stamp, AttributeUpdate { mtime: Some(mtime), ..AttributeUpdate::default() });
 }
 
 /// The unlink is local if this site removed the file's last link, even if another site removed it too.

@@ -109,13 +109,9 @@ pub(crate) struct HeaderDelta {
 }
 
 impl HeaderDelta {
-    /// What `operation` changes in the home header of its own inode. A move changes the ctime.
+    /// What `operation` changes in the home header of its own inode.
     pub fn from_operation(operation: &Operation) -> Option<Self> {
-        let update = match &operation.change {
-            Change::DirectoryAttributes(update) => update,
-            Change::Directory(change) if change.placement.as_ref()?.timestamp.pin.is_none() => &Default::default(),
-            _ => return None,
-        };
+        let Change::DirectoryAttributes(update) = &operation.change else { return None };
         let mut attributes = Box::<DirectoryAttributes>::default();
         attributes.apply_update(operation.stamp, update);
         Some(Self { attributes: Some(attributes), ..Self::default() })

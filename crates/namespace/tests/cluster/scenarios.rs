@@ -1,0 +1,84 @@
+//! The races of `tests/scenarios.txt`.
+
+use pandofs_crdt::testing::{Command, SITE_NAMES, Scenario, load_scenarios, mask_suffix_ids};
+use pandofs_protocol::{CommitOutcome, Inode};
+use pandofs_sim::Simulation;
+
+use crate::session::Session;
+use crate::tree::{Node, Tree, read_common_tree, read_tree};
+use crate::{isolate_sites, merge_sites, start_cluster};
+
+fn find_node<'a>(tree: &'a Tree, path: &str) -> Option<&'a Node> {
+    tree.iter().find(|(other, _)| mask_suffix_ids(other) == path).map(|(_, node)| node)
+}
+
+/// The parent and the unmasked name.
+fn locate_path<'a>(tree: &'a Tree, path: &'a str) -> (Inode, &'a str) {
+    let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
+    (find_node(tree, parent).unwrap().attributes.inode, find_node(tree, path).map_or(name, |node| &node.name))
+}
+
+async fn run_command(session: &Session, command: &Command) {
+    let tree = read_tree(session).await;
+    let get_node = |path| find_node(&tree, path).unwrap();
+    let result = match command {
+        Command::MakeDirectory { path } => {
+            let (parent, name) = locate_path(&tree, path);
+            session.make_directory(parent, name).await.map(drop)
+        }
+        Command::Create { path, content } => {
+            let (parent, name) = locate_path(&tree, path);
+            session.create_file(parent, name, content).await.map(drop)
+        }
+        Command::Write { path, content } => {
+            let outcome = session.write_file(get_node(path).attributes.inode, content).await;
+            outcome.map(|outcome| assert!(matches!(outcome, CommitOutcome::Committed(_))))
+        }
+        Command::Remove { path } => {
+            let node = get_node(path);
+            session.remove(node.parent, &node.name, node.content.is_none()).await
+        }
+        Command::Rename { source, target } => {
+            session.rename(locate_path(&tree, source), locate_path(&tree, target)).await
+        }
+        Command::Link { source, target } => {
+            let (parent, name) = locate_path(&tree, target);
+            session.link(get_node(source).attributes.inode, parent, name).await.map(drop)
+        }
+    };
+    assert_eq!(result, Ok(()), "{command:?}");
+}
+
+async fn run_scenario(simulation: &Simulation, scenario: &Scenario, split_threshold: u64) {
+    let cluster = start_cluster(simulation, SITE_NAMES.len(), split_threshold).await;
+    for phase in &scenario.phases {
+        isolate_sites(simulation);
+        for step in phase {
+            run_command(&Session::open(&cluster, step.site_index as u16), &step.command).await;
+        }
+        merge_sites(&cluster).await;
+    }
+    let format_node = |(path, node): (&String, &Node)| match &node.content {
+        Some(content) => format!("{}={content}", mask_suffix_ids(path)),
+        None => format!("{}/", mask_suffix_ids(path)),
+    };
+    let mut actual = Vec::from_iter(read_common_tree(&cluster).await.iter().skip(1).map(format_node));
+    actual.sort();
+    assert_eq!(actual, scenario.expected, "{}", scenario.title);
+}
+
+fn run_scenarios(split_threshold: u64) {
+    for (seed, scenario) in (0..).zip(load_scenarios()) {
+        Simulation::run(seed, async |simulation| run_scenario(simulation, &scenario, split_threshold).await);
+    }
+}
+
+#[test]
+fn scenarios_give_their_expected_trees() {
+    run_scenarios(4000);
+}
+
+#[test]
+fn scenarios_give_their_expected_trees_when_every_directory_splits() {
+    run_scenarios(0);
+}

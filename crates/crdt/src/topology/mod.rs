@@ -3,15 +3,16 @@
 //! The topology is a pure function of the records set in it, whatever their order and batching. Restoring the previous
 //! records therefore rolls a batch back, and a directory whose parent is not loaded yet is just the top of a subtree.
 
+mod nodes;
 mod pop_log;
 mod update;
 
 use std::iter;
-use std::num::NonZeroU64;
 
 use pandofs_runtime::{HashMap, codec};
 use serde::{Deserialize, Serialize};
 
+use self::nodes::{Node, NodeMap};
 use self::pop_log::PopLog;
 use self::update::Update;
 use crate::{
@@ -42,36 +43,9 @@ pub struct UndoneMove {
     pub destination: Location,
 }
 
-/// What walks and visibility need is decoded; the rest of the record stays encoded, which saves memory.
-#[derive(Default)]
-struct Node {
-    /// Empty if the node exists only to count its visible children.
-    encoded_record: Box<[u8]>,
-    parent: Option<NonZeroU64>,
-    visible_child_count: u32,
-    has_token: bool,
-    has_files: bool,
-    /// Whether `parent` counts this node while it is visible. False for a changed node during an update.
-    is_attached: bool,
-}
-
-impl Node {
-    fn get_parent(&self) -> Option<Inode> {
-        self.parent.map(|parent| Inode(parent.get()))
-    }
-
-    fn has_record(&self) -> bool {
-        !self.encoded_record.is_empty()
-    }
-
-    fn is_visible(&self) -> bool {
-        self.has_token || self.has_files || self.visible_child_count > 0
-    }
-}
-
 #[derive(Default)]
 pub struct Topology {
-    nodes: HashMap<Inode, Node>,
+    nodes: NodeMap,
     /// The number of popped placements of each directory that has any.
     pop_counts: HashMap<Inode, usize>,
     pop_log: PopLog,
@@ -97,12 +71,12 @@ impl Topology {
     }
 
     pub fn get_record(&self, inode: Inode) -> Option<DirectoryRecord> {
-        let node = self.nodes.get(&inode).filter(|node| node.has_record())?;
+        let node = self.nodes.get(inode).filter(|node| node.has_record())?;
         Some(codec::decode(&node.encoded_record).expect("the topology encoded this record"))
     }
 
     pub fn get_state(&self, inode: Inode) -> DirectoryState {
-        match self.nodes.get(&inode) {
+        match self.nodes.get(inode) {
             _ if inode == Inode::ROOT => DirectoryState::Live,
             Some(node) if node.has_token => DirectoryState::Live,
             Some(node) if node.has_record() && node.is_visible() => DirectoryState::Revived,
@@ -127,7 +101,7 @@ impl Topology {
     }
 
     pub fn get_parent(&self, inode: Inode) -> Option<Inode> {
-        self.nodes.get(&inode)?.get_parent()
+        self.nodes.get(inode)?.get_parent()
     }
 
     /// `inode` and its ancestors, without the root.
@@ -155,7 +129,7 @@ impl Topology {
 
     /// Includes deleted directories, and while loading, the missing parents of visible ones.
     pub fn get_directory_count(&self) -> usize {
-        self.nodes.len()
+        self.nodes.get_node_count()
     }
 
     /// Drops from `record` the placements of `inode` that can never be effective again. The tree does not change.
@@ -166,7 +140,7 @@ impl Topology {
     pub fn prune_placements(&self, inode: Inode, record: &mut DirectoryRecord, horizon: u64) {
         let mut prefix = Self::default();
         while let Some(top) = prefix.list_ancestors(inode).last()
-            && !prefix.nodes.get(&top).is_some_and(Node::has_record)
+            && !prefix.nodes.get(top).is_some_and(Node::has_record)
             && let Some(mut ancestor) = self.get_record(top)
         {
             ancestor.placements.retain(|placement| placement.timestamp.base.time < horizon);

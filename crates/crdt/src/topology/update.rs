@@ -60,7 +60,7 @@ impl<'a> Update<'a> {
                 self.set_pop_count(inode, pop_count.min(self.topology.get_pop_count(inode)));
             }
         }
-        let node = self.topology.nodes.entry(inode).or_default();
+        let node = self.topology.nodes.get_or_insert(inode);
         node.encoded_record = record.map(|record| Vec::from(codec::encode(record)).into()).unwrap_or_default();
         node.has_token = record.is_some_and(|record| !record.tokens.is_empty());
         node.has_files = record.is_some_and(|record| record.file_partitions != 0);
@@ -79,7 +79,7 @@ impl<'a> Update<'a> {
 
     fn set_parent(&mut self, inode: Inode, placement: Option<&Placement>) {
         let parent = placement.and_then(|placement| NonZeroU64::new(placement.location.parent.0));
-        let node = self.topology.nodes.entry(inode).or_default();
+        let node = self.topology.nodes.get_or_insert(inode);
         if node.parent != parent {
             node.parent = parent;
             self.reparented.push(inode);
@@ -115,7 +115,7 @@ impl<'a> Update<'a> {
     fn detach_node(&mut self, inode: Inode) {
         self.take_snapshot(inode);
         self.detached.push(inode);
-        if let Some(node) = self.topology.nodes.get_mut(&inode).filter(|node| node.is_attached) {
+        if let Some(node) = self.topology.nodes.get_mut(inode).filter(|node| node.is_attached) {
             node.is_attached = false;
             if let Some(parent) = node.get_parent().filter(|_| node.is_visible()) {
                 self.add_visible_children(parent, -1);
@@ -124,19 +124,19 @@ impl<'a> Update<'a> {
     }
 
     fn attach_node(&mut self, inode: Inode) {
-        if let Some(node) = self.topology.nodes.get_mut(&inode).filter(|node| !node.is_attached) {
+        if let Some(node) = self.topology.nodes.get_mut(inode).filter(|node| !node.is_attached) {
             node.is_attached = true;
             if let Some(parent) = node.get_parent().filter(|_| node.is_visible()) {
                 self.add_visible_children(parent, 1);
             }
-            self.remove_unused_node(inode);
+            self.topology.nodes.remove_if_unused(inode);
         }
     }
 
     /// Adds `delta`, 1 or -1, to the count of `inode`, and to the parent's count of each node whose visibility changes.
     fn add_visible_children(&mut self, mut inode: Inode, delta: i32) {
         while inode != Inode::ROOT {
-            let node = self.topology.nodes.entry(inode).or_default();
+            let node = self.topology.nodes.get_or_insert(inode);
             let count = node.visible_child_count.checked_add_signed(delta).expect("an attached child is counted");
             if node.has_token || node.has_files || count.min(node.visible_child_count) > 0 {
                 node.visible_child_count = count;
@@ -144,16 +144,10 @@ impl<'a> Update<'a> {
             }
             let parent = node.get_parent().filter(|_| node.is_attached);
             self.take_snapshot(inode);
-            self.topology.nodes.entry(inode).or_default().visible_child_count = count;
-            self.remove_unused_node(inode);
+            self.topology.nodes.get_or_insert(inode).visible_child_count = count;
+            self.topology.nodes.remove_if_unused(inode);
             let Some(parent) = parent else { return };
             inode = parent;
-        }
-    }
-
-    fn remove_unused_node(&mut self, inode: Inode) {
-        if self.topology.nodes.get(&inode).is_some_and(|node| !node.has_record() && !node.is_visible()) {
-            self.topology.nodes.remove(&inode);
         }
     }
 

@@ -3,7 +3,7 @@
 use pandofs_crdt::*;
 
 use crate::scenarios::{describe_tree, find_entry, get_inode, resolve_path, run_script};
-use crate::site::{Access, OWNERSHIP, Site, synchronize_sites};
+use crate::site::{Access, OWNERSHIP, Site, deliver_batch, synchronize_sites};
 
 fn build_rename(site: &Site, source: &str, target: &str) -> Call {
     Call::RenameEntry { source: resolve_path(site, source), target: resolve_path(site, target) }
@@ -161,4 +161,21 @@ fn pin_of_a_conflict_copy_loses_to_its_chmod() {
     assert!(
         sites.iter().all(|site| site.files[&get_inode(site, "f.conflict-p")].attributes.ownership.value.mode == 0o600)
     );
+}
+
+#[test]
+fn concurrent_pins_of_conflict_copies_leave_their_file_a_version() {
+    let mut sites = run_script(&["p: create f zero"]);
+    for (site, text) in sites.iter_mut().zip(["same", "other", "same"]) {
+        run_write(site, "f", None, text);
+    }
+    deliver_batch(&mut sites, 1, &[2], usize::MAX);
+    run_remove(&mut sites[2], "f");
+    deliver_batch(&mut sites, 0, &[1, 2], usize::MAX);
+    assert_eq!(describe_tree(&sites[0]), ["f.conflict-p=same", "f=other"]);
+    assert_eq!(describe_tree(&sites[1]), ["f.conflict-q=other", "f=same"]);
+    run_remove(&mut sites[0], "f.conflict-p");
+    run_remove(&mut sites[1], "f.conflict-q");
+    synchronize_sites(&mut sites);
+    assert!(sites.iter().all(|site| describe_tree(site) == ["f=same"]));
 }

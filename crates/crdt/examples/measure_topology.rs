@@ -1,0 +1,104 @@
+//! Measures the topology's memory per directory and its cost per move. See `journal/move-rule.md`.
+//!
+//! Usage: `cargo run --release -p pandofs-crdt --example measure_topology [DIRECTORY_COUNT]`
+
+use std::time::{Duration, Instant};
+
+use pandofs_crdt::{
+    DirectoryChange, DirectoryRecord, Inode, Location, Placement, PlacementTimestamp, Timestamp, Topology,
+};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
+
+const MOVE_COUNT: u32 = 200_000;
+const HOT_DIRECTORY_COUNT: u64 = 100;
+/// A stack is pruned when it exceeds this, with a horizon of `UNSTABLE_MOVE_COUNT` moves ago.
+const MAX_UNPRUNED_PLACEMENTS: usize = 8;
+const UNSTABLE_MOVE_COUNT: u64 = 400;
+
+struct Workload {
+    rng: Pcg64,
+    topology: Topology,
+    time: u64,
+}
+
+/// Inodes and times are as long, when encoded, as those of a real cluster.
+fn get_inode(index: u64) -> Inode {
+    if index == 0 { Inode::ROOT } else { Inode((index % 4096) << 51 | index) }
+}
+
+fn read_resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").expect("/proc is mounted");
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).expect("status has VmRSS");
+    line.trim_end_matches("kB").trim().parse::<u64>().expect("VmRSS is a number") * 1024
+}
+
+impl Workload {
+    fn build_record(&mut self, inode: Inode, parent: Inode) -> DirectoryRecord {
+        self.time += 1;
+        let base = Timestamp { time: self.time, ..Timestamp::default() };
+        let location = Location::new(parent, format!("dir-{:08}", self.time % 100_000_000));
+        let placement = Some(Placement { timestamp: PlacementTimestamp { base, pin: None }, location });
+        let mut record = self.topology.get_record(inode).unwrap_or_default();
+        let change =
+            DirectoryChange { observed_tokens: record.tokens.clone(), adds_token: true, placement, retracted: None };
+        record.apply_change(base, &change);
+        if record.placements.len() > MAX_UNPRUNED_PLACEMENTS {
+            self.topology.prune_placements(inode, &mut record, self.time - UNSTABLE_MOVE_COUNT);
+        }
+        record
+    }
+
+    /// Runs the moves that `choose_move` returns as (directory index, parent index), without rejecting cycles.
+    fn measure_moves(&mut self, title: &str, choose_move: impl Fn(&mut Pcg64) -> (u64, u64)) {
+        let mut durations = [Duration::ZERO; 3];
+        let (mut cycle_count, mut total_depth) = (0, 0);
+        for _ in 0..MOVE_COUNT {
+            let (index, parent_index) = choose_move(&mut self.rng);
+            let (inode, started_at) = (get_inode(index), Instant::now());
+            let batch = [(inode, self.build_record(inode, get_inode(parent_index)))];
+            let built_at = Instant::now();
+            // Each move takes one of the two paths, so that neither warms the cache for the other.
+            let is_leader = self.time.is_multiple_of(2);
+            if is_leader {
+                cycle_count += u32::from(self.topology.evaluate_records(&batch).involves_cycles);
+            }
+            self.topology.set_record(inode, Some(&batch[0].1));
+            durations[1 + usize::from(is_leader)] += 2 * built_at.elapsed();
+            durations[0] += built_at - started_at;
+            total_depth += self.topology.list_ancestors(inode).count();
+        }
+        let [build, follower, leader] = durations.map(|duration| duration / MOVE_COUNT);
+        println!(
+            "{title}: read, apply and prune {build:?}; set {follower:?}; evaluate and set {leader:?}; \
+             mean depth {}; {}% involve cycles",
+            total_depth / MOVE_COUNT as usize,
+            200 * cycle_count / MOVE_COUNT
+        );
+    }
+}
+
+fn main() {
+    let directory_count: u64 =
+        std::env::args().nth(1).map_or(1_000_000, |text| text.parse().expect("DIRECTORY_COUNT is a number"));
+    let mut workload = Workload { rng: Pcg64::seed_from_u64(1), topology: Topology::default(), time: 1 << 60 };
+    let (initial_bytes, mut longest_insert) = (read_resident_bytes(), Duration::ZERO);
+    for index in 1..=directory_count {
+        let (inode, parent) = (get_inode(index), get_inode(workload.rng.random_range(0..index)));
+        let (record, started_at) = (workload.build_record(inode, parent), Instant::now());
+        workload.topology.set_record(inode, Some(&record));
+        longest_insert = longest_insert.max(started_at.elapsed());
+    }
+    let bytes_per_directory = (read_resident_bytes() - initial_bytes) / directory_count;
+    println!("{directory_count} directories: {bytes_per_directory} bytes each; longest insert {longest_insert:?}");
+
+    workload.measure_moves("uniform", |rng| {
+        let index = rng.random_range(1..=directory_count);
+        (index, rng.random_range(0..index))
+    });
+    workload.measure_moves("hot set", |rng| {
+        let hot_indexes = directory_count - HOT_DIRECTORY_COUNT..directory_count;
+        let parent_indexes = if rng.random_bool(0.9) { hot_indexes.clone() } else { 0..hot_indexes.start };
+        (rng.random_range(hot_indexes), rng.random_range(parent_indexes))
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, Manifest};
@@ -11,14 +11,16 @@ use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashSet, LocalBoxFuture};
-use pandofs_store::{Application, AttachmentUnavailable, JobKind, JobWorker, Write};
-use pandofs_transport::{Layout, ShardId, SiteId};
+use pandofs_store::{Application, AttachmentUnavailable, JobKind, JobWorker, Store, Write};
+use pandofs_transport::{ShardId, SiteId};
 
 use crate::NamespaceOptions;
 use crate::merge::MergeWorker;
 use crate::rows::{Counts, Header, RowKey, decode_stored, ranges};
 use crate::split::SplitWorker;
 
+/// A longer placement stack is pruned when its record is written.
+const MAX_UNPRUNED_PLACEMENTS: usize = 8;
 const LOAD_PAGE: ScanLimit = ScanLimit { row_count: 4096, byte_count: 1 << 20 };
 
 pub(crate) struct NodeState {
@@ -26,6 +28,8 @@ pub(crate) struct NodeState {
     pub site_names: Vec<String>,
     /// The committed `Directory` rows, if this node has a replica of the topology shard.
     pub topology: RefCell<Topology>,
+    /// Weak, because the store owns the application.
+    store: Weak<Store>,
     options: NamespaceOptions,
     /// Indexed by shard.
     replicas: Vec<RefCell<ReplicaState>>,
@@ -40,11 +44,13 @@ struct ReplicaState {
 }
 
 impl NodeState {
-    pub fn new(layout: &Layout, options: NamespaceOptions) -> Self {
+    pub fn new(store: &Rc<Store>, options: NamespaceOptions) -> Self {
+        let layout = &store.router.layout;
         Self {
             shards: ShardMap::new(layout),
             site_names: layout.sites.iter().map(|site| site.name.clone()).collect(),
             topology: RefCell::default(),
+            store: Rc::downgrade(store),
             options,
             replicas: layout.list_shards().map(|_| RefCell::default()).collect(),
         }
@@ -73,15 +79,25 @@ impl NodeState {
             && self.shards.get_partition_count() > 1
     }
 
-    pub fn take_split_candidate(&self, shard: ShardId) -> Option<Inode> {
-        self.get_replica(shard).borrow_mut().split_candidates.pop_first()
+    /// Drops the stable placements that can never be effective again, so that a record does not grow with its moves.
+    pub fn prune_placements(&self, inode: Inode, record: &mut DirectoryRecord) {
+        if record.placements.len() > MAX_UNPRUNED_PLACEMENTS
+            && let Some(store) = self.store.upgrade()
+        {
+            let horizon = store.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
+            self.topology.borrow().prune_placements(inode, record, horizon);
+        }
+    }
+
+    pub fn get_split_candidate(&self, shard: ShardId) -> Option<Inode> {
+        self.get_replica(shard).borrow().split_candidates.first().copied()
     }
 
     fn get_replica(&self, shard: ShardId) -> &RefCell<ReplicaState> {
         &self.replicas[shard.to_index()]
     }
 
-    fn update_split_candidate(&self, directory: Inode, header: &Header) {
+    pub fn update_split_candidate(&self, directory: Inode, header: &Header) {
         let candidates = &mut self.get_replica(self.shards.get_home_shard(directory)).borrow_mut().split_candidates;
         if self.needs_split(header) {
             candidates.insert(directory);

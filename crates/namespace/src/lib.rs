@@ -48,7 +48,7 @@ impl Default for NamespaceOptions {
 /// Starts `store` with the namespace as its application, and serves `Service::Namespace`. `chunks` fetches the content
 /// that other sites write.
 pub fn start(store: &Rc<Store>, chunks: Rc<ChunkClient>, options: NamespaceOptions) {
-    let state = Rc::new(NodeState::new(&store.router.layout, options));
+    let state = Rc::new(NodeState::new(store, options));
     store.start(Rc::new(NamespaceApplication { state: state.clone(), chunks }));
     NamespaceService::register(store.clone(), state);
 }

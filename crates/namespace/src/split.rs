@@ -37,9 +37,8 @@ pub(crate) struct SplitWorker {
 impl JobWorker for SplitWorker {
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
-            // If the job aborts, the next change of the directory makes it a candidate again.
             if step.index == 0
-                && let Some(directory) = self.state.take_split_candidate(self.shard)
+                && let Some(directory) = self.state.get_split_candidate(self.shard)
             {
                 self.distribute_entries(step, directory).await?;
             }
@@ -57,6 +56,7 @@ impl SplitWorker {
         step.lock(get_header_lock(directory), LockMode::Exclusive).await?;
         let mut header = Header::decode(directory, step.get_table().get(&header_key).as_deref());
         if !self.state.needs_split(&header) {
+            self.state.update_split_candidate(directory, &header);
             return Ok(());
         }
         let mut partitions = vec![None; usize::from(shards.get_data_shard_count()) + 1];

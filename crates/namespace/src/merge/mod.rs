@@ -2,7 +2,7 @@
 //!
 //! | Step | Data shards | Topology shard |
 //! |---|---|---|
-//! | 0 | apply file operations; send claim changes and header deltas | announces the directories that can lose their last token |
+//! | 0 | apply file operations; send claim changes and header deltas | announces token removals |
 //! | 1 | update entries and headers; report whether announced and non-live directories have files | |
 //! | 2 | | applies directory operations; sends claim and state changes |
 //! | 3 | update entries and headers | |

@@ -51,9 +51,10 @@ pub(super) async fn apply_operations(
     }
     let records: Vec<_> = records.into_iter().collect();
     let changes = state.topology.borrow_mut().evaluate_records(&records);
-    for (inode, record) in &records {
+    for (inode, mut record) in records {
         step.yield_if_due().await?;
-        write_directory(*inode, record, &mut |write| step.write(write));
+        state.prune_placements(inode, &mut record);
+        write_directory(inode, &record, &mut |write| step.write(write));
     }
     write_counts(Counts::from_state_changes(new_record_count, &changes.states), &mut |write| step.write(write));
     for change in changes.states {

@@ -135,7 +135,7 @@ impl Mutation<'_, '_> {
         let horizon = if self.shard == ShardId::TOPOLOGY { store.get_horizon() } else { 0 };
         let (time, site_names) = (self.transaction.get_timestamp(), &self.state.site_names);
         let context = CallContext { origin: store.site, time, wall_time: self.now, horizon, site_names };
-        plan_call(self, &context, call).map_err(|error| match error {
+        let mut plan = plan_call(self, &context, call).map_err(|error| match error {
             PlanError::View(failure) => failure,
             PlanError::NotFound => Error::NotFound.into(),
             PlanError::AlreadyExists => Error::AlreadyExists.into(),
@@ -144,7 +144,9 @@ impl Mutation<'_, '_> {
                 tracing::error!("refusing {call:?}: the entries of inode {inode} are inconsistent with its record");
                 Error::Inconsistent.into()
             }
-        })
+        })?;
+        plan.directories.iter_mut().for_each(|(inode, record)| self.state.prune_placements(*inode, record));
+        Ok(plan)
     }
 
     fn execute_call(&mut self, call: &pandofs_crdt::Call) -> CallResult<Plan> {

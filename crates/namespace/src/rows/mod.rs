@@ -11,7 +11,7 @@
 //! | `Alias` | `03` inode of a visible conflict copy | [`Inode`] of its file | the home of both |
 //! | `Header` | `04` directory `00` | [`Header`] | each partition of the directory |
 //! | `Entry` | `04` parent `01` hash name | [`Entry`] | the partition of the name |
-//! | `Conflict` | `05` is-file parent hash name | [`Entry`] that is revived or has a generated name | that of the entry |
+//! | `Conflict` | `05` is-file parent hash name | [`Entry`] that is revived or has a generated name | the entry's |
 //! | `Split` | `06` directory | empty | every shard |
 //! | `Directory` | `07` inode | [`DirectoryRecord`] | topology |
 //! | `Counts` | `08` | [`Counts`] | every shard |
@@ -82,7 +82,7 @@ pub(crate) fn decode_entry_row((key, value): &Row) -> Entry {
     }
 }
 
-/// Decodes the rows under the key prefix of `group`. The prefix has only part of the hash, so other groups can share it.
+/// Decodes the rows under the key prefix of `group`. Other groups can share it, because it has only part of the hash.
 pub(crate) fn decode_name_group(group: NameGroup, rows: &[Row]) -> Vec<Entry> {
     rows.iter().map(decode_entry_row).filter(|entry| entry.claim.location.get_group() == group).collect()
 }

@@ -1,9 +1,10 @@
 //! Random concurrent calls on few names, while sites are partitioned and nodes restart.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use pandofs_protocol::{AttributeChanges, DirectoryEntry, Error, FileKind, FileTime, Inode, TimeUpdate};
+use pandofs_protocol::{AttributeChanges, ConflictKind, DirectoryEntry, Error, FileKind, FileTime, Inode, TimeUpdate};
 use pandofs_server::SimulatedCluster;
 use pandofs_sim::Simulation;
 use pandofs_transport::SiteId;
@@ -102,7 +103,8 @@ async fn inject_faults(cluster: &SimulatedCluster, deadline: Duration) {
     }
 }
 
-async fn run_history(simulation: &Simulation, split_threshold: u64) {
+/// Returns the kinds of the conflicts in the converged tree.
+async fn run_history(simulation: &Simulation, split_threshold: u64) -> Vec<ConflictKind> {
     let cluster = start_cluster(simulation, 3, split_threshold).await;
     let deadline = simulation.get_time() + DURATION;
     let actors = Vec::from_iter((0..6).map(|index| Actor { simulation, session: Session::open(&cluster, index % 3) }));
@@ -111,6 +113,7 @@ async fn run_history(simulation: &Simulation, split_threshold: u64) {
     assert!(success_counts.iter().sum::<usize>() > 50);
     merge_sites(&cluster).await;
     read_common_tree(&cluster).await;
+    let conflicts = actors[0].session.list_conflicts().await;
 
     // Removal succeeds only if the counts in the headers are right, and must not promote or hide anything.
     for entry in actors[0].session.list_directory(Inode::ROOT).await.unwrap() {
@@ -118,6 +121,7 @@ async fn run_history(simulation: &Simulation, split_threshold: u64) {
     }
     merge_sites(&cluster).await;
     assert_eq!(Vec::from_iter(read_common_tree(&cluster).await.keys()), [""]);
+    conflicts.iter().map(|conflict| conflict.kind).collect()
 }
 
 /// `PANDOFS_SEEDS=FIRST..END` selects other seeds.
@@ -125,8 +129,12 @@ async fn run_history(simulation: &Simulation, split_threshold: u64) {
 fn random_histories_converge_to_one_valid_tree() {
     let seeds = std::env::var("PANDOFS_SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").expect("PANDOFS_SEEDS is a range");
+    let mut kinds = BTreeSet::new();
     for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
         println!("seed {seed}");
-        Simulation::run(seed, async |simulation| run_history(simulation, [2, 6, 4000][seed as usize % 3]).await);
+        let split_threshold = [2, 6, 4000][seed as usize % 3];
+        kinds.extend(Simulation::run(seed, async |simulation| run_history(simulation, split_threshold).await));
     }
+    let expected = BTreeSet::from([ConflictKind::NameClash, ConflictKind::ConcurrentWrite, ConflictKind::Revived]);
+    assert!(kinds.is_superset(&expected), "the histories caused only {kinds:?}");
 }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod histories;
+mod moves;
 mod scenarios;
 mod session;
 mod splits;

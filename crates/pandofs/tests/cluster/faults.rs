@@ -102,16 +102,16 @@ fn writes_are_refused_with_two_of_three_nodes_down() {
     let cluster = TestCluster::start("--sites 2 --wan none");
     let mounts = cluster.list_mounts();
     let mut open_file = File::create(mounts[0].join("open")).unwrap();
-    open_file.write_all(&generate_content(1)).unwrap();
     cluster.run_command("dev node kill DIR austin-1");
     cluster.run_command("dev node pause DIR austin-2");
 
     let start = Instant::now();
     thread::scope(|scope| {
         scope.spawn(|| fs::create_dir(mounts[0].join("refused")).unwrap_err());
-        scope.spawn(|| open_file.sync_all().unwrap_err());
+        scope.spawn(|| open_file.write_all(&generate_content(1)).and_then(|()| open_file.sync_all()).unwrap_err());
     });
     assert!(start.elapsed() <= REFUSAL_TIMEOUT, "the writes were refused after {:?}", start.elapsed());
+    drop(open_file);
 
     save_file(&mounts[1].join("other-site"), b"accepted").unwrap();
     let status = cluster.query_json("status");
@@ -122,7 +122,6 @@ fn writes_are_refused_with_two_of_three_nodes_down() {
     cluster.assert_failure("sync --cluster DIR --timeout 1", 1, "of austin has no reachable leader");
 
     cluster.run_command("dev node resume DIR austin-2");
-    drop(open_file);
     save_file(&mounts[0].join("accepted"), &generate_content(1)).unwrap();
     let tree = cluster.assert_converged();
     assert!(tree.contains_key(Path::new("accepted")) && tree.contains_key(Path::new("other-site")));

@@ -32,7 +32,7 @@ pub enum Request {
     Put {
         chunk: ChunkId,
     },
-    /// Reads an aligned range from this node's disk.
+    /// Reads an aligned range of this node's replica, which may not be durable yet.
     Read {
         chunk: ChunkId,
         range: Range<usize>,

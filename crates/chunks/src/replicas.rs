@@ -35,6 +35,8 @@ const WRITE_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a write waits for the disk of a responsive node.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a read waits for one replica before it asks the next one too.
+const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The unacknowledged bytes that one node is sent. A replica that falls further behind the other two misses writes.
 const MAX_PUT_BYTES_PER_NODE: usize = 48 << 20;
@@ -99,14 +101,19 @@ impl Replicas {
         }
     }
 
-    /// The verified bytes of the aligned `range`, from the first replica at this site that has them.
-    pub async fn read_local(&self, chunk: ChunkId, range: Range<usize>) -> Option<Bytes> {
+    /// The verified bytes of the aligned `range`, from any replica at this site. The next replica is asked when one
+    /// fails or is slow. Each call runs to its end, so that a silent node becomes suspect.
+    pub async fn read_local(self: &Rc<Self>, chunk: ChunkId, range: Range<usize>) -> Option<Bytes> {
+        let mut reads = FuturesUnordered::new();
         for node in self.list_replicas(self.site, &chunk) {
-            if let Some(data) = self.read_replica(node, chunk, range.clone()).await {
+            let (replicas, range) = (self.clone(), range.clone());
+            let read = async move { replicas.read_replica(node, chunk, range).await };
+            reads.push(TaskHandle::spawn(&self.runtime, read).join());
+            if let Ok(Some(Some(data))) = self.runtime.run_with_timeout(HEDGE_DELAY, reads.next()).await {
                 return Some(data);
             }
         }
-        None
+        reads.filter_map(std::future::ready).next().await
     }
 
     /// Whether `node` holds each of `chunks`, or `None` if it does not answer.

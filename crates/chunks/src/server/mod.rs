@@ -95,16 +95,14 @@ impl ChunkServer {
                 self.store.get_usage().await.map_or(Reply::Failed(ChunkError::Unavailable), Reply::Usage)
             }
             Request::Put { chunk } => {
-                let proof = chunk.create_proof(&body).ok_or(CallError::Rejected)?;
+                let proof = chunk.create_proof(&body).ok_or(CallError::Rejected)?.into();
                 match self.store.start_write(Record { chunk, proof, data: body }) {
                     Some(write) => to_reply(write.join().await),
                     None => Reply::Pending,
                 }
             }
             Request::Read { chunk, range } => {
-                if self.store.contains_chunk(&chunk).await
-                    && let Some(body) = self.store.read_chunk(chunk, range).await
-                {
+                if let Some(body) = self.store.read_chunk(chunk, range).await {
                     return Ok(encode_message(&Reply::Data, &body));
                 }
                 self.repair.request_local_repair(chunk);

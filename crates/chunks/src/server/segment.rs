@@ -58,9 +58,10 @@ impl Position {
 }
 
 /// A verified chunk.
+#[derive(Clone)]
 pub struct Record {
     pub chunk: ChunkId,
-    pub proof: Vec<u8>,
+    pub proof: Bytes,
     pub data: Bytes,
 }
 
@@ -111,7 +112,7 @@ impl Segments {
         for Record { chunk, proof, data } in records {
             positions.push((*chunk, Position { offset: offset + buffer.len() as u64, ..start }));
             buffer.extend(encode_record_header(chunk));
-            buffer.extend(proof);
+            buffer.extend_from_slice(proof);
             if data.len() < DIRECT_WRITE_BYTES && buffer.len() < MAX_CHUNK_BYTES {
                 buffer.extend_from_slice(data);
                 continue;

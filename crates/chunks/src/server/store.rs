@@ -9,8 +9,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use pandofs_engine::Database;
-use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::{Disk, DiskUsage};
+use pandofs_runtime::{HashMap, SharedRuntime};
 use pandofs_transport::{Layout, NodeId};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
@@ -36,6 +36,8 @@ pub struct Store {
     node: NodeId,
     segments: Arc<Segments>,
     writes: SingleFlight<ChunkId, WriteResult>,
+    /// The records of `writes`. Reads use them, so that they never wait for the slowest replica's disk.
+    pending_records: RefCell<HashMap<ChunkId, Record>>,
     write_bytes: Cell<usize>,
     queue: RefCell<Vec<(Record, oneshot::Sender<WriteResult>)>>,
     record_queued: Notify,
@@ -57,6 +59,7 @@ impl Store {
             index: Index::open(database)?,
             segments: Arc::new(Segments::new(disk)),
             writes: SingleFlight::new(runtime.clone()),
+            pending_records: RefCell::default(),
             write_bytes: Cell::new(0),
             queue: RefCell::default(),
             record_queued: Notify::new(),
@@ -87,6 +90,13 @@ impl Store {
 
     /// The proof and the aligned `range` of `chunk`, unless they are missing or unreadable.
     pub async fn read_chunk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Vec<u8>> {
+        if let Some(record) = self.pending_records.borrow().get(&chunk) {
+            return Some([&record.proof, &record.data[range]].concat());
+        }
+        self.read_from_disk(chunk, range).await
+    }
+
+    async fn read_from_disk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Vec<u8>> {
         let position = self.index.find_record(&chunk)?;
         let _permit = self.read_slots.acquire().await;
         let result = self.access_disk(move |segments| segments.read_record(position, &chunk, &range)).await;
@@ -98,10 +108,12 @@ impl Store {
         if let Some(write) = self.writes.find_task(&record.chunk) {
             return Some(write);
         }
-        let (store, weight) = (self.clone(), record.data.len().max(BLOCK_BYTES));
+        let (store, chunk, weight) = (self.clone(), record.chunk, record.data.len().max(BLOCK_BYTES));
         self.write_bytes.set(Some(self.write_bytes.get() + weight).filter(|&total| total <= MAX_WRITE_BYTES)?);
-        Some(self.writes.start_task(record.chunk, async move {
+        self.pending_records.borrow_mut().insert(chunk, record.clone());
+        Some(self.writes.start_task(chunk, async move {
             let result = store.write_record(record).await;
+            store.pending_records.borrow_mut().remove(&chunk);
             store.write_bytes.set(store.write_bytes.get() - weight);
             result
         }))
@@ -114,7 +126,7 @@ impl Store {
 
     async fn write_record(&self, record: Record) -> WriteResult {
         // An existing copy counts only if it is intact. Otherwise the new record replaces it in the index.
-        if self.read_chunk(record.chunk, record.chunk.get_full_range()).await.is_some() {
+        if self.read_from_disk(record.chunk, record.chunk.get_full_range()).await.is_some() {
             return Ok(());
         }
         let (sender, receiver) = oneshot::channel();

@@ -128,6 +128,49 @@ fn slow_disks_delay_writes_without_failing_them() {
 }
 
 #[test]
+fn reads_do_not_wait_for_a_stalled_disk() {
+    Simulation::run(9, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let old_file = cluster.write_file(10 * MIB, ChunkOptions::default()).await;
+        simulation.sleep(REPAIR_TIME).await;
+        cluster.get_process(get_home_node(0)).set_blocking_delay(Duration::from_secs(1000));
+        let new_file = cluster.write_file(10 * MIB, ChunkOptions::default()).await;
+        // The old chunks need a second replica, and the new ones are still in memory.
+        for ((manifest, content), limit_millis) in [(old_file, 500), (new_file, 100)] {
+            let start = simulation.get_time();
+            cluster.assert_content(HOME, &manifest, &content).await;
+            assert!(simulation.get_time() - start < Duration::from_millis(limit_millis));
+        }
+    });
+}
+
+#[test]
+fn recovery_synchronizes_the_records_that_a_crashed_process_left() {
+    for seed in 0..10 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 1, 3).await;
+            let (manifest, content) = cluster.write_file(100_000, ChunkOptions::default()).await;
+            simulation.sleep(REPAIR_TIME).await;
+            let (node, disk) = (get_home_node(0), cluster.get_disk(get_home_node(0)));
+            let mut segment = vec![0; cluster.get_stored_bytes(node)];
+            disk.open_file(FIRST_SEGMENT).unwrap().read_at(&mut segment, 0).unwrap();
+            cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_process(node).kill());
+
+            // The state after a crash between the write of a record and its `fsync`.
+            disk.wipe();
+            let file = disk.open_file(FIRST_SEGMENT).unwrap();
+            disk.sync_directory().unwrap();
+            file.write_at(&segment, 0).unwrap();
+            let engine = Arc::default();
+            cluster.start_with_engine(node, Arc::clone(&engine)).await.unwrap();
+            cluster.get_process(node).kill_with_power_loss(&[disk]);
+            cluster.start_with_engine(node, engine).await.unwrap();
+            cluster.assert_content(HOME, &manifest, &content).await;
+        });
+    }
+}
+
+#[test]
 fn full_disks_refuse_writes_until_there_is_space() {
     Simulation::run(5, async |simulation| {
         let cluster = Cluster::start(simulation, 1, 3).await;

@@ -76,6 +76,26 @@ fn a_partition_fails_reads_and_shipping_until_any_holder_is_reachable() {
 }
 
 #[test]
+fn one_local_replica_does_not_count_as_shipped() {
+    Simulation::run(6, async |simulation| {
+        let cluster = Cluster::start(simulation, 2, 3).await;
+        let (manifest, content) = cluster.write_file(2 * MIB, ChunkOptions::default()).await;
+        let receiver = cluster.start_client(REMOTE, ChunkOptions::default());
+        for index in [1, 2] {
+            cluster.get_process(NodeId { site: REMOTE, index }).kill();
+        }
+        for _ in 0..2 {
+            assert_eq!(receiver.ensure_content_local(&manifest, HOME).await, Err(ChunkError::NoQuorum));
+        }
+        simulation.cut_link(HOME, REMOTE);
+        cluster.start_node(NodeId { site: REMOTE, index: 1 }).await.unwrap();
+        receiver.ensure_content_local(&manifest, HOME).await.unwrap();
+        cluster.get_process(NodeId { site: REMOTE, index: 0 }).kill();
+        cluster.assert_content(REMOTE, &manifest, &content).await;
+    });
+}
+
+#[test]
 fn a_read_waits_for_a_short_partition() {
     Simulation::run(4, async |simulation| {
         let cluster = Cluster::start(simulation, 2, 3).await;

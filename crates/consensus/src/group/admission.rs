@@ -11,8 +11,9 @@
 //!    read barrier.
 //! 3. *Voter*: its log is at least as up to date as both answers, so it has every entry that it helped to commit.
 //!
-//! Only the last state is durable. A new group needs no special case: both answers are empty logs. Therefore a new group
-//! starts only when all three replicas are up, and a group in which two replicas lost their disks elects no leader.
+//! Only the last state is durable. A new group needs no special case: both answers are empty logs. Therefore a new
+//! group starts only when all three replicas are up, and a group in which two replicas lost their disks elects no
+//! leader.
 
 use pandofs_transport::REPLICA_COUNT;
 use raft::INVALID_ID;

@@ -1,8 +1,8 @@
 //! One replica of one shard.
 //!
-//! The Raft id of a replica is 1 plus its rank in `Layout::get_replicas`. The group drives `raft::Raft` directly instead
-//! of through `RawNode`, which applies an entry only when it is durable locally, and delays every message of a follower
-//! until the end of the current write.
+//! The Raft id of a replica is 1 plus its rank in `Layout::get_replicas`. The group drives `raft::Raft` directly
+//! instead of through `RawNode`, which applies an entry only when it is durable locally, and delays every message of a
+//! follower until the end of the current write.
 
 mod admission;
 mod barrier;

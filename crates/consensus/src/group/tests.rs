@@ -1,13 +1,107 @@
+//! Schedules that the simulation of whole sites rarely produces.
+
+use std::rc::Rc;
 use std::sync::Arc;
 
 use pandofs_engine::{Database, MemoryEngine};
-use pandofs_sim::Simulation;
+use pandofs_sim::{SimulatedDisk, Simulation};
 
 use super::*;
 use crate::ConsensusOptions;
-use crate::message::{SnapshotRequest, SnapshotStep, VoteKind};
+use crate::message::{SnapshotReply, SnapshotRequest, SnapshotStep, VoteKind};
 
 const SHARD: ShardId = ShardId(1);
+
+/// A follower of node 1, whose log and table become durable only on request.
+struct Replica {
+    disk: SimulatedDisk,
+    engine: Arc<MemoryEngine>,
+    database: Rc<Database>,
+    wal: Wal,
+    group: Group,
+}
+
+impl Replica {
+    fn create(simulation: &Simulation) -> Self {
+        Self::recover(simulation, simulation.create_disk(), Arc::new(MemoryEngine::new()))
+    }
+
+    fn recover(simulation: &Simulation, disk: SimulatedDisk, engine: Arc<MemoryEngine>) -> Self {
+        let database = Database::new(simulation.get_runtime(), engine.clone());
+        let (table, mut log) = (database.get_table(SHARD), GroupLog::default());
+        let applied = load_applied_entry(SHARD, &table).unwrap();
+        let replay = |segment, record: Record| log.replay_change(record.change, segment, applied.index);
+        let mut wal = Wal::recover(disk.to_shared(), &ConsensusOptions::default(), replay).unwrap();
+        let mut group = Group::recover(SHARD, [0, 1, 2], 0, (table, applied, log), &mut wal).unwrap();
+        group.is_started = true;
+        Self { disk, engine, database, wal, group }
+    }
+
+    fn restart(self, simulation: &Simulation) -> Self {
+        Self::recover(simulation, self.disk, self.engine)
+    }
+
+    /// Receives and applies `entry_count` entries of `term`. Applying an entry stores a row with its index.
+    fn receive_entries(&mut self, term: u64, previous: EntryId, entry_count: usize, commit_index: u64) {
+        self.group.admission = Admission::Voter;
+        let entries = vec![Entry { term, data: Bytes::new() }; entry_count];
+        self.group
+            .handle_message(1, Message { shard: SHARD, term, body: Body::Append { previous, commit_index, entries } });
+        self.group.flush_output(&mut self.wal, &mut Peers::new(0, []), &mut Vec::new());
+        while let Some(event) = self.group.take_event(true) {
+            if let Event::Apply(_) = event {
+                self.group.table.insert([self.group.applied.index as u8], []);
+            }
+        }
+    }
+
+    fn sync_log(&mut self) {
+        let written = self.wal.start_write(false).unwrap()().unwrap();
+        self.wal.complete_write(written);
+        self.group.handle_durable_position(self.wal.durable_position);
+    }
+
+    async fn write_checkpoint(&mut self) {
+        self.group.prepare_checkpoint(0, &mut self.wal);
+        self.database.write_checkpoint().await.unwrap();
+        self.group.complete_checkpoint();
+    }
+}
+
+#[test]
+fn entries_after_a_checkpoint_that_overtook_the_log_survive() {
+    Simulation::run(1, async |simulation| {
+        let mut replica = Replica::create(simulation);
+        replica.receive_entries(1, EntryId::default(), 5, 0);
+        replica.sync_log();
+        replica.receive_entries(2, EntryId { term: 1, index: 1 }, 2, 3);
+        replica.write_checkpoint().await;
+
+        let mut replica = replica.restart(simulation);
+        assert_eq!((replica.group.raft.term, replica.group.get_last_entry()), (2, EntryId { term: 2, index: 3 }));
+        replica.receive_entries(2, EntryId { term: 2, index: 3 }, 1, 3);
+        replica.sync_log();
+        assert_eq!(replica.restart(simulation).group.get_last_entry(), EntryId { term: 2, index: 4 });
+    });
+}
+
+#[test]
+fn a_checkpoint_before_the_log_is_discarded_keeps_the_old_table() {
+    Simulation::run(1, async |simulation| {
+        let mut replica = Replica::create(simulation);
+        replica.receive_entries(1, EntryId::default(), 3, 3);
+        replica.sync_log();
+        let step = SnapshotStep::Begin { applied: EntryId { term: 1, index: 9 } };
+        let request = SnapshotRequest { shard: SHARD, term: 1, transfer_id: 1, step };
+        assert_eq!(replica.group.handle_snapshot_request(1, request, true, &mut replica.wal), SnapshotReply::Busy);
+        replica.group.handle_durable_position(replica.wal.durable_position);
+        replica.write_checkpoint().await;
+
+        let group = replica.restart(simulation).group;
+        assert_eq!(group.applied, EntryId { term: 1, index: 3 });
+        assert!(group.table.get(&[3]).is_some());
+    });
+}
 
 /// A value that is close to `reference`, or an extreme one.
 fn generate_number(simulation: &Simulation, reference: u64) -> u64 {
@@ -52,12 +146,7 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
     let mut leadership_count = 0;
     for seed in 0..500 {
         let simulation = &Simulation::new(seed);
-        let table = Database::new(simulation.get_runtime(), Arc::new(MemoryEngine::new())).get_table(SHARD);
-        let mut wal =
-            Wal::recover(simulation.create_disk().to_shared(), &ConsensusOptions::default(), |_, _| {}).unwrap();
-        let recovered = (table, EntryId::default(), GroupLog::default());
-        let mut group = Group::recover(SHARD, [0, 1, 2], 0, recovered, &mut wal).unwrap();
-        group.is_started = true;
+        let Replica { mut group, mut wal, .. } = Replica::create(simulation);
         for _ in 0..1000 {
             let node_index = simulation.generate_random_below(4) as u16;
             let (term, last) = (generate_number(simulation, group.raft.term), group.get_last_entry());

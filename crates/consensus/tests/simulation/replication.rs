@@ -88,6 +88,23 @@ fn an_entry_commits_exactly_when_two_disks_have_it() {
 }
 
 #[test]
+fn an_election_needs_both_votes_on_disk() {
+    for stalled_index in [1, 2] {
+        Simulation::run(1, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            cluster.get_process(stalled_index).set_blocking_delay(from_millis(1_000_000_000));
+            cluster.cut_power(0);
+            for _ in 0..100 {
+                simulation.sleep(from_millis(50)).await;
+                assert!(
+                    (1..3).all(|index| cluster.get_group_status(index).leader_index.is_none_or(|leader| leader == 0))
+                );
+            }
+        });
+    }
+}
+
+#[test]
 fn writes_resume_after_a_leader_dies_and_leadership_returns_without_loss() {
     for seed in 0..20 {
         Simulation::run(seed, async |simulation| {
@@ -172,8 +189,10 @@ fn a_barrier_fails_on_a_deposed_leader() {
         simulation.isolate_node(get_node_id(0));
         cluster.commit_command(1, 100).await;
         assert!(cluster.get_group_status(0).is_leading);
-        simulation.heal_network();
+        // The overdue heartbeat is lost, so the barrier's request is the first message to reach the followers.
         cluster.get_process(0).resume();
+        simulation.sleep(from_millis(5)).await;
+        simulation.heal_network();
         assert!(!machine.check_barrier(SHARD).await);
     });
 }

@@ -95,3 +95,26 @@ fn check_topology(seed: u64) {
 fn incremental_popping_matches_the_oracle() {
     (0..get_seed_count(300)).for_each(check_topology);
 }
+
+#[test]
+fn pruning_keeps_the_placement_that_a_late_move_restores() {
+    let (a, b, c) = (2, 3, 4);
+    let mut topology = Topology::default();
+    let move_directory = |topology: &mut Topology, inode, parent, time| {
+        let mut record = topology.get_record(Inode(inode)).unwrap_or_default();
+        add_placement(&mut record, parent, time);
+        topology.set_record(Inode(inode), Some(&record));
+    };
+    for (inode, parent, time) in [(a, 1, 1), (b, 1, 2), (c, 1, 3), (a, b, 11), (b, a, 12), (a, c, 14)] {
+        move_directory(&mut topology, inode, parent, time);
+    }
+    assert_eq!(topology.get_parent(Inode(b)), Some(Inode(a)));
+    for (inode, expected_count) in [(Inode(a), 2), (Inode(b), 2)] {
+        let mut record = topology.get_record(inode).unwrap();
+        topology.prune_placements(inode, &mut record, 13);
+        assert_eq!(record.placements.len(), expected_count);
+        topology.set_record(inode, Some(&record));
+    }
+    move_directory(&mut topology, c, a, 13);
+    assert_eq!([a, b, c].map(|inode| topology.get_parent(Inode(inode))), [b, 1, a].map(|inode| Some(Inode(inode))));
+}

@@ -67,7 +67,7 @@ impl Client {
                 && state.is_dirty()
                 && !state.is_unlinked.get()
             {
-                state.record_edit(mtime);
+                state.set_mtime(mtime);
                 self.commit_edits(&state).await?;
                 return Ok(Attributes { inode, ..state.get_attributes() });
             }

@@ -63,8 +63,9 @@ impl Client {
         self.shared.connection.get_runtime()
     }
 
-    /// `handler` is invoked when the bytes of an open file change for another reason than a call of this client, so
-    /// that a cache above it can drop them. It must not call the client.
+    /// `handler` is invoked when another client's version changes the bytes of an open file, so that a cache can drop
+    /// them. It must not call the client. It is not invoked if the cache learns of the change from a new size: the kernel
+    /// then drops its pages itself, and would ignore the attributes with that size if an invalidation overtook them.
     pub fn set_invalidation_handler(&self, handler: impl Fn(Inode) + 'static) {
         self.shared.files.set_invalidation_handler(Box::new(handler));
     }

@@ -45,18 +45,22 @@ pub struct File {
 }
 
 impl Client {
+    /// As in POSIX, this succeeds if the file has lost its last name since `inode` was looked up.
     pub async fn open_file(&self, inode: Inode, options: OpenOptions) -> Result<File, Error> {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
-        let state = match self.fetch_file(self.shared.files.resolve_inode(inode), access, false).await {
-            Ok(file) => self.join_state(file, access, epoch).await?,
-            // As through `/proc/self/fd`: the owner can open an unlinked file for as long as it has a handle.
-            Err(error) if error.is_not_found() => {
-                let is_owner = |uid| self.credentials.is_root() || self.credentials.uid == uid;
-                self.shared.files.get_state(inode).filter(|state| is_owner(state.get_attributes().uid)).ok_or(error)?
+        let file = self.fetch_permitted_file(self.shared.files.resolve_inode(inode), access).await?;
+        File::new(self.clone(), self.join_state(file, access, epoch).await?, access, options.truncate)
+    }
+
+    /// Also returns a deleted file. Otherwise a reader could fail on a name that a rename has replaced atomically.
+    pub(crate) async fn fetch_permitted_file(&self, inode: Inode, mask: AccessMask) -> Result<OpenFile, Error> {
+        match self.fetch_file(inode, mask, false).await {
+            Err(Error::Namespace(NamespaceError::StaleInode)) => {
+                self.check_access(inode, mask).await?;
+                self.fetch_file(inode, mask, true).await
             }
-            Err(error) => return Err(error),
-        };
-        File::new(self.clone(), state, access, options.truncate)
+            result => result,
+        }
     }
 
     /// `open(O_CREAT)`. `mode` applies only if the file is created.

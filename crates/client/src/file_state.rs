@@ -20,6 +20,7 @@ use crate::{Attributes, Client, Credentials, Error, FileTime, Inode};
 pub(crate) struct EditMark {
     pub edit_count: u64,
     pub mtime: FileTime,
+    ctime: FileTime,
 }
 
 pub(crate) struct FileState {
@@ -93,14 +94,14 @@ impl FileState {
         self.last_edit.get().edit_count != self.committed_edit_count.get()
     }
 
-    pub fn record_edit(&self, mtime: FileTime) {
-        self.last_edit.set(EditMark { edit_count: self.last_edit.get().edit_count + 1, mtime });
+    pub fn record_edit(&self, now: FileTime) {
+        self.last_edit.update(|last| EditMark { edit_count: last.edit_count + 1, mtime: now, ctime: now });
     }
 
     /// Sets the mtime of the uncommitted edits, if there are any.
     pub fn set_mtime(&self, mtime: FileTime) {
         if self.is_dirty() {
-            self.record_edit(mtime);
+            self.last_edit.update(|last| EditMark { edit_count: last.edit_count + 1, mtime, ..last });
         }
     }
 
@@ -114,9 +115,9 @@ impl FileState {
         if !self.is_dirty() {
             return attributes;
         }
-        let (size, mtime) = (self.editor.get_size(), self.last_edit.get().mtime);
+        let (size, EditMark { mtime, ctime, .. }) = (self.editor.get_size(), self.last_edit.get());
         let allocated_bytes = (self.editor.get_base().get_allocated_bytes() + self.editor.get_dirty_bytes()).min(size);
-        Attributes { size, allocated_bytes, mtime, ..attributes }
+        Attributes { size, allocated_bytes, mtime, ctime: ctime.max(attributes.ctime), ..attributes }
     }
 
     /// Adds the uncommitted edits to `attributes` from a node. If they can predate the base, `is_superseded` is set,
@@ -135,9 +136,12 @@ impl FileState {
 
     /// Makes another writer's version the base, and applies the uncommitted edits to it.
     pub fn rebase(&self, attributes: Attributes, content: Content) -> Result<(), Error> {
+        let previous_size = self.editor.get_size();
         self.editor.rebase(Manifest::decode(content.manifest)?);
         self.set_base(attributes, content.version);
-        self.table.invalidate_content(self.opened_inode);
+        if self.is_dirty() || self.editor.get_size() == previous_size {
+            self.table.invalidate_content(self.opened_inode);
+        }
         Ok(())
     }
 

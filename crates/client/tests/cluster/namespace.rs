@@ -57,7 +57,7 @@ fn an_open_handle_gives_other_users_no_access() {
 fn a_name_that_renames_replace_never_disappears() {
     run_test(3, async |fixture| {
         let (writer, reader) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
-        writer.write_file(b"current", b"0").await.unwrap();
+        writer.write_file(b"current", b"1").await.unwrap();
         let replace = async {
             for round in 0..40 {
                 writer.create_directories(format!("d{round}").as_bytes(), 0o755).await.unwrap();
@@ -66,8 +66,9 @@ fn a_name_that_renames_replace_never_disappears() {
             }
         };
         let look_up = async {
-            for _ in 0..1000 {
+            for _ in 0..400 {
                 assert_eq!(reader.lookup(Inode::ROOT, b"current").await.unwrap().link_count, 1);
+                assert_eq!(reader.read_file(b"current").await.unwrap(), "1");
             }
         };
         join(replace, look_up).await;

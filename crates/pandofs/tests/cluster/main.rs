@@ -5,6 +5,7 @@
 mod commands;
 mod faults;
 mod harness;
+mod mount;
 mod replication;
 mod scenarios;
 mod usage;

@@ -55,6 +55,11 @@ pub trait Application {
 
     fn create_worker(&self, shard: ShardId, kind: JobKind) -> Box<dyn JobWorker>;
 
+    /// The data that a row needs. An added site fetches it for the rows that it has copied from a peer.
+    fn list_attachments(&self, _key: &[u8], _value: &[u8]) -> Vec<Attachment> {
+        Vec::new()
+    }
+
     /// Makes the data behind `descriptor` durable at this site. The store repeats the call until it succeeds.
     fn fetch_attachment(
         &self,

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
+use crate::import::ImportRequest;
 use crate::{Application, LockId, LockMode, Vector};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,4 +108,5 @@ pub(crate) enum Command {
         logs: Vector,
         decisions: u64,
     },
+    Import(ImportRequest),
 }

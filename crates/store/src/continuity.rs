@@ -13,8 +13,8 @@ use crate::log::read_segment;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StreamPosition {
     pub through: u64,
-    /// The timestamp of the last item up to `through`, or 0.
-    pub last_item: u64,
+    /// The timestamp of the last item up to `through`, or 0. `None` if it is not known.
+    pub last_item: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,11 +33,12 @@ pub(crate) fn check_continuity(
     last_trimmed: u64,
     position: StreamPosition,
 ) -> Continuity {
-    if position.last_item < last_trimmed {
+    if position.through < last_trimmed {
         return Continuity::ReceiverLostItems;
     }
-    let is_known = position.last_item == last_trimmed
-        || !read_segment(table, origin, position.last_item - 1, position.last_item, 1).items.is_empty();
-    let is_last = read_segment(table, origin, position.last_item, position.through, 1).items.is_empty();
+    let Some(last_item) = position.last_item else { return Continuity::Intact };
+    let is_known = last_item == last_trimmed
+        || last_item > last_trimmed && !read_segment(table, origin, last_item - 1, last_item, 1).items.is_empty();
+    let is_last = read_segment(table, origin, last_item, position.through, 1).items.is_empty();
     if is_known && is_last { Continuity::Intact } else { Continuity::Forked }
 }

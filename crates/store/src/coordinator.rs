@@ -81,7 +81,11 @@ impl Coordinator {
         // An earlier leader may have left a job.
         self.wait_for_last_job().await;
         let merge_interval = self.store.options.merge_interval;
-        self.apply_retire_request().await;
+        if self.store.load_merge_state().site_count > self.store.router.layout.sites.len() as u16 {
+            tracing::error!("the cluster file of this node lacks a site that was added; replication is stopped");
+            return IDLE_DELAY;
+        }
+        self.update_sites().await;
         let Some(reports) = self.poll_shards().await else { return merge_interval };
         self.advance_generations();
         let has_backlog = self.merge_cut(&reports).await;
@@ -143,13 +147,15 @@ impl Coordinator {
 
     /// Refreshes the site's own report and the directive from the merge state and from what other sites have reported.
     fn update_directive(&mut self) {
-        let (MergeState { merged, complete, retirements }, now) = (self.store.load_merge_state(), self.get_time());
+        let (MergeState { merged, complete, retirements, site_count, .. }, now) =
+            (self.store.load_merge_state(), self.get_time());
         let (directive, site, mut gossip) = (&mut self.directive, self.store.site, self.store.gossip.borrow_mut());
         directive.complete.raise_all(&complete);
         let position = SitePosition {
             merged: merged.clone(),
             complete: directive.complete.clone(),
             retirements: retirements.clone(),
+            site_count,
             ..self.position.clone()
         };
         gossip.update_report(site, self.leader.term, now, position, &self.announcement);
@@ -190,11 +196,21 @@ impl Coordinator {
         self.position.blocking_sites.clone_from(&self.generations.blocking_sites);
     }
 
-    async fn apply_retire_request(&mut self) {
-        let Some(request) = self.store.retire_request.take() else { return };
-        let mut state = self.store.load_merge_state();
-        state.retirements.apply_request(request, state.merged.get(request.site));
-        // The administrator repeats the request until it is stored.
+    /// Stores sites that are new in the cluster file, and a requested retirement.
+    async fn update_sites(&mut self) {
+        let (mut state, router) = (self.store.load_merge_state(), &self.store.router);
+        let known_count = std::mem::replace(&mut state.site_count, router.layout.sites.len() as u16);
+        let request = self.store.retire_request.take();
+        if request.is_none() && known_count == state.site_count {
+            return;
+        }
+        for site in router.layout.list_sites().filter(|site| known_count > 0 && site.0 >= known_count) {
+            state.added_at.set(site, router.clock.generate_timestamp());
+        }
+        if let Some(request) = request {
+            state.retirements.apply_request(request, state.merged.get(request.site));
+        }
+        // After a failure the difference remains, and the administrator repeats the request.
         let _ = self.run_job(JobKind::Maintenance, Vec::new(), state).await;
     }
 
@@ -219,9 +235,12 @@ impl Coordinator {
             has_backlog = is_merged && reports.iter().any(|report| report.has_backlog);
             self.resize_cuts(self.get_time() - start, has_backlog);
         }
-        let merged = self.store.load_merge_state().merged;
-        let complete = merged.iterate().map(|(origin, merged)| (origin, merged.min(complete.get(origin))));
-        self.directive.complete.raise_all(&complete.collect());
+        let MergeState { merged, import_source, .. } = self.store.load_merge_state();
+        // The inbox of an import's source also stands for the data that other origins wrote before the snapshot.
+        if import_source.is_none_or(|(source, timestamp)| complete.get(source) >= timestamp) {
+            let complete = merged.iterate().map(|(origin, merged)| (origin, merged.min(complete.get(origin))));
+            self.directive.complete.raise_all(&complete.collect());
+        }
         if !merged.covers(&received) {
             self.last_change = start;
         }
@@ -317,15 +336,12 @@ impl Coordinator {
     ) -> Result<(), StoreError> {
         let clock = &self.store.router.clock;
         state.merged.iterate().for_each(|(_, timestamp)| clock.observe_timestamp(timestamp));
-        let (timestamp, mut items) = (clock.generate_timestamp(), Vec::new());
-        if needs_record {
-            Item { timestamp, is_merge_record: true, payload: encode(&state.merged), attachment: None }
-                .encode(&mut items);
-        }
+        let timestamp = clock.generate_timestamp();
+        let items = if needs_record { Item::encode_merge_record(timestamp, &state.merged) } else { Bytes::new() };
         state.complete.raise_all(&self.directive.complete);
         let writes = vec![Write::Put { key: Bytes::from_static(MERGE_STATE_KEY), value: encode(&state) }];
         let mut branches: Vec<_> = tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
-        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items: items.into() };
+        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items };
         self.store.commit_branches(id, timestamp, branches).await
     }
 

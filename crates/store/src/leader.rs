@@ -126,6 +126,8 @@ pub(crate) struct Leader {
     pub counters: RefCell<Range<u64>>,
     pub snapshots: RefCell<OpenSnapshots>,
     pub streams: Streams,
+    /// False while the shard of an added site awaits its import.
+    pub is_serving: Cell<bool>,
     clock: Rc<HybridClock>,
     consensus: Rc<Consensus>,
     is_stopped: Cell<bool>,
@@ -140,7 +142,7 @@ pub(crate) struct Leader {
 impl Leader {
     pub fn new(store: &Store, replica: &Replica, term: u64) -> Rc<Self> {
         let (state, runtime, clock) = (&replica.state, store.router.runtime.clone(), store.router.clock.clone());
-        clock.observe_timestamp(state.ceiling.max(replica.marks.committed));
+
         let leader = Rc::new(Self {
             shard: replica.shard,
             term,
@@ -149,7 +151,8 @@ impl Leader {
             transactions: RefCell::default(),
             counters: RefCell::new(state.counter_limit..state.counter_limit),
             snapshots: RefCell::default(),
-            streams: Streams::new(store, state),
+            streams: Streams::new(store),
+            is_serving: Cell::new(false),
             clock,
             consensus: store.consensus.clone(),
             is_stopped: Cell::new(false),
@@ -247,7 +250,7 @@ impl Leader {
                 self.streams.record_durable(origin, through);
                 false
             }
-            Command::RaiseCeiling(_) | Command::Trim { .. } => false,
+            Command::RaiseCeiling(_) | Command::Import(_) | Command::Trim { .. } => false,
         };
         drop(transactions);
         replica.apply_command(application, command, entry, &mut |id, timestamp, writes| {

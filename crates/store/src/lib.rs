@@ -9,7 +9,7 @@
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
 //! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `gossip` |
 //! | Site-wide merges | `poll`, `cut`, `coordinator`, `job` |
-//! | Lag, garbage collection and lost sites | [`progress`], `stability`, [`retirement`] |
+//! | Lag, garbage collection, lost and added sites | [`progress`], `stability`, [`retirement`], [`import`] |
 
 mod application;
 mod attachment;
@@ -20,6 +20,7 @@ mod coordinator;
 mod cut;
 mod execution;
 mod gossip;
+pub mod import;
 mod job;
 mod leader;
 mod lock;

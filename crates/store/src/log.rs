@@ -6,10 +6,11 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use pandofs_engine::{ScanLimit, Table};
+use pandofs_runtime::codec::encode;
 use pandofs_transport::SiteId;
 
-use crate::Attachment;
 use crate::rows::Series;
+use crate::{Attachment, Vector};
 
 const OPERATIONS: u8 = 0;
 const OPERATIONS_WITH_ATTACHMENT: u8 = 1;
@@ -39,6 +40,12 @@ impl Item {
             buffer.put_u64(attachment.byte_count);
             put_field(buffer, &attachment.descriptor);
         }
+    }
+
+    pub fn encode_merge_record(timestamp: u64, merged: &Vector) -> Bytes {
+        let mut buffer = Vec::new();
+        Self { timestamp, is_merge_record: true, payload: encode(merged), attachment: None }.encode(&mut buffer);
+        buffer.into()
     }
 
     /// Removes one item from the front of `buffer`. `None` if it is empty or malformed.

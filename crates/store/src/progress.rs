@@ -33,6 +33,8 @@ pub struct SitePosition {
     /// The sites, possibly including this one, that were found to have lost history. Nothing is exchanged with them.
     pub restored_sites: Vec<SiteId>,
     pub retirements: Retirements,
+    /// The number of sites that this one knows, retired ones included.
+    pub site_count: u16,
 }
 
 /// What would be missing at `to` if the reporting site were lost now. The values are upper bounds.

@@ -80,6 +80,7 @@ impl Replica {
                 }
                 return;
             }
+            Command::Import(request) => self.apply_import(application, request),
             Command::RaiseCeiling(ceiling) => self.state.ceiling = self.state.ceiling.max(ceiling),
             Command::ReserveCounters(limit) => self.state.counter_limit = self.state.counter_limit.max(limit),
             Command::Receive { origin, through, items } => {
@@ -130,10 +131,14 @@ impl Replica {
             self.append_outbound(id, timestamp, items);
         }
         self.marks.committed = self.marks.committed.max(timestamp);
+        self.store_marks();
+    }
+
+    pub fn store_marks(&self) {
         self.table.put(MARKS_KEY, encode(&self.marks));
     }
 
-    fn append_outbound(&mut self, id: TransactionId, timestamp: u64, items: Bytes) {
+    pub fn append_outbound(&mut self, id: TransactionId, timestamp: u64, items: Bytes) {
         let volume_key = Series::Volumes.encode_key(get_volume_interval(timestamp), None);
         let mut volume: u64 = load_or_default(&self.table, &volume_key);
         for item in decode_items(items.clone()).filter(|item| !item.is_merge_record) {

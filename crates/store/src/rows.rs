@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Vector;
 use crate::command::TransactionId;
+use crate::import::ImportState;
 use crate::retirement::Retirements;
 
 pub(crate) const STATE_KEY: &[u8] = &[0xF0];
@@ -46,6 +47,7 @@ pub(crate) struct ShardState {
     /// No log row below these timestamps remains.
     pub trimmed_logs: Vector,
     pub trimmed_decisions: u64,
+    pub import: ImportState,
 }
 
 /// The greatest timestamps among the shard's transactions.
@@ -63,6 +65,12 @@ pub(crate) struct MergeState {
     /// At most `merged`. The site holds all attachments up to these timestamps.
     pub complete: Vector,
     pub retirements: Retirements,
+    /// The number of sites that this one has known, or 0 at first.
+    pub site_count: u16,
+    /// For each site that was added later, a timestamp below all its operations.
+    pub added_at: Vector,
+    /// If this site was added: the peer that it was copied from, and the timestamp of the snapshot.
+    pub import_source: Option<(SiteId, u64)>,
 }
 
 impl MergeState {
@@ -101,6 +109,10 @@ impl Series {
     pub fn decode_timestamp(self, key: &[u8]) -> u64 {
         let start = if matches!(self, Self::Log(_)) { 3 } else { 1 };
         u64::from_be_bytes(key[start..start + 8].try_into().expect("the slice has 8 bytes"))
+    }
+
+    pub fn get_all_logs_range() -> KeyRange {
+        KeyRange::with_prefix([LOG_TAG])
     }
 
     /// The keys with a timestamp in `start..end`.

@@ -198,20 +198,27 @@ pub struct SiteSnapshot {
     router: Rc<ShardRouter>,
     site: SiteId,
     ids: Vec<SnapshotId>,
+    timestamp: u64,
 }
 
 impl SiteSnapshot {
     pub async fn create(router: &Rc<ShardRouter>, site: SiteId) -> Result<Self, SnapshotError> {
-        let mut snapshot = Self { router: router.clone(), site, ids: Vec::new() };
+        let mut snapshot = Self { router: router.clone(), site, ids: Vec::new(), timestamp: 0 };
         let shards = router.layout.list_shards();
         let opened = try_join_all(shards.map(|shard| snapshot.send_request(shard, SnapshotRequest::Open))).await?;
         snapshot.ids = opened.into_iter().map(|(id, _)| id).collect();
         let timestamp = router.clock.get_highest_timestamp();
+        snapshot.timestamp = timestamp;
         try_join_all(
             snapshot.list_parts().map(|(shard, id)| snapshot.send_request(shard, SnapshotRequest::Seal(id, timestamp))),
         )
         .await?;
         Ok(snapshot)
+    }
+
+    /// The snapshot holds exactly the site's transactions up to this timestamp.
+    pub fn get_timestamp(&self) -> u64 {
+        self.timestamp
     }
 
     /// The first rows of `range`. The result is empty only if there are none.

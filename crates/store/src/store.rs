@@ -31,6 +31,8 @@ pub struct StoreOptions {
     pub attachment_delay: Duration,
     /// The uncompressed size of a batch between sites.
     pub stream_batch_bytes: usize,
+    /// Whether the site was added to a running cluster, and so serves only after [`crate::import::import_site`].
+    pub is_added_site: bool,
 }
 
 impl Default for StoreOptions {
@@ -40,6 +42,7 @@ impl Default for StoreOptions {
             merge_time_budget: Duration::from_millis(100),
             attachment_delay: Duration::from_millis(300),
             stream_batch_bytes: 256 << 10,
+            is_added_site: false,
         }
     }
 }
@@ -150,6 +153,9 @@ impl Store {
         self.register_service(Service::Retirement, |store, _, request| {
             std::future::ready(store.request_retirement(request))
         });
+        self.register_service(Service::Import, |store, leader, request| async move {
+            store.serve_import(&leader, request).await
+        });
         self.consensus.start(self.clone());
     }
 
@@ -157,7 +163,10 @@ impl Store {
     /// replica of the topology shard.
     pub fn get_horizon(&self) -> u64 {
         let state = self.load_merge_state();
-        let timestamps = state.list_open_origins(self.list_peer_sites()).map(|origin| state.merged.get(origin));
+        // A site that is not in the stored count has not been imported yet.
+        let known_sites = self.list_peer_sites().filter(|site| state.site_count == 0 || site.0 < state.site_count);
+        let timestamps =
+            state.list_open_origins(known_sites).map(|origin| state.merged.get(origin).max(state.added_at.get(origin)));
         timestamps.min().unwrap_or_else(|| self.router.clock.get_highest_timestamp().saturating_sub(1))
     }
 
@@ -183,6 +192,26 @@ impl Store {
     }
 
     pub(crate) fn get_leader(&self, shard: ShardId) -> Result<Rc<Leader>, StoreError> {
+        let leader = self.get_any_leader(shard)?;
+        if leader.is_serving.get() { Ok(leader) } else { Err(StoreError::NotLeader { leader_index: None }) }
+    }
+
+    /// Starts the tasks of a new leader, unless its shard awaits an import.
+    fn start_serving(&self, leader: &Rc<Leader>, replica: &Replica) {
+        if self.options.is_added_site && !replica.state.import.is_active() || leader.is_serving.replace(true) {
+            return;
+        }
+        self.router.clock.observe_timestamp(replica.state.ceiling.max(replica.marks.committed));
+        leader.streams.load_positions(&replica.state);
+        leader.spawn(self.get_handle().supervise_transactions(leader.clone()));
+        self.start_streams(leader);
+        if leader.shard == ShardId::TOPOLOGY {
+            self.start_gossip(leader);
+            leader.spawn(self.get_handle().coordinate_jobs(leader.clone()));
+        }
+    }
+
+    fn get_any_leader(&self, shard: ShardId) -> Result<Rc<Leader>, StoreError> {
         let leader = self.leaders.get(shard.to_index()).ok_or(StoreError::InvalidRequest)?.borrow().clone();
         leader.ok_or_else(|| StoreError::NotLeader { leader_index: self.consensus.get_leader_index(shard) })
     }
@@ -206,7 +235,8 @@ impl Store {
     {
         let store = self.get_handle();
         register_shard_service(&self.router, service, move |ShardRequest { shard, body, .. }| {
-            let reply = store.get_leader(shard).map(|leader| serve(store.clone(), leader, body));
+            let leader = if service == Service::Import { store.get_any_leader(shard) } else { store.get_leader(shard) };
+            let reply = leader.map(|leader| serve(store.clone(), leader, body));
             async move {
                 // The leader is the right node even if it fails the request, so the router must not try another.
                 let failed = |error| {
@@ -229,7 +259,10 @@ impl StateMachine for Store {
         let leader = self.leaders[shard.to_index()].borrow().clone();
         let mut replica = self.get_replica(shard).borrow_mut();
         match leader {
-            Some(leader) => leader.apply_proposal(&mut replica, self.get_application(), &entry),
+            Some(leader) => {
+                leader.apply_proposal(&mut replica, self.get_application(), &entry);
+                self.start_serving(&leader, &replica);
+            }
             None => replica.apply_entry(self.get_application(), &entry),
         }
     }
@@ -237,12 +270,7 @@ impl StateMachine for Store {
     fn start_leading(&self, shard: ShardId, term: u64) {
         let leader = Leader::new(self, &self.get_replica(shard).borrow(), term);
         self.leaders[shard.to_index()].replace(Some(leader.clone()));
-        leader.spawn(self.get_handle().supervise_transactions(leader.clone()));
-        self.start_streams(&leader);
-        if shard == ShardId::TOPOLOGY {
-            self.start_gossip(&leader);
-            leader.spawn(self.get_handle().coordinate_jobs(leader.clone()));
-        }
+        self.start_serving(&leader, &self.get_replica(shard).borrow());
     }
 
     fn stop_leading(&self, shard: ShardId) {

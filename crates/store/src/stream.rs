@@ -78,15 +78,19 @@ pub(crate) struct Streams {
 }
 
 impl Streams {
-    pub fn new(store: &Store, state: &ShardState) -> Self {
+    pub fn new(store: &Store) -> Self {
         let logs = store.router.layout.list_sites().map(|_| OriginLog::default()).collect();
-        let streams =
-            Self { site: store.site, logs, directive: RefCell::default(), restored_sites: RefCell::default() };
+        Self { site: store.site, logs, directive: RefCell::default(), restored_sites: RefCell::default() }
+    }
+
+    pub fn load_positions(&self, state: &ShardState) {
         for (origin, through) in state.received.iterate() {
-            streams.get_log(origin).accepted.set(StreamPosition { through, last_item: state.last_items.get(origin) });
-            streams.record_durable(origin, through);
+            // An added site starts at a position without knowing the item before it.
+            let last_item =
+                Some(state.last_items.get(origin)).filter(|&last_item| last_item > 0 || !state.import.is_active());
+            self.get_log(origin).accepted.set(StreamPosition { through, last_item });
+            self.record_durable(origin, through);
         }
-        streams
     }
 
     pub fn get_log(&self, origin: SiteId) -> &OriginLog {
@@ -154,11 +158,7 @@ impl Store {
         let position: StreamPosition =
             self.router.call_leader(peer, leader.shard, Service::Stream, &probe, PROBE_TIMEOUT).await?;
         if origin != self.site {
-            return if position.last_item < get_last_trimmed() {
-                Err(StoreError::Aborted)
-            } else {
-                Ok(position.through)
-            };
+            return if position.through < get_last_trimmed() { Err(StoreError::Aborted) } else { Ok(position.through) };
         }
         // A deposed leader lacks the newest items.
         leader.confirm_leadership().await?;
@@ -168,7 +168,7 @@ impl Store {
                 return Ok(position.through);
             }
             // The receiver has advanced, and the log was trimmed, since it answered.
-            Continuity::ReceiverLostItems if position.last_item >= last_trimmed => return Err(StoreError::Aborted),
+            Continuity::ReceiverLostItems if position.through >= last_trimmed => return Err(StoreError::Aborted),
             Continuity::ReceiverLostItems => peer,
             Continuity::Forked => self.site,
         };
@@ -267,7 +267,7 @@ impl Store {
         }
         let (items, last_item) =
             select_new_items(&items, position.through, through).ok_or(StoreError::InvalidRequest)?;
-        let last_item = if items.is_empty() { position.last_item } else { last_item };
+        let last_item = if items.is_empty() { position.last_item } else { Some(last_item) };
         let applied = if items.is_empty() && log.available.get() == position.through {
             leader.streams.record_durable(origin, through);
             None

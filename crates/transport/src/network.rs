@@ -47,6 +47,8 @@ pub enum Service {
     NodeStatus,
     /// Removal of a lost site.
     Retirement,
+    /// The copy of a snapshot into an added site.
+    Import,
 }
 
 impl Service {
@@ -60,7 +62,7 @@ impl Service {
     pub fn is_allowed_for(self, role: Role) -> bool {
         match self {
             Self::Namespace | Self::Chunk | Self::Progress => true,
-            Self::Retirement => role == Role::Administrator,
+            Self::Retirement | Self::Import => role == Role::Administrator,
             Self::Snapshot | Self::NodeStatus => !matches!(role, Role::Client { .. }),
             Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {
                 matches!(role, Role::Node(_))

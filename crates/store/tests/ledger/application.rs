@@ -122,6 +122,10 @@ impl Application for Ledger {
         Box::new(Worker)
     }
 
+    fn list_attachments(&self, _: &[u8], _: &[u8]) -> Vec<Attachment> {
+        vec![Attachment { descriptor: Bytes::new(), byte_count: 1000 }]
+    }
+
     fn fetch_attachment(&self, _: SiteId, _: Bytes) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>> {
         let delay = self.runtime.sleep_with_jitter(Duration::from_millis(400));
         let is_available = !self.runtime.generate_random().is_multiple_of(50);

@@ -27,14 +27,34 @@ type Storage = (SimulatedDisk, Arc<MemoryEngine>);
 
 impl Cluster {
     pub fn start(simulation: &Simulation, node_count: u16) -> Rc<Self> {
-        let layout = Rc::new(Layout::create_uniform(&["p", "q", "r"], node_count, SHARD_COUNT));
-        let nodes = layout.list_sites().flat_map(|site| layout.list_nodes(site));
+        Self::start_sites(simulation, &["p", "q", "r"], node_count, BTreeMap::new())
+    }
+
+    /// Restarts all nodes with a fourth site in their layout.
+    pub fn add_site(&self) -> Rc<Self> {
+        self.storage.borrow().keys().for_each(|&node| self.crash_node(node));
+        Self::start_sites(
+            &self.simulation,
+            &["p", "q", "r", "s"],
+            self.layout.get_node_count(SiteId(0)),
+            self.storage.take(),
+        )
+    }
+
+    fn start_sites(
+        simulation: &Simulation,
+        names: &[&str],
+        node_count: u16,
+        mut storage: BTreeMap<NodeId, Storage>,
+    ) -> Rc<Self> {
+        let layout = Rc::new(Layout::create_uniform(names, node_count, SHARD_COUNT));
+        for node in layout.list_sites().flat_map(|site| layout.list_nodes(site)) {
+            storage.entry(node).or_insert_with(|| (simulation.create_disk(), Arc::new(MemoryEngine::new())));
+        }
         let cluster = Self {
             simulation: simulation.clone(),
             administrator: simulation.start_administrator().create_router(layout.clone()),
-            storage: RefCell::new(
-                nodes.map(|node| (node, (simulation.create_disk(), Arc::new(MemoryEngine::new())))).collect(),
-            ),
+            storage: RefCell::new(storage),
             processes: RefCell::default(),
             layout,
         };
@@ -55,6 +75,7 @@ impl Cluster {
         let consensus = Consensus::open(router.clone(), node, disk.to_shared(), database.clone(), options).unwrap();
         let options = StoreOptions {
             stream_batch_bytes: 512,
+            is_added_site: node.site == SiteId(3),
             merge_interval: Duration::from_millis(50),
             ..StoreOptions::default()
         };

@@ -30,7 +30,10 @@ struct Client {
 
 impl Client {
     fn new(cluster: &Cluster, index: u8) -> Self {
-        let site = SITES[usize::from(index) % SITES.len()];
+        Self::create_at(cluster, index, SITES[usize::from(index) % SITES.len()])
+    }
+
+    fn create_at(cluster: &Cluster, index: u8, site: SiteId) -> Self {
         let router = cluster.simulation.start_client(site, false).create_router(cluster.layout.clone());
         Self { index, site, router, transfer_count: Cell::new(0) }
     }

@@ -1,9 +1,13 @@
-//! Sites that are cut off, lost, or restored from a backup.
+//! Sites that are cut off, lost, restored from a backup, or added.
 
+use std::pin::pin;
+
+use futures_util::future::{join, select};
 use pandofs_sim::Simulation;
+use pandofs_store::import::import_site;
 use pandofs_store::progress::{get_site_position, get_site_progress, wait_for_replication};
 use pandofs_store::retirement::{list_active_sites, retire_sites};
-use pandofs_transport::RouteError;
+use pandofs_transport::{RouteError, SiteId};
 
 use crate::application::Counter;
 use crate::cluster::Cluster;
@@ -95,4 +99,55 @@ fn site_restored_from_a_backup_is_refused() {
         healthy.transfer_amount().await;
         wait_for_replication(&cluster.administrator, &SITES[..2], &SITES[..2], 30 * SECOND).await.unwrap();
     });
+}
+
+#[test]
+fn site_added_under_load_catches_up_and_replicates() {
+    for seed in 0..4 {
+        Simulation::run(seed, async |simulation| {
+            let original = Cluster::start(simulation, 3);
+            let early_client = Client::new(&original, 1);
+            for _ in 0..20 {
+                early_client.transfer_amount().await;
+            }
+            simulation.sleep(5 * SECOND).await;
+            let (cluster, added) = (original.add_site(), SiteId(3));
+            let (client, administrator) = (Client::new(&cluster, 0), &cluster.administrator);
+            let write_continuously = async {
+                for _ in 0..100 {
+                    client.transfer_amount().await;
+                    simulation.sleep(SECOND / 20).await;
+                }
+            };
+            let import = async {
+                simulation.sleep(2 * SECOND).await;
+                assert!(cluster.read_site(added).await.is_err(), "the site serves before its import");
+                // The first attempt is interrupted after it has loaded some rows.
+                let (sender, mut receiver) = tokio::sync::watch::channel(());
+                let report_rows = |_| sender.send(()).unwrap();
+                select(pin!(import_site(administrator, added, SITES[0], &report_rows)), pin!(receiver.changed())).await;
+                for _ in 0..2 {
+                    import_site(administrator, added, SITES[2], &|_| {}).await.unwrap();
+                }
+            };
+            join(write_continuously, import).await;
+            let timestamp = transfer_after_timestamp(&Client::create_at(&cluster, 2, added)).await;
+
+            let sites: Vec<_> = cluster.layout.list_sites().collect();
+            wait_for_replication(administrator, &sites, &sites, 30 * SECOND).await.unwrap();
+            let read_replicated = async |site| {
+                let (mut counters, _) = cluster.read_site(site).await.unwrap();
+                counters.retain(|counter, _| !matches!(counter, Counter::Serial(_)));
+                counters
+            };
+            let expected = read_replicated(added).await;
+            assert_eq!([0, 1, 2].map(|index| expected[&Counter::Transfers(index)]), [100, 20, 1]);
+            for site in SITES {
+                assert_eq!(read_replicated(site).await, expected);
+            }
+            simulation
+                .wait_until(30 * SECOND, || sites.iter().all(|&site| cluster.get_collectable(site) > timestamp))
+                .await;
+        });
+    }
 }

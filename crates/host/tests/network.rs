@@ -246,3 +246,18 @@ fn stalled_connection_is_replaced() {
         assert_eq!(gateway.preambles.borrow().len(), 3);
     });
 }
+
+#[test]
+fn full_send_queue_refuses_requests_of_its_own_connection_only() {
+    run_test(async |cluster| {
+        let server = cluster.start_echo_node(LOCAL, Service::Raft).await;
+        server.register_handler(Service::RaftTransfer, Rc::new(|request| (request.responder)(Ok(Bytes::new()))));
+        let sender = HostNetwork::new(&cluster.directory, Identity::Node(NEIGHBOR)).unwrap();
+        let transfer = sender.call(LOCAL, Service::RaftTransfer, vec![0; MAX_MESSAGE_BYTES].into(), TIMEOUT);
+        let replies =
+            [Service::RaftTransfer, Service::Raft].map(|service| sender.call(LOCAL, service, "x".into(), TIMEOUT));
+        assert_eq!(join_all(replies).await, [Err(CallError::NotSent), Ok("x".into())]);
+        transfer.await.unwrap();
+        call_node(&sender, LOCAL, Service::RaftTransfer).await.unwrap();
+    });
+}

@@ -13,10 +13,12 @@ use pandofs_sim::{Process, SimulatedDisk, Simulation};
 use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId};
 
-use crate::{NodeOptions, PlaneResources, ServerError, get_node_status, start_data_plane, start_metadata_plane};
+use crate::{
+    NodeOptions, NodeStatus, PlaneResources, ServerError, get_node_status, start_data_plane, start_metadata_plane,
+};
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(100);
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(60);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Everything of a node that outlives its process. Clones refer to the same storage.
@@ -61,13 +63,14 @@ pub struct SimulatedCluster {
 }
 
 impl SimulatedCluster {
-    /// Starts all nodes with empty storage, and returns when every shard has a leader.
+    /// Starts all nodes with empty storage, and returns when every shard has three voters and a leader.
     pub async fn start(simulation: &Simulation, layout: Layout, options: NodeOptions) -> Rc<Self> {
         let layout = Rc::new(layout);
         let administrator = simulation.start_administrator().create_router(layout.clone());
         let cluster =
             Self { simulation: simulation.clone(), layout, administrator, options, nodes: RefCell::default() };
         cluster.list_nodes().into_iter().for_each(|node| cluster.wipe_and_restart_node(node));
+        cluster.wait_for_voters().await;
         cluster.wait_for_leaders().await;
         Rc::new(cluster)
     }
@@ -156,10 +159,26 @@ impl SimulatedCluster {
         result.expect("replication completes");
     }
 
+    /// Returns when every node is up and has caught up after an empty or old disk. Until then, a shard does not survive
+    /// the loss of another disk.
+    ///
+    /// # Panics
+    /// If that takes more than a minute.
+    pub async fn wait_for_voters(&self) {
+        let deadline = self.simulation.get_time() + RECOVERY_TIMEOUT;
+        let is_voter = |status: NodeStatus| status.consensus.groups.iter().all(|group| group.is_voter);
+        for node in self.list_nodes() {
+            while !get_node_status(&self.administrator, node, STATUS_TIMEOUT).await.is_ok_and(is_voter) {
+                assert!(self.simulation.get_time() < deadline, "{node:?} is not a voter of all its shards");
+                self.simulation.sleep(STATUS_TIMEOUT).await;
+            }
+        }
+    }
+
     /// # Panics
     /// If a shard has no leader after a minute.
     pub async fn wait_for_leaders(&self) {
-        let deadline = self.simulation.get_time() + ELECTION_TIMEOUT;
+        let deadline = self.simulation.get_time() + RECOVERY_TIMEOUT;
         for site in self.layout.list_sites() {
             for shard in self.layout.list_shards() {
                 while self.find_leader(site, shard).await.is_none() {

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use pandofs_cluster::ClusterDirectory;
 use pandofs_host::{Identity, run_with_router};
 use pandofs_server::{NodeStatus, get_node_status};
@@ -16,6 +17,7 @@ use crate::process::Startup;
 pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const CONCURRENT_QUERY_COUNT: usize = 16;
 
 /// Waits until the status of each node satisfies `is_ready`. Fails at once if one of them exits.
 pub fn wait_for_nodes(
@@ -25,14 +27,15 @@ pub fn wait_for_nodes(
 ) -> Result<()> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     run_with_router(cluster, Identity::Administrator, async |router| {
-        for (node, startup) in startups {
+        let wait_for_node = async |(node, startup): &(NodeId, Startup)| {
             while !get_node_status(&router, *node, ATTEMPT_TIMEOUT).await.is_ok_and(|status| is_ready(&status)) {
                 startups.iter().try_for_each(|(_, startup)| startup.check_running())?;
                 ensure!(Instant::now() < deadline, startup.create_timeout_error(STARTUP_TIMEOUT));
                 router.runtime.sleep(POLL_INTERVAL).await;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        stream::iter(startups).map(&wait_for_node).buffer_unordered(CONCURRENT_QUERY_COUNT).try_collect().await
     })?
 }
 

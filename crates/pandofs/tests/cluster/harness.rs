@@ -97,11 +97,14 @@ impl TestCluster {
     pub fn assert_converged(&self) -> Tree {
         self.sync_sites();
         let mounts = self.list_mounts();
-        let expected = read_tree(&mounts[0]);
-        for mount in &mounts[1..] {
-            assert_same_tree(&read_tree(mount), &expected, &format!("{mount:?} and {:?}", mounts[0]));
+        let mut trees: Vec<Tree> = thread::scope(|scope| {
+            let readers: Vec<_> = mounts.iter().map(|mount| scope.spawn(|| read_tree(mount))).collect();
+            readers.into_iter().map(|reader| reader.join().unwrap()).collect()
+        });
+        for (mount, tree) in mounts.iter().zip(&trees).skip(1) {
+            assert_same_tree(tree, &trees[0], &format!("{mount:?} and {:?}", mounts[0]));
         }
-        expected
+        trees.swap_remove(0)
     }
 
     fn print_logs(&self) {

@@ -1,9 +1,11 @@
-//! The status of a cluster, as `--json` prints it. All nodes are asked at once, and a missing answer is `None`.
+//! The status of a cluster, as `--json` prints it. A missing answer is `None`.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, join3};
+use futures_util::lock::Mutex;
 use pandofs_client::{Client, Credentials};
 use pandofs_server::get_node_status;
 use pandofs_store::progress::{Lag, get_site_progress};
@@ -12,6 +14,8 @@ use serde::Serialize;
 
 /// Long enough to pass over one paused replica. A report takes about twice this time at most.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the query of one node delays that of the next node of its site.
+const NODE_QUERY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Serialize)]
 pub struct ClusterReport {
@@ -94,7 +98,7 @@ async fn collect_site_report(router: &Rc<ShardRouter>, site: SiteId) -> SiteRepo
     let (progress, statistics, nodes) = join3(
         get_site_progress(router, site, QUERY_TIMEOUT),
         router.runtime.run_with_timeout(2 * QUERY_TIMEOUT, client.get_statistics()),
-        join_all(layout.list_nodes(site).map(|node| collect_node_report(router, node))),
+        collect_node_reports(router, site),
     )
     .await;
     let get_name = |site| layout.get_site_name(site).to_string();
@@ -116,6 +120,21 @@ async fn collect_site_report(router: &Rc<ShardRouter>, site: SiteId) -> SiteRepo
         silent_sites: progress.position.map(|position| position.silent_sites.into_iter().map(get_name).collect()),
         nodes,
     }
+}
+
+/// The queries start one after the other: a thousand simultaneous TLS handshakes would all exceed their timeout.
+async fn collect_node_reports(router: &ShardRouter, site: SiteId) -> Vec<NodeReport> {
+    let start_lock = &Mutex::new(());
+    let query_node = |node| async move {
+        let (guard, mut query) = (start_lock.lock().await, pin!(collect_node_report(router, node)));
+        let early_result = router.runtime.run_with_timeout(NODE_QUERY_INTERVAL, &mut query).await;
+        drop(guard);
+        match early_result {
+            Ok(report) => report,
+            Err(_) => query.await,
+        }
+    };
+    join_all(router.layout.list_nodes(site).map(query_node)).await
 }
 
 async fn collect_node_report(router: &ShardRouter, node: NodeId) -> NodeReport {

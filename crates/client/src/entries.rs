@@ -20,7 +20,7 @@ pub(crate) struct KnownDirectory {
 }
 
 impl Client {
-    /// The link count and times of a split directory are incomplete here; [`Self::get_attributes`] combines them.
+    /// The times of a split directory are incomplete here; [`Self::get_attributes`] combines them.
     pub async fn lookup(&self, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
         self.lookup_with_hint(parent, name, |_| None).await
     }
@@ -56,7 +56,7 @@ impl Client {
     ) -> Result<Attributes, Error> {
         for _ in 0..MAX_LOOKUP_ATTEMPTS {
             let epoch = self.shared.files.get_epoch();
-            let entry = self.lookup_entry(parent, name, false).await?;
+            let entry = self.lookup_entry(parent, name).await?;
             let current = entry.attributes.and_then(|attributes| self.observe_attributes(attributes, epoch));
             if let Some(attributes) = current.or_else(|| get_hint(entry.inode)) {
                 return Ok(attributes);
@@ -71,9 +71,9 @@ impl Client {
         Err(Error::Contended)
     }
 
-    pub(crate) async fn lookup_entry(&self, parent: Inode, name: &[u8], with_content: bool) -> Result<Entry, Error> {
+    pub(crate) async fn lookup_entry(&self, parent: Inode, name: &[u8]) -> Result<Entry, Error> {
         let name = Bytes::copy_from_slice(name);
-        expect_reply!(self.send_call(Call::Lookup { parent, name, with_content }).await?, Entry)
+        expect_reply!(self.send_call(Call::Lookup { parent, name, with_content: false }).await?, Entry)
     }
 
     /// Creates a regular file with its content, atomically. Up to 4 KiB take one round trip. Fails if `name` exists.

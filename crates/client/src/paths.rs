@@ -25,7 +25,7 @@ impl Client {
     async fn resolve_components(&self, names: impl Iterator<Item = &[u8]>) -> Result<Inode, Error> {
         let mut inode = Inode::ROOT;
         for name in names {
-            inode = self.lookup_entry(inode, name, false).await?.inode;
+            inode = self.lookup_entry(inode, name).await?.inode;
         }
         Ok(inode)
     }
@@ -42,7 +42,7 @@ impl Client {
             directory = match self.create_directory(directory, name, mode).await {
                 Ok(attributes) => attributes.inode,
                 Err(error @ Error::Namespace(NamespaceError::AlreadyExists)) => {
-                    let entry = self.lookup_entry(directory, name, false).await?;
+                    let entry = self.lookup_entry(directory, name).await?;
                     if entry.kind == FileKind::Directory { entry.inode } else { return Err(error) }
                 }
                 Err(error) => return Err(error),

@@ -62,7 +62,7 @@ impl Client {
                     return Ok(created.inode);
                 }
                 Err(Error::Namespace(NamespaceError::AlreadyExists)) => {
-                    let entry = self.lookup_entry(parent, &name, false).await?;
+                    let entry = self.lookup_entry(parent, &name).await?;
                     if entry.kind == FileKind::Directory {
                         return Ok(entry.inode);
                     }

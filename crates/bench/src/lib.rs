@@ -1,1 +1,46 @@
-//! Benchmark workloads.
+//! Benchmark workloads that check every answer.
+//!
+//! Worker threads at all sites run the same program, with barriers between its phases: an untimed setup in a new
+//! top-level directory, the measured load, a sync, and an audit. `fsck` follows.
+//!
+//! Each file or directory that a workload changes is held by one worker at a time, so the right answer to a call is
+//! known exactly. Workers pass objects to other sites in causal order, and stage races between two sites on purpose.
+//! Only the calls of such a race may fail.
+
+mod catch_up;
+mod content;
+mod cpu;
+mod data;
+mod distribution;
+mod driver;
+mod eda;
+mod metadata;
+mod outcome;
+mod report;
+mod settings;
+mod setup;
+mod tree;
+
+use anyhow::Result;
+use pandofs_cluster::ClusterDirectory;
+use pandofs_host::{Identity, run_with_router};
+
+pub use crate::report::{CallCounts, Report, WorkloadResults};
+pub use crate::settings::{Load, Settings, TreeSize, Workload};
+
+/// Fails if the workload cannot be set up. Wrong answers and a failed final check are part of the report.
+pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<Report> {
+    let measurements = match settings.workload {
+        Workload::Metadata { load, size } => metadata::run_workload(cluster, settings, load, size),
+        Workload::Eda { load, directory_count, file_count } => {
+            eda::run_workload(cluster, settings, load, directory_count, file_count)
+        }
+        Workload::CatchUp { backlog, rate, size } => catch_up::run_workload(cluster, settings, backlog, rate, size),
+        Workload::Data { duration, bytes_per_site } => data::run_workload(cluster, settings, duration, bytes_per_site),
+    }?;
+    let spinner = driver::create_spinner("Running fsck");
+    let fsck =
+        run_with_router(cluster, Identity::Administrator, async |router| pandofs_check::check_cluster(&router).await)?;
+    spinner.finish_and_clear();
+    Ok(Report::new(settings, measurements, &fsck))
+}

@@ -1,7 +1,9 @@
 //! One module per command.
 
+mod bench;
 mod conflicts;
 mod dev;
+mod fsck;
 mod init;
 mod mount;
 mod server;
@@ -22,6 +24,9 @@ pub enum Command {
     Status(status::StatusCommand),
     #[command(subcommand)]
     Conflicts(conflicts::ConflictsCommand),
+    Fsck(fsck::FsckCommand),
+    #[command(subcommand)]
+    Bench(bench::BenchCommand),
 }
 
 impl Command {
@@ -34,6 +39,8 @@ impl Command {
             Self::Sync(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Conflicts(command) => command.run(),
+            Self::Fsck(command) => command.run(),
+            Self::Bench(command) => command.run(),
         }
     }
 

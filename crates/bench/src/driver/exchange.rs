@@ -1,0 +1,237 @@
+//! Probes, which measure visibility and carry objects between sites.
+//!
+//! Each worker creates a probe file at a fixed interval, and its peer at every other site polls until it can read the
+//! content. A probe is causally after the worker's earlier calls, so a peer that has read it must see their effects.
+//! The objects that the worker has given up therefore travel, in memory, with the next probe. Probes and polls are not
+//! counted as operations.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use pandofs_client::{Inode, OpenOptions};
+use pandofs_transport::SiteId;
+use rand::RngExt;
+
+use super::Worker;
+use crate::content::{check_content, generate_content};
+use crate::outcome::{FILE_MODE, Failure};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A peer with this many unread probes is cut off or far behind. It gets no more objects.
+const LAGGING_PROBE_COUNT: usize = 64;
+/// A peer with this many unread probes gets no more probes.
+const MAX_PROBE_COUNT: usize = 8192;
+const MAX_OUTBOX_LENGTH: usize = 16_384;
+
+/// One queue per index, which any thread can use.
+pub struct Mailboxes<T>(Vec<Mutex<VecDeque<T>>>);
+
+impl<T> Mailboxes<T> {
+    pub fn new(count: usize) -> Arc<Self> {
+        Arc::new(Self((0..count).map(|_| Mutex::default()).collect()))
+    }
+
+    pub fn lock_queue(&self, index: usize) -> MutexGuard<'_, VecDeque<T>> {
+        self.0[index].lock().expect("no worker has panicked")
+    }
+}
+
+pub trait Recipient<T>: 'static {
+    /// This site must now see all calls that `origin` made before it sent `object`.
+    fn receive_object(self: &Rc<Self>, origin: SiteId, object: T);
+}
+
+struct Probe {
+    inode: Inode,
+    content_seed: u64,
+    /// The start of the create call, if the probe counts towards the visibility statistics.
+    measured_from: Option<Instant>,
+    unread_count: AtomicUsize,
+}
+
+pub struct Delivery<T> {
+    probe: Arc<Probe>,
+    objects: Vec<T>,
+}
+
+/// One worker's end of the exchange.
+pub struct Exchange<T> {
+    worker: Rc<Worker>,
+    directory: Inode,
+    probe_size: usize,
+    /// Indexed by receiving worker, then by origin site.
+    deliveries: Arc<Mailboxes<Delivery<T>>>,
+    /// Indexed by destination site.
+    outboxes: Vec<RefCell<Vec<T>>>,
+    is_lagging: Vec<Cell<bool>>,
+    pub is_measuring: Cell<bool>,
+    is_sending: Cell<bool>,
+    /// Whether the final sync has succeeded, after which every probe must be readable.
+    is_synced: Cell<bool>,
+    has_stopped_sending: Cell<bool>,
+}
+
+impl<T: 'static> Exchange<T> {
+    pub fn create_deliveries(site_count: usize, threads_per_site: usize) -> Arc<Mailboxes<Delivery<T>>> {
+        Mailboxes::new(site_count * site_count * threads_per_site)
+    }
+
+    /// Probes of `probe_size` bytes are created in `directory`.
+    pub fn new(
+        worker: &Rc<Worker>,
+        deliveries: &Arc<Mailboxes<Delivery<T>>>,
+        directory: Inode,
+        probe_size: usize,
+    ) -> Rc<Self> {
+        let sites = worker.get_layout().list_sites();
+        Rc::new(Self {
+            worker: worker.clone(),
+            directory,
+            probe_size,
+            deliveries: deliveries.clone(),
+            outboxes: sites.clone().map(|_| RefCell::default()).collect(),
+            is_lagging: sites.map(|_| Cell::new(false)).collect(),
+            is_measuring: Cell::new(false),
+            is_sending: Cell::new(true),
+            is_synced: Cell::new(false),
+            has_stopped_sending: Cell::new(false),
+        })
+    }
+
+    pub fn start(self: &Rc<Self>, recipient: &Rc<impl Recipient<T>>) {
+        for origin in self.list_other_sites() {
+            self.worker.runtime.spawn(self.clone().receive_probes(origin, recipient.clone()));
+        }
+        self.worker.runtime.spawn(self.clone().send_probes());
+    }
+
+    /// A random other site, unless that one takes no objects now.
+    pub fn draw_destination(&self) -> Option<SiteId> {
+        let site_count = self.outboxes.len();
+        let offset = self.worker.borrow_random().random_range(1..site_count.max(2));
+        let index = (self.worker.site.to_index() + offset) % site_count;
+        let is_open = !self.is_lagging[index].get() && self.outboxes[index].borrow().len() < MAX_OUTBOX_LENGTH;
+        Some(SiteId(index as u16)).filter(|&site| is_open && site != self.worker.site)
+    }
+
+    pub fn send_object(&self, destination: SiteId, object: T) {
+        self.outboxes[destination.to_index()].borrow_mut().push(object);
+    }
+
+    /// Stops the probes on all workers, syncs, and reads the remaining probes. Returns whether the sync succeeded.
+    pub async fn finish(&self) -> Result<bool> {
+        let worker = &self.worker;
+        self.is_sending.set(false);
+        self.wait_until(|| self.has_stopped_sending.get()).await;
+        let sync = async || {
+            worker.sync_cluster().await.unwrap_or_else(|error| worker.group.fail_final_sync(&error));
+            Ok(())
+        };
+        worker.run_once(sync).await?;
+        self.is_synced.set(worker.group.is_final_sync_complete());
+        if self.is_synced.get() {
+            let is_read = |origin| self.lock_deliveries(worker.index, origin).is_empty();
+            self.wait_until(|| self.list_other_sites().all(is_read)).await;
+        }
+        Ok(self.is_synced.get())
+    }
+
+    async fn wait_until(&self, condition: impl Fn() -> bool) {
+        while !condition() {
+            self.worker.runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn list_other_sites(&self) -> impl Iterator<Item = SiteId> {
+        self.worker.get_layout().list_sites().filter(|&site| site != self.worker.site)
+    }
+
+    fn lock_deliveries(&self, worker_index: usize, origin: SiteId) -> MutexGuard<'_, VecDeque<Delivery<T>>> {
+        self.deliveries.lock_queue(worker_index * self.outboxes.len() + origin.to_index())
+    }
+
+    fn lock_sent_deliveries(&self, destination: SiteId) -> MutexGuard<'_, VecDeque<Delivery<T>>> {
+        self.lock_deliveries(self.worker.get_peer_index(destination), self.worker.site)
+    }
+
+    async fn send_probes(self: Rc<Self>) {
+        while self.is_sending.get() {
+            self.worker.runtime.sleep_with_jitter(2 * PROBE_INTERVAL).await;
+            self.send_probe().await.unwrap_or_else(|failure| self.worker.report_failure(&failure));
+        }
+        self.has_stopped_sending.set(true);
+    }
+
+    async fn send_probe(&self) -> Result<(), Failure> {
+        // Objects that are added while the create is in flight are not causally before it.
+        let mut destinations = Vec::new();
+        for site in self.list_other_sites() {
+            let unread_count = self.lock_sent_deliveries(site).len();
+            self.is_lagging[site.to_index()].set(unread_count >= LAGGING_PROBE_COUNT);
+            if unread_count < MAX_PROBE_COUNT {
+                destinations.push((site, self.outboxes[site.to_index()].borrow().len()));
+            }
+        }
+        let is_measured = self.is_measuring.get() && destinations.len() + 1 == self.outboxes.len();
+        let (measured_from, id) = (is_measured.then(Instant::now), self.worker.allocate_name_id());
+        let content_seed = self.worker.group.settings.seed ^ id;
+        let (name, content) = (format!("{id:x}"), generate_content(content_seed, self.probe_size));
+        let client = self.worker.select_causal_client();
+        let inode = client.create_file(self.directory, name.as_bytes(), FILE_MODE, &content).await?.inode;
+        let probe = Arc::new(Probe { inode, content_seed, measured_from, unread_count: destinations.len().into() });
+        for (site, object_count) in destinations {
+            let objects = self.outboxes[site.to_index()].borrow_mut().drain(..object_count).collect();
+            self.lock_sent_deliveries(site).push_back(Delivery { probe: probe.clone(), objects });
+        }
+        Ok(())
+    }
+
+    /// The probes of one origin become visible in order, so only the oldest is polled.
+    async fn receive_probes(self: Rc<Self>, origin: SiteId, recipient: Rc<impl Recipient<T>>) {
+        let worker = &self.worker;
+        loop {
+            let probe = self.lock_deliveries(worker.index, origin).front().map(|delivery| delivery.probe.clone());
+            let result = match &probe {
+                Some(probe) => self.read_probe(probe).await,
+                None => Err(Failure::Skipped),
+            };
+            match result {
+                Ok(()) => {
+                    let delivery = self.lock_deliveries(worker.index, origin).pop_front();
+                    for object in delivery.into_iter().flat_map(|delivery| delivery.objects) {
+                        recipient.receive_object(origin, object);
+                    }
+                }
+                Err(failure) if matches!(failure, Failure::Wrong(_)) || probe.is_some() && self.is_synced.get() => {
+                    let origin_name = worker.get_layout().get_site_name(origin);
+                    worker.report_failure(&failure.add_context(|| format!("read of a probe from {origin_name}")));
+                    self.lock_deliveries(worker.index, origin).pop_front();
+                }
+                Err(_) => worker.runtime.sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Fails with [`Failure::Skipped`] if the probe has not arrived yet.
+    async fn read_probe(&self, probe: &Probe) -> Result<(), Failure> {
+        let is_due = self.is_synced.get();
+        let file = match self.worker.select_client().open_file(probe.inode, OpenOptions::READ).await {
+            Err(error) if error.is_not_found() && !is_due => return Err(Failure::Skipped),
+            result => result?,
+        };
+        let content = file.read_at(0, self.probe_size + 1).await?;
+        check_content(&content, &generate_content(probe.content_seed, self.probe_size))?;
+        if let (1, Some(start)) = (probe.unread_count.fetch_sub(1, Ordering::Relaxed), probe.measured_from) {
+            self.worker
+                .group
+                .update_measurements(|measurements| measurements.visibility.record_latency(start.elapsed()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,14 @@
+//! What all workloads share: worker threads, the open loop, probes between sites, and statistics.
+
+mod exchange;
+mod group;
+mod load;
+mod schedule;
+mod statistics;
+mod worker;
+
+pub use exchange::{Delivery, Exchange, Mailboxes, Recipient};
+pub use group::{Measurements, create_spinner, run_workers};
+pub use load::CallSource;
+pub use statistics::{Latencies, PhaseStatistics};
+pub use worker::Worker;

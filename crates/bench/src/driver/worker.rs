@@ -1,0 +1,162 @@
+//! One thread of a run: its clients, and the steps that all workers take together.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::{Either, select};
+use pandofs_client::Client;
+use pandofs_host::{Identity, create_router};
+use pandofs_runtime::SharedRuntime;
+use pandofs_store::progress::wait_for_replication;
+use pandofs_transport::{Layout, ShardRouter, SiteId};
+use rand::SeedableRng;
+
+use super::group::Group;
+use crate::cpu::CpuMeter;
+use crate::distribution::Random;
+use crate::outcome::{Failure, USER};
+
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const NAME_COUNTER_BITS: u32 = 40;
+
+pub struct Worker {
+    pub group: Arc<Group>,
+    pub index: usize,
+    pub site: SiteId,
+    pub runtime: SharedRuntime,
+    administrator: Rc<ShardRouter>,
+    clients: Vec<Client>,
+    next_client_index: Cell<usize>,
+    last_name_id: Cell<u64>,
+    random: RefCell<Random>,
+}
+
+impl Worker {
+    pub fn new(group: Arc<Group>, index: usize, runtime: SharedRuntime) -> Result<Rc<Self>> {
+        let site = SiteId((index / group.threads_per_site) as u16);
+        let create_client = |_| {
+            let router =
+                create_router(runtime.clone(), &group.cluster, Identity::Client { site, is_root_trusted: true })?;
+            Ok(Client::new(router, site, USER))
+        };
+        let client_count = group.settings.clients_per_site.div_ceil(group.threads_per_site);
+        Ok(Rc::new(Self {
+            index,
+            site,
+            administrator: create_router(runtime.clone(), &group.cluster, Identity::Administrator)?,
+            clients: (0..client_count).map(create_client).collect::<Result<_>>()?,
+            next_client_index: Cell::new(0),
+            last_name_id: Cell::new((index as u64) << NAME_COUNTER_BITS),
+            random: RefCell::new(Random::seed_from_u64(group.settings.seed ^ (index as u64).rotate_right(16))),
+            runtime,
+            group,
+        }))
+    }
+
+    pub fn get_layout(&self) -> &Layout {
+        self.group.cluster.get_layout()
+    }
+
+    /// The coordinator takes the steps that only one worker must take.
+    pub fn is_coordinator(&self) -> bool {
+        self.index == 0
+    }
+
+    /// The index of the worker that has this worker's position at `site`.
+    pub fn get_peer_index(&self, site: SiteId) -> usize {
+        site.to_index() * self.group.threads_per_site + self.index % self.group.threads_per_site
+    }
+
+    /// This worker's part of a `total` that all workers share.
+    pub fn get_share(&self, total: u64) -> u64 {
+        (total + self.index as u64) / self.group.worker_count as u64
+    }
+
+    /// Returns the clients in turn.
+    pub fn select_client(&self) -> &Client {
+        let index = self.next_client_index.get();
+        self.next_client_index.set((index + 1) % self.clients.len());
+        &self.clients[index]
+    }
+
+    /// A client whose next call is causally after all calls that this worker has completed.
+    pub fn select_causal_client(&self) -> &Client {
+        let client = self.select_client();
+        for other in &self.clients {
+            client.get_router().clock.observe_timestamp(other.get_router().clock.get_highest_timestamp());
+        }
+        client
+    }
+
+    pub fn borrow_random(&self) -> RefMut<'_, Random> {
+        self.random.borrow_mut()
+    }
+
+    /// A number that is unique in this run.
+    pub fn allocate_name_id(&self) -> u64 {
+        self.last_name_id.update(|id| id + 1);
+        self.last_name_id.get()
+    }
+
+    /// Fails the run's verification if `failure` is a wrong answer.
+    pub fn report_failure(&self, failure: &Failure) {
+        if let Failure::Wrong(message) = failure {
+            self.group.report_problem(format!("{}: {message}", self.get_layout().get_site_name(self.site)));
+        }
+    }
+
+    pub async fn wait_for_workers(&self) {
+        self.group.barrier.wait().await;
+    }
+
+    /// Runs `step` on the coordinator, while all other workers wait.
+    pub async fn run_once(&self, step: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
+        self.wait_for_workers().await;
+        if self.is_coordinator() {
+            step().await?;
+        }
+        self.wait_for_workers().await;
+        Ok(())
+    }
+
+    /// Waits for all workers, and shows the next step.
+    pub async fn announce_step(&self, message: &'static str, length: Option<u64>) {
+        self.wait_for_workers().await;
+        if self.is_coordinator() {
+            self.group.start_step(message, length);
+        }
+        self.wait_for_workers().await;
+    }
+
+    /// Waits until each of `sites` holds what all of them have saved.
+    pub async fn sync_sites(&self, sites: &[SiteId]) -> Result<()> {
+        let timeout = self.group.settings.sync_timeout;
+        self.group.start_step("Waiting for replication", None);
+        let result = wait_for_replication(&self.administrator, sites, sites, timeout).await;
+        result.with_context(|| format!("sync timed out after {timeout:?}"))
+    }
+
+    pub async fn sync_cluster(&self) -> Result<()> {
+        self.sync_sites(&Vec::from_iter(self.get_layout().list_sites())).await
+    }
+
+    /// Runs `phase` on all workers. The coordinator measures the CPU time that the nodes use meanwhile.
+    pub async fn measure_cpu_time<T>(&self, phase: impl Future<Output = T>) -> T {
+        let meter = self.is_coordinator().then(|| CpuMeter::start(self.group.cluster.get_path())).flatten();
+        self.wait_for_workers().await;
+        let Some(mut meter) = meter else { return phase.await };
+        let mut phase = pin!(phase);
+        loop {
+            let result = select(&mut phase, self.runtime.sleep(CPU_SAMPLE_INTERVAL)).await;
+            let cpu_time = Some(meter.sample_cpu_time());
+            if let Either::Left((output, _)) = result {
+                self.group.update_measurements(|measurements| measurements.cpu_time = cpu_time);
+                return output;
+            }
+        }
+    }
+}

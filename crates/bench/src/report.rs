@@ -1,0 +1,107 @@
+//! The result of a run. The field names are the JSON output of `pandofs bench`.
+
+use pandofs_check::ClusterReport;
+use serde::Serialize;
+
+use crate::Settings;
+use crate::driver::Measurements;
+
+/// Latencies cover successful calls. A figure is `None` if there is no sample for it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Whether no answer was wrong, the final sync succeeded, and fsck found one valid tree at all sites.
+    pub verified: bool,
+    #[serde(flatten)]
+    pub results: WorkloadResults,
+    pub local_p50_ms: Option<f64>,
+    pub local_p99_ms: Option<f64>,
+    pub local_p999_ms: Option<f64>,
+    pub visibility_p99_ms: Option<f64>,
+    /// Only known for a local cluster.
+    pub cpu_us_per_operation: Option<f64>,
+    /// The calls of the measured phase, at all sites.
+    pub calls: CallCounts,
+    pub seed: u64,
+    /// The top-level directory that the run has left behind.
+    pub directory: String,
+    /// Why `verified` is false. Only the first wrong answers are listed.
+    pub problems: Vec<String>,
+}
+
+/// The figures that only some workloads have.
+#[derive(Clone, Debug, Default, Serialize)]
+#[serde(untagged)]
+pub enum WorkloadResults {
+    #[default]
+    None,
+    Metadata {
+        ops_per_second_per_site: f64,
+        cycle_count: u64,
+    },
+    Eda {
+        ops_per_second_per_site: f64,
+        read_p99_ms: Option<f64>,
+    },
+    CatchUp {
+        backlog_operations: u64,
+        converge_seconds: Option<f64>,
+        baseline_p99_ms: Option<f64>,
+    },
+    Data {
+        write_mb_per_second_per_site: f64,
+        read_mb_per_second_per_site: f64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct CallCounts {
+    pub succeeded: u64,
+    /// Lost a race that the workload staged between two sites.
+    pub raced: u64,
+    /// Had no effect, for lack of a quorum.
+    pub refused: u64,
+    /// Timed out, and may have taken effect.
+    pub unknown: u64,
+    /// Not made, because the cluster was too slow for the schedule or no object was free.
+    pub skipped: u64,
+    pub wrong: u64,
+}
+
+impl CallCounts {
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.succeeded += other.succeeded;
+        self.raced += other.raced;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+        self.skipped += other.skipped;
+        self.wrong += other.wrong;
+    }
+}
+
+impl Report {
+    pub(crate) fn new(settings: &Settings, measurements: Measurements, fsck: &ClusterReport) -> Self {
+        let Measurements { directory, phase, visibility, cpu_time, operation_count, results, mut problems } =
+            measurements;
+        if phase.counts.succeeded == 0 {
+            problems.push("no call succeeded".into());
+        }
+        problems.extend(fsck.list_problems().map(|problem| format!("fsck: {problem}")));
+        if fsck.is_clean() && !fsck.are_digests_equal() {
+            problems.push("fsck: the tree digests of the sites differ after the final sync".into());
+        }
+        let cpu_time = cpu_time.filter(|_| operation_count > 0);
+        Self {
+            verified: problems.is_empty(),
+            results,
+            local_p50_ms: phase.latencies.get_quantile_ms(0.5),
+            local_p99_ms: phase.latencies.get_quantile_ms(0.99),
+            local_p999_ms: phase.latencies.get_quantile_ms(0.999),
+            visibility_p99_ms: visibility.get_quantile_ms(0.99),
+            cpu_us_per_operation: cpu_time.map(|time| time.as_micros() as f64 / operation_count as f64),
+            calls: phase.counts,
+            seed: settings.seed,
+            directory,
+            problems,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The parameters of a run.
+
+use std::time::Duration;
+
+/// The rate that one thread generates with time to spare.
+const RATE_PER_THREAD: u64 = 15_000;
+/// For phases that run as fast as the cluster allows.
+const CLOSED_LOOP_THREAD_COUNT: usize = 2;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub workload: Workload,
+    pub seed: u64,
+    /// Each client has its own connections.
+    pub clients_per_site: usize,
+    /// `None` selects a number that suits the workload.
+    pub threads_per_site: Option<usize>,
+    /// Further calls wait, and the wait counts as latency.
+    pub max_calls_in_flight_per_site: usize,
+    /// The limit of each wait for replication, and of the retries of a setup call.
+    pub sync_timeout: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Workload {
+    Metadata {
+        load: Load,
+        size: TreeSize,
+    },
+    Eda {
+        load: Load,
+        directory_count: usize,
+        file_count: usize,
+    },
+    /// `rate` applies to the baseline, and from the heal until convergence.
+    CatchUp {
+        backlog: u64,
+        rate: u64,
+        size: TreeSize,
+    },
+    /// Writing stops early after `bytes_per_site`. `None` derives that limit from the free disk space.
+    Data {
+        duration: Duration,
+        bytes_per_site: Option<u64>,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// Calls per second at each site.
+    pub rate: u64,
+    pub duration: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TreeSize {
+    pub directory_count: usize,
+    /// The initial entry count of each shared directory.
+    pub shared_entry_count: usize,
+}
+
+impl Settings {
+    pub(crate) fn get_threads_per_site(&self) -> usize {
+        self.threads_per_site.unwrap_or(match self.workload {
+            Workload::Metadata { load, .. } | Workload::Eda { load, .. } => {
+                (load.rate.div_ceil(RATE_PER_THREAD) as usize).clamp(1, self.clients_per_site)
+            }
+            Workload::CatchUp { .. } | Workload::Data { .. } => CLOSED_LOOP_THREAD_COUNT,
+        })
+    }
+
+    /// The name of the run's top-level directory, without the number that makes it unique.
+    pub(crate) fn get_directory_prefix(&self) -> String {
+        format!("bench-{}", self.seed)
+    }
+}

@@ -1,0 +1,130 @@
+//! Decodes rows, checks each one by itself, and then runs the checks that need all of them.
+
+use pandofs_crdt::{DirectoryRecord, Entry as StoredEntry, FileKind, FileRecord, Inode, Location};
+use pandofs_namespace::rows::{Header, RowKey};
+use pandofs_protocol::ShardMap;
+use pandofs_protocol::limits::validate_name;
+use pandofs_runtime::codec::{DecodeError, decode, encode};
+use pandofs_transport::{Layout, ShardId, SiteId};
+
+use crate::SiteReport;
+use crate::compare::compare_entries;
+use crate::derived::{check_derived_state, list_split_directories};
+use crate::digest::{compute_file_fingerprint, compute_tree_digest};
+use crate::report::{Violations, report};
+use crate::resolve::{Claim, assign_names, resolve_directories, resolve_file};
+use crate::structure::check_structure;
+use crate::tables::{Entry, File, Tables, hash_claim};
+
+/// Takes the namespace rows of all shards of one snapshot, in any order. No row makes it panic.
+pub struct SiteChecker {
+    layout: Layout,
+    shards: ShardMap,
+    tables: Tables,
+    file_claims: Vec<Claim>,
+    violations: Violations,
+}
+
+impl SiteChecker {
+    pub fn new(layout: &Layout) -> Self {
+        let (tables, file_claims, violations) = Default::default();
+        Self { layout: layout.clone(), shards: ShardMap::new(layout), tables, file_claims, violations }
+    }
+
+    pub fn add_row(&mut self, shard: ShardId, key: &[u8], value: &[u8]) {
+        let escaped_key = key.escape_ascii();
+        let Some(row_key) = RowKey::decode(key) else {
+            return report!(self.violations, CorruptRow, "{shard} has the unknown key \"{escaped_key}\"");
+        };
+        let is_on_its_shard = match row_key {
+            RowKey::File(inode) | RowKey::Tombstone(inode) => shard == self.shards.get_home_shard(inode),
+            RowKey::Directory(_) => shard == ShardId::TOPOLOGY,
+            _ => true,
+        };
+        if !is_on_its_shard || row_key.encode() != key {
+            report!(self.violations, MisplacedRow, "{row_key:?} is on {shard} under the key \"{escaped_key}\"");
+        }
+        if let Err(error) = self.decode_value(shard, row_key, key, value) {
+            report!(self.violations, CorruptRow, "{shard} cannot decode the value of \"{escaped_key}\": {error}");
+        }
+    }
+
+    pub fn finish(self, site: SiteId) -> SiteReport {
+        let Self { layout, shards, mut tables, file_claims: mut claims, mut violations } = self;
+        tables.entries.sort_unstable_by(|left, right| left.get_location().cmp(&right.get_location()));
+        tables.files.sort_unstable_by_key(|file| file.inode);
+        let root_header = (shards.get_home_shard(Inode::ROOT), Header::create_initial(Inode::ROOT));
+        tables.headers.entry(Inode::ROOT).or_insert_with(|| vec![root_header]);
+
+        let directory_entries = check_structure(&tables, &mut violations);
+        let states = resolve_directories(&tables.directories, &mut claims, &mut violations);
+        compare_entries(&tables.entries, assign_names(claims, &layout), &mut violations);
+        check_derived_state(&tables, &states, &layout, &mut violations);
+        SiteReport {
+            entry_count: Some(tables.entries.len() as u64),
+            tree_digest: Some(compute_tree_digest(&tables)),
+            split_directories: list_split_directories(&tables, &directory_entries),
+            ..violations.into_report(layout.get_site_name(site))
+        }
+    }
+
+    fn decode_value(&mut self, shard: ShardId, row_key: RowKey, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+        let tables = &mut self.tables;
+        match row_key {
+            RowKey::File(inode) => self.add_file(shard, inode, &decode(value)?, false),
+            RowKey::Tombstone(inode) => self.add_file(shard, inode, &decode(value)?, true),
+            RowKey::Entry(location) => self.add_entry(shard, StoredEntry::decode_value(location, value)?, value),
+            RowKey::Header(inode) => tables.headers.entry(inode).or_default().push((shard, decode(value)?)),
+            RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
+            RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),
+            RowKey::Counts => tables.counts.entry(shard).or_default().stored = decode(value)?,
+            RowKey::Alias(_) | RowKey::Conflict { .. } => {
+                tables.index_rows.stored.insert((shard, key.to_vec(), value.to_vec()));
+            }
+        }
+        Ok(())
+    }
+
+    fn add_file(&mut self, shard: ShardId, inode: Inode, record: &FileRecord, is_tombstone: bool) {
+        let counts = &mut self.tables.counts.entry(shard).or_default().expected;
+        *(if is_tombstone { &mut counts.tombstone_count } else { &mut counts.visible_count }) += 1;
+        if record.versions.is_empty() || record.kind == FileKind::Directory {
+            return report!(self.violations, CorruptRow, "file {inode} has no version, or is of kind directory");
+        }
+        let visible_files = resolve_file(inode, record, &mut self.file_claims);
+        if is_tombstone != visible_files.is_empty() {
+            report!(self.violations, MisplacedRow, "the key and the record of file {inode} disagree on its deletion");
+        }
+        for file in visible_files {
+            if file.inode != inode {
+                let alias = (shard, RowKey::Alias(file.inode).encode().into(), encode(&inode).into());
+                self.tables.index_rows.expected.insert(alias);
+            }
+            let fingerprint = compute_file_fingerprint(record, file.version);
+            self.tables.files.push(File { inode: file.inode, link_count: file.link_count, fingerprint });
+        }
+    }
+
+    fn add_directory(&mut self, inode: Inode, record: DirectoryRecord) {
+        if record.placements.is_empty() || inode == Inode::ROOT {
+            return report!(self.violations, CorruptRow, "directory record {inode} has no placement, or is the root's");
+        }
+        self.tables.directories.insert(inode, record);
+    }
+
+    fn add_entry(&mut self, shard: ShardId, stored: StoredEntry, value: &[u8]) {
+        let StoredEntry { name, claim, is_contested } = stored;
+        let Location { parent, name: literal_name } = claim.location;
+        let claim_hash = hash_claim(&literal_name, claim.link_id, claim.timestamp, claim.is_revived, claim.copy_of);
+        let (inode, kind) = (claim.inode, claim.kind);
+        let entry = Entry { parent, name: name[..].into(), inode, kind, claim_hash, is_contested, shard };
+        if let Err(error) = validate_name(&name) {
+            report!(self.violations, CorruptRow, "{entry}: {error}");
+        }
+        if claim.is_revived || name != literal_name {
+            let key = RowKey::Conflict { is_directory: entry.is_directory(), location: Location { parent, name } };
+            self.tables.index_rows.expected.insert((shard, key.encode().into(), value.to_vec()));
+        }
+        self.tables.entries.push(entry);
+    }
+}

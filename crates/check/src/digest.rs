@@ -1,0 +1,51 @@
+//! The digest of everything that all sites must agree on: names, types, inode numbers, sizes, link counts, modes,
+//! owners, mtimes, device numbers, manifests and symlink targets. It does not depend on shards or splits.
+
+use blake3::Hasher;
+use pandofs_crdt::{FileRecord, Inode, Version};
+use pandofs_runtime::codec::encode;
+use serde::Serialize;
+
+use crate::tables::Tables;
+
+/// A hash of the attributes and the content of one inode.
+pub type Fingerprint = [u8; 16];
+
+/// Longer inputs let BLAKE3 hash several blocks at once.
+const BUFFER_BYTES: usize = 64 << 10;
+
+fn compute_fingerprint(value: &impl Serialize) -> Fingerprint {
+    *blake3::hash(&encode(value)).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+pub fn compute_file_fingerprint(record: &FileRecord, version: &Version) -> Fingerprint {
+    let ownership = record.attributes.ownership.value;
+    compute_fingerprint(&(record.kind, record.device_number, ownership, version.mtime.value, &version.content))
+}
+
+/// Each attribute of a directory is the newest value in any of its partitions.
+fn compute_directory_fingerprint(tables: &Tables, directory: Inode) -> Fingerprint {
+    let partitions = tables.get_headers(directory).iter().map(|(_, header)| &header.attributes);
+    let ownership = partitions.clone().map(|each| &each.common.ownership).max().map(|register| register.value);
+    let mtime = partitions.map(|each| &each.mtime).max().map(|register| register.value);
+    compute_fingerprint(&(ownership, mtime, tables.get_subdirectory_count(directory)))
+}
+
+pub fn compute_tree_digest(tables: &Tables) -> String {
+    let (mut hasher, mut buffer) = (Hasher::new(), compute_directory_fingerprint(tables, Inode::ROOT).to_vec());
+    for entry in &tables.entries {
+        let (link_count, fingerprint) = match entry.is_directory() {
+            true => (0, compute_directory_fingerprint(tables, entry.inode)),
+            false => tables.find_file(entry.inode).map(|file| (file.link_count, file.fingerprint)).unwrap_or_default(),
+        };
+        for field in [entry.parent.0, entry.inode.0, entry.kind as u64, link_count.into(), entry.name.len() as u64] {
+            buffer.extend(field.to_be_bytes());
+        }
+        buffer.extend(entry.name.iter().chain(&fingerprint));
+        if buffer.len() >= BUFFER_BYTES {
+            hasher.update(&buffer);
+            buffer.clear();
+        }
+    }
+    hasher.update(&buffer).finalize().to_string()
+}

@@ -1,0 +1,76 @@
+//! Reads snapshots from a running cluster.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all, try_join_all};
+use pandofs_engine::KeyRange;
+use pandofs_store::{Row, SiteSnapshot, SnapshotError};
+use pandofs_transport::{ShardId, ShardRouter, SiteId};
+
+use crate::report::{Violations, report};
+use crate::{ClusterReport, SiteChecker, SiteReport};
+
+/// A change of any shard's leader ends a snapshot.
+const MAX_ATTEMPT_COUNT: usize = 8;
+/// Each failure to create a snapshot has already waited for a leader.
+const MAX_CREATION_FAILURE_COUNT: usize = 2;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Keys from this byte on belong to the store and to consensus.
+const FIRST_RESERVED_TAG: u8 = 0xF0;
+
+/// Checks all sites in parallel. Their snapshots are not taken at one instant.
+pub async fn check_cluster(router: &Rc<ShardRouter>) -> ClusterReport {
+    ClusterReport { sites: join_all(router.layout.list_sites().map(|site| check_site(router, site))).await }
+}
+
+/// A site of which no whole snapshot can be read gets an `Unreachable` violation.
+pub async fn check_site(router: &Rc<ShardRouter>, site: SiteId) -> SiteReport {
+    let (mut attempt_count, mut creation_failure_count) = (0, 0);
+    loop {
+        let error = match SiteSnapshot::create(router, site).await {
+            Ok(snapshot) => {
+                let result = read_snapshot(router, &snapshot).await;
+                snapshot.close().await;
+                match result {
+                    Ok(checker) => return router.runtime.run_blocking(move || checker.finish(site)).await,
+                    Err(error) => error,
+                }
+            }
+            Err(error) => {
+                creation_failure_count += 1;
+                error
+            }
+        };
+        attempt_count += 1;
+        if attempt_count == MAX_ATTEMPT_COUNT || creation_failure_count == MAX_CREATION_FAILURE_COUNT {
+            let mut violations = Violations::default();
+            report!(violations, Unreachable, "not checked after {attempt_count} attempts: {error}");
+            return violations.into_report(router.layout.get_site_name(site));
+        }
+        router.runtime.sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Fetches a page from every shard while another thread decodes the previous pages.
+async fn read_snapshot(router: &ShardRouter, snapshot: &SiteSnapshot) -> Result<SiteChecker, SnapshotError> {
+    let range = KeyRange::new(Vec::new(), vec![FIRST_RESERVED_TAG]);
+    let fetch_page = async |shard, range| Ok((shard, snapshot.scan_page(shard, range).await?));
+    let mut checker = SiteChecker::new(&router.layout);
+    let mut pages: Vec<(ShardId, Vec<Row>)> =
+        try_join_all(router.layout.list_shards().map(|shard| fetch_page(shard, range.clone()))).await?;
+    while !pages.is_empty() {
+        let cursors = pages.iter().filter_map(|(shard, rows)| Some((*shard, range.start_after(&rows.last()?.0))));
+        let fetch = try_join_all(Vec::from_iter(cursors).into_iter().map(|(shard, range)| fetch_page(shard, range)));
+        let decode = router.runtime.run_blocking(move || {
+            for (shard, rows) in pages {
+                rows.iter().for_each(|(key, value)| checker.add_row(shard, key, value));
+            }
+            checker
+        });
+        let next_pages;
+        (checker, next_pages) = join(decode, fetch).await;
+        pages = next_pages?;
+    }
+    Ok(checker)
+}

@@ -1,0 +1,79 @@
+//! The links, revival and conflict copies of one file.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use pandofs_crdt::{FileRecord, Inode, Link, LinkId, Tombstone, Version};
+use pandofs_runtime::HashSet;
+
+use super::Claim;
+
+/// A file or one of its conflict copies.
+pub struct VisibleFile<'a> {
+    pub inode: Inode,
+    pub link_count: u32,
+    pub version: &'a Version,
+}
+
+/// Adds one claim per link and one per losing version. Returns nothing for a deleted file.
+pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<Claim>) -> Vec<VisibleFile<'a>> {
+    let mut links: BTreeMap<LinkId, &Link> = BTreeMap::new();
+    let reviving_tombstone = find_reviving_tombstone(record);
+    for link in record.links.iter().chain(reviving_tombstone.map(|tombstone| &tombstone.link)) {
+        let newest = links.entry(link.link_id).or_insert(link);
+        if link.timestamp > newest.timestamp {
+            *newest = link;
+        }
+    }
+    let versions = list_distinct_versions(record);
+    let (Some(first_link), Some((head, losers))) = (links.values().next(), versions.split_first()) else {
+        return Vec::new();
+    };
+    let (kind, is_revived) = (record.kind, reviving_tombstone.is_some());
+    for link in links.values() {
+        claims.push(Claim::new((inode, link.link_id), kind, &link.location, link.timestamp, is_revived, None));
+    }
+    let mut files = vec![VisibleFile { inode, link_count: links.len() as u32, version: head }];
+    for version in losers {
+        let Some(copy) = version.copy_inode else { continue };
+        claims.push(Claim::new(
+            (copy, LinkId::Initial),
+            kind,
+            &first_link.location,
+            version.timestamp,
+            false,
+            Some(inode),
+        ));
+        files.push(VisibleFile { inode: copy, link_count: 1, version });
+    }
+    files
+}
+
+/// The newest unlink, if no link is left and some write and some unlink did not see each other.
+fn find_reviving_tombstone(record: &FileRecord) -> Option<&Tombstone> {
+    let has_race = record.versions.iter().filter(|version| !version.is_released).any(|version| {
+        record.tombstones.iter().any(|tombstone| {
+            !tombstone.observed_versions.contains(&version.timestamp)
+                && !version.observed_unlinks.contains(&tombstone.removed_at)
+        })
+    });
+    record
+        .tombstones
+        .iter()
+        .max_by_key(|tombstone| tombstone.removed_at)
+        .filter(|_| has_race && record.links.is_empty())
+}
+
+/// The newest version of each content, newest first. Released versions count only if there are no others.
+fn list_distinct_versions(record: &FileRecord) -> Vec<&Version> {
+    let mut versions: Vec<_> = record.versions.iter().filter(|version| !version.is_released).collect();
+    if versions.is_empty() {
+        versions.extend(&record.versions);
+    }
+    if versions.len() > 1 {
+        versions.sort_unstable_by_key(|version| Reverse(version.timestamp));
+        let mut contents = HashSet::default();
+        versions.retain(|version| contents.insert(&version.content));
+    }
+    versions
+}

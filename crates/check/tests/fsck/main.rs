@@ -1,0 +1,5 @@
+//! `fsck` on simulated clusters, and on their rows after a deliberate corruption.
+
+mod corruption;
+mod fixture;
+mod online;

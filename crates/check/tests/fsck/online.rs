@@ -1,0 +1,142 @@
+//! `fsck` against running clusters.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use pandofs_check::{SplitDirectory, ViolationKind, check_cluster, check_site};
+use pandofs_client::{Client, ConflictKind, Error};
+use pandofs_sim::Simulation;
+use pandofs_transport::{NodeId, ShardId};
+
+use crate::fixture::{AUSTIN, MUNICH, SPLIT_ENTRY_COUNT, create_conflicts, rename_path, start_cluster};
+
+#[test]
+fn a_tree_with_every_kind_of_conflict_is_valid_and_equal_at_both_sites() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, clients) = start_cluster(simulation).await;
+        let report = check_cluster(&cluster.administrator).await;
+        assert!(
+            report.is_clean() && report.are_digests_equal() && report.sites[0].entry_count == Some(0),
+            "{report:#?}"
+        );
+
+        create_conflicts(&cluster, &clients).await;
+        let conflicts = clients[0].list_conflicts().await.unwrap();
+        assert_eq!(conflicts.iter().map(|conflict| conflict.kind).collect::<BTreeSet<ConflictKind>>().len(), 4);
+        let report = check_cluster(&cluster.administrator).await;
+        assert!(report.is_clean() && report.are_digests_equal(), "{report:#?}");
+        let split = SplitDirectory { path: b"outer/big".into(), entry_count: SPLIT_ENTRY_COUNT, shard_count: 4 };
+        assert_eq!(report.sites[1].split_directories, [split]);
+        assert_eq!(report.sites[1].entry_count, Some(SPLIT_ENTRY_COUNT + 21));
+    });
+}
+
+#[test]
+fn the_digest_does_not_depend_on_splits() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, [austin, _]) = start_cluster(simulation).await;
+        simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        let directory = austin.create_directories(b"build", 0o755).await.unwrap();
+        for index in 0..40 {
+            austin.create_file(directory, &[b'0' + index], 0o644, b"").await.unwrap();
+        }
+        simulation.sleep(Duration::from_secs(2)).await;
+        for index in 5..40 {
+            austin.remove_file(directory, &[b'0' + index]).await.unwrap();
+        }
+        assert!(!check_cluster(&cluster.administrator).await.are_digests_equal());
+        simulation.heal_network();
+        cluster.wait_for_replication().await;
+        let report = check_cluster(&cluster.administrator).await;
+        assert_eq!(Vec::from_iter(report.sites.iter().map(|site| site.split_directories.len())), [1, 0]);
+        assert!(report.is_clean() && report.are_digests_equal(), "{report:#?}");
+    });
+}
+
+#[test]
+fn a_site_without_a_quorum_is_reported() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, _) = start_cluster(simulation).await;
+        (0..2).for_each(|index| cluster.kill_node(NodeId { site: MUNICH, index }));
+        let report = check_cluster(&cluster.administrator).await;
+        assert!(report.sites[0].violations.is_empty() && !report.is_clean() && !report.are_digests_equal());
+        assert_eq!(
+            (report.sites[1].violations[0].kind, report.sites[1].entry_count),
+            (ViolationKind::Unreachable, None)
+        );
+    });
+}
+
+#[test]
+fn a_leader_change_at_any_moment_only_delays_the_check() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, clients) = start_cluster(simulation).await;
+        create_conflicts(&cluster, &clients).await;
+        let start = simulation.get_time();
+        let expected = check_site(&cluster.administrator, AUSTIN).await.tree_digest;
+        let duration = simulation.get_time() - start;
+        for tenth in 0..10 {
+            let leader = cluster.find_leader(AUSTIN, ShardId(1)).await.unwrap();
+            let restart = async {
+                simulation.sleep(duration * tenth / 10).await;
+                cluster.restart_node(leader);
+            };
+            let (report, ()) = join(check_site(&cluster.administrator, AUSTIN), restart).await;
+            assert_eq!((&report.tree_digest, report.violations), (&expected, Vec::new()));
+            simulation.sleep(Duration::from_secs(10)).await;
+        }
+    });
+}
+
+/// A call on a few paths that both sites share, so that many calls conflict. Many also fail.
+async fn make_random_call(simulation: &Simulation, client: &Client) -> Result<(), Error> {
+    let draw = |limit| simulation.generate_random_below(limit);
+    let draw_path = || Vec::from_iter((0..=draw(3) / 2 + draw(2)).map(|_| ["a", "b", "c"][draw(3) as usize])).join("/");
+    let path = draw_path();
+    let (parent, name) = client.resolve_parent(path.as_bytes()).await?;
+    match draw(9) {
+        0 | 1 => client.create_directory(parent, name, 0o755).await.map(drop),
+        2 => client.write_file(path.as_bytes(), &[draw(4) as u8]).await,
+        3 => client.remove_file(parent, name).await,
+        4 | 5 => client.remove_directory(parent, name).await,
+        6 => client.create_link(client.resolve_path(draw_path().as_bytes()).await?, parent, name).await.map(drop),
+        _ => rename_path(client, &path, &draw_path()).await,
+    }
+}
+
+#[test]
+fn every_snapshot_of_a_random_history_is_valid() {
+    for seed in 0..6 {
+        Simulation::run(seed, async |simulation| {
+            let (cluster, clients) = start_cluster(simulation).await;
+            let (is_running, success_count) = (Cell::new(true), Cell::new(0));
+            let run_calls = async |client| {
+                while is_running.get() {
+                    let is_success = make_random_call(simulation, client).await.is_ok();
+                    success_count.update(|count| count + u32::from(is_success));
+                    simulation.sleep(Duration::from_millis(10)).await;
+                }
+            };
+            let check_snapshots = async {
+                for round in 0..40 {
+                    match round % 8 {
+                        0 => simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]),
+                        3 => simulation.heal_network(),
+                        _ => {}
+                    }
+                    simulation.sleep(Duration::from_millis(150)).await;
+                    let report = check_cluster(&cluster.administrator).await;
+                    assert!(report.is_clean(), "seed {seed}: {report:#?}");
+                }
+                is_running.set(false);
+            };
+            join(join_all(clients.iter().chain(&clients).map(run_calls)), check_snapshots).await;
+            cluster.wait_for_replication().await;
+            let report = check_cluster(&cluster.administrator).await;
+            assert!(report.is_clean() && report.are_digests_equal(), "seed {seed}: {report:#?}");
+            assert!(success_count.get() > 100, "seed {seed}: only {success_count:?} calls succeeded");
+        });
+    }
+}

@@ -1,0 +1,209 @@
+//! `pandofs bench`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::builder::RangedU64ValueParser;
+use clap::{Args, Subcommand, ValueEnum};
+use pandofs_bench::{Load, Report, Settings, TreeSize, Workload, run_benchmark};
+use pandofs_dev::UsageError;
+use serde_json::Value;
+
+use crate::arguments::{ClusterArgument, parse_seconds};
+use crate::output::{format_table, print_json, print_line};
+
+const MAX_RATE: u64 = 10_000_000;
+const MAX_OBJECT_COUNT: u64 = 100_000_000;
+
+/// Run a workload at all sites, and check every answer
+///
+/// A run sets up a new top-level directory, measures, and ends with `sync` and `fsck`. It exits with status 1 unless it
+/// is verified. Nothing else may write to the cluster while it ends.
+#[derive(Subcommand)]
+#[command(after_help = "\
+Examples:
+  pandofs bench metadata --cluster /tmp/demo --rate 30000 --duration 60 --json
+  pandofs bench metadata --cluster /tmp/demo --rate 500 --duration 10 --directories 2000 --shared-entries 5000")]
+pub enum BenchCommand {
+    /// Creates, unlinks, renames, moves and other namespace changes
+    Metadata {
+        #[command(flatten)]
+        load: LoadArguments,
+        #[command(flatten)]
+        size: TreeArguments,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// The mix of a chip design front end: mostly `stat`, and small reads and writes
+    Eda {
+        #[command(flatten)]
+        load: LoadArguments,
+        /// The number of directories
+        #[arg(long, value_name = "N", default_value_t = 2000, value_parser = parse_count(2, MAX_OBJECT_COUNT))]
+        directories: usize,
+        /// The initial number of files, over all sites. Half of them hold 16 KiB
+        #[arg(long, value_name = "N", default_value_t = 20_000, value_parser = parse_count(1, MAX_OBJECT_COUNT))]
+        files: usize,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Cut off one site of a local cluster, queue a backlog, and heal under load
+    CatchUp {
+        /// The number of operations to queue, over all sites
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10 * MAX_OBJECT_COUNT))]
+        backlog: u64,
+        /// Operations per second at each site, for the baseline and after the heal
+        #[arg(long, value_name = "N", default_value_t = 3000, value_parser = clap::value_parser!(u64).range(1..=MAX_RATE))]
+        rate: u64,
+        #[command(flatten)]
+        size: TreeArguments,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Sequential writes and reads of large files
+    Data {
+        /// Half of it is for writing, and half for reading
+        #[arg(long, value_name = "SECONDS", value_parser = parse_duration)]
+        duration: Duration,
+        /// Stop writing after this many MiB at each site [default: what fills a quarter of the free space]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1 << 30))]
+        max_mib: Option<u64>,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+}
+
+#[derive(Args)]
+pub struct LoadArguments {
+    /// Operations per second at each site
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=MAX_RATE))]
+    rate: u64,
+    /// The length of the measurement, without the setup
+    #[arg(long, value_name = "SECONDS", value_parser = parse_duration)]
+    duration: Duration,
+}
+
+#[derive(Args)]
+pub struct TreeArguments {
+    /// The number of directories over which file calls are Zipf-distributed
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = parse_count(100, MAX_OBJECT_COUNT))]
+    directories: usize,
+    /// The initial number of entries in each of the three shared directories
+    #[arg(long, value_name = "N", default_value_t = 500_000, value_parser = parse_count(0, MAX_OBJECT_COUNT))]
+    shared_entries: usize,
+}
+
+#[derive(Args)]
+pub struct CommonArguments {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// The seed of the random choices [default: a new one]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// How calls reach the cluster
+    #[arg(long, value_enum, default_value_t = Via::Library)]
+    via: Via,
+    /// Clients at each site, each with its own connections
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = parse_count(1, 4096))]
+    clients: usize,
+    /// Threads that generate the load of each site [default: one for each 15,000 operations per second]
+    #[arg(long, value_name = "N", value_parser = parse_count(1, 256))]
+    threads: Option<usize>,
+    /// Calls in flight at each site. Further calls wait, which counts as latency
+    #[arg(long, value_name = "N", default_value_t = 2048, value_parser = parse_count(1, 1 << 20))]
+    max_in_flight: usize,
+    /// The limit of each wait for replication
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_duration)]
+    sync_timeout: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Via {
+    /// The client library
+    Library,
+    /// Not implemented
+    Mount,
+}
+
+fn parse_count(minimum: u64, maximum: u64) -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(minimum..=maximum)
+}
+
+fn parse_duration(text: &str) -> Result<Duration, String> {
+    Some(parse_seconds(text)?)
+        .filter(|duration| !duration.is_zero())
+        .ok_or_else(|| "expected more than 0 seconds".into())
+}
+
+impl From<LoadArguments> for Load {
+    fn from(LoadArguments { rate, duration }: LoadArguments) -> Self {
+        Self { rate, duration }
+    }
+}
+
+impl From<TreeArguments> for TreeSize {
+    fn from(arguments: TreeArguments) -> Self {
+        Self { directory_count: arguments.directories, shared_entry_count: arguments.shared_entries }
+    }
+}
+
+impl BenchCommand {
+    pub fn run(self) -> Result<()> {
+        let (workload, common) = self.into_workload();
+        let message = "--via mount is not implemented; omit it to run the workload through the client library";
+        ensure!(common.via == Via::Library, UsageError(message.into()));
+        let settings = Settings {
+            workload,
+            seed: common.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            clients_per_site: common.clients,
+            threads_per_site: common.threads,
+            max_calls_in_flight_per_site: common.max_in_flight,
+            sync_timeout: common.sync_timeout,
+        };
+        let report = run_benchmark(&common.cluster.load()?, &settings)?;
+        if common.json { print_json(&report) } else { print_line(format_report(&report)?) }?;
+        ensure!(report.verified, "the run is not verified:\n  {}", report.problems.join("\n  "));
+        Ok(())
+    }
+
+    fn into_workload(self) -> (Workload, CommonArguments) {
+        match self {
+            Self::Metadata { load, size, common } => {
+                (Workload::Metadata { load: load.into(), size: size.into() }, common)
+            }
+            Self::Eda { load, directories, files, common } => {
+                (Workload::Eda { load: load.into(), directory_count: directories, file_count: files }, common)
+            }
+            Self::CatchUp { backlog, rate, size, common } => {
+                (Workload::CatchUp { backlog, rate, size: size.into() }, common)
+            }
+            Self::Data { duration, max_mib, common } => {
+                (Workload::Data { duration, bytes_per_site: max_mib.map(|mib| mib << 20) }, common)
+            }
+        }
+    }
+}
+
+/// The fields of the JSON output, one per line. The problems follow as the error message.
+fn format_report(report: &Report) -> Result<String> {
+    let Value::Object(fields) = serde_json::to_value(report)? else { unreachable!("a report is a struct") };
+    let mut rows = Vec::new();
+    for (name, value) in fields {
+        match value {
+            Value::Array(_) => {}
+            Value::Object(counts) => {
+                rows.extend(counts.iter().map(|(key, count)| [format!("{name}.{key}"), count.to_string()]))
+            }
+            Value::Null => rows.push([name, "unknown".into()]),
+            Value::String(text) => rows.push([name, text]),
+            Value::Number(number) if number.is_f64() => {
+                rows.push([name, format!("{:.2}", number.as_f64().unwrap_or_default())])
+            }
+            other => rows.push([name, other.to_string()]),
+        }
+    }
+    Ok(format_table(["FIGURE", "VALUE"], rows))
+}

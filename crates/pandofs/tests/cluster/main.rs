@@ -2,6 +2,7 @@
 //!
 //! These tests share one binary so that the harness can run their clusters one at a time.
 
+mod benchmarks;
 mod commands;
 mod faults;
 mod harness;

@@ -1,0 +1,60 @@
+//! `bench` and `fsck`.
+
+use std::thread;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::harness::TestCluster;
+
+const SMALL_TREE: &str = "--directories 600 --shared-entries 1500 --seed 1";
+
+fn list_digests(fsck: &Value) -> Vec<&str> {
+    fsck["sites"].as_array().unwrap().iter().map(|site| site["tree_digest"].as_str().unwrap()).collect()
+}
+
+#[track_caller]
+fn assert_verified(report: &Value, positive_fields: &[&str]) {
+    assert_eq!(report["verified"], true, "{report}");
+    let common_fields = ["local_p50_ms", "local_p99_ms", "local_p999_ms", "visibility_p99_ms", "cpu_us_per_operation"];
+    for field in common_fields.iter().chain(positive_fields) {
+        assert!(report[field].as_f64().is_some_and(|value| value > 0.0), "{field} in {report}");
+    }
+}
+
+#[test]
+fn snapshots_are_valid_under_load_while_partitions_come_and_go() {
+    let cluster = TestCluster::start("--sites 3 --shards 3 --mounts 0");
+    let command_line = format!("bench metadata --rate 200 --duration 10 {SMALL_TREE}");
+    let mut divergent_snapshot_count = 0;
+    let report = thread::scope(|scope| {
+        let benchmark = scope.spawn(|| cluster.query_json(&command_line));
+        for site in ["austin", "munich", "bengaluru"].iter().cycle().take_while(|_| !benchmark.is_finished()) {
+            for command_line in [format!("dev partition DIR {site}"), "dev heal DIR".into()] {
+                cluster.run_command(&command_line);
+                thread::sleep(Duration::from_millis(700));
+                let fsck = cluster.query_json("fsck");
+                let digests = list_digests(&fsck);
+                divergent_snapshot_count += usize::from(digests.iter().any(|digest| *digest != digests[0]));
+            }
+        }
+        benchmark.join().unwrap()
+    });
+    assert_verified(&report, &["ops_per_second_per_site", "cycle_count"]);
+    assert!(divergent_snapshot_count > 0);
+    let fsck = cluster.query_json("fsck");
+    assert_eq!(list_digests(&fsck), [list_digests(&fsck)[0]; 3]);
+    assert!(fsck["sites"][0]["entry_count"].as_u64().unwrap() > 5000);
+}
+
+#[test]
+fn the_other_workloads_are_verified() {
+    let cluster = TestCluster::start("--sites 2 --shards 3 --mounts 0 --wan none");
+    let report = cluster.query_json("bench eda --rate 200 --duration 2 --directories 20 --files 200 --seed 1");
+    assert_verified(&report, &["ops_per_second_per_site", "read_p99_ms"]);
+    let report = cluster.query_json("bench data --duration 20 --max-mib 16 --seed 1");
+    assert_eq!(report["verified"], true, "{report}");
+    assert_eq!(report["calls"]["succeeded"], 2 * 2 * 16 * 16, "{report}");
+    let report = cluster.query_json(&format!("bench catch-up --backlog 4000 --rate 500 {SMALL_TREE}"));
+    assert_verified(&report, &["backlog_operations", "converge_seconds", "baseline_p99_ms"]);
+}

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use pandofs_chunks::Manifest;
 use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, OpenFile, Reply};
+use pandofs_runtime::probe;
 
 use crate::connection::{CALL_TIMEOUT, PendingCall};
 use crate::error::expect_reply;
@@ -88,6 +89,7 @@ impl Client {
         match expect_reply!(result?, Commit)? {
             CommitOutcome::Committed(attributes) => state.mark_committed(attributes, manifest, mark)?,
             CommitOutcome::Stale { attributes, content } => {
+                probe!("client.commit_rebased");
                 state.rebase(attributes, content)?;
                 return Ok(false);
             }
@@ -99,6 +101,7 @@ impl Client {
                 let content = NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::At(mark.mtime) };
                 let attributes = self.revive_file(state.get_attributes(), parent, &name, content).await?;
                 state.mark_committed(attributes, manifest, mark)?;
+                probe!("client.open_file_revived");
                 self.shared.files.insert_state(attributes.inode, state);
             }
         }

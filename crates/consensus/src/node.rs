@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use pandofs_engine::Database;
 use pandofs_runtime::disk::Disk;
+use pandofs_runtime::probe;
 use pandofs_transport::{NodeId, ShardId, ShardRouter};
 
 use crate::group::{Group, GroupLog, load_applied_entry};
@@ -123,6 +124,7 @@ impl Node {
             };
             let is_overloaded = group.has_backlog
                 && group.get_log().cache_bytes > self.options.entry_cache_bytes + self.options.max_uncommitted_bytes;
+            probe!("consensus.append_dropped" if !is_disk_keeping_up && message.get_entry_bytes() > 0);
             if (is_disk_keeping_up && !is_overloaded) || message.get_entry_bytes() == 0 {
                 group.handle_message(node_index, message);
             }
@@ -143,6 +145,7 @@ impl Node {
                     "the disk is empty or old: its log ends at position {position}, but node {node_index} has seen \
                      position {caller_position}; this node catches up before it votes"
                 );
+                probe!("consensus.old_disk_detected");
                 self.peers.replace_own_session();
                 self.groups.iter_mut().for_each(Group::revoke_admission);
             }

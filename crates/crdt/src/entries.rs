@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pandofs_runtime::codec::{self, DecodeError};
-use pandofs_runtime::{HashMap, HashSet};
+use pandofs_runtime::{HashMap, HashSet, probe};
 use serde::{Deserialize, Serialize};
 
 use crate::{Claim, ClaimChange, Location, Name, NameGroup, format_conflict_name, is_plain_name};
@@ -82,6 +82,8 @@ pub fn assign_names(mut claims: Vec<Claim>, site_names: &[String]) -> Vec<Entry>
     let mut entries: Vec<_> =
         winners.into_iter().map(|claim| create_entry(claim.location.name.clone(), claim)).collect();
     for claim in losers {
+        probe!("crdt.name_clash_lost" if claim.copy_of.is_none());
+        probe!("crdt.conflict_copy_named" if claim.copy_of.is_some());
         let site_name = site_names.get(claim.timestamp.origin.to_index()).map_or("unknown", String::as_str);
         let inode = claim.copy_of.unwrap_or(claim.inode);
         let name = (1..)

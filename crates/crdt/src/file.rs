@@ -4,7 +4,7 @@
 //! record always has a version. All collections are sorted, so equal sets of operations give equal records.
 
 use bytes::Bytes;
-use pandofs_runtime::HashSet;
+use pandofs_runtime::{HashSet, probe};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -148,6 +148,7 @@ impl FileRecord {
             self.kind = source.kind;
             self.attributes.merge(&source.attributes);
             if is_first_pin {
+                probe!("crdt.conflict_copy_pinned");
                 self.insert_version(source.version.clone());
             } else if let Some(version) = self.get_version_mut(source.version.timestamp) {
                 version.mtime.merge(&source.version.mtime);
@@ -223,6 +224,7 @@ impl FileRecord {
     /// The visible placement of each link, sorted by link id.
     pub fn list_visible_links(&self) -> Vec<&Link> {
         if let Some(tombstone) = self.find_reviving_tombstone() {
+            probe!("crdt.file_revived");
             return vec![&tombstone.link];
         }
         let mut links: Vec<&Link> = self.links.iter().rev().collect();

@@ -9,14 +9,13 @@ use pandofs_chunks::{ChunkClient, Manifest};
 use pandofs_crdt::{DirectoryRecord, DirectoryState, Inode, Topology};
 use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
-use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashSet, LocalBoxFuture};
 use pandofs_store::{Application, AttachmentUnavailable, JobKind, JobWorker, Store, Write};
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::NamespaceOptions;
 use crate::merge::MergeWorker;
-use crate::rows::{Counts, Header, RowKey, decode_stored, ranges};
+use crate::rows::{Header, RowKey, combine_delta, decode_stored, ranges};
 use crate::split::SplitWorker;
 
 /// A longer placement stack is pruned when its record is written.
@@ -138,20 +137,7 @@ pub(crate) struct NamespaceApplication {
 
 impl Application for NamespaceApplication {
     fn combine_delta(&self, key: &[u8], value: Option<&[u8]>, delta: &[u8]) -> Option<Bytes> {
-        match RowKey::decode(key) {
-            Some(RowKey::Header(directory)) => {
-                let mut header = Header::decode(directory, value);
-                header.apply_delta(&decode_stored(delta));
-                self.state.update_split_candidate(directory, &header);
-                Some(encode(&header))
-            }
-            Some(RowKey::Counts) => {
-                let mut counts: Counts = value.map(decode_stored).unwrap_or_default();
-                counts.add(decode_stored(delta));
-                Some(encode(&counts))
-            }
-            _ => panic!("the row {key:?} takes no deltas"),
-        }
+        combine_delta(key, value, delta, |directory, header| self.state.update_split_candidate(directory, header))
     }
 
     fn load_shard(&self, shard: ShardId, table: &Table) {

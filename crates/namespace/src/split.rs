@@ -9,8 +9,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use pandofs_crdt::{Entry, Inode};
 use pandofs_engine::ScanLimit;
-use pandofs_runtime::LocalBoxFuture;
 use pandofs_runtime::codec::encode;
+use pandofs_runtime::{LocalBoxFuture, probe};
 use pandofs_store::{JobAborted, JobStep, JobWorker, LockMode, Write};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,7 @@ impl SplitWorker {
                 entries.push(entry);
             }
         }
+        probe!("namespace.directory_split");
         header.is_split = true;
         step.write(Write::Put { key: header_key, value: encode(&header) });
         for (index, partition) in partitions.into_iter().enumerate() {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use pandofs_runtime::probe;
 use pandofs_transport::ShardId;
 
 use crate::command::{Effects, Proposal, TransactionId};
@@ -61,6 +62,8 @@ impl Store {
         if !is_committed && count(ParticipantReply::Absent) == 0 {
             return Err(StoreError::OutcomeUnknown);
         }
+        probe!("store.recovery_committed" if is_committed);
+        probe!("store.recovery_aborted" if !is_committed);
         self.announce_outcome(proposal, is_committed);
         if is_committed { Ok(()) } else { Err(StoreError::Aborted) }
     }
@@ -98,6 +101,7 @@ impl Store {
                 _ => {}
             }
         }
+        probe!("store.locks_expired" if !expired.is_empty());
         expired.into_iter().for_each(|id| transactions.abandon(id));
         stalled
     }

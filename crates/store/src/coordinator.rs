@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::probe;
 use pandofs_transport::{Service, ShardId};
 
 use crate::command::{Effects, TransactionId};
@@ -232,6 +233,7 @@ impl Coordinator {
             let shards = shards.filter_map(|(shard, report)| has_operations(report).then_some(shard)).collect();
             let state = MergeState { merged: cut, ..self.store.load_merge_state() };
             let is_merged = self.run_job(JobKind::Merge, shards, state).await.is_ok();
+            probe!("store.merge_aborted" if !is_merged);
             has_backlog = is_merged && reports.iter().any(|report| report.has_backlog);
             self.resize_cuts(self.get_time() - start, has_backlog);
         }

@@ -2,6 +2,7 @@
 
 use std::cmp;
 
+use pandofs_runtime::probe;
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +67,7 @@ pub(crate) fn choose_cut(local_site: SiteId, limits: Vector, records: &[MergeRec
         for record in records {
             let is_missing = |(origin, timestamp)| origin != local_site && timestamp > cut.get(origin);
             if record.timestamp <= cut.get(record.origin) && record.dependencies.iterate().any(is_missing) {
+                probe!("store.cut_lowered_for_dependency");
                 cut.set(record.origin, record.timestamp - 1);
                 is_closed = false;
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::probe;
 use pandofs_transport::ShardId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -103,6 +104,7 @@ impl Transaction<'_> {
             if let Ok(Some(session)) = session.as_ref()
                 && session.sequence >= request.sequence
             {
+                probe!("store.reply_repeated");
                 // The row is committed, so it is valid whoever leads now.
                 let reply = decode(&session.reply).ok().filter(|_| session.sequence == request.sequence);
                 return Ok(reply.ok_or(StoreError::InvalidRequest)?);

@@ -17,7 +17,7 @@ use futures_util::future::{AbortHandle, abortable};
 use pandofs_consensus::{Consensus, MAX_COMMAND_BYTES};
 use pandofs_engine::Table;
 use pandofs_runtime::codec::encode;
-use pandofs_runtime::{HashMap, HybridClock, SharedRuntime};
+use pandofs_runtime::{HashMap, HybridClock, SharedRuntime, probe};
 use pandofs_transport::ShardId;
 use tokio::sync::oneshot;
 
@@ -172,10 +172,12 @@ impl Leader {
             let timestamp = intent.proposal.timestamp;
             self.clock.observe_timestamp(timestamp);
             if replica.has_committed(id, timestamp) {
+                probe!("store.committed_intent_inherited");
                 transactions.add(id, None, Phase::Resolving, timestamp - 1, Duration::ZERO);
                 drop(self.propose(Command::Resolve { id, is_committed: true }));
                 continue;
             }
+            probe!("store.prepared_intent_inherited");
             transactions.add(id, None, Phase::Prepared, timestamp - 1, Duration::ZERO);
             for &(lock, mode) in &intent.locks {
                 assert!(transactions.try_lock(id, lock, mode), "two intents of {} hold {lock:?}", self.shard);

@@ -45,6 +45,7 @@ pub use cut::Vector;
 pub use job::{JobAborted, JobStep, RemoteOperations};
 pub use lock::{LockId, LockMode};
 pub use read::ReadView;
+pub use replica::AppliedCommit;
 pub use session::RequestId;
 pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
 pub use stability::{MAX_GENERATION_COUNT, StableTimestamps};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pandofs_runtime::probe;
 use pandofs_transport::{Service, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -170,6 +171,7 @@ async fn acquire(
                 && leader.runtime.run_with_timeout(wait.timeout, leader.wait_for_lock(id, lock, mode)).await
                     == Ok(Ok(()));
         if !is_locked {
+            probe!("store.lock_contended");
             leader.transactions.borrow_mut().abandon(id);
             return Ok(ParticipantReply::Contended(index));
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use pandofs_engine::{ScanLimit, Table};
 use pandofs_runtime::codec::encode;
+use pandofs_runtime::probe;
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::command::{Command, Effects, Intent, TransactionId};
@@ -25,6 +26,16 @@ const TRIM_ROW_COUNT: usize = 4096;
 
 /// Receives the id, timestamp and writes of each transaction that is applied.
 pub(crate) type CommitObserver<'a> = &'a mut dyn FnMut(TransactionId, u64, &[Write]);
+
+/// The value of the probe `store.commit_applied`: one shard's part of a transaction, as one replica applies it.
+#[derive(Clone, Debug)]
+pub struct AppliedCommit {
+    pub site: SiteId,
+    pub shard: ShardId,
+    pub transaction: (u64, u64),
+    pub timestamp: u64,
+    pub writes: Vec<Write>,
+}
 
 pub(crate) struct Replica {
     site: SiteId,
@@ -117,6 +128,13 @@ impl Replica {
         Effects { writes, items }: Effects,
         observer: CommitObserver,
     ) {
+        probe!("store.commit_applied" with AppliedCommit {
+            site: self.site,
+            shard: self.shard,
+            transaction: (id.process, id.sequence),
+            timestamp,
+            writes: writes.clone(),
+        });
         for write in &writes {
             let key = write.get_key();
             match write.compute_value(application, || self.table.get(key)) {

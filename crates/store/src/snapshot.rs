@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use pandofs_engine::{KeyRange, ScanLimit, TableSnapshot};
+use pandofs_runtime::probe;
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
@@ -148,6 +149,7 @@ impl Store {
         let rows = &mut snapshots.get_mut(&id).ok_or(StoreError::SnapshotExpired)?.rows;
         let commits = recordings.remove(&id).into_iter().flat_map(|recording| recording.commits);
         for write in commits.filter(|&(id, timestamp, _)| is_included(id, timestamp)).flat_map(|commit| commit.2) {
+            probe!("store.snapshot_write_replayed");
             let key = write.get_key();
             match write.compute_value(self.get_application(), || rows.get(key)) {
                 Some(value) => rows.put(key, value),

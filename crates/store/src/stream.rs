@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
+use pandofs_runtime::probe;
 use pandofs_transport::{MAX_MESSAGE_BYTES, Service, SiteId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
@@ -218,6 +219,7 @@ impl Store {
         if !items.is_empty() {
             items = zstd::bulk::compress(&items, COMPRESSION_LEVEL).expect("the output buffer has the maximum size");
         }
+        probe!("store.items_relayed" if origin != self.site && !items.is_empty());
         let batch = Batch { origin, after, through: segment.through, items: items.into() };
         log.last_batch.replace(Some(batch.clone()));
         batch
@@ -262,6 +264,7 @@ impl Store {
         }
         let log = leader.streams.get_log(origin);
         let position = log.accepted.get();
+        probe!("store.stream_gap_found" if after > position.through);
         if after > position.through || through <= position.through {
             return Ok((position, None));
         }
@@ -292,6 +295,7 @@ fn select_new_items(compressed: &[u8], position: u64, through: u64) -> Option<(B
         previous =
             Item::take(&mut rest).map(|item| item.timestamp).filter(|next| (previous..=through).contains(next))?;
         if previous <= position {
+            probe!("store.repeated_item_skipped");
             new_items = rest.clone();
         }
     }

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use pandofs_runtime::probe;
 use pandofs_transport::NodeId;
 use tokio::sync::Semaphore;
 
@@ -104,6 +105,7 @@ impl Repair {
         let flags = self.replicas.probe_node(peer, chunks).await.ok_or(ChunkError::NoQuorum)?;
         let confirmations = records.iter().zip(flags).map(|(&(chunk, position), is_present)| async move {
             if !is_present {
+                probe!("chunks.missing_replica_sent");
                 self.send_replica(chunk, peer).await?;
             }
             self.store.index.mark_confirmed(peer, position);

@@ -15,6 +15,7 @@
 //! group starts only when all three replicas are up, and a group in which two replicas lost their disks elects no
 //! leader.
 
+use pandofs_runtime::probe;
 use pandofs_transport::REPLICA_COUNT;
 use raft::INVALID_ID;
 
@@ -80,6 +81,7 @@ impl Group {
     pub(super) fn promote_if_caught_up(&mut self) {
         if matches!(self.admission, Admission::CatchingUp { target } if self.get_last_entry() >= target) {
             tracing::debug!("the replica of {} is a voter from index {}", self.shard, self.get_last_entry().index);
+            probe!("consensus.voter_readmitted" if self.get_last_entry().index > 1);
             self.admission = Admission::Voter;
             self.campaign_at_start();
         }

@@ -11,6 +11,8 @@
 //!
 //! Throughout, Raft sees an empty log, and so acknowledges nothing.
 
+use pandofs_runtime::probe;
+
 use super::retention::TableState;
 use super::{Group, GroupLog, create_raft, get_replicated_keys};
 use crate::message::{EntryId, SnapshotReply, SnapshotRequest, SnapshotStep};
@@ -82,6 +84,7 @@ impl Group {
 
     fn begin_install(&mut self, transfer_id: u64, applied: EntryId, wal: &mut Wal) {
         tracing::info!("receiving a snapshot of {} at index {}", self.shard, applied.index);
+        probe!("consensus.snapshot_restarted" if self.install.is_some());
         if self.install.is_none() {
             TableState::Applied(self.applied).store(&self.table);
         }
@@ -122,6 +125,7 @@ impl Group {
     pub(super) fn complete_install(&mut self) -> bool {
         let Some(applied) = self.get_finishing_entry() else { return false };
         self.reset_log(applied);
+        probe!("consensus.snapshot_installed");
         (self.install, self.needs_load) = (None, true);
         true
     }

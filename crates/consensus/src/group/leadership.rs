@@ -5,6 +5,7 @@
 //! next `start_leading`, which has a higher term.
 
 use bytes::Bytes;
+use pandofs_runtime::probe;
 use raft::eraftpb;
 
 use super::barrier::{Barrier, BarrierReceiver};
@@ -116,6 +117,7 @@ impl Group {
             self.request_confirmation(round);
         }
         if let Some(successor) = self.find_successor() {
+            probe!("consensus.leadership_handed_over");
             self.raft.send_timeout_now(successor);
             self.raft.become_follower(self.raft.term, successor);
         }

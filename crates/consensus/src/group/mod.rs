@@ -24,6 +24,7 @@ use install::Install;
 use leadership::Leadership;
 pub use log::GroupLog;
 use pandofs_engine::Table;
+use pandofs_runtime::probe;
 use pandofs_transport::{REPLICA_COUNT, ShardId};
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
@@ -132,6 +133,7 @@ impl Group {
         if log.get_base_index() > applied.index {
             return Err(report_gap(log.get_base_index()));
         }
+        probe!("consensus.checkpoint_recovered" if applied.index > 0);
         let recorded_state = wal.get_state(shard);
         let mut state = recorded_state;
         if applied.term > state.term {
@@ -323,6 +325,7 @@ impl Group {
     }
 
     fn write_entries(&mut self, first_index: u64, entries: Vec<Entry>, wal: &mut Wal) {
+        probe!("consensus.log_suffix_replaced" if self.get_log().get_entry(first_index).is_some());
         self.raft.mut_store().append_entries(first_index, &entries, wal.get_current_segment());
         self.write_record(LogChange::Append { first_index, entries }, wal);
     }

@@ -1,5 +1,7 @@
 //! The operations that a draft emits on directories.
 
+use pandofs_runtime::probe;
+
 use super::draft::{Draft, NO_PARENTS, TouchedParents};
 use super::reader::PlanResult;
 use super::{PlanError, TopologyLock, View};
@@ -81,6 +83,7 @@ impl<V: View> Draft<'_, '_, V> {
     }
 
     fn pin_placement(&mut self, entry: &Entry) -> PlanResult<(), V> {
+        probe!("crdt.directory_pinned");
         let inode = entry.claim.inode;
         if self.placed.contains(&inode) {
             return Ok(());

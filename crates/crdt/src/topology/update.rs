@@ -12,6 +12,7 @@ use std::iter;
 use std::num::NonZeroU64;
 
 use pandofs_runtime::codec;
+use pandofs_runtime::probe;
 
 use super::pop_log::Member;
 use super::{StateChange, Topology, TopologyChanges};
@@ -57,6 +58,7 @@ impl<'a> Update<'a> {
         let is_cycle_member = self.topology.pop_log.has_member(inode);
         if is_cycle_member && self.topology.get_record(inode).is_none_or(|previous| previous.placements != placements) {
             for Member { inode, pop_count } in self.topology.pop_log.undo_pops(inode) {
+                probe!("crdt.pop_undone");
                 self.set_pop_count(inode, pop_count.min(self.topology.get_pop_count(inode)));
             }
         }
@@ -108,6 +110,7 @@ impl<'a> Update<'a> {
         let members: Vec<_> = iter::once(start).chain(others).map(create_member).collect();
         let get_age = |inode| (topology.get_placement(inode).map(|placement| placement.timestamp), inode);
         let newest = *members.iter().max_by_key(|member| get_age(member.inode)).expect("a cycle has a member");
+        probe!("crdt.cycle_popped");
         self.topology.pop_log.record_pop(newest, members);
         self.set_pop_count(newest.inode, newest.pop_count + 1);
     }
@@ -162,6 +165,7 @@ impl<'a> Update<'a> {
         for (inode, (before, previous_claim)) in self.snapshots.into_iter().flatten() {
             let (after, claim) = (self.topology.get_state(inode), self.topology.get_claim(inode));
             if before != after {
+                probe!("crdt.directory_revived" if after == DirectoryState::Revived);
                 changes.states.push(StateChange { inode, before, after });
             }
             if previous_claim != claim {

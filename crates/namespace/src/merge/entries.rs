@@ -8,7 +8,7 @@ use pandofs_crdt::{
 };
 use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_protocol::NameHash;
-use pandofs_runtime::{HashMap, HashSet};
+use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode};
 
 use super::REPORTING_STEP;
@@ -104,6 +104,7 @@ fn create_overlay(
     for EntryChange { location, after, .. } in changes {
         let group = location.get_group();
         if groups.contains(&group) {
+            probe!("namespace.name_group_merged_twice");
             overlay.entry(group).or_default().insert(location.name, after);
         }
     }

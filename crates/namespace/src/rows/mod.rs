@@ -25,14 +25,13 @@
 mod header;
 mod key;
 
+use bytes::Bytes;
 pub use header::Header;
 pub(crate) use header::HeaderDelta;
 pub use key::RowKey;
 pub(crate) use key::{ranges, read_entry_hash};
-#[cfg(doc)]
-use pandofs_crdt::Inode;
-use pandofs_crdt::{DirectoryState, Entry, Location, NameGroup, StateChange};
-use pandofs_runtime::codec::decode;
+use pandofs_crdt::{DirectoryState, Entry, Inode, Location, NameGroup, StateChange};
+use pandofs_runtime::codec::{decode, encode};
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -62,6 +61,29 @@ impl Counts {
             counts.add_records(change.after == DirectoryState::Deleted, 1);
         }
         counts
+    }
+}
+
+/// Applies `delta` to `value`, the current value of `key`. `observe_header` receives the result if it is a header.
+pub fn combine_delta(
+    key: &[u8],
+    value: Option<&[u8]>,
+    delta: &[u8],
+    observe_header: impl FnOnce(Inode, &Header),
+) -> Option<Bytes> {
+    match RowKey::decode(key) {
+        Some(RowKey::Header(directory)) => {
+            let mut header = Header::decode(directory, value);
+            header.apply_delta(&decode_stored(delta));
+            observe_header(directory, &header);
+            Some(encode(&header))
+        }
+        Some(RowKey::Counts) => {
+            let mut counts: Counts = value.map(decode_stored).unwrap_or_default();
+            counts.add(decode_stored(delta));
+            Some(encode(&counts))
+        }
+        _ => panic!("the row {key:?} takes no deltas"),
     }
 }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_cluster::{ClusterConfig, ClusterDirectory};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
-use pandofs_transport::{CallError, Handler, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Role, Service, SiteId};
+use pandofs_transport::{
+    CallError, Handler, MAX_MESSAGE_BYTES, MapCache, Network, NodeId, Plane, Role, Service, SiteId,
+};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
@@ -74,6 +76,7 @@ struct Loopback {
 /// Must be used within [`run_on_runtime`](crate::run_on_runtime). Dropping it closes its sockets.
 pub struct HostNetwork {
     config: ClusterConfig,
+    map_cache: MapCache,
     identity: Identity,
     handshaker: Rc<Handshaker>,
     dispatcher: Rc<Dispatcher>,
@@ -103,6 +106,7 @@ impl HostNetwork {
     fn create_unbound(cluster: &ClusterDirectory, identity: Identity) -> Result<Self, HostError> {
         Ok(Self {
             config: cluster.get_config().clone(),
+            map_cache: MapCache::default(),
             identity,
             handshaker: Rc::new(Handshaker::new(cluster, identity.get_role())?),
             dispatcher: Rc::default(),
@@ -149,14 +153,15 @@ impl HostNetwork {
         }
     }
 
-    /// `None` if `node` is not in the cluster file.
+    /// `None` if `node` is neither in the cluster file nor in a known map.
     fn find_peer(&self, node: NodeId, service: Service) -> Option<Rc<Peer>> {
         let key = (node, self.select_channel(node, service));
         if let Some(peer) = self.peers.borrow().get(&key) {
             return Some(peer.clone());
         }
         let plane = service.get_plane();
-        let address = self.config.find_address(node, plane)?;
+        let mapped = self.map_cache.find_addresses(node);
+        let address = self.config.find_address(node, plane).or_else(|| Some(mapped.as_ref()?.get_address(plane)))?;
         let gateway = self.find_wan_source(node).and_then(|site| self.config.sites[site.to_index()].gateway.as_deref());
         let preamble = gateway.map(|_| GatewayPreamble { node, plane });
         let route = Route { node, address: gateway.unwrap_or(address).into(), preamble };
@@ -225,5 +230,9 @@ impl Network for HostNetwork {
 
     fn register_handler(&self, service: Service, handler: Handler) {
         self.dispatcher.register_handler(service, handler);
+    }
+
+    fn get_map_cache(&self) -> &MapCache {
+        &self.map_cache
     }
 }

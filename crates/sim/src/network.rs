@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::{
-    CallError, Caller, Handler, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Request, Responder, Service,
+    CallError, Caller, Handler, MAX_MESSAGE_BYTES, MapCache, Network, NodeId, Plane, Request, Responder, Service,
 };
 use tokio::sync::oneshot;
 
@@ -65,6 +65,10 @@ impl Network for Process {
         if self.is_alive() {
             let _previous = self.0.handlers.borrow_mut().insert(service, handler);
         }
+    }
+
+    fn get_map_cache(&self) -> &MapCache {
+        &self.0.map_cache
     }
 }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_runtime::{HashMap, LocalBoxFuture, Runtime, SharedRuntime};
-use pandofs_transport::{Handler, Layout, Plane, Role, Service, ShardRouter, SharedNetwork};
+use pandofs_transport::{Handler, Layout, MapCache, Plane, Role, Service, ShardRouter, SharedNetwork};
 
 use crate::executor::ProcessId;
 use crate::simulation::World;
@@ -28,6 +28,7 @@ pub(crate) struct ProcessData {
     pub role: Role,
     pub endpoint: Endpoint,
     pub handlers: RefCell<BTreeMap<Service, Handler>>,
+    pub map_cache: MapCache,
     /// Keeps the messages to each receiver in order.
     pub last_arrival_times: RefCell<HashMap<(ProcessId, Plane), Duration>>,
     blocking_jobs: RefCell<BTreeMap<u64, Box<dyn FnOnce() + Send>>>,
@@ -43,6 +44,7 @@ impl Process {
             role,
             endpoint,
             handlers: RefCell::default(),
+            map_cache: MapCache::default(),
             last_arrival_times: RefCell::default(),
             blocking_jobs: RefCell::default(),
             maximum_blocking_delay: Cell::new(DEFAULT_BLOCKING_DELAY),

@@ -1,11 +1,17 @@
-//! The network interface, cluster layout and routing to shard leaders.
+//! The network interface, cluster layout, site maps and routing to shard leaders.
 
 mod layout;
+mod membership;
 mod network;
 mod router;
+mod site_map;
 
 pub use layout::{Layout, NodeId, REPLICA_COUNT, ShardId, SiteId, SiteLayout};
+pub use membership::{ChangeError, MapCache, MapChange, Membership};
 pub use network::{
     CallError, Caller, Handler, MAX_MESSAGE_BYTES, Network, Plane, Request, Responder, Role, Service, SharedNetwork,
 };
 pub use router::{Envelope, RouteError, ShardRequest, ShardRouter, register_shard_service};
+pub use site_map::{
+    ChunkNodes, MAX_NODE_COUNT, NodeAddresses, NodeRecord, NodeState, Placement, Replica, ReplicaMove, SiteMap,
+};

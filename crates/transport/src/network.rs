@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pandofs_runtime::LocalBoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{MapCache, NodeId};
 
 /// The largest request or reply payload.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -49,6 +49,10 @@ pub enum Service {
     Retirement,
     /// The copy of a snapshot into an added site.
     Import,
+    /// Reads of a site's map.
+    SiteMap,
+    /// Changes of a site's map.
+    Membership,
 }
 
 impl Service {
@@ -61,9 +65,9 @@ impl Service {
 
     pub fn is_allowed_for(self, role: Role) -> bool {
         match self {
-            Self::Namespace | Self::Chunk | Self::Progress => true,
+            Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap => true,
             Self::Retirement | Self::Import => role == Role::Administrator,
-            Self::Snapshot | Self::NodeStatus => !matches!(role, Role::Client { .. }),
+            Self::Snapshot | Self::NodeStatus | Self::Membership => !matches!(role, Role::Client { .. }),
             Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {
                 matches!(role, Role::Node(_))
             }
@@ -119,6 +123,9 @@ pub trait Network {
 
     /// Requests for a service without a handler fail with [`CallError::NotSent`].
     fn register_handler(&self, service: Service, handler: Handler);
+
+    /// The site maps that this network's users have learned, which also hold the addresses of added nodes.
+    fn get_map_cache(&self) -> &MapCache;
 }
 
 pub type SharedNetwork = Rc<dyn Network>;

@@ -10,7 +10,9 @@ use pandofs_runtime::{HashMap, HybridClock, SharedRuntime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{CallError, Caller, Layout, NodeId, REPLICA_COUNT, Request, Service, ShardId, SharedNetwork, SiteId};
+use crate::{
+    CallError, Caller, Layout, Membership, NodeId, REPLICA_COUNT, Request, Service, ShardId, SharedNetwork, SiteId,
+};
 
 /// A timestamp from this value on (the year 2262) is rejected, so that no sender can overflow a clock.
 const TIMESTAMP_LIMIT: u64 = 1 << 63;
@@ -40,6 +42,7 @@ pub struct ShardRouter {
     pub runtime: SharedRuntime,
     pub network: SharedNetwork,
     pub layout: Rc<Layout>,
+    pub membership: Membership,
     pub clock: Rc<HybridClock>,
     leaders: RefCell<HashMap<(SiteId, ShardId), NodeId>>,
 }
@@ -47,12 +50,18 @@ pub struct ShardRouter {
 impl ShardRouter {
     pub fn new(runtime: SharedRuntime, network: SharedNetwork, layout: Rc<Layout>) -> Rc<Self> {
         let clock = Rc::new(HybridClock::new(runtime.clone()));
-        Rc::new(Self { runtime, network, layout, clock, leaders: RefCell::default() })
+        let membership = Membership::new(runtime.clone(), network.clone(), layout.clone());
+        Rc::new(Self { runtime, network, layout, membership, clock, leaders: RefCell::default() })
     }
 
     pub fn get_leader(&self, site: SiteId, shard: ShardId) -> NodeId {
         let known = self.leaders.borrow().get(&(site, shard)).copied();
-        known.unwrap_or_else(|| self.layout.get_replicas(site, shard)[0])
+        known.unwrap_or_else(|| self.list_replicas(site, shard)[0])
+    }
+
+    /// The nodes that hold `shard` in the newest known map of `site`. The first is the preferred leader.
+    pub fn list_replicas(&self, site: SiteId, shard: ShardId) -> [NodeId; REPLICA_COUNT] {
+        self.membership.get_map(site).get_placement(shard).list_voters().map(|index| NodeId { site, index })
     }
 
     /// Sends `body` to the last known leader, before the returned future is polled. A failure selects another replica
@@ -135,14 +144,17 @@ impl ShardRouter {
         if self.get_leader(failed.site, shard) != failed {
             return;
         }
-        let replicas = self.layout.get_replicas(failed.site, shard);
+        let replicas = self.list_replicas(failed.site, shard);
         let hint = match error {
             RouteError::NotLeader { leader_index } => leader_index,
             _ => None,
         };
-        let hinted = replicas.iter().find(|replica| Some(replica.index) == hint);
+        let hinted = hint.filter(|&index| index != failed.index).map(|index| NodeId { index, ..failed });
+        if hinted.is_some_and(|node| !replicas.contains(&node)) {
+            self.membership.request_map(failed);
+        }
         let next_index = replicas.iter().position(|&replica| replica == failed).map_or(0, |index| index + 1);
-        let next = *hinted.unwrap_or(&replicas[next_index % REPLICA_COUNT]);
+        let next = hinted.unwrap_or(replicas[next_index % REPLICA_COUNT]);
         self.leaders.borrow_mut().insert((failed.site, shard), next);
     }
 }

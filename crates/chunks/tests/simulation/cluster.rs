@@ -50,6 +50,10 @@ struct CountingNetwork {
 }
 
 impl Network for CountingNetwork {
+    fn get_map_cache(&self) -> &pandofs_transport::MapCache {
+        self.network.get_map_cache()
+    }
+
     fn call(
         &self,
         node: NodeId,

@@ -1,0 +1,201 @@
+//! The newest [`SiteMap`] of each site that a process knows, and how it learns newer ones.
+//!
+//! Every node answers [`Service::SiteMap`] from its own copy, with or without a quorum. A process asks all nodes of a
+//! site when it first uses that site, then one node per [`POLL_INTERVAL`], and any node that seems to know better. So
+//! it follows the site for as long as one node that it knows is running.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use pandofs_runtime::SharedRuntime;
+use pandofs_runtime::codec::{decode, encode};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::{
+    CallError, Layout, Network, NodeAddresses, NodeId, Request, RouteError, Service, ShardId, ShardRouter,
+    SharedNetwork, SiteId, SiteMap,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const CHANGE_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The state that all [`Membership`] handles of one [`Network`] share.
+#[derive(Default)]
+pub struct MapCache {
+    maps: RefCell<BTreeMap<SiteId, Rc<SiteMap>>>,
+    /// Nodes that the cluster file lists in addition to those of the layout.
+    added_nodes: Vec<NodeId>,
+    /// The nodes that [`Membership::request_map`] is waiting for.
+    fetching_nodes: RefCell<BTreeSet<NodeId>>,
+    is_polling: Cell<bool>,
+    changed: Notify,
+}
+
+impl MapCache {
+    pub fn with_added_nodes(added_nodes: Vec<NodeId>) -> Self {
+        Self { added_nodes, ..Self::default() }
+    }
+
+    pub fn find_addresses(&self, node: NodeId) -> Option<NodeAddresses> {
+        self.maps.borrow().get(&node.site)?.find_node(node.index)?.addresses.clone()
+    }
+}
+
+/// A request to the topology leader on [`Service::Membership`]. Each is idempotent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapChange {
+    AddNode {
+        node_index: u16,
+        name: String,
+        addresses: NodeAddresses,
+    },
+    DrainNode {
+        node_index: u16,
+    },
+    RemoveNode {
+        node_index: u16,
+    },
+    /// The calling node has nothing left to hand over in this epoch of the chunk nodes.
+    ReportChunkEpoch {
+        epoch: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeError {
+    #[error("the site's topology shard did not answer: {0}")]
+    Route(#[from] RouteError),
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// A handle to the maps that a process knows. Handles on the same network share them.
+#[derive(Clone)]
+pub struct Membership {
+    runtime: SharedRuntime,
+    network: SharedNetwork,
+    layout: Rc<Layout>,
+}
+
+impl Membership {
+    pub fn new(runtime: SharedRuntime, network: SharedNetwork, layout: Rc<Layout>) -> Self {
+        Self { runtime, network, layout }
+    }
+
+    /// The newest known map of `site`. In a new process that is version 0 until a node has answered.
+    pub fn get_map(&self, site: SiteId) -> Rc<SiteMap> {
+        let cache = self.network.get_map_cache();
+        if let Some(map) = cache.maps.borrow().get(&site) {
+            return map.clone();
+        }
+        let map = Rc::new(SiteMap::create_initial(&self.layout, site));
+        cache.maps.borrow_mut().insert(site, map.clone());
+        self.list_sources(site).into_iter().for_each(|node| self.request_map(node));
+        if !cache.is_polling.replace(true) {
+            self.runtime.spawn(poll_maps(self.runtime.clone(), Rc::downgrade(&self.network), self.layout.clone()));
+        }
+        map
+    }
+
+    /// The first known map of `site` whose version is above `version`.
+    pub async fn wait_for_newer_map(&self, site: SiteId, version: u64) -> Rc<SiteMap> {
+        loop {
+            match self.get_map(site) {
+                map if map.version > version => return map,
+                _ => self.network.get_map_cache().changed.notified().await,
+            }
+        }
+    }
+
+    /// Asks all nodes of `site`, and returns the newest known map when a majority has answered, or no more will.
+    pub async fn refresh_map(&self, site: SiteId) -> Rc<SiteMap> {
+        let fetches: FuturesUnordered<_> =
+            self.list_sources(site).into_iter().map(|node| self.fetch_map(node)).collect();
+        let majority = fetches.len() / 2 + 1;
+        fetches.filter(|&has_answered| std::future::ready(has_answered)).take(majority).count().await;
+        self.get_map(site)
+    }
+
+    /// Asks `node` for a newer map in the background.
+    pub fn request_map(&self, node: NodeId) {
+        if self.network.get_map_cache().fetching_nodes.borrow_mut().insert(node) {
+            let membership = self.clone();
+            self.runtime.spawn(async move {
+                membership.fetch_map(node).await;
+                membership.network.get_map_cache().fetching_nodes.borrow_mut().remove(&node);
+            });
+        }
+    }
+
+    /// Adopts `map`, which `site` has committed, if it is newer than the known one.
+    pub fn publish_map(&self, site: SiteId, map: Rc<SiteMap>) {
+        if map.version > self.get_map(site).version && map.is_valid(&self.layout) {
+            let cache = self.network.get_map_cache();
+            cache.maps.borrow_mut().insert(site, map);
+            cache.changed.notify_waiters();
+        }
+    }
+
+    /// Serves the map of `site`. The request is the caller's version, and the reply is a newer map, if there is one.
+    pub fn serve_map(&self, site: SiteId) {
+        let membership = self.clone();
+        let handler = move |Request { payload, responder, .. }| {
+            let map = membership.get_map(site);
+            let reply = decode(&payload).map(|version: u64| encode(&(map.version > version).then_some(&*map)));
+            responder(reply.map_err(|_| CallError::Rejected));
+        };
+        self.network.register_handler(Service::SiteMap, Rc::new(handler));
+    }
+
+    /// Returns whether `node` has answered.
+    async fn fetch_map(&self, node: NodeId) -> bool {
+        let version = self.get_map(node.site).version;
+        let reply = self.network.call(node, Service::SiteMap, encode(&version), FETCH_TIMEOUT).await;
+        let Some(newer) = reply.ok().and_then(|payload| decode::<Option<SiteMap>>(&payload).ok()) else { return false };
+        newer.into_iter().for_each(|map| self.publish_map(node.site, Rc::new(map)));
+        true
+    }
+
+    /// The nodes that can be asked for the map of `site`.
+    fn list_sources(&self, site: SiteId) -> Vec<NodeId> {
+        let map = self.get_map(site);
+        let added_nodes = self.network.get_map_cache().added_nodes.iter().copied();
+        let unknown_nodes = added_nodes.filter(|node| node.site == site && map.find_node(node.index).is_none());
+        map.list_members().map(|index| NodeId { site, index }).chain(unknown_nodes).collect()
+    }
+}
+
+/// Holds the network weakly, because dropping a network must close its connections.
+async fn poll_maps(runtime: SharedRuntime, network: Weak<dyn Network>, layout: Rc<Layout>) {
+    for round in runtime.generate_random() as u32 as usize.. {
+        runtime.sleep(POLL_INTERVAL).await;
+        let Some(network) = network.upgrade() else { return };
+        let sites: Vec<_> = network.get_map_cache().maps.borrow().keys().copied().collect();
+        let membership = Membership::new(runtime.clone(), network, layout.clone());
+        for sources in sites.into_iter().map(|site| membership.list_sources(site)).filter(|nodes| !nodes.is_empty()) {
+            membership.request_map(sources[round % sources.len()]);
+        }
+    }
+}
+
+impl ShardRouter {
+    /// Returns a committed map of `site` that reflects `change`.
+    pub async fn change_map(
+        self: &Rc<Self>,
+        site: SiteId,
+        change: &MapChange,
+        timeout: Duration,
+    ) -> Result<Rc<SiteMap>, ChangeError> {
+        let reply: Result<SiteMap, String> = self
+            .call_with_retries(site, ShardId::TOPOLOGY, Service::Membership, change, CHANGE_ATTEMPT_TIMEOUT, timeout)
+            .await?;
+        self.membership.publish_map(site, Rc::new(reply.map_err(ChangeError::Refused)?));
+        Ok(self.membership.get_map(site))
+    }
+}

@@ -1,0 +1,209 @@
+//! The versioned map of one site: its nodes, the replicas of each shard, and the nodes that hold chunks.
+//!
+//! Version 0 is a function of the [`Layout`]. Each later version is an entry in the log of the site's topology shard,
+//! so two maps of a site with equal versions are equal, and any copy is safe to pass on.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Layout, Plane, REPLICA_COUNT, ShardId, SiteId};
+
+/// The limit on the nodes that a site has ever had.
+pub const MAX_NODE_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Active,
+    /// Unreachable for longer than the site's timeout. It becomes active again when it answers.
+    Dead,
+    /// Hands over its replicas and chunks, and receives no new ones.
+    Draining,
+    /// Holds nothing. This state is final, and the node's index is never reused.
+    Removed,
+}
+
+/// `HOST:PORT` of each plane.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddresses {
+    pub metadata: String,
+    pub data: String,
+}
+
+impl NodeAddresses {
+    pub fn get_address(&self, plane: Plane) -> &str {
+        match plane {
+            Plane::Metadata => &self.metadata,
+            Plane::Data => &self.data,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub name: String,
+    /// `None` for a node of the layout, which is in every copy of the cluster file.
+    pub addresses: Option<NodeAddresses>,
+    pub state: NodeState,
+    /// The last [`ChunkNodes::epoch`] for which the node has reported that it has nothing left to hand over.
+    pub chunk_epoch: u64,
+}
+
+/// One node's tenure of one rank of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub node_index: u16,
+    /// The [`Placement::get_generation`] from which the node holds the rank.
+    pub generation: u64,
+}
+
+/// The replacement of the replica at `rank`, in two phases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaMove {
+    /// `node_index` copies the shard as a learner, and has no part in any quorum.
+    Learning { rank: u8, node_index: u16 },
+    /// The former learner holds the rank, and `predecessor` keeps its log until that node is a voter.
+    /// `successor_session` identifies the process that the learner ran before this phase began.
+    Promoting { rank: u8, predecessor: Replica, successor_session: u64 },
+}
+
+impl ReplicaMove {
+    pub fn get_rank(self) -> usize {
+        let (Self::Learning { rank, .. } | Self::Promoting { rank, .. }) = self;
+        rank.into()
+    }
+
+    /// The node that has a copy of the shard but no rank.
+    pub fn get_extra_node(self) -> u16 {
+        match self {
+            Self::Learning { node_index, .. } => node_index,
+            Self::Promoting { predecessor, .. } => predecessor.node_index,
+        }
+    }
+}
+
+/// The nodes of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// By rank.
+    pub replicas: [Replica; REPLICA_COUNT],
+    /// The rank of the preferred leader.
+    pub leader_rank: u8,
+    pub replica_move: Option<ReplicaMove>,
+}
+
+impl Placement {
+    /// The number of replicas that have been replaced.
+    pub fn get_generation(&self) -> u64 {
+        self.replicas.iter().map(|replica| replica.generation).fold(0, u64::max)
+    }
+
+    /// The nodes that hold a rank, starting with the preferred leader.
+    pub fn list_voters(&self) -> [u16; REPLICA_COUNT] {
+        std::array::from_fn(|offset| self.replicas[(usize::from(self.leader_rank) + offset) % REPLICA_COUNT].node_index)
+    }
+
+    /// The nodes that have a copy of the shard: those that hold a rank, by rank, then the extra node of a move.
+    pub fn list_nodes(&self) -> impl Iterator<Item = u16> + Clone + use<> {
+        let voters = self.replicas.map(|replica| replica.node_index);
+        voters.into_iter().chain(self.replica_move.map(ReplicaMove::get_extra_node))
+    }
+
+    /// The position of `node_index` in [`Self::list_nodes`].
+    pub fn find_rank(&self, node_index: u16) -> Option<usize> {
+        self.list_nodes().position(|index| index == node_index)
+    }
+
+    fn is_valid(&self, node_count: usize) -> bool {
+        let is_valid_node = |(rank, index)| usize::from(index) < node_count && self.find_rank(index) == Some(rank);
+        usize::from(self.leader_rank) < REPLICA_COUNT
+            && self.replica_move.is_none_or(|replica_move| replica_move.get_rank() < REPLICA_COUNT)
+            && self.list_nodes().enumerate().all(is_valid_node)
+    }
+}
+
+/// The sets of nodes over which chunks are placed. Each has at least [`REPLICA_COUNT`] indexes, in ascending order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkNodes {
+    /// Increases whenever `current` changes, and when a dead node returns.
+    pub epoch: u64,
+    pub current: Vec<u16>,
+    /// Earlier sets, newest first. They are dropped when every active or draining node has reported `epoch`.
+    pub previous: Vec<Vec<u16>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteMap {
+    pub version: u64,
+    /// By node index.
+    pub nodes: Vec<NodeRecord>,
+    /// By shard.
+    pub placements: Vec<Placement>,
+    pub chunk_nodes: ChunkNodes,
+}
+
+impl SiteMap {
+    pub fn create_initial(layout: &Layout, site: SiteId) -> Self {
+        let node_count = layout.get_node_count(site);
+        let create_node = |name: &String| NodeRecord {
+            name: name.clone(),
+            addresses: None,
+            state: NodeState::Active,
+            chunk_epoch: 0,
+        };
+        let place_shard = |shard: ShardId| Placement {
+            replicas: std::array::from_fn(|rank| Replica {
+                node_index: (shard.0 + rank as u16) % node_count,
+                generation: 0,
+            }),
+            leader_rank: 0,
+            replica_move: None,
+        };
+        Self {
+            version: 0,
+            nodes: layout.sites[site.to_index()].node_names.iter().map(create_node).collect(),
+            placements: layout.list_shards().map(place_shard).collect(),
+            chunk_nodes: ChunkNodes { epoch: 0, current: (0..node_count).collect(), previous: Vec::new() },
+        }
+    }
+
+    pub fn get_placement(&self, shard: ShardId) -> &Placement {
+        &self.placements[shard.to_index()]
+    }
+
+    pub fn find_node(&self, node_index: u16) -> Option<&NodeRecord> {
+        self.nodes.get(usize::from(node_index))
+    }
+
+    /// The indexes of the nodes that are not removed.
+    pub fn list_members(&self) -> impl Iterator<Item = u16> + Clone {
+        (0..).zip(&self.nodes).filter(|(_, node)| node.state != NodeState::Removed).map(|(index, _)| index)
+    }
+
+    pub fn count_replicas(&self, node_index: u16) -> usize {
+        self.placements.iter().filter(|placement| placement.find_rank(node_index).is_some()).count()
+    }
+
+    /// Whether the site depends on the node for no shard and no chunk.
+    pub fn is_vacant(&self, node_index: u16) -> bool {
+        let mut chunk_sets = self.chunk_nodes.previous.iter().chain([&self.chunk_nodes.current]);
+        self.count_replicas(node_index) == 0 && !chunk_sets.any(|nodes| nodes.contains(&node_index))
+    }
+
+    /// Whether no replica and no chunk is moving.
+    pub fn is_settled(&self) -> bool {
+        self.chunk_nodes.previous.is_empty() && self.placements.iter().all(|placement| placement.replica_move.is_none())
+    }
+
+    /// Whether all indexes are in range, so that no use of a map from the network can panic.
+    pub fn is_valid(&self, layout: &Layout) -> bool {
+        let is_valid_set = |nodes: &Vec<u16>| {
+            nodes.len() >= REPLICA_COUNT
+                && nodes.is_sorted_by(|first, second| first < second)
+                && nodes.iter().all(|&index| self.find_node(index).is_some())
+        };
+        self.nodes.len() <= MAX_NODE_COUNT
+            && self.placements.len() == layout.list_shards().count()
+            && self.placements.iter().all(|placement| placement.is_valid(self.nodes.len()))
+            && self.chunk_nodes.previous.iter().chain([&self.chunk_nodes.current]).all(is_valid_set)
+    }
+}

@@ -24,7 +24,7 @@ use crate::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
 use crate::progress::SitePosition;
 use crate::rows::{MERGE_STATE_KEY, MergeState};
 use crate::stability::{Announcement, Generations, LocalProgress};
-use crate::{JobKind, Store, StoreError, Vector, Write};
+use crate::{JobKind, LockId, LockMode, Store, StoreError, Vector, Write};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(700);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -281,6 +281,8 @@ impl Coordinator {
         let job = JobDescription { id, epoch, kind, after, through: state.merged.clone() };
         // This registration ties the commit to the term in which the merged vector was read.
         let mut tokens = BTreeMap::from([(ShardId::TOPOLOGY, self.leader.join_job(id, epoch, None)?)]);
+        // The next leader recognizes a prepared job by this lock, and a job may have no step on the topology shard.
+        self.leader.wait_for_lock(id, LockId::JOB, LockMode::Exclusive).await?;
         // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
         let needs_record = kind == JobKind::Merge && !shards.is_empty();
         let result = match self.run_steps(&job, shards, &mut tokens).await {

@@ -10,6 +10,7 @@ use pandofs_crdt::FileKind;
 use pandofs_engine::{ScanLimit, TableSnapshot};
 use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
 use pandofs_protocol::{AccessMask, DirectoryEntry, DirectoryPage, Error, Inode, ListDirectory, ListingId, NameHash};
+use pandofs_runtime::probe;
 use pandofs_store::{SnapshotId, StoreError};
 use pandofs_transport::ShardId;
 
@@ -64,6 +65,7 @@ impl NamespaceService {
                 result => return result,
             }
         }
+        probe!("namespace.listing_resumed_on_new_snapshot" if request.cursor != NameHash::START);
         let parts = self.create_directory_snapshot(home, request.directory).await?;
         self.continue_listing(user, request, parts).await
     }

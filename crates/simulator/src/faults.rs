@@ -1,0 +1,231 @@
+//! Random faults and repairs.
+//!
+//! Any number of nodes may crash, pause or be cut off at once. Only the loss of durable data is limited, to what three
+//! replicas are documented to survive: one node of each site loses its disks, and a node returns with old disks only
+//! while it can reach its peers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pandofs_runtime::disk::Disk;
+use pandofs_server::{NodeStorage, SimulatedCluster};
+use pandofs_sim::{Endpoint, LinkConditions, Simulation};
+use pandofs_transport::{NodeId, ShardId, SiteId};
+
+use crate::random::Random;
+use crate::recorder::Recorder;
+use crate::scenario::Scenario;
+
+/// Enough for a node to greet its peers, and for each of them to log what it has learned.
+const GREETING_TIME: Duration = Duration::from_millis(400);
+const DISK_CAPACITY_BYTES: u64 = 1 << 40;
+const TRIGGER_TIMEOUT: Duration = Duration::from_millis(300);
+const CLOCK_OFFSET_LIMITS: [Duration; 3] =
+    [Duration::from_millis(20), Duration::from_secs(2), Duration::from_secs(3600)];
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    CrashNode,
+    CutNodePower,
+    CutSitePower,
+    /// A power loss followed by a restart before the peers notice.
+    RebootNode,
+    PauseNode,
+    IsolateNode,
+    BlockNodeLink,
+    IsolateSite,
+    CutSiteLink,
+    BlockSiteLink,
+    DegradeLan,
+    DegradeWan,
+    SetClock,
+    SlowDisk,
+    FillDisk,
+    WipeDisks,
+    RollBackDisks,
+}
+
+const FAULT_WEIGHTS: [(Fault, usize); 17] = [
+    (Fault::CrashNode, 2),
+    (Fault::CutNodePower, 3),
+    (Fault::CutSitePower, 2),
+    (Fault::RebootNode, 3),
+    (Fault::PauseNode, 3),
+    (Fault::IsolateNode, 3),
+    (Fault::BlockNodeLink, 3),
+    (Fault::IsolateSite, 2),
+    (Fault::CutSiteLink, 3),
+    (Fault::BlockSiteLink, 2),
+    (Fault::DegradeLan, 2),
+    (Fault::DegradeWan, 2),
+    (Fault::SetClock, 3),
+    (Fault::SlowDisk, 2),
+    (Fault::FillDisk, 1),
+    (Fault::WipeDisks, 2),
+    (Fault::RollBackDisks, 1),
+];
+
+pub struct FaultInjector<'a> {
+    cluster: &'a SimulatedCluster,
+    simulation: &'a Simulation,
+    scenario: &'a Scenario,
+    recorder: &'a Recorder,
+    /// For each site, the only node that loses durable data, and its backup.
+    backups: BTreeMap<SiteId, (NodeId, NodeStorage)>,
+    /// The blocked directions between sites. They last longer than those within a site, so that relaying starts.
+    blocked_site_links: Vec<(SiteId, SiteId)>,
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(cluster: &'a SimulatedCluster, scenario: &'a Scenario, recorder: &'a Recorder) -> Self {
+        let (simulation, backups, blocked_site_links) = (&cluster.simulation, BTreeMap::new(), Vec::new());
+        Self { cluster, simulation, scenario, recorder, backups, blocked_site_links }
+    }
+
+    /// Returns at about `end_time`, with everything repaired but the clocks.
+    pub async fn inject_faults(mut self, end_time: Duration) {
+        let (simulation, sites) = (self.simulation, Vec::from_iter(self.cluster.layout.list_sites()));
+        for &site in &sites {
+            let node = self.choose_node(site);
+            self.backups.insert(site, (node, self.cluster.get_storage(node).create_copy()));
+        }
+        self.repair_all();
+        let mix = simulation.generate_mix(&FAULT_WEIGHTS);
+        // Faults that overlap in one site find more than the same number spread over all sites.
+        let target_sites = if simulation.generate_bool(50) { vec![simulation.choose(&sites)] } else { sites };
+        while simulation.get_time() < end_time {
+            let delay = simulation.generate_duration(self.scenario.fault_interval);
+            simulation.sleep(delay.min(end_time - simulation.get_time())).await;
+            let site = simulation.choose(&target_sites);
+            match simulation.generate_index(20) {
+                0 => self.repair_all(),
+                1..=2 => self.repair_local_networks(),
+                3..=6 => self.repair_nodes(site),
+                _ => self.inject_fault(simulation.choose(&mix), site).await,
+            }
+        }
+        self.repair_all();
+    }
+
+    async fn inject_fault(&mut self, fault: Fault, site: SiteId) {
+        let (cluster, simulation) = (self.cluster, self.simulation);
+        if simulation.generate_bool(50) {
+            // Most of the time no transaction is in progress.
+            let commit = self.recorder.wait_for_commit(site);
+            let _ = simulation.get_runtime().run_with_timeout(TRIGGER_TIMEOUT, commit).await;
+            simulation.sleep(simulation.generate_duration(self.scenario.disk_delay)).await;
+        }
+        let node = self.choose_node(site);
+        let other_site = SiteId(simulation.generate_index(cluster.layout.sites.len()) as u16);
+        tracing::info!("{:?}: {fault:?} at {node:?}, other site {other_site:?}", simulation.get_time());
+        match fault {
+            Fault::CrashNode => cluster.kill_node(node),
+            Fault::CutNodePower => cluster.kill_node_with_power_loss(node),
+            Fault::CutSitePower => {
+                cluster.layout.list_nodes(site).for_each(|node| cluster.kill_node_with_power_loss(node));
+                self.repair_nodes(site);
+            }
+            Fault::RebootNode => {
+                cluster.kill_node_with_power_loss(node);
+                self.repair_node(node);
+            }
+            Fault::PauseNode => cluster.get_process(node).pause(),
+            Fault::IsolateNode => simulation.isolate_node(node),
+            Fault::BlockNodeLink if simulation.generate_bool(20) => simulation.block_link(node, Endpoint::Any),
+            Fault::BlockNodeLink => simulation.block_link(node, self.choose_node(site)),
+            Fault::IsolateSite => {
+                self.block_site_links(cluster.layout.list_sites().flat_map(|other| [(site, other), (other, site)]));
+            }
+            Fault::CutSiteLink => self.block_site_links([(site, other_site), (other_site, site)]),
+            Fault::BlockSiteLink => self.block_site_links([(site, other_site)]),
+            Fault::DegradeLan => simulation.set_lan_conditions(self.degrade_link(self.scenario.lan)),
+            Fault::DegradeWan => simulation.set_wan_conditions(self.degrade_link(self.scenario.wan)),
+            Fault::SetClock => {
+                let offset = simulation.generate_duration(simulation.choose(&CLOCK_OFFSET_LIMITS)).as_nanos() as i64;
+                cluster.get_process(node).set_clock_offset(offset * simulation.choose(&[-1, 1]));
+            }
+            Fault::SlowDisk => {
+                cluster.get_process(node).set_blocking_delay(Duration::from_millis(simulation.choose(&[100, 1000])));
+            }
+            Fault::FillDisk => {
+                let NodeStorage { log_disk, chunk_disk, .. } = cluster.get_storage(node);
+                let disk = simulation.choose(&[log_disk, chunk_disk]);
+                let usage = disk.get_usage().expect("a simulated disk reports its usage");
+                disk.set_capacity(usage.total_bytes - usage.available_bytes);
+            }
+            Fault::WipeDisks => cluster.wipe_and_restart_node(self.backups[&site].0),
+            Fault::RollBackDisks => self.roll_back_disks(site).await,
+        }
+    }
+
+    async fn roll_back_disks(&mut self, site: SiteId) {
+        let (cluster, (node, backup)) = (self.cluster, self.backups[&site].clone());
+        self.repair_local_networks();
+        self.repair_nodes(site);
+        self.simulation.sleep(GREETING_TIME).await;
+        cluster.kill_node(node);
+        self.backups.insert(site, (node, cluster.get_storage(node).create_copy()));
+        cluster.restart_node_with_storage(node, backup);
+        self.simulation.sleep(GREETING_TIME).await;
+    }
+
+    /// Prefers the node that normally leads the topology shard.
+    fn choose_node(&self, site: SiteId) -> NodeId {
+        let mut nodes = Vec::from_iter(self.cluster.layout.list_nodes(site));
+        nodes.push(self.cluster.layout.get_replicas(site, ShardId::TOPOLOGY)[0]);
+        self.simulation.choose(&nodes)
+    }
+
+    fn degrade_link(&self, conditions: LinkConditions) -> LinkConditions {
+        let choose_probability = || self.simulation.choose(&[0.0, 0.01, 0.05, 0.2]);
+        LinkConditions {
+            jitter: conditions.jitter * self.simulation.choose(&[1, 4, 16]),
+            loss_probability: choose_probability(),
+            duplication_probability: choose_probability(),
+            reordering_probability: choose_probability(),
+            ..conditions
+        }
+    }
+
+    fn block_site_links(&mut self, links: impl IntoIterator<Item = (SiteId, SiteId)>) {
+        for (source, destination) in links.into_iter().filter(|(source, destination)| source != destination) {
+            self.simulation.block_link(source, destination);
+            self.blocked_site_links.push((source, destination));
+        }
+    }
+
+    fn repair_local_networks(&mut self) {
+        tracing::info!("{:?}: repairing the local networks", self.simulation.get_time());
+        self.simulation.heal_network();
+        self.simulation.set_lan_conditions(self.scenario.lan);
+        let links = std::mem::take(&mut self.blocked_site_links);
+        self.block_site_links(links);
+    }
+
+    fn repair_node(&self, node: NodeId) {
+        let NodeStorage { log_disk, chunk_disk, .. } = self.cluster.get_storage(node);
+        if log_disk.get_usage().is_ok_and(|usage| usage.total_bytes < DISK_CAPACITY_BYTES) {
+            // The node exits when it learns of a failed write, which can be after the repair.
+            self.cluster.kill_node(node);
+        }
+        [log_disk, chunk_disk].iter().for_each(|disk| disk.set_capacity(DISK_CAPACITY_BYTES));
+        if !self.cluster.get_process(node).is_alive() {
+            self.cluster.restart_node(node);
+        }
+        let process = self.cluster.get_process(node);
+        process.resume();
+        process.set_blocking_delay(self.scenario.disk_delay);
+    }
+
+    fn repair_nodes(&self, site: SiteId) {
+        tracing::info!("{:?}: repairing the nodes of {site:?}", self.simulation.get_time());
+        self.cluster.layout.list_nodes(site).for_each(|node| self.repair_node(node));
+    }
+
+    fn repair_all(&mut self) {
+        self.blocked_site_links.clear();
+        self.simulation.set_wan_conditions(self.scenario.wan);
+        self.repair_local_networks();
+        self.cluster.layout.list_sites().for_each(|site| self.repair_nodes(site));
+    }
+}

@@ -1,0 +1,96 @@
+//! Runs the production code of several sites under faults, and checks the promises. `docs/testing.md` lists the checks.
+//!
+//! | Concern | Modules |
+//! |---|---|
+//! | What a seed selects | `scenario`, `random` |
+//! | What happens in a run | `workload`, `faults` |
+//! | What is checked at every commit | `recorder`, `replay` |
+//! | What is checked after the faults | `convergence`, `workload` |
+//! | What many runs have reached | `coverage`, `summary` |
+
+mod convergence;
+mod coverage;
+mod faults;
+mod random;
+mod recorder;
+mod replay;
+mod scenario;
+mod summary;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use coverage::PROBES;
+use futures_util::future::{join, join3};
+use pandofs_runtime::probe::ARE_PROBES_ENABLED;
+use pandofs_server::SimulatedCluster;
+use pandofs_sim::Simulation;
+pub use summary::Summary;
+
+use crate::convergence::wait_for_convergence;
+use crate::faults::FaultInjector;
+use crate::recorder::Recorder;
+use crate::scenario::Scenario;
+use crate::workload::Workloads;
+
+const TIME_LIMIT: Duration = Duration::from_secs(300);
+
+/// The measurements of a run that has passed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// A hash of the whole schedule.
+    pub trace_digest: u64,
+    pub simulated_time: Duration,
+    /// From the repair of the last fault until all sites had one digest.
+    pub convergence_time: Duration,
+    /// The site states that the replay has checked.
+    pub checked_state_count: u64,
+    pub probe_counts: BTreeMap<&'static str, u64>,
+}
+
+/// Runs the scenario of `seed`. The outcome is a function of `seed` and the source code.
+///
+/// # Panics
+/// If a check fails, if the code under test panics, or if the build has no probes.
+pub fn run_seed(seed: u64) -> Outcome {
+    if !ARE_PROBES_ENABLED {
+        panic!("this build has no probes; build with `--profile simulation`");
+    }
+    Simulation::run(seed, async |simulation| {
+        simulation.set_time_limit(TIME_LIMIT);
+        let scenario = Scenario::generate(simulation);
+        tracing::info!("{scenario:?}");
+        let recorder = Recorder::install(&scenario.layout);
+        let cluster = SimulatedCluster::start(simulation, scenario.layout.clone(), scenario.options.clone()).await;
+        let workloads = Workloads::create(&cluster, &scenario).await;
+
+        let end_time = simulation.get_time() + scenario.fault_duration;
+        let faults = async {
+            FaultInjector::new(&cluster, &scenario, &recorder).inject_faults(end_time).await;
+            simulation.get_time()
+        };
+        let (heal_time, ..) =
+            join3(faults, workloads.run(&recorder, end_time), recorder.sample_snapshots(&cluster, end_time)).await;
+        let digest = wait_for_convergence(&cluster, heal_time).await;
+        let convergence_time = simulation.get_time() - heal_time;
+
+        if scenario.ends_with_power_loss {
+            cluster.list_nodes().into_iter().for_each(|node| cluster.kill_node_with_power_loss(node));
+            cluster.list_nodes().into_iter().for_each(|node| cluster.restart_node(node));
+        }
+        let final_digest = wait_for_convergence(&cluster, simulation.get_time()).await;
+        assert_eq!(final_digest, digest, "the tree has changed after it converged");
+        join(workloads.check_final_trees(&cluster), recorder.record_final_snapshots(&cluster)).await;
+
+        let (histories, probe_counts) = recorder.finish();
+        let check_history = |history| replay::check_history(&cluster.layout, history, &workloads.ledgers);
+        Outcome {
+            trace_digest: simulation.get_trace_digest(),
+            simulated_time: simulation.get_time(),
+            convergence_time,
+            checked_state_count: histories.into_iter().map(check_history).sum(),
+            probe_counts,
+        }
+    })
+}

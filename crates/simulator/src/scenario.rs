@@ -1,0 +1,72 @@
+//! The cluster shape, options and intensities that a seed selects.
+
+use std::time::Duration;
+
+use pandofs_server::NodeOptions;
+use pandofs_sim::{LinkConditions, Simulation};
+use pandofs_transport::Layout;
+
+use crate::random::Random;
+
+const SITE_NAMES: [&str; 5] = ["austin", "munich", "hsinchu", "bangalore", "haifa"];
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub layout: Layout,
+    pub options: NodeOptions,
+    /// The conditions without faults.
+    pub lan: LinkConditions,
+    pub wan: LinkConditions,
+    pub disk_delay: Duration,
+    /// How long faults and workloads run. The longest value exceeds the timeout of a client's call.
+    pub fault_duration: Duration,
+    /// The longest time between two faults or repairs.
+    pub fault_interval: Duration,
+    pub client_count_per_site: usize,
+    /// Whether all nodes lose power after the sites have converged.
+    pub ends_with_power_loss: bool,
+}
+
+impl Scenario {
+    pub fn generate(random: &Simulation) -> Self {
+        let site_count = random.choose(&[1, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 4, 5]);
+        let data_shard_count = random.choose(if site_count > 3 { &[1, 2] } else { &[1, 2, 2, 2, 3, 3, 4] });
+        let node_count = random.choose(&[3, 3, 3, 3, 3, 3, 4, 5]);
+        let choose_millis = |values| Duration::from_millis(random.choose(values));
+        let lan_delay = Duration::from_micros(random.choose(&[100, 100, 1000, 3000]));
+        let wan_delay = choose_millis(&[5, 40, 125]);
+        let fault_duration = choose_millis(&[2000, 2000, 3000, 3000, 4000, 4000, 5000, 5000, 6000, 6000, 8000, 16_000]);
+        Self {
+            layout: Layout::create_uniform(&SITE_NAMES[..site_count], node_count, data_shard_count),
+            options: generate_options(random),
+            lan: LinkConditions::with_delay(lan_delay, 2 * lan_delay),
+            wan: LinkConditions::with_delay(wan_delay, wan_delay / 4),
+            disk_delay: choose_millis(&[1, 2, 10, 20]),
+            fault_duration,
+            fault_interval: fault_duration / random.choose(&[3, 6, 12, 24]),
+            client_count_per_site: random.choose(if site_count > 3 { &[1, 2] } else { &[2, 2, 3] }),
+            ends_with_power_loss: random.generate_bool(20),
+        }
+    }
+}
+
+/// Each size is either its default, or small enough that a run of a few hundred calls exceeds it.
+fn generate_options(random: &Simulation) -> NodeOptions {
+    let mut options = NodeOptions::default();
+    let NodeOptions { consensus, store, namespace, .. } = &mut options;
+    // A new segment is filled with zeros, which at the default size would take most of the run's time.
+    consensus.segment_bytes = random.choose(&[2 << 10, 8 << 10, 32 << 10]);
+    if random.generate_bool(75) {
+        consensus.checkpoint_dirty_bytes = random.choose(&[8 << 10, 64 << 10]);
+        consensus.checkpoint_log_bytes = random.choose(&[4 << 10, 32 << 10]);
+        consensus.retained_log_bytes = random.choose(&[2 << 10, 2 << 10, 64 << 10]);
+    }
+    consensus.entry_cache_bytes = random.choose(&[1 << 10, consensus.entry_cache_bytes]);
+    consensus.max_uncommitted_bytes = random.choose(&[8 << 10, consensus.max_uncommitted_bytes]);
+    consensus.snapshot_page_bytes = random.choose(&[512, 4 << 10, consensus.snapshot_page_bytes]);
+    store.merge_interval = Duration::from_millis(random.choose(&[20, 50, 100, 100]));
+    store.attachment_delay = random.choose(&[Duration::ZERO, store.attachment_delay]);
+    store.stream_batch_bytes = random.choose(&[1, 512, store.stream_batch_bytes]);
+    namespace.split_threshold = random.choose(&[1, 2, 4, namespace.split_threshold]);
+    options
+}

@@ -1,0 +1,156 @@
+//! What the clients do during the faults. Each workload has its own directories, and a check of its own.
+
+mod appends;
+mod contention;
+mod ledger;
+mod races;
+mod tree;
+
+use std::time::Duration;
+
+use futures_util::future::{join, join_all, join4};
+pub use ledger::Ledgers;
+use pandofs_client::{Client, Credentials, Error, Inode, OpenOptions};
+use pandofs_runtime::probe;
+use pandofs_server::SimulatedCluster;
+use pandofs_sim::Simulation;
+
+use self::appends::Appends;
+use self::contention::Contention;
+use self::races::Races;
+use crate::random::Random;
+use crate::recorder::Recorder;
+use crate::scenario::Scenario;
+
+const FILE_MODE: u16 = 0o644;
+/// The last one is not stored inline.
+const CONTENT_LENGTHS: [usize; 6] = [0, 10, 10, 10, 300, 4200];
+
+pub struct Workloads {
+    simulation: Simulation,
+    clients: Vec<Client>,
+    pub ledgers: Ledgers,
+    contention: Contention,
+    appends: Appends,
+    races: Races,
+}
+
+impl Workloads {
+    /// Creates the initial tree, and returns when all sites have it.
+    pub async fn create(cluster: &SimulatedCluster, scenario: &Scenario) -> Self {
+        let simulation = cluster.simulation.clone();
+        let sites = cluster.layout.list_sites().flat_map(|site| vec![site; scenario.client_count_per_site]);
+        let create_client = |site| Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT);
+        let clients: Vec<_> = sites.map(create_client).collect();
+        let (ledgers, contention, appends, races) = join4(
+            Ledgers::create(&simulation, &clients),
+            Contention::create(&simulation, &clients[0]),
+            Appends::create(&simulation, &clients[0]),
+            Races::create(&simulation, &clients),
+        )
+        .await;
+        cluster.wait_for_replication().await;
+        Self { simulation, clients, ledgers, contention, appends, races }
+    }
+
+    /// Starts no step after `end_time`.
+    pub async fn run(&self, recorder: &Recorder, end_time: Duration) {
+        let random = &self.simulation;
+        let create_schedule = |step_counts| Schedule::new(random, end_time, random.choose(step_counts));
+        let ledger_schedule = create_schedule(&[4, 8, 16]);
+        let contention_schedule = create_schedule(&[0, 8, 16, 24]);
+        let append_schedule = create_schedule(&[0, 2, 6]);
+        let run_client = async |client| {
+            let contention = contention_schedule.run_steps(|| self.contention.run_step(client));
+            join(contention, append_schedule.run_steps(|| self.appends.run_step(client))).await
+        };
+        let run_ledger = |index| ledger_schedule.run_steps(move || self.ledgers.run_step(index, recorder));
+        let ledgers = join_all((0..self.ledgers.get_count()).map(run_ledger));
+        join(join(join_all(self.clients.iter().map(run_client)), ledgers), self.races.run(end_time)).await;
+    }
+
+    /// Reads every file at every site through a new client, and checks the tree against what was acknowledged.
+    pub async fn check_final_trees(&self, cluster: &SimulatedCluster) {
+        let read_site = async |site| {
+            tree::read_files(&Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT)).await
+        };
+        let trees = join_all(cluster.layout.list_sites().map(read_site)).await;
+        assert!(trees.iter().all(|tree| *tree == trees[0]), "clients read different files from sites with one digest");
+        self.ledgers.check_final_files(&trees[0]);
+        self.contention.check_final_files(&trees[0]);
+        self.appends.check_final_files(&trees[0]);
+        self.races.check_final_files(&trees[0]);
+    }
+}
+
+/// The times at which the steps of one workload become due. All its clients share them, so their calls collide.
+struct Schedule<'a> {
+    simulation: &'a Simulation,
+    times: Vec<Duration>,
+    end_time: Duration,
+}
+
+impl<'a> Schedule<'a> {
+    fn new(simulation: &'a Simulation, end_time: Duration, step_count: usize) -> Self {
+        let generate_time = |_| end_time - simulation.generate_duration(end_time - simulation.get_time());
+        let mut times: Vec<_> = (0..step_count).map(generate_time).collect();
+        times.sort();
+        Self { simulation, times, end_time }
+    }
+
+    async fn run_steps<F: Future<Output = ()>>(&self, run_step: impl Fn() -> F) {
+        let simulation = self.simulation;
+        for time in &self.times {
+            let jitter = simulation.generate_duration(Duration::from_millis(simulation.choose(&[0, 10, 300])));
+            simulation.sleep((*time + jitter).min(self.end_time).saturating_sub(simulation.get_time())).await;
+            if simulation.get_time() < self.end_time {
+                run_step().await;
+            }
+        }
+    }
+}
+
+/// What a client knows about a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Effect {
+    Applied,
+    NotApplied,
+    Unknown,
+}
+
+impl Effect {
+    /// # Panics
+    /// If `result` is an error that no fault explains.
+    #[track_caller]
+    fn from_result<T>(result: &Result<T, Error>) -> Self {
+        probe!("simulator.call_unavailable" if matches!(result, Err(Error::Unavailable { .. })));
+        probe!("simulator.outcome_unknown" if matches!(result, Err(Error::OutcomeUnknown { .. })));
+        match result {
+            Ok(_) => Self::Applied,
+            Err(Error::Unavailable { .. } | Error::Content(_) | Error::Contended) => Self::NotApplied,
+            Err(Error::OutcomeUnknown { .. }) => Self::Unknown,
+            Err(error) => panic!("a call that had to succeed has failed: {error}"),
+        }
+    }
+
+    /// Whether the call may have taken effect `count` times.
+    fn allows_count(self, count: usize) -> bool {
+        matches!((self, count), (Self::Applied | Self::Unknown, 1) | (Self::NotApplied | Self::Unknown, 0))
+    }
+}
+
+/// A line that starts with `label` and has a random length.
+fn generate_line(random: &Simulation, label: impl std::fmt::Display) -> String {
+    format!("{label} {}\n", ".".repeat(random.choose(&CONTENT_LENGTHS)))
+}
+
+async fn create_top_directory(client: &Client, name: &str) -> Inode {
+    client.create_directory(Inode::ROOT, name.as_bytes(), 0o755).await.expect("no fault is injected yet").inode
+}
+
+/// Appends `line` to a file, or replaces its content if `truncate` is set.
+async fn write_line(client: &Client, inode: Inode, line: &str, truncate: bool) -> Result<(), Error> {
+    let file = client.open_file(inode, OpenOptions { truncate, ..OpenOptions::WRITE }).await?;
+    let result = file.append(line.as_bytes()).await;
+    file.close().await.and(result)
+}

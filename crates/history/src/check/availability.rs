@@ -1,0 +1,105 @@
+//! Which calls must succeed or fail during each fault, and how soon.
+
+use nix::errno::Errno;
+
+use super::{Check, History, Report};
+use crate::event::{Call, Fault, FaultKind, Microseconds, Operation, SECOND, Workload};
+
+const REFUSAL_LIMIT: Microseconds = 15 * SECOND;
+const FAILOVER_LIMIT: Microseconds = 2 * SECOND;
+/// Half of the shortest network fault, so a call that waits for the heal exceeds it.
+const PARTITION_LATENCY_LIMIT: Microseconds = 2 * SECOND;
+
+pub fn check_availability(history: &History, report: &mut Report) {
+    for operation in &history.operations {
+        check_error(operation, report);
+    }
+    for fault in &history.faults {
+        let operations = history.operations.iter().filter(|operation| overlaps_fault(operation, fault));
+        match fault.kind {
+            FaultKind::Partition | FaultKind::Cut => check_network_fault(history, fault, operations, report),
+            FaultKind::QuorumLoss => check_quorum_loss(history, fault, operations, report),
+            _ => check_failover(fault, operations, report),
+        }
+        if !fault.is_network_fault() {
+            report.add_case(Check::NodeRecovery, fault.recovery_error.is_none(), || format!("{fault:?}"));
+            report.add_duration(&format!("recovery after {:?}", fault.kind), fault.end - fault.repair_start);
+        }
+    }
+}
+
+fn overlaps_fault(operation: &Operation, fault: &Fault) -> bool {
+    operation.end >= fault.start && operation.start <= fault.end && fault.affects_site(operation.get_site())
+}
+
+fn is_within_fault(history: &History, time: Microseconds, fault: &Fault) -> bool {
+    history.is_before(fault.injected, time) && history.is_before(time, fault.repair_start)
+}
+
+/// Every error is one that the call can have on a local disk or that reports an outage, and every system call returns
+/// within the refusal limit.
+fn check_error(operation: &Operation, report: &mut Report) {
+    let duration = operation.slowest_system_call.1;
+    if operation.is_unavailable() || duration > REFUSAL_LIMIT {
+        report.add_duration("refused or overdue system call", duration);
+        report.add_case(Check::RefusalTime, duration <= REFUSAL_LIMIT, || format!("{operation:?}"));
+    }
+    let Some(errno) = operation.get_errno() else { return };
+    let is_expected = match operation.workload {
+        Workload::Registers => false,
+        Workload::Exclusive => errno == Errno::EEXIST,
+        Workload::Appends => errno == Errno::ENOENT && operation.call == Call::Read,
+        Workload::Tokens => errno == Errno::ENOENT,
+        Workload::Races => matches!(errno, Errno::ENOENT | Errno::EEXIST),
+        // The destination can have moved under the source.
+        Workload::Moves => matches!(errno, Errno::ENOENT | Errno::EINVAL),
+    };
+    report.add_case(Check::DocumentedErrors, is_expected || operation.is_unavailable(), || {
+        format!("{errno}: {operation:?}")
+    });
+}
+
+fn check_quorum_loss<'a>(
+    history: &History,
+    fault: &Fault,
+    operations: impl Iterator<Item = &'a Operation>,
+    report: &mut Report,
+) {
+    for mutation in operations.filter(|operation| operation.is_mutation()) {
+        if is_within_fault(history, mutation.start, fault) && is_within_fault(history, mutation.end, fault) {
+            report.add_case(Check::NoWriteWithoutQuorum, !mutation.is_acknowledged(), || {
+                format!("{mutation:?} in {fault:?}")
+            });
+        }
+    }
+}
+
+/// With one node down or catching up, no mutation at its site fails or takes longer than the limit.
+fn check_failover<'a>(fault: &Fault, operations: impl Iterator<Item = &'a Operation>, report: &mut Report) {
+    let get_delay = |mutation: &Operation| mutation.end - mutation.start.max(fault.start);
+    let mutations = operations.filter(|operation| operation.is_mutation());
+    let Some(worst) = mutations.max_by_key(|mutation| (mutation.is_unavailable(), get_delay(mutation))) else { return };
+    report.add_duration(&format!("longest write during {:?}", fault.kind), get_delay(worst));
+    let is_in_time = !worst.is_unavailable() && get_delay(worst) <= FAILOVER_LIMIT;
+    report.add_case(Check::FailoverTime, is_in_time, || format!("{worst:?} in {fault:?}"));
+}
+
+/// A site that has lost links, and has all of its nodes, answers every call without waiting.
+fn check_network_fault<'a>(
+    history: &History,
+    fault: &Fault,
+    operations: impl Iterator<Item = &'a Operation>,
+    report: &mut Report,
+) {
+    for operation in operations.filter(|operation| is_within_fault(history, operation.start, fault)) {
+        // A `read` may wait for bytes that have not arrived. Its `open` may not.
+        let is_waiting_for_data = operation.call == Call::Read && operation.slowest_system_call.0 == "read";
+        let mut node_faults = history.faults.iter().filter(|other| !other.is_network_fault());
+        if !is_waiting_for_data && !node_faults.any(|other| overlaps_fault(operation, other)) {
+            let duration = operation.end - operation.start;
+            report.add_duration("call during a network fault", duration);
+            let is_local = !operation.is_unavailable() && duration <= PARTITION_LATENCY_LIMIT;
+            report.add_case(Check::PartitionLatency, is_local, || format!("{operation:?} in {fault:?}"));
+        }
+    }
+}

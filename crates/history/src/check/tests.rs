@@ -1,0 +1,364 @@
+//! For each check, a small history that violates it, and the nearest one that does not.
+
+use nix::errno::Errno;
+
+use super::*;
+use crate::content::Content;
+use crate::event::*;
+use crate::layout::{MOVED_DIRECTORY_COUNT, get_moved_directory_name, get_token_path};
+
+const REGISTER: &str = "registers/austin-0.replace";
+const OTHER_REGISTER: &str = "registers/munich-0.replace";
+const LOG: &str = "appends/austin.1";
+const LOCK: &str = "exclusive/austin/1";
+
+/// Creates an operation that takes 1 ms, on the workload that owns `path`.
+fn create_operation(mount: &str, start_ms: i64, path: &str, call: Call, outcome: Outcome) -> Operation {
+    let workload = serde_json::from_value(path.split('/').next().into()).unwrap();
+    let (start, end) = (start_ms * MILLISECOND, (start_ms + 1) * MILLISECOND);
+    let slowest_system_call = ("open".into(), end - start);
+    Operation { mount: mount.into(), workload, path: path.into(), call, outcome, start, end, slowest_system_call }
+}
+
+fn create_write(mount: &str, start_ms: i64, path: &str, record_id: u64) -> Operation {
+    create_operation(mount, start_ms, path, Call::Write(record_id), Outcome::Done)
+}
+
+fn create_read(mount: &str, start_ms: i64, path: &str, record_ids: &[u64]) -> Operation {
+    create_operation(mount, start_ms, path, Call::Read, Outcome::Content(Content::Records(record_ids.into())))
+}
+
+fn create_token_lookup(mount: &str, start_ms: i64, index: u64) -> Operation {
+    create_operation(mount, start_ms, &get_token_path("austin", index), Call::Lookup, Outcome::Done)
+}
+
+fn create_token_rename(mount: &str, start_ms: i64, index: u64) -> Operation {
+    Operation { call: Call::Rename(get_token_path("austin", index + 1)), ..create_token_lookup(mount, start_ms, index) }
+}
+
+fn set_error(operation: Operation, errno: Errno) -> Operation {
+    let is_effect_possible = errno == Errno::ETIMEDOUT;
+    Operation {
+        outcome: Outcome::Failed { system_call: "open".into(), errno: errno as i32, is_effect_possible },
+        ..operation
+    }
+}
+
+fn set_duration(operation: Operation, duration: Microseconds) -> Operation {
+    Operation { end: operation.start + duration, slowest_system_call: ("open".into(), duration), ..operation }
+}
+
+/// Creates a valid tree with the moved directories and `files`, which get the inode numbers 100, 101 and so on.
+fn create_tree(mount: &str, files: &[(&str, &[u64])]) -> Tree {
+    let directory_paths =
+        (0..MOVED_DIRECTORY_COUNT).map(|index| format!("moves/{}", get_moved_directory_name(index, 0)));
+    let directories =
+        directory_paths.zip(1..).map(|(path, inode)| Entry { path, inode, link_count: 2, ..Entry::default() });
+    let files = files.iter().zip(100..).map(|(&(path, record_ids), inode)| {
+        let content = Some(Content::Records(record_ids.into()));
+        Entry { path: path.into(), inode, link_count: 1, content, ..Entry::default() }
+    });
+    let mut entries: Vec<_> = directories.chain(files).collect();
+    entries.sort_by(|first, second| first.path.cmp(&second.path));
+    Tree { mount: mount.into(), time: 0, entries }
+}
+
+fn create_history(operations: &[Operation], final_files: &[(&str, &[u64])]) -> History {
+    History {
+        operations: operations.into(),
+        final_trees: vec![create_tree("austin-0", final_files)],
+        ..History::default()
+    }
+}
+
+/// Creates a history in which a fault of `kind` affects austin from second 1 to second 20.
+fn create_fault_history(kind: FaultKind, operation: Operation) -> History {
+    let (start, end, targets) = (SECOND, 20 * SECOND, vec!["austin-1".into()]);
+    let fault = Fault { kind, targets, start, injected: start, repair_start: end, end, recovery_error: None };
+    History { faults: vec![fault], ..create_history(&[operation], &[]) }
+}
+
+/// Asserts that `check` accepts the history for `valid_input`, and reports the one for `invalid_input`.
+#[track_caller]
+fn assert_detected<Input>(check: Check, valid_input: Input, invalid_input: Input, create: impl Fn(Input) -> History) {
+    let report = check_history(&create(valid_input));
+    assert_eq!(report.get_counts(check).1, 0, "the valid history was refused:\n{report}");
+    let report = check_history(&create(invalid_input));
+    assert!(report.get_counts(check).1 > 0, "the invalid history was accepted:\n{report}");
+}
+
+#[test]
+fn detects_lost_data() {
+    let writes = |path| [create_write("austin-0", 0, path, 1), create_write("austin-0", 10, path, 2)];
+    assert_detected(Check::DurableData, 2, 1, |id| create_history(&writes(REGISTER), &[(REGISTER, &[id])]));
+    assert_detected(Check::DurableData, &[1, 2][..], &[2], |ids| create_history(&writes(LOG), &[(LOG, ids)]));
+}
+
+#[test]
+fn detects_an_unknown_outcome_that_goes_both_ways() {
+    let write = set_error(create_write("austin-0", 0, REGISTER, 1), Errno::ETIMEDOUT);
+    assert_detected(Check::DurableData, 0, 1, |read_id| {
+        create_history(&[write.clone(), create_read("munich-0", 10, REGISTER, &[read_id])], &[(REGISTER, &[0])])
+    });
+}
+
+#[test]
+fn accepts_a_late_effect_only_of_an_unknown_outcome() {
+    let first = create_write("austin-0", 0, REGISTER, 1);
+    assert_detected(Check::DurableData, set_error(first.clone(), Errno::ETIMEDOUT), first, |first| {
+        create_history(&[first, create_write("austin-0", 10, REGISTER, 2)], &[(REGISTER, &[1])])
+    });
+}
+
+#[test]
+fn detects_lost_namespace_calls() {
+    let create = [create_operation("austin-0", 0, LOCK, Call::Create, Outcome::Done)];
+    assert_detected(Check::DurableNames, LOCK, "other", |path| create_history(&create, &[(path, &[])]));
+    let rename = [create_token_rename("austin-0", 0, 0)];
+    assert_detected(Check::DurableNames, 1, 0, |index| {
+        create_history(&rename, &[(&get_token_path("austin", index), &[])])
+    });
+    let unlink = [create_operation("austin-0", 0, "races/1.delete", Call::Unlink, Outcome::Done)];
+    assert_detected(Check::DurableNames, "other", "races/1.delete", |path| create_history(&unlink, &[(path, &[])]));
+}
+
+#[test]
+fn detects_a_refused_call_with_an_effect() {
+    for path in [LOCK, LOG, REGISTER, "races/1.edit"] {
+        assert_detected(Check::RefusalHasNoEffect, Errno::ETIMEDOUT, Errno::EIO, |errno| {
+            let mut operations = vec![set_error(create_write("austin-0", 0, path, 1), errno)];
+            operations.push(create_read("austin-0", 10, path, &[1]));
+            create_history(&operations, &[(path, &[1])])
+        });
+    }
+}
+
+#[test]
+fn detects_a_write_without_quorum() {
+    assert_detected(Check::NoWriteWithoutQuorum, "munich-0", "austin-0", |mount| {
+        create_fault_history(FaultKind::QuorumLoss, create_write(mount, 5000, LOG, 1))
+    });
+}
+
+#[test]
+fn detects_an_undocumented_error() {
+    assert_detected(Check::DocumentedErrors, Errno::EIO, Errno::ESTALE, |errno| {
+        create_history(&[set_error(create_read("austin-0", 0, REGISTER, &[]), errno)], &[])
+    });
+}
+
+#[test]
+fn detects_a_node_that_does_not_recover() {
+    assert_detected(Check::NodeRecovery, None, Some("timeout".into()), |recovery_error| {
+        let mut history = create_fault_history(FaultKind::Wipe, create_write("austin-0", 0, LOG, 1));
+        history.faults[0].recovery_error = recovery_error;
+        history
+    });
+}
+
+#[test]
+fn detects_understated_lag() {
+    assert_detected(Check::LagUpperBound, 5.0, 4.9, |seconds| {
+        let lag = vec![Lag { to: "munich".into(), metadata_seconds: Some(seconds), data_seconds: Some(9.0) }];
+        let sites = vec![SiteStatus { name: "austin".into(), healthy: true, lag }];
+        let operations = [create_write("austin-0", 0, REGISTER, 1), create_read("munich-0", 7000, REGISTER, &[0])];
+        let status_samples = vec![Sample { start: 5 * SECOND, end: 6 * SECOND, sites }];
+        History { status_samples, ..create_history(&operations, &[]) }
+    });
+}
+
+#[test]
+fn detects_a_read_that_lacks_its_own_write() {
+    assert_detected(Check::CausalOrder, 1, 0, |id| {
+        create_history(&[create_write("austin-0", 0, REGISTER, 1), create_read("austin-0", 10, REGISTER, &[id])], &[])
+    });
+}
+
+#[test]
+fn detects_a_missing_dependency_through_a_third_site() {
+    assert_detected(Check::CausalOrderViaThirdSite, 1, 0, |id| {
+        let operations = [
+            create_write("sydney-0", 0, REGISTER, 1),
+            create_read("munich-0", 10, REGISTER, &[1]),
+            create_write("munich-0", 20, OTHER_REGISTER, 2),
+            create_read("austin-0", 30, OTHER_REGISTER, &[2]),
+            create_read("austin-0", 40, REGISTER, &[id]),
+        ];
+        create_history(&operations, &[])
+    });
+}
+
+#[test]
+fn detects_corrupt_empty_and_unsent_content() {
+    for content in [Content::Corrupt("zeros".into()), Content::Records(vec![]), Content::Records(vec![9])] {
+        assert_detected(Check::AtomicContent, Content::Records(vec![0]), content, |content| {
+            create_history(&[create_operation("munich-0", 0, REGISTER, Call::Read, Outcome::Content(content))], &[])
+        });
+    }
+}
+
+#[test]
+fn detects_a_rename_that_shows_both_names_or_neither() {
+    let create = |lookups: [Operation; 2]| {
+        create_history(&[&[create_token_rename("austin-0", 0, 0)], &lookups[..]].concat(), &[])
+    };
+    let find = |start_ms, index| create_token_lookup("munich-0", start_ms, index);
+    let miss = |start_ms, index| set_error(find(start_ms, index), Errno::ENOENT);
+    assert_detected(Check::AtomicRename, [find(10, 1), miss(20, 0)], [find(10, 1), find(20, 0)], create);
+    assert_detected(Check::AtomicRename, [miss(10, 0), find(20, 1)], [miss(10, 0), miss(20, 1)], create);
+    let read = create_read("munich-0", 0, REGISTER, &[0]);
+    assert_detected(Check::AtomicRename, read.clone(), set_error(read, Errno::ENOENT), |read| {
+        create_history(&[read], &[])
+    });
+}
+
+#[test]
+fn detects_different_or_missing_final_trees() {
+    for mount in ["munich-0", "sydney-0"] {
+        assert_detected(Check::IdenticalTrees, ("munich-0", 0), (mount, 1), |(mount, mtime)| {
+            let mut history = create_history(&[create_read("munich-0", 0, LOG, &[])], &[]);
+            history.final_trees.push(create_tree(mount, &[]));
+            history.final_trees[1].entries[0].mtime.1 = mtime;
+            history
+        });
+    }
+}
+
+#[test]
+fn detects_invalid_trees() {
+    let corruptions: [fn(&mut Vec<Entry>); 4] = [
+        |entries| drop(entries.pop()),
+        |entries| entries.insert(0, entries[0].clone()),
+        |entries| entries[0].link_count += 1,
+        |entries| entries[1].inode = entries[2].inode,
+    ];
+    for corrupt in corruptions {
+        assert_detected(Check::ValidWalks, (|_| ()) as fn(&mut Vec<Entry>), corrupt, |change| {
+            let mut tree = create_tree("austin-0", &[(LOG, &[])]);
+            change(&mut tree.entries);
+            History { stable_walks: vec![tree], ..History::default() }
+        });
+    }
+}
+
+#[test]
+fn detects_fsck_violations() {
+    assert_detected(Check::ValidFsck, vec![], vec!["orphan".into()], |violations| {
+        let sites =
+            vec![SiteFsck { name: "austin".into(), tree_digest: Some("0".into()), violations: Some(violations) }];
+        History { fsck_samples: vec![Sample { start: 0, end: 1, sites }], ..History::default() }
+    });
+}
+
+/// Inode 101 is `2t` in base 36.
+const CONFLICT_COPY: &str = "races/1.edit.conflict-munich-2t";
+
+fn create_edit_race(copy_path: &str) -> History {
+    let edits = [create_write("austin-0", 0, "races/1.edit", 1), create_write("munich-0", 0, "races/1.edit", 2)];
+    create_history(&edits, &[("races/1.edit", &[1]), (copy_path, &[2])])
+}
+
+#[test]
+fn detects_a_wrong_suffix() {
+    for suffix in ["conflict-austin-2t", "conflict-munich-2u", "conflict-munich-2T", "orig"] {
+        assert_detected(Check::ConflictSuffixes, CONFLICT_COPY, &format!("races/1.edit.{suffix}"), create_edit_race);
+    }
+}
+
+#[test]
+fn detects_a_lost_concurrent_version() {
+    assert_detected(Check::ConcurrentVersionsKept, CONFLICT_COPY, "other", create_edit_race);
+}
+
+#[test]
+fn detects_an_edit_lost_to_a_delete_that_had_not_seen_it() {
+    assert_detected(Check::EditSurvivesDelete, 20, 0, |unlink_start_ms| {
+        let unlink = create_operation("austin-0", unlink_start_ms, "races/1.delete", Call::Unlink, Outcome::Done);
+        create_history(&[unlink, create_write("munich-0", 10, "races/1.delete", 1)], &[])
+    });
+}
+
+#[test]
+fn detects_a_stale_open_unless_within_the_clock_tolerance() {
+    for (path, stale_ids) in [(REGISTER, &[0][..]), (LOG, &[])] {
+        assert_detected(Check::CloseToOpen, 9 * MILLISECOND, 8 * MILLISECOND, |clock_tolerance| {
+            let operations = [create_write("austin-0", 0, path, 1), create_read("austin-1", 10, path, stale_ids)];
+            History { clock_tolerance, ..create_history(&operations, &[(path, &[1])]) }
+        });
+    }
+}
+
+#[test]
+fn detects_two_winners_or_none_of_an_exclusive_create() {
+    let winner = create_operation("austin-0", 0, LOCK, Call::Create, Outcome::Done);
+    let loser = set_error(winner.clone(), Errno::EEXIST);
+    for invalid in [&winner, &loser] {
+        assert_detected(Check::ExclusiveCreate, [&winner, &loser], [invalid, invalid], |creates| {
+            create_history(&creates.map(Operation::clone), &[])
+        });
+    }
+}
+
+#[test]
+fn detects_reordered_repeated_and_skipped_appends() {
+    let create = |(read_ids, final_ids): (&[u64], &[u64])| {
+        let appends = [create_write("austin-0", 0, LOG, 1), create_write("austin-1", 10, LOG, 2)];
+        create_history(&[&appends[..], &[create_read("munich-0", 20, LOG, read_ids)]].concat(), &[(LOG, final_ids)])
+    };
+    for invalid in [(&[][..], &[2, 1][..]), (&[], &[1, 2, 2]), (&[2], &[1, 2])] {
+        assert_detected(Check::AppendOrder, (&[1][..], &[1, 2][..]), invalid, create);
+    }
+}
+
+#[test]
+fn detects_a_name_that_is_used_after_its_rename() {
+    let create = |second| create_history(&[create_token_rename("austin-0", 0, 0), second], &[]);
+    assert_detected(
+        Check::RenameOrder,
+        create_token_rename("austin-1", 0, 1),
+        create_token_rename("austin-1", 0, 0),
+        create,
+    );
+    assert_detected(
+        Check::RenameOrder,
+        create_token_lookup("munich-0", 10, 0),
+        create_token_lookup("austin-1", 10, 0),
+        create,
+    );
+}
+
+#[test]
+fn detects_slow_refusals_failovers_and_partitioned_calls() {
+    let write = create_write("austin-0", 2000, LOG, 1);
+    let refusal = set_error(write.clone(), Errno::EIO);
+    for (check, kind, operation, limit) in [
+        (Check::RefusalTime, FaultKind::QuorumLoss, &refusal, 15 * SECOND),
+        (Check::FailoverTime, FaultKind::Kill, &write, 2 * SECOND),
+        (Check::PartitionLatency, FaultKind::Partition, &write, 2 * SECOND),
+    ] {
+        assert_detected(check, limit, limit + 1, |duration| {
+            create_fault_history(kind, set_duration(operation.clone(), duration))
+        });
+    }
+    for (check, kind) in [(Check::FailoverTime, FaultKind::Pause), (Check::PartitionLatency, FaultKind::Cut)] {
+        assert_detected(check, &write, &refusal, |operation| create_fault_history(kind, operation.clone()));
+    }
+}
+
+#[test]
+fn detects_slow_convergence() {
+    assert_detected(Check::ConvergenceTime, 2, 1, |digest_at_limit| {
+        let create_read_back =
+            |(start, digest)| ReadBack { mount: "austin-0".into(), start, end: start + 1, digest: Ok(digest) };
+        let read_backs = [(30 * SECOND, digest_at_limit), (31 * SECOND, 2)].map(create_read_back).into();
+        History { read_backs, ..create_history(&[create_write("austin-0", 0, LOG, 1)], &[]) }
+    });
+}
+
+#[test]
+fn fails_a_check_without_a_case_unless_allowed() {
+    let report = check_history(&History::default());
+    assert!(report.get_failed_checks(&CheckOptions::default()).contains(&"valid-fsck".into()));
+    let options = CheckOptions { allow_empty: vec![Check::ValidFsck], ..CheckOptions::default() };
+    assert!(!report.get_failed_checks(&options).contains(&"valid-fsck".into()));
+}

@@ -1,0 +1,43 @@
+//! The paths that the workloads use and the checks interpret, relative to [`ROOT_DIRECTORY`].
+
+/// The directory under each mount point that holds all other paths.
+pub const ROOT_DIRECTORY: &str = "history";
+/// Lists the names of all mounts, one per line. It is created last.
+pub const MOUNT_LIST_FILE: &str = "mounts";
+pub const MOVES_DIRECTORY: &str = "moves";
+pub const MOVED_DIRECTORY_COUNT: usize = 6;
+/// The record that each register holds before its first write.
+pub const INITIAL_RECORD_ID: u64 = 0;
+
+pub const OVERWRITE_SUFFIX: &str = "overwrite";
+pub const REPLACE_SUFFIX: &str = "replace";
+
+pub const EDIT_SUFFIX: &str = "edit";
+pub const DELETE_SUFFIX: &str = "delete";
+pub const CLASH_SUFFIX: &str = "clash";
+pub const CONFLICT_MARKER: &str = ".conflict-";
+
+pub fn get_register_path(mount: &str, suffix: &str) -> String {
+    format!("registers/{mount}.{suffix}")
+}
+
+/// Consecutive indexes are in different directories, so that a rename changes two of them.
+pub fn get_token_path(site: &str, index: u64) -> String {
+    format!("tokens/{}/{site}.{index}", index % 2)
+}
+
+/// The inverse of [`get_token_path`].
+pub fn parse_token_path(path: &str) -> Option<(&str, u64)> {
+    let (site, index) = path.strip_prefix("tokens/")?.split_once('/')?.1.split_once('.')?;
+    Some((site, index.parse().ok()?))
+}
+
+/// `move_id` makes every name unique, so that a walk notices each move.
+pub fn get_moved_directory_name(index: usize, move_id: u64) -> String {
+    format!("{index}.{move_id}")
+}
+
+/// Returns the index in the last component of `path`, which [`get_moved_directory_name`] has produced.
+pub fn parse_moved_directory_index(path: &str) -> Option<usize> {
+    path.strip_prefix(MOVES_DIRECTORY)?.rsplit_once('/')?.1.split_once('.')?.0.parse().ok()
+}

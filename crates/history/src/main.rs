@@ -1,0 +1,199 @@
+//! A history checker for real processes. It knows PandoFS only through its mounts and its command line.
+//!
+//! `docs/promises.md` lists the promises, the checks that cover them, and the commands of a run.
+
+mod check;
+mod cluster;
+mod content;
+mod event;
+mod faults;
+mod layout;
+mod parallel;
+mod record;
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+
+use anyhow::{Result, ensure};
+use clap::{Args, Parser};
+
+use check::CheckOptions;
+use cluster::{Cluster, run_command};
+use event::{Event, EventWriter, MILLISECOND, Microseconds, SECOND, get_time};
+use parallel::run_both;
+use record::Mount;
+
+/// How long `run` waits for identical trees. It exceeds the promised 30 s, to tell slow from divergent.
+const CONVERGENCE_TIMEOUT: Microseconds = 120 * SECOND;
+
+/// Records what clients send and receive on PandoFS mounts under faults, and checks it against the promises
+#[derive(Parser)]
+enum Subcommand {
+    /// Starts a new local cluster, runs all other steps on it, and stops it
+    Run {
+        #[command(flatten)]
+        cluster: Cluster,
+        /// The number of sites, each with three nodes and two mounts
+        #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(2..=5))]
+        sites: u8,
+        #[command(flatten)]
+        recording: Recording,
+        #[command(flatten)]
+        load: Load,
+        #[command(flatten)]
+        options: CheckOptions,
+    },
+    /// Creates the initial tree, once per cluster
+    Prepare {
+        mount_point: PathBuf,
+        /// The names of all mounts of all machines, such as austin-0 austin-1 munich-0 munich-1
+        #[arg(required = true)]
+        mount_names: Vec<String>,
+    },
+    /// Runs the workloads on this machine's mounts
+    Record {
+        #[command(flatten)]
+        recording: Recording,
+        #[command(flatten)]
+        load: Load,
+        #[arg(required = true, value_name = "SITE-INDEX=MOUNTPOINT")]
+        mounts: Vec<Mount>,
+    },
+    /// Samples `pandofs status` and `pandofs fsck`, on one machine
+    Sample {
+        #[command(flatten)]
+        cluster: Cluster,
+        #[command(flatten)]
+        recording: Recording,
+    },
+    /// Injects faults into a cluster of `pandofs dev up`
+    Faults {
+        #[command(flatten)]
+        cluster: Cluster,
+        #[command(flatten)]
+        recording: Recording,
+        #[arg(long)]
+        seed: u64,
+    },
+    /// Walks the whole tree on this machine's mounts repeatedly, after the workloads and the faults have ended
+    ReadBack {
+        #[command(flatten)]
+        recording: Recording,
+        #[arg(required = true, value_name = "SITE-INDEX=MOUNTPOINT")]
+        mounts: Vec<Mount>,
+    },
+    /// Checks all *.jsonl files under a directory
+    Check {
+        history_directory: PathBuf,
+        #[command(flatten)]
+        options: CheckOptions,
+    },
+}
+
+#[derive(Args)]
+struct Recording {
+    /// The directory for the history files
+    #[arg(long = "output", value_name = "DIR")]
+    output_directory: PathBuf,
+    #[arg(long, value_name = "SECONDS")]
+    duration: u32,
+}
+
+#[derive(Args)]
+struct Load {
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The mean delay between two steps of a client
+    #[arg(long, default_value_t = 200)]
+    interval_ms: u32,
+}
+
+impl Recording {
+    fn get_end_time(&self) -> Microseconds {
+        get_time() + i64::from(self.duration) * SECOND
+    }
+
+    fn create_writer(&self, name: &str) -> Result<EventWriter> {
+        EventWriter::create(&self.output_directory, name)
+    }
+}
+
+fn main() -> ExitCode {
+    match run_subcommand(Subcommand::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_subcommand(subcommand: Subcommand) -> Result<()> {
+    match subcommand {
+        Subcommand::Run { cluster, sites, recording, load, options } => {
+            ensure!(!cluster.directory.exists(), "--cluster {} already exists", cluster.directory.display());
+            let result = cluster
+                .run_dev_command(&["up"], &["--sites", &sites.to_string(), "--mounts", "2"])
+                .and_then(|()| record_local_cluster(&cluster, &recording, &load));
+            let shutdown_result = cluster.run_dev_command(&["down"], &[]);
+            let check_result = check_directory(&recording.output_directory, &options);
+            result.and(shutdown_result).and(check_result)
+        }
+        Subcommand::Prepare { mount_point, mount_names } => record::prepare_tree(&mount_point, &mount_names),
+        Subcommand::Record { recording, load, mounts } => {
+            let interval = i64::from(load.interval_ms) * MILLISECOND;
+            record::record_workloads(
+                &mounts,
+                &recording.output_directory,
+                load.seed,
+                interval,
+                recording.get_end_time(),
+            )
+        }
+        Subcommand::Sample { cluster, recording } => {
+            cluster.record_samples(&recording.create_writer("samples")?, recording.get_end_time())
+        }
+        Subcommand::Faults { cluster, recording, seed } => {
+            faults::inject_faults(&cluster, &recording.create_writer("faults")?, seed, recording.get_end_time())
+        }
+        Subcommand::ReadBack { recording, mounts } => {
+            record::read_back_trees(&mounts, &recording.output_directory, recording.get_end_time())
+        }
+        Subcommand::Check { history_directory, options } => check_directory(&history_directory, &options),
+    }
+}
+
+fn record_local_cluster(cluster: &Cluster, recording: &Recording, load: &Load) -> Result<()> {
+    let mut mounts = Vec::new();
+    for site in cluster.read_local_sites()? {
+        let create_mount = |(index, mount_point)| Mount { name: format!("{}-{index}", site.name), mount_point };
+        mounts.extend(site.mounts.into_iter().enumerate().map(create_mount));
+    }
+    let mount_names: Vec<_> = mounts.iter().map(|mount| mount.name.clone()).collect();
+    record::prepare_tree(&mounts[0].mount_point, &mount_names)?;
+    mounts.iter().try_for_each(|mount| record::wait_for_mount_names(mount).map(drop))?;
+
+    // The clients run in their own process, because this one starts child processes.
+    let mut recorder = Command::new(std::env::current_exe()?);
+    recorder.args(["record", "--output"]).arg(&recording.output_directory);
+    recorder.args([format!("--duration={}", recording.duration), format!("--seed={}", load.seed)]);
+    recorder.arg(format!("--interval-ms={}", load.interval_ms));
+    recorder.args(mounts.iter().map(|mount| format!("{}={}", mount.name, mount.mount_point.display())));
+
+    let (fault_writer, sample_writer) = (recording.create_writer("faults")?, recording.create_writer("samples")?);
+    let end = recording.get_end_time();
+    let result = run_both(
+        || run_both(|| run_command(&mut recorder), || cluster.record_samples(&sample_writer, end)),
+        || faults::inject_faults(cluster, &fault_writer, load.seed, end),
+    );
+    record::read_back_trees(&mounts, &recording.output_directory, get_time() + CONVERGENCE_TIMEOUT)?;
+    result.and(sample_writer.write_event(&Event::Fsck(cluster.take_sample("fsck")?)))
+}
+
+fn check_directory(history_directory: &Path, options: &CheckOptions) -> Result<()> {
+    let report = check::check_history(&check::History::load(history_directory, options)?);
+    print!("{report}");
+    let failed_checks = report.get_failed_checks(options);
+    ensure!(failed_checks.is_empty(), "these checks found a violation or had no case: {}", failed_checks.join(", "));
+    Ok(())
+}

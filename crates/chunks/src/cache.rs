@@ -28,6 +28,11 @@ impl<K: Eq + Hash, V: Clone> Cache<K, V> {
         Some(value)
     }
 
+    pub fn remove(&mut self, key: &K) {
+        self.new_entries.remove(key);
+        self.old_entries.remove(key);
+    }
+
     pub fn insert(&mut self, key: K, value: V, weight: usize) {
         if self.new_weight + weight > self.capacity / 2 {
             self.old_entries = mem::take(&mut self.new_entries);

@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
 pub const BLOCK_BYTES: usize = 16 << 10;
 
+/// The first 8 bytes of a hash, big-endian.
+pub type Fingerprint = u64;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ChunkId {
     /// The BLAKE3 hash of the bytes.
@@ -39,6 +42,10 @@ impl ChunkId {
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (hash, length) = bytes.split_first_chunk()?;
         Some(Self { hash: *hash, length: u32::from_be_bytes(length.try_into().ok()?) }).filter(Self::is_valid)
+    }
+
+    pub fn get_fingerprint(&self) -> Fingerprint {
+        Fingerprint::from_be_bytes(self.hash.as_chunks().0[0])
     }
 
     pub fn is_valid(&self) -> bool {

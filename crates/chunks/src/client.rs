@@ -9,17 +9,18 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::DiskUsage;
-use pandofs_transport::{Layout, Service, SharedNetwork, SiteId};
+use pandofs_transport::{Layout, NodeId, Service, SharedNetwork, SiteId};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::cache::Cache;
 use crate::chunk::{BLOCK_BYTES, ChunkId, MAX_CHUNK_BYTES};
+use crate::lease::Lease;
 use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT, MAX_ROOT_ENTRY_COUNT, decode_page};
-use crate::protocol::{Purpose, PutMessage, Subtree, list_subtrees};
+use crate::protocol::{Purpose, PutMessage, Reply, Request, Subtree, list_subtrees};
 use crate::replicas::Replicas;
 use crate::single_flight::{SingleFlight, TaskHandle};
 use crate::tree::find_extents;
-use crate::{ChunkError, FileEditor, MAX_INLINE_BYTES, Manifest};
+use crate::{ChunkError, ChunkStatus, FileEditor, MAX_INLINE_BYTES, Manifest};
 
 const PAGE_CACHE_BYTES: usize = 16 << 20;
 const CACHE_ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -72,7 +73,9 @@ type BlockRange = (ChunkId, Range<usize>);
 pub struct ChunkClient {
     pub(crate) options: ChunkOptions,
     pub(crate) runtime: SharedRuntime,
-    replicas: Rc<Replicas>,
+    pub(crate) replicas: Rc<Replicas>,
+    pub(crate) lease: Rc<Lease>,
+    epoch: Cell<u64>,
     block_cache: RefCell<Cache<BlockRange, Bytes>>,
     /// Keyed by the parent entry that the page was validated against.
     page_cache: RefCell<Cache<Entry, Rc<[Entry]>>>,
@@ -100,8 +103,11 @@ impl ChunkClient {
                 && (3..=MAX_PAGE_ENTRY_COUNT).contains(&options.page_entry_count),
             "a tree parameter is outside the format's limits: {options:?}"
         );
+        let replicas = Replicas::new(runtime.clone(), network, layout, site, Service::Chunk);
         Rc::new(Self {
-            replicas: Replicas::new(runtime.clone(), network, layout, site, Service::Chunk),
+            lease: Lease::new(replicas.clone()),
+            replicas,
+            epoch: Cell::new(0),
             block_cache: RefCell::new(Cache::new(options.cache_bytes)),
             page_cache: RefCell::new(Cache::new(PAGE_CACHE_BYTES)),
             reads: SingleFlight::new(runtime.clone()),
@@ -111,6 +117,24 @@ impl ChunkClient {
             options,
             runtime,
         })
+    }
+
+    /// What this client writes or ensures from now on survives the [`crate::Collector`]'s rounds up to this epoch.
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch.get()
+    }
+
+    /// `epoch` must be one that the site's collector has chosen.
+    pub fn raise_epoch(&self, epoch: u64) {
+        self.epoch.set(self.epoch.get().max(epoch));
+    }
+
+    /// `None` if `node` does not answer.
+    pub async fn get_node_status(&self, node: NodeId) -> Option<ChunkStatus> {
+        match self.replicas.send_query(node, &Request::GetStatus).await? {
+            (Reply::Status(status), _) => Some(status),
+            _ => None,
+        }
     }
 
     /// The capacity of the reachable nodes of this site, divided by the replica count.
@@ -143,11 +167,16 @@ impl ChunkClient {
     /// Returns once this site durably holds every chunk and page of `manifest`. The chunk servers fetch what is missing
     /// from `origin` or any other site; no file data passes through the caller. Progress survives an error.
     pub async fn ensure_content_local(&self, manifest: &Manifest, origin: SiteId) -> Result<(), ChunkError> {
-        self.ensure_content(manifest, Purpose::Shipping { origin }).await
+        self.ensure_subtrees(list_subtrees(manifest.get_root()), Purpose::Shipping { origin }).await
     }
 
-    pub(crate) async fn ensure_content(&self, manifest: &Manifest, purpose: Purpose) -> Result<(), ChunkError> {
-        self.replicas.ensure_subtrees(list_subtrees(manifest.get_root()), purpose).await
+    /// Protects the chunks of `manifest` in this client's epoch. Fails if one was freed and no other site has it.
+    pub async fn retain_content(&self, manifest: &Manifest) -> Result<(), ChunkError> {
+        self.ensure_subtrees(list_subtrees(manifest.get_root()), Purpose::Commit).await
+    }
+
+    pub(crate) async fn ensure_subtrees(&self, subtrees: Vec<Subtree>, purpose: Purpose) -> Result<(), ChunkError> {
+        self.replicas.ensure_subtrees(subtrees, purpose, self.get_epoch()).await
     }
 
     /// Appends the sources of `range` to `pieces`. Bytes beyond the end of the file are zeros.
@@ -213,13 +242,19 @@ impl ChunkClient {
     }
 
     async fn load_blocks(self: Rc<Self>, (chunk, range): BlockRange) -> Result<Bytes, ChunkError> {
+        let data = self.read_uncached(chunk, range.clone()).await?;
+        let weight = data.len() + chunk.get_proof_length() + CACHE_ENTRY_OVERHEAD_BYTES;
+        self.block_cache.borrow_mut().insert((chunk, range), data.clone(), weight);
+        Ok(data)
+    }
+
+    /// Reads the aligned `range`, and has the chunk fetched if its replicas lack it.
+    pub(crate) async fn read_uncached(&self, chunk: ChunkId, range: Range<usize>) -> Result<Bytes, ChunkError> {
         let deadline = self.runtime.get_monotonic_time() + self.options.read_timeout;
         let mut retry_delay = Duration::ZERO;
         loop {
             let permit = self.read_budget.acquire_many(range.len().max(BLOCK_BYTES) as u32).await;
             if let Some(data) = self.replicas.read_local(chunk, range.clone()).await {
-                let weight = data.len() + chunk.get_proof_length() + CACHE_ENTRY_OVERHEAD_BYTES;
-                self.block_cache.borrow_mut().insert((chunk, range), data.clone(), weight);
                 return Ok(data);
             }
             drop(permit);
@@ -227,7 +262,7 @@ impl ChunkClient {
             retry_delay = READ_RETRY_DELAY;
             let timeout = deadline.checked_sub(self.runtime.get_monotonic_time()).ok_or(ChunkError::Unavailable)?;
             // The next read decides: a fetch that fails to reach a quorum can still leave one replica.
-            let fetch = self.replicas.ensure_subtrees(vec![Subtree { chunk, height: 0 }], Purpose::Read);
+            let fetch = self.ensure_subtrees(vec![Subtree { chunk, height: 0 }], Purpose::Read);
             let _ = self.runtime.run_with_timeout(timeout, fetch).await;
         }
     }

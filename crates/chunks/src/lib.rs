@@ -4,6 +4,7 @@
 //! - A [`FileEditor`] turns a manifest and a sequence of edits into a new manifest.
 //! - A [`ChunkClient`] reads and writes chunks at its own site, and makes the site fetch those of remote versions.
 //! - A [`ChunkServer`] stores the replicas of one node.
+//! - A [`Collector`] frees the chunks of a site that nothing refers to.
 //!
 //! A chunk is identified by its BLAKE3 hash, so every request is idempotent, any copy at any site is as good as any
 //! other, and a read either returns the right bytes or fails.
@@ -11,18 +12,24 @@
 mod cache;
 mod chunk;
 mod client;
+mod collector;
 mod editor;
 mod error;
+mod lease;
 mod manifest;
+mod placement;
 mod protocol;
 mod replicas;
 mod rpc;
 mod server;
 mod single_flight;
+mod status;
 mod tree;
 
 pub use client::{ChunkClient, ChunkOptions};
-pub use editor::FileEditor;
+pub use collector::{Collector, NodePoll, References};
+pub use editor::{ChunkEpochs, FileEditor};
 pub use error::ChunkError;
 pub use manifest::{MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_MANIFEST_BYTES, Manifest};
 pub use server::ChunkServer;
+pub use status::{ChunkCounters, ChunkStatus};

@@ -1,9 +1,10 @@
 //! The wire format of `Service::Chunk` and `Service::ChunkPeer`.
 //!
 //! A message is a version byte, the big-endian `u32` length of its header, the header (a [`Request`] or [`Reply`]), and
-//! a body of raw bytes that the receiver uses without a copy. Every request is idempotent.
+//! a body of raw bytes that the receiver uses without a copy. Every request is idempotent. Epochs are
+//! described in the `collector` module.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,9 +14,9 @@ use pandofs_transport::SiteId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::ChunkError;
-use crate::chunk::ChunkId;
+use crate::chunk::{ChunkId, Fingerprint};
 use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT};
+use crate::{ChunkError, ChunkStatus};
 
 const WIRE_VERSION: u8 = 1;
 
@@ -28,24 +29,78 @@ pub const MAX_BATCH_LENGTH: usize = MAX_PAGE_ENTRY_COUNT;
 pub enum Request {
     Ping,
     GetUsage,
-    /// Stores the body durably on this node.
+    /// Stores the body durably on this node, and protects it from the sweeps up to `epoch`.
     Put {
         chunk: ChunkId,
+        epoch: u64,
     },
     /// Reads an aligned range of this node's replica, which may not be durable yet.
     Read {
         chunk: ChunkId,
         range: Range<usize>,
     },
-    /// Asks which chunks are durable on this node.
+    /// Asks which chunks are durable on this node, and protects those from the sweeps up to `retain_epoch`.
     Probe {
         chunks: Vec<ChunkId>,
+        retain_epoch: Option<u64>,
     },
-    /// Makes this node's site hold `subtrees` durably.
+    /// Makes this node's site hold `subtrees` durably, protected from the sweeps up to `epoch`.
     Ensure {
         subtrees: Vec<Subtree>,
         purpose: Purpose,
+        epoch: u64,
     },
+    /// Replaces the subtrees that `client` uses.
+    RenewLease {
+        client: u64,
+        subtrees: Vec<Subtree>,
+    },
+    GetStatus,
+    GetState,
+    ListLeases,
+    /// Refused unless the node still has `incarnation`.
+    Sweep {
+        incarnation: u64,
+        batch: SweepBatch,
+    },
+    /// Asks the node to send the other nodes the chunks that they lack.
+    Balance,
+}
+
+impl Request {
+    pub fn is_allowed_for_clients(&self) -> bool {
+        !matches!(self, Self::GetState | Self::ListLeases | Self::Sweep { .. } | Self::Balance)
+    }
+}
+
+/// What the collector needs to know about a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeState {
+    /// Drawn at random when the process starts.
+    pub incarnation: u64,
+    /// Counts new records and changes of leases.
+    pub change_count: u64,
+    pub has_chunks: bool,
+}
+
+/// The marks within one range of fingerprints. Both lists are sorted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SweepBatch {
+    pub epoch: u64,
+    pub fingerprints: RangeInclusive<Fingerprint>,
+    /// Everything below a referenced page is referenced too.
+    pub referenced: Vec<Fingerprint>,
+    pub leased: Vec<Fingerprint>,
+}
+
+impl SweepBatch {
+    pub fn is_referenced(&self, chunk: &ChunkId) -> bool {
+        self.referenced.binary_search(&chunk.get_fingerprint()).is_ok()
+    }
+
+    pub fn is_leased(&self, chunk: &ChunkId) -> bool {
+        self.leased.binary_search(&chunk.get_fingerprint()).is_ok()
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +114,13 @@ pub enum Reply {
     Data,
     /// One flag for each probed chunk.
     Present(Vec<bool>),
+    Status(ChunkStatus),
+    State(NodeState),
+    Leases(Vec<Subtree>),
+    Swept {
+        /// An unmarked chunk was kept, because it was used in the sweep's epoch.
+        has_deferred: bool,
+    },
 }
 
 /// A chunk and, if it is a page (`height` > 0), everything that it refers to.
@@ -109,12 +171,13 @@ pub fn decode_message<T: DeserializeOwned>(payload: &Bytes) -> Option<(T, Bytes)
 #[derive(Clone)]
 pub struct PutMessage {
     pub chunk: ChunkId,
+    pub epoch: u64,
     pub payload: Bytes,
 }
 
 impl PutMessage {
-    pub fn new(chunk: ChunkId, data: &[u8]) -> Self {
-        Self { chunk, payload: encode_message(&Request::Put { chunk }, data) }
+    pub fn new(chunk: ChunkId, data: &[u8], epoch: u64) -> Self {
+        Self { chunk, epoch, payload: encode_message(&Request::Put { chunk, epoch }, data) }
     }
 
     pub fn get_data(&self) -> Bytes {

@@ -1,9 +1,8 @@
-//! Chunk placement, and the operations on a chunk's replicas that clients and servers share.
+//! The operations on a chunk's replicas that clients and servers share.
 //!
-//! Each site ranks its nodes for a chunk by rendezvous hashing. The first three hold its replicas, and the first of
-//! those that is reachable *coordinates* fetching it from other sites.
+//! The first of a chunk's nodes that is reachable *coordinates* fetching it from other sites.
 
-use std::cmp::Reverse;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -11,17 +10,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{Stream, StreamExt};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::DiskUsage;
-use pandofs_transport::{Layout, NodeId, REPLICA_COUNT, Service, SharedNetwork, SiteId};
+use pandofs_transport::{Layout, Membership, NodeId, REPLICA_COUNT, Service, SharedNetwork, SiteId};
 use tokio::sync::Semaphore;
 
 use crate::ChunkError;
 use crate::chunk::ChunkId;
-use crate::protocol::{Purpose, PutMessage, Reply, Request, Subtree, encode_message};
+use crate::placement::{list_members, list_previous_nodes, place_chunk};
+use crate::protocol::{MAX_BATCH_LENGTH, Purpose, PutMessage, Reply, Request, Subtree, encode_message};
 use crate::rpc::{Rpc, Unreachable};
 use crate::single_flight::TaskHandle;
 
@@ -33,8 +33,8 @@ const REMOTE_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 const WRITE_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a write waits for an unreachable node to return.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a write waits for the disk of a responsive node.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a write waits for a node whose disk makes progress. A node whose disk does not refuses the write itself.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a read waits for one replica before it asks the next one too.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -45,28 +45,10 @@ const MAX_PUT_BYTES_PER_NODE: usize = 48 << 20;
 pub struct Replicas {
     pub runtime: SharedRuntime,
     pub layout: Rc<Layout>,
+    pub membership: Membership,
     pub site: SiteId,
     pub rpc: Rpc,
-    /// Indexed by node.
-    put_budgets: Vec<Arc<Semaphore>>,
-}
-
-/// The SplitMix64 finalizer of the chunk's hash and the node's index. Changing it moves stored chunks.
-fn compute_weight(chunk: &ChunkId, node: NodeId) -> u64 {
-    let seed = u64::from_be_bytes(chunk.hash.as_chunks().0[0]);
-    let mut weight = seed.wrapping_add(u64::from(node.index).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    weight = (weight ^ (weight >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    weight = (weight ^ (weight >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    weight ^ (weight >> 31)
-}
-
-/// The nodes of `site` that hold `chunk`, in rank order.
-pub fn place_chunk(layout: &Layout, site: SiteId, chunk: &ChunkId) -> [NodeId; REPLICA_COUNT] {
-    let mut ranking: Vec<_> =
-        layout.list_nodes(site).map(|node| (Reverse(compute_weight(chunk, node)), node)).collect();
-    ranking.select_nth_unstable(REPLICA_COUNT - 1);
-    ranking[..REPLICA_COUNT].sort_unstable();
-    std::array::from_fn(|rank| ranking[rank].1)
+    put_budgets: RefCell<BTreeMap<NodeId, Arc<Semaphore>>>,
 }
 
 impl Replicas {
@@ -77,18 +59,30 @@ impl Replicas {
         site: SiteId,
         service: Service,
     ) -> Rc<Self> {
-        let put_budgets = layout.list_nodes(site).map(|_| Arc::new(Semaphore::new(MAX_PUT_BYTES_PER_NODE))).collect();
-        Rc::new(Self { rpc: Rpc::new(runtime.clone(), network, service), runtime, layout, site, put_budgets })
+        let put_budgets = RefCell::default();
+        let membership = Membership::new(runtime.clone(), network.clone(), layout.clone());
+        Rc::new(Self {
+            rpc: Rpc::new(runtime.clone(), network, service),
+            runtime,
+            layout,
+            membership,
+            site,
+            put_budgets,
+        })
+    }
+
+    pub fn create_for_service(&self, service: Service) -> Rc<Self> {
+        Self::new(self.runtime.clone(), self.rpc.get_network(), self.layout.clone(), self.site, service)
     }
 
     /// The replicas of `chunk` at `site` in rank order, except that suspect nodes come last.
     pub fn list_replicas(&self, site: SiteId, chunk: &ChunkId) -> [NodeId; REPLICA_COUNT] {
-        let mut nodes = place_chunk(&self.layout, site, chunk);
+        let mut nodes = place_chunk(&self.membership, site, chunk);
         nodes.sort_by_key(|&node| self.rpc.check_suspect(node));
         nodes
     }
 
-    async fn send_query(&self, node: NodeId, request: &Request) -> Option<(Reply, Bytes)> {
+    pub async fn send_query(&self, node: NodeId, request: &Request) -> Option<(Reply, Bytes)> {
         let silence_timeout = if node.site == self.site { LOCAL_SILENCE_TIMEOUT } else { REMOTE_SILENCE_TIMEOUT };
         self.rpc.call_node(node, encode_message(request, &[]), silence_timeout).await.ok()
     }
@@ -105,7 +99,8 @@ impl Replicas {
     /// fails or is slow. Each call runs to its end, so that a silent node becomes suspect.
     pub async fn read_local(self: &Rc<Self>, chunk: ChunkId, range: Range<usize>) -> Option<Bytes> {
         let mut reads = FuturesUnordered::new();
-        for node in self.list_replicas(self.site, &chunk) {
+        let previous_nodes = list_previous_nodes(&self.membership, self.site, &chunk);
+        for node in self.list_replicas(self.site, &chunk).into_iter().chain(previous_nodes) {
             let (replicas, range) = (self.clone(), range.clone());
             let read = async move { replicas.read_replica(node, chunk, range).await };
             reads.push(TaskHandle::spawn(&self.runtime, read).join());
@@ -118,16 +113,52 @@ impl Replicas {
 
     /// Whether `node` holds each of `chunks`, or `None` if it does not answer.
     pub async fn probe_node(&self, node: NodeId, chunks: Vec<ChunkId>) -> Option<Vec<bool>> {
+        self.probe_and_retain(node, chunks, None).await
+    }
+
+    /// Like [`Self::probe_node`], and the chunks that `node` holds survive its sweeps up to `retain_epoch`.
+    pub async fn probe_and_retain(
+        &self,
+        node: NodeId,
+        chunks: Vec<ChunkId>,
+        retain_epoch: Option<u64>,
+    ) -> Option<Vec<bool>> {
         let chunk_count = chunks.len();
-        match self.send_query(node, &Request::Probe { chunks }).await? {
+        match self.send_query(node, &Request::Probe { chunks, retain_epoch }).await? {
             (Reply::Present(flags), _) if flags.len() == chunk_count => Some(flags),
             _ => None,
         }
     }
 
+    /// Those of `nodes` that hold `chunk`, in the order of their answers.
+    pub fn find_holders(
+        &self,
+        chunk: ChunkId,
+        nodes: Vec<NodeId>,
+        retain_epoch: Option<u64>,
+    ) -> impl Stream<Item = NodeId> {
+        let probe_node =
+            |node| async move { self.probe_and_retain(node, vec![chunk], retain_epoch).await?[0].then_some(node) };
+        nodes.into_iter().map(probe_node).collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
+    }
+
+    /// Asks all nodes of all sites, because a chunk that is being moved is not on the nodes where it is placed.
+    pub async fn read_from_any_node(&self, chunk: ChunkId) -> Result<Bytes, ChunkError> {
+        let nodes = self.layout.list_sites().flat_map(|site| list_members(&self.membership, site));
+        let mut holders = std::pin::pin!(self.find_holders(chunk, nodes.collect(), None));
+        while let Some(node) = holders.next().await {
+            if let Some(data) = self.read_replica(node, chunk, chunk.get_full_range()).await {
+                return Ok(data);
+            }
+        }
+        Err(ChunkError::Unavailable)
+    }
+
     /// The sum over the nodes of this site that answer, divided by the replica count.
     pub async fn get_site_usage(&self) -> Result<DiskUsage, ChunkError> {
-        let queries = self.layout.list_nodes(self.site).map(|node| self.send_query(node, &Request::GetUsage));
+        let map = self.membership.get_map(self.site);
+        let nodes = map.chunk_nodes.current.iter().map(|&index| NodeId { site: self.site, index });
+        let queries = nodes.map(|node| self.send_query(node, &Request::GetUsage));
         let mut total = None;
         for (reply, _) in join_all(queries).await.into_iter().flatten() {
             if let Reply::Usage(usage) = reply {
@@ -142,7 +173,25 @@ impl Replicas {
 
     /// Returns once the chunk is durable on a quorum of its replicas at this site.
     pub async fn write_chunk(self: &Rc<Self>, message: &PutMessage) -> Result<(), ChunkError> {
-        let nodes = place_chunk(&self.layout, self.site, &message.chunk);
+        self.retry_with_newer_map(async || self.write_quorum(message).await).await
+    }
+
+    /// Repeats `operation` if it has failed and the site's chunk nodes have changed since it started.
+    async fn retry_with_newer_map(
+        &self,
+        operation: impl AsyncFn() -> Result<(), ChunkError>,
+    ) -> Result<(), ChunkError> {
+        let get_map_epoch = || self.membership.get_map(self.site).chunk_nodes.epoch;
+        loop {
+            let (map_epoch, result) = (get_map_epoch(), operation().await);
+            if result.is_ok() || map_epoch == get_map_epoch() {
+                return result;
+            }
+        }
+    }
+
+    async fn write_quorum(self: &Rc<Self>, message: &PutMessage) -> Result<(), ChunkError> {
+        let nodes = place_chunk(&self.membership, self.site, &message.chunk);
         let mut writes: FuturesUnordered<_> = nodes.iter().map(|&node| self.write_replica(node, message)).collect();
         let (mut success_count, mut errors) = (0, Vec::new());
         while success_count < QUORUM && errors.len() <= REPLICA_COUNT - QUORUM {
@@ -176,7 +225,8 @@ impl Replicas {
 
     /// Once sent, the message counts against the node's budget until the node answers, even if this future is dropped.
     async fn send_put(self: &Rc<Self>, node: NodeId, message: &PutMessage) -> CommandResult {
-        let budget = self.put_budgets[usize::from(node.index)].clone();
+        let create_budget = || Arc::new(Semaphore::new(MAX_PUT_BYTES_PER_NODE));
+        let budget = self.put_budgets.borrow_mut().entry(node).or_insert_with(create_budget).clone();
         let permit = budget.acquire_many_owned(message.chunk.length).await;
         if self.rpc.check_suspect(node) {
             return Err(Unreachable);
@@ -189,8 +239,13 @@ impl Replicas {
         TaskHandle::spawn(&self.runtime, call).join().await
     }
 
+    /// Sends a request that can wait for the node's disk.
+    pub async fn call_node(&self, node: NodeId, payload: Bytes) -> Result<Reply, Unreachable> {
+        Ok(self.rpc.call_node(node, payload, WRITE_SILENCE_TIMEOUT).await?.0)
+    }
+
     async fn send_command(&self, node: NodeId, payload: Bytes) -> CommandResult {
-        match self.rpc.call_node(node, payload, WRITE_SILENCE_TIMEOUT).await?.0 {
+        match self.call_node(node, payload).await? {
             Reply::Done => Ok(Some(Ok(()))),
             Reply::Failed(error) => Ok(Some(Err(error))),
             Reply::Pending => Ok(None),
@@ -198,8 +253,17 @@ impl Replicas {
         }
     }
 
-    /// Returns once the coordinator of each subtree has confirmed that this site holds it durably.
-    pub async fn ensure_subtrees(&self, subtrees: Vec<Subtree>, purpose: Purpose) -> Result<(), ChunkError> {
+    /// Returns once the coordinator of each subtree has confirmed that this site holds it durably, in `epoch`.
+    pub async fn ensure_subtrees(
+        &self,
+        subtrees: Vec<Subtree>,
+        purpose: Purpose,
+        epoch: u64,
+    ) -> Result<(), ChunkError> {
+        self.retry_with_newer_map(async || self.call_coordinators(subtrees.clone(), purpose, epoch).await).await
+    }
+
+    async fn call_coordinators(&self, subtrees: Vec<Subtree>, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
         let (mut unassigned, mut failed_nodes, mut calls) = (subtrees, Vec::new(), FuturesUnordered::new());
         loop {
             let mut batches = BTreeMap::<_, Vec<_>>::new();
@@ -209,7 +273,7 @@ impl Replicas {
                 batches.entry(coordinator).or_default().push(subtree);
             }
             calls.extend(batches.into_iter().map(|(node, batch)| async move {
-                (node, self.call_coordinator(node, batch.clone(), purpose).await, batch)
+                (node, self.call_coordinator(node, &batch, purpose, epoch).await, batch)
             }));
             match calls.next().await {
                 None => return Ok(()),
@@ -225,37 +289,23 @@ impl Replicas {
     async fn call_coordinator(
         &self,
         node: NodeId,
-        subtrees: Vec<Subtree>,
+        subtrees: &[Subtree],
         purpose: Purpose,
+        epoch: u64,
     ) -> Result<Result<(), ChunkError>, Unreachable> {
-        let payload = encode_message(&Request::Ensure { subtrees, purpose }, &[]);
-        loop {
-            if let Some(result) = self.send_command(node, payload.clone()).await? {
-                return Ok(result);
+        for batch in subtrees.chunks(MAX_BATCH_LENGTH) {
+            let payload = encode_message(&Request::Ensure { subtrees: batch.to_vec(), purpose, epoch }, &[]);
+            loop {
+                match self.send_command(node, payload.clone()).await? {
+                    Some(Ok(())) => break,
+                    Some(error) => return Ok(error),
+                    None => {}
+                }
             }
         }
+        Ok(Ok(()))
     }
 }
 
 /// The node's verdict, or `None` while the request is pending.
 type CommandResult = Result<Option<Result<(), ChunkError>>, Unreachable>;
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn placement_is_even_and_a_new_node_takes_only_its_share() {
-        let [before, after] = [8, 9].map(|node_count| Layout::create_uniform(&["a"], node_count, 1));
-        let mut replica_counts = [0; 9];
-        for index in 0..3000u32 {
-            let chunk = ChunkId::compute(&index.to_be_bytes());
-            let previous = place_chunk(&before, SiteId(0), &chunk);
-            for node in place_chunk(&after, SiteId(0), &chunk) {
-                assert!(node.index == 8 || previous.contains(&node));
-                replica_counts[usize::from(node.index)] += 1;
-            }
-        }
-        assert!(replica_counts.iter().all(|count| (900..1100).contains(count)), "{replica_counts:?}");
-    }
-}

@@ -49,6 +49,10 @@ impl Rpc {
         Self { runtime, network, service, nodes: RefCell::default() }
     }
 
+    pub fn get_network(&self) -> SharedNetwork {
+        self.network.clone()
+    }
+
     /// Whether `node` is suspect. If so, it is pinged, so that it stops being suspect soon after it recovers.
     pub fn check_suspect(&self, node: NodeId) -> bool {
         let is_suspect = self.get_health(node).is_suspect.get();

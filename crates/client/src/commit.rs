@@ -15,7 +15,7 @@ use pandofs_runtime::probe;
 use crate::connection::{CALL_TIMEOUT, PendingCall};
 use crate::error::expect_reply;
 use crate::file_state::{EditMark, FileState};
-use crate::{AccessMask, Client, Error, Inode, TimeUpdate};
+use crate::{AccessMask, Client, Error, Inode, NamespaceError, TimeUpdate};
 
 /// The maximum delay before a stale commit is repeated grows by this much with each attempt.
 const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
@@ -24,6 +24,12 @@ pub(crate) struct PendingCommit {
     call: PendingCall,
     manifest: Manifest,
     mark: EditMark,
+}
+
+/// `manifest` is the result of the last flush of `state`.
+fn describe_content(state: &FileState, manifest: &Manifest, mark: EditMark) -> NewContent {
+    let epochs = state.editor.get_flushed_epochs();
+    NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::At(mark.mtime), epochs }
 }
 
 impl Client {
@@ -72,7 +78,7 @@ impl Client {
         let call = Call::Commit(Commit {
             inode: state.get_inode(),
             base: state.get_base_version(),
-            content: NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::At(mark.mtime) },
+            content: describe_content(state, &manifest, mark),
             rebase_on_remote: false,
         });
         Ok(PendingCommit { call: PendingCall::new(self.credentials.clone(), call), manifest, mark })
@@ -86,6 +92,11 @@ impl Client {
         if !matches!(result, Err(Error::OutcomeUnknown { .. })) {
             *unresolved = None;
         }
+        if let Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })) = result {
+            probe!("client.commit_outdated");
+            state.editor.require_epoch(epoch);
+            return Ok(false);
+        }
         match expect_reply!(result?, Commit)? {
             CommitOutcome::Committed(attributes) => state.mark_committed(attributes, manifest, mark)?,
             CommitOutcome::Stale { attributes, content } => {
@@ -98,7 +109,7 @@ impl Client {
                 return Ok(false);
             }
             CommitOutcome::Deleted { is_local_unlink: false, parent, name } => {
-                let content = NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::At(mark.mtime) };
+                let content = describe_content(state, &manifest, mark);
                 let attributes = self.revive_file(state.get_attributes(), parent, &name, content).await?;
                 state.mark_committed(attributes, manifest, mark)?;
                 probe!("client.open_file_revived");

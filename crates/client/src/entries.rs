@@ -1,7 +1,7 @@
 //! Calls that look up, create, rename and remove directory entries.
 
 use bytes::Bytes;
-use pandofs_chunks::Manifest;
+use pandofs_chunks::{ChunkEpochs, Manifest};
 use pandofs_protocol::{Call, Create, Entry, NewContent, NewFile, OpenFile, RemovedLink};
 
 use crate::error::expect_reply;
@@ -84,11 +84,12 @@ impl Client {
         mode: u16,
         content: &[u8],
     ) -> Result<Attributes, Error> {
+        let epochs = ChunkEpochs::new(self.shared.chunks.get_epoch());
         let manifest = match Manifest::create_inline(content) {
             Some(manifest) => manifest,
             None => self.shared.chunks.write_content(content).await?,
         };
-        let file = NewFile::Regular(NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::Now });
+        let file = NewFile::Regular(NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::Now, epochs });
         Ok(self.create_entry(parent, name, mode, file, None).await?.attributes)
     }
 
@@ -117,8 +118,17 @@ impl Client {
         file: NewFile,
         open_existing: Option<AccessMask>,
     ) -> Result<OpenFile, Error> {
-        let create = Create { parent, name: Bytes::copy_from_slice(name), mode, file, open_existing };
-        expect_reply!(self.send_call(Call::Create(create)).await?, File)
+        let mut create = Create { parent, name: Bytes::copy_from_slice(name), mode, file, open_existing };
+        loop {
+            match (self.send_call(Call::Create(create.clone())).await, &mut create.file) {
+                (Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })), NewFile::Regular(content)) => {
+                    self.shared.chunks.raise_epoch(epoch);
+                    self.shared.chunks.retain_content(&Manifest::decode(content.manifest.clone())?).await?;
+                    content.epochs = ChunkEpochs::new(epoch);
+                }
+                (result, _) => return expect_reply!(result?, File),
+            }
+        }
     }
 
     pub async fn create_directory(&self, parent: Inode, name: &[u8], mode: u16) -> Result<Attributes, Error> {

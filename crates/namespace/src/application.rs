@@ -181,6 +181,7 @@ impl Application for NamespaceApplication {
         descriptor: Bytes,
     ) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>> {
         let chunks = self.chunks.clone();
+        chunks.raise_epoch(self.state.store.upgrade().map_or(0, |store| store.get_attachment_epoch()));
         Box::pin(async move {
             let manifest = Manifest::decode(descriptor).map_err(|_| AttachmentUnavailable)?;
             chunks.ensure_content_local(&manifest, origin).await.map_err(|_| AttachmentUnavailable)

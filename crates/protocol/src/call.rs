@@ -1,6 +1,7 @@
 //! Requests.
 
 use bytes::Bytes;
+use pandofs_chunks::ChunkEpochs;
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -107,10 +108,12 @@ pub struct NewContent {
     /// An encoded manifest, which includes the size. Its chunks are already durable.
     pub manifest: Bytes,
     pub mtime: TimeUpdate,
+    /// Ignored if the manifest has no chunks.
+    pub epochs: ChunkEpochs,
 }
 
 impl NewContent {
-    pub const EMPTY: Self = Self { manifest: Bytes::new(), mtime: TimeUpdate::Now };
+    pub const EMPTY: Self = Self { manifest: Bytes::new(), mtime: TimeUpdate::Now, epochs: ChunkEpochs::new(0) };
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -36,6 +36,8 @@ pub enum Error {
     InvalidArgument,
     #[error("the manifest is malformed")]
     InvalidManifest,
+    #[error("the manifest's chunks may have been collected; they must be protected in epoch {epoch}")]
+    OutdatedChunks { epoch: u64 },
     #[error("the request was sent to a shard that does not serve it")]
     WrongShard,
     #[error("the file already has {MAX_LINK_COUNT} links")]
@@ -70,6 +72,7 @@ impl Error {
             Self::NameTooLong => libc::ENAMETOOLONG,
             Self::InvalidName | Self::MoveIntoDescendant | Self::InvalidArgument => libc::EINVAL,
             Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard | Self::Inconsistent => libc::EIO,
+            Self::OutdatedChunks { .. } => libc::EIO,
             Self::TooManyLinks => libc::EMLINK,
             Self::NoXattr => libc::ENODATA,
             Self::InvalidXattrName => libc::ERANGE,

@@ -15,6 +15,7 @@ mod status;
 use std::io;
 use std::path::PathBuf;
 
+pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;
 pub use pandofs_consensus::{ConsensusStatus, GroupStatus};
 pub use planes::{NodeOptions, PlaneResources, start_data_plane, start_metadata_plane};

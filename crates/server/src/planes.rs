@@ -40,8 +40,8 @@ pub fn start_metadata_plane(resources: PlaneResources, options: NodeOptions) -> 
     let consensus = Consensus::open(router.clone(), node, disk.clone(), database.clone(), options.consensus)?;
     let store = Store::new(router.clone(), node.site, &database, consensus.clone(), options.store);
     let chunks = ChunkClient::new(runtime, network, layout, node.site, ChunkOptions::default());
-    pandofs_namespace::start(&store, chunks, options.namespace);
-    register_status_service(&router, consensus.clone(), disk);
+    pandofs_namespace::start(&store, chunks.clone(), options.namespace);
+    register_status_service(&router, node, consensus.clone(), chunks, disk);
     Ok(consensus)
 }
 

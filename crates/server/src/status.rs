@@ -5,11 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pandofs_chunks::{ChunkClient, ChunkStatus};
 use pandofs_consensus::{Consensus, ConsensusStatus};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::{Disk, DiskUsage};
 use pandofs_transport::{CallError, NodeId, Request, Service, ShardRouter};
 use serde::{Deserialize, Serialize};
+
+const DATA_PLANE_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -18,6 +21,8 @@ pub struct NodeStatus {
     pub consensus: ConsensusStatus,
     /// The file system of the Raft log, or `None` if it cannot be queried.
     pub disk_usage: Option<DiskUsage>,
+    /// `None` if the data plane does not answer promptly.
+    pub chunks: Option<ChunkStatus>,
 }
 
 /// A node answers once both of its planes serve requests. `router` must have a node or administrator certificate.
@@ -26,15 +31,23 @@ pub async fn get_node_status(router: &ShardRouter, node: NodeId, timeout: Durati
     decode(&reply).map_err(|_| CallError::Rejected)
 }
 
-pub(crate) fn register_status_service(router: &ShardRouter, consensus: Rc<Consensus>, disk: Arc<dyn Disk>) {
+pub(crate) fn register_status_service(
+    router: &ShardRouter,
+    node: NodeId,
+    consensus: Rc<Consensus>,
+    chunks: Rc<ChunkClient>,
+    disk: Arc<dyn Disk>,
+) {
     let (runtime, start_time) = (router.runtime.clone(), router.runtime.get_monotonic_time());
     let handler = move |request: Request| {
         let (disk, consensus) = (disk.clone(), consensus.get_status());
         let uptime = runtime.get_monotonic_time() - start_time;
         let disk_usage = runtime.run_blocking(move || disk.get_usage().ok());
+        let (chunks, timer) = (chunks.clone(), runtime.clone());
         runtime.spawn(async move {
+            let chunks = timer.run_with_timeout(DATA_PLANE_TIMEOUT, chunks.get_node_status(node)).await.ok().flatten();
             let program_version = env!("CARGO_PKG_VERSION").into();
-            let status = NodeStatus { program_version, uptime, consensus, disk_usage: disk_usage.await };
+            let status = NodeStatus { program_version, uptime, consensus, disk_usage: disk_usage.await, chunks };
             (request.responder)(Ok(encode(&status)));
         });
     };

@@ -7,12 +7,13 @@
 //! | What each replica applies | `command`, `rows`, `replica` |
 //! | What a shard's leader adds | `leader`, `lock`, `participant`, `read`, `snapshot` |
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
-//! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `gossip` |
+//! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `attachment_epoch`, `gossip` |
 //! | Site-wide merges | `poll`, `cut`, `coordinator`, `job` |
 //! | Lag, garbage collection, lost and added sites | [`progress`], `stability`, [`retirement`], [`import`] |
 
 mod application;
 mod attachment;
+mod attachment_epoch;
 mod command;
 mod commit;
 mod continuity;
@@ -40,6 +41,7 @@ mod stream;
 mod transaction;
 
 pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, JobWorker};
+pub use attachment_epoch::{ShardEpoch, UnmergedOperations};
 pub use command::Write;
 pub use cut::Vector;
 pub use job::{JobAborted, JobStep, RemoteOperations};

@@ -17,6 +17,7 @@ pub struct LockId(pub u128);
 impl LockId {
     /// Held by a job on each of its shards, so that it starts only after the previous job was resolved there.
     pub(crate) const JOB: Self = Self(0xF0 << 120);
+    pub(crate) const ATTACHMENT_EPOCH: Self = Self(0xFD << 120);
 
     pub(crate) fn for_session(client: u64, slot: u32) -> Self {
         Self(0xF1 << 120 | u128::from(slot) << 64 | u128::from(client))

@@ -10,6 +10,7 @@
 //! | `F5` timestamp / 2^30 | bytes published in that interval |
 //! | `F6` client, slot | the last request's sequence and reply |
 //! | `F7`, on the topology shard | [`MergeState`] |
+//! | `FD` | the attachment epoch |
 
 use bytes::{BufMut, Bytes};
 use pandofs_engine::{KeyRange, Table};
@@ -31,6 +32,7 @@ const DECISION_TAG: u8 = 0xF4;
 const VOLUME_TAG: u8 = 0xF5;
 const SESSION_TAG: u8 = 0xF6;
 pub(crate) const MERGE_STATE_KEY: &[u8] = &[0xF7];
+pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 
 /// Clears the bits of a timestamp within one volume interval, which lasts about a second.
 const VOLUME_INTERVAL_MASK: u64 = !((1 << 30) - 1);
@@ -109,6 +111,10 @@ impl Series {
     pub fn decode_timestamp(self, key: &[u8]) -> u64 {
         let start = if matches!(self, Self::Log(_)) { 3 } else { 1 };
         u64::from_be_bytes(key[start..start + 8].try_into().expect("the slice has 8 bytes"))
+    }
+
+    pub fn decode_log_origin(key: &[u8]) -> SiteId {
+        SiteId(u16::from_be_bytes([key[1], key[2]]))
     }
 
     pub fn get_all_logs_range() -> KeyRange {

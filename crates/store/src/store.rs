@@ -150,6 +150,9 @@ impl Store {
         self.register_service(Service::Snapshot, |store, leader, request| async move {
             Ok(store.serve_snapshot(leader.shard, request).await)
         });
+        self.register_service(Service::AttachmentEpoch, |store, leader, epoch| async move {
+            store.serve_attachment_epoch(leader, epoch).await
+        });
         self.register_service(Service::Retirement, |store, _, request| {
             std::future::ready(store.request_retirement(request))
         });

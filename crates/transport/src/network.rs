@@ -45,6 +45,8 @@ pub enum Service {
     /// Chunk replication and shipping.
     ChunkPeer,
     NodeStatus,
+    /// The epochs in which file data is collected.
+    AttachmentEpoch,
     /// Removal of a lost site.
     Retirement,
     /// The copy of a snapshot into an added site.
@@ -67,6 +69,7 @@ impl Service {
         match self {
             Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap => true,
             Self::Retirement | Self::Import => role == Role::Administrator,
+            Self::AttachmentEpoch => matches!(role, Role::Node(_)),
             Self::Snapshot | Self::NodeStatus | Self::Membership => !matches!(role, Role::Client { .. }),
             Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {
                 matches!(role, Role::Node(_))

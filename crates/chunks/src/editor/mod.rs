@@ -8,23 +8,40 @@ mod read_ahead;
 mod staging;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
+use serde::{Deserialize, Serialize};
 
 use self::overlay::{Edit, Overlay, Span};
 use self::read_ahead::{ReadAhead, prefetch_range};
 use self::staging::{StagedChunk, Staging};
 use crate::client::{Piece, clip_read};
+use crate::lease::{LeaseGuard, LeaseHolder};
 use crate::manifest::Entry;
-use crate::protocol::Purpose;
+use crate::protocol::{Purpose, Subtree, list_subtrees};
 use crate::tree::{Change, TreeWriter, list_unchanged_ranges};
 use crate::{ChunkClient, ChunkError, MAX_FILE_BYTES, Manifest};
 
 /// A log of this length and its overlay occupy about 10 MiB.
 const COMMIT_EDIT_COUNT: usize = 1 << 16;
+
+/// The epochs up to which the chunks of a new manifest are protected from the [`crate::Collector`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkEpochs {
+    pub all: u64,
+    /// Applies if the base is still the file's version, which protects the chunks that are kept from it.
+    pub added: u64,
+}
+
+impl ChunkEpochs {
+    pub const fn new(epoch: u64) -> Self {
+        Self { all: epoch, added: epoch }
+    }
+}
 
 /// An open file: a base manifest and the edits made since. Read-only handles use it too, for its read-ahead.
 ///
@@ -33,13 +50,16 @@ const COMMIT_EDIT_COUNT: usize = 1 << 16;
 /// All other methods may be called concurrently with it and with each other.
 pub struct FileEditor {
     client: Rc<ChunkClient>,
-    state: RefCell<State>,
+    state: Rc<RefCell<State>>,
+    _lease: LeaseGuard,
 }
 
 struct State {
     base: Manifest,
-    /// Whether this site is known to hold all chunks of `base`.
-    is_base_local: bool,
+    /// Set if this editor has committed `base`, so the site holds all its chunks: the epoch that covers them.
+    base_epoch: Option<u64>,
+    /// The result of the last flush.
+    flushed: (Manifest, ChunkEpochs),
     edits: Vec<Edit>,
     /// The number of edits that the last flush included.
     flushed_edit_count: usize,
@@ -57,9 +77,22 @@ impl State {
         }
     }
 
-    fn replace_base(&mut self, base: Manifest, is_base_local: bool) {
+    fn replace_base(&mut self, base: Manifest, base_epoch: Option<u64>) {
         self.overlay = Overlay::new(base.get_size(), &self.edits);
-        (self.base, self.is_base_local, self.flushed_edit_count) = (base, is_base_local, 0);
+        (self.base, self.base_epoch, self.flushed_edit_count) = (base, base_epoch, 0);
+        self.flushed.0 = Manifest::default();
+    }
+}
+
+impl LeaseHolder for RefCell<State> {
+    fn list_used_subtrees(&self) -> Vec<Subtree> {
+        let state = self.borrow();
+        let mut subtrees = [&state.base, &state.flushed.0].map(|manifest| list_subtrees(manifest.get_root())).concat();
+        subtrees.extend(state.edits.iter().filter_map(|edit| match edit {
+            Edit::Write { source, .. } => Some(source.chunk.get_upload()?.0),
+            _ => None,
+        }));
+        subtrees
     }
 }
 
@@ -68,14 +101,16 @@ impl FileEditor {
         let state = State {
             overlay: Overlay::new(base.get_size(), []),
             base,
-            is_base_local: false,
+            base_epoch: None,
+            flushed: Default::default(),
             edits: Vec::new(),
             flushed_edit_count: 0,
             dirty_bytes: 0,
             staging: Staging::default(),
             read_ahead: ReadAhead::default(),
         };
-        Self { client, state: RefCell::new(state) }
+        let state = Rc::new(RefCell::new(state));
+        Self { _lease: client.lease.add_holder(state.clone()), client, state }
     }
 
     pub fn get_base(&self) -> Manifest {
@@ -139,17 +174,18 @@ impl FileEditor {
     /// Returns the base with all edits so far, once this site durably holds all of its chunks, including those that it
     /// keeps from the base. The edits are kept, also after an error.
     pub async fn flush(&self) -> Result<Manifest, ChunkError> {
-        let (base, size) = (self.get_base(), self.get_size());
-        let (spans, is_base_local) = {
+        let (base, size, epoch) = (self.get_base(), self.get_size(), self.client.get_epoch());
+        let (spans, base_epoch) = {
             let mut state = self.state.borrow_mut();
             state.flushed_edit_count = state.edits.len();
-            (state.overlay.list_spans(&(0..u64::MAX)), state.is_base_local)
+            (state.overlay.list_spans(&(0..u64::MAX)), state.base_epoch)
         };
         check_size(size)?;
         if size <= self.client.options.inline_bytes as u64 {
             let spans = self.state.borrow().overlay.list_spans(&(0..size));
             let content = self.read_overlay(&base, spans, 0..size).await?;
-            return Ok(Manifest::create_inline(&content).expect("inline_bytes is within the format's limit"));
+            let manifest = Manifest::create_inline(&content).expect("inline_bytes is within the format's limit");
+            return Ok(self.record_flush(manifest, ChunkEpochs::new(epoch)));
         }
 
         let chunks = || spans.iter().filter_map(|span| Some(&span.source.as_ref()?.chunk));
@@ -171,10 +207,34 @@ impl FileEditor {
         for chunk in chunks() {
             chunk.wait_for_upload().await?;
         }
-        if keeps_base && base.has_chunks() && !is_base_local {
-            self.client.ensure_content(&manifest, Purpose::Commit).await?;
+        let uploads = chunks().filter_map(|chunk| chunk.get_upload());
+        let outdated: BTreeSet<_> = uploads.filter(|upload| upload.1 < epoch).map(|upload| upload.0).collect();
+        self.client.ensure_subtrees(outdated.into_iter().collect(), Purpose::Commit).await?;
+        let kept_epoch = match base_epoch {
+            _ if !keeps_base || !base.has_chunks() => epoch,
+            Some(base_epoch) => base_epoch,
+            None => self.client.retain_content(&manifest).await.map(|()| epoch)?,
+        };
+        Ok(self.record_flush(manifest, ChunkEpochs { all: kept_epoch, added: epoch }))
+    }
+
+    /// The epochs to submit with the result of the last [`Self::flush`].
+    pub fn get_flushed_epochs(&self) -> ChunkEpochs {
+        self.state.borrow().flushed.1
+    }
+
+    /// Makes the next flush protect its chunks in `epoch`, after the last one was refused for being older.
+    pub fn require_epoch(&self, epoch: u64) {
+        self.client.raise_epoch(epoch);
+        let mut state = self.state.borrow_mut();
+        if state.flushed.1.added >= epoch {
+            state.base_epoch = None;
         }
-        Ok(manifest)
+    }
+
+    fn record_flush(&self, manifest: Manifest, epochs: ChunkEpochs) -> Manifest {
+        self.state.borrow_mut().flushed = (manifest.clone(), epochs);
+        manifest
     }
 
     /// Makes `manifest`, the result of the last [`Self::flush`], the base, and drops the edits that it includes.
@@ -185,14 +245,12 @@ impl FileEditor {
                 state.dirty_bytes -= length;
             }
         }
-        state.replace_base(manifest, true);
+        state.replace_base(manifest, Some(state.flushed.1.all));
     }
 
     /// Replaces the base, and re-applies all uncommitted edits on it.
     pub fn rebase(&self, base: Manifest) {
-        let mut state = self.state.borrow_mut();
-        let is_base_local = state.is_base_local && base == state.base;
-        state.replace_base(base, is_base_local);
+        self.state.borrow_mut().replace_base(base, None);
     }
 
     async fn write_bytes(&self, mut offset: Option<u64>, mut data: &[u8]) -> Result<(), ChunkError> {

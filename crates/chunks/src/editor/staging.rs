@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::chunk::ChunkId;
 use crate::client::Piece;
-use crate::protocol::PutMessage;
+use crate::protocol::{PutMessage, Subtree};
 use crate::single_flight::TaskHandle;
 use crate::{ChunkClient, ChunkError};
 
@@ -20,7 +20,8 @@ enum State {
     Open(Vec<u8>),
     Uploading(PutMessage, TaskHandle<Result<(), ChunkError>>),
     Failed(PutMessage, ChunkError),
-    Durable(ChunkId),
+    /// With the epoch of the upload.
+    Durable(ChunkId, u64),
 }
 
 pub struct StagedChunk(RefCell<State>);
@@ -30,24 +31,36 @@ impl StagedChunk {
         matches!(*self.0.borrow(), State::Uploading(..))
     }
 
+    /// The chunk and the epoch of its upload, once it is sealed.
+    pub fn get_upload(&self) -> Option<(Subtree, u64)> {
+        match *self.0.borrow() {
+            State::Open(_) => None,
+            State::Uploading(PutMessage { chunk, epoch, .. }, _)
+            | State::Failed(PutMessage { chunk, epoch, .. }, _)
+            | State::Durable(chunk, epoch) => Some((Subtree { chunk, height: 0 }, epoch)),
+        }
+    }
+
     pub fn get_piece(&self, range: Range<usize>) -> Piece {
         match &*self.0.borrow() {
             State::Open(buffer) => Piece::Memory(Bytes::copy_from_slice(&buffer[range])),
             State::Uploading(message, _) | State::Failed(message, _) => Piece::Memory(message.get_data().slice(range)),
-            State::Durable(chunk) => Piece::Stored { chunk: *chunk, range },
+            State::Durable(chunk, _) => Piece::Stored { chunk: *chunk, range },
         }
     }
 
     /// Seals the chunk if it is open, and repeats its upload if that has failed.
     pub fn start_upload(self: &Rc<Self>, client: &Rc<ChunkClient>) -> ChunkId {
         let message = match &*self.0.borrow() {
-            State::Open(buffer) => PutMessage::new(ChunkId::compute(buffer), buffer),
+            State::Open(buffer) => PutMessage::new(ChunkId::compute(buffer), buffer, client.get_epoch()),
             State::Failed(message, _) => message.clone(),
-            State::Uploading(PutMessage { chunk, .. }, _) | State::Durable(chunk) => return *chunk,
+            State::Uploading(PutMessage { chunk, .. }, _) | State::Durable(chunk, _) => return *chunk,
         };
-        let (staged, retained, chunk) = (self.clone(), message.clone(), message.chunk);
+        let (staged, retained, chunk, epoch) = (self.clone(), message.clone(), message.chunk, message.epoch);
         let upload = client.start_upload(message.clone(), move |result| {
-            staged.0.replace(result.map_or_else(|error| State::Failed(retained, error), |()| State::Durable(chunk)));
+            staged
+                .0
+                .replace(result.map_or_else(|error| State::Failed(retained, error), |()| State::Durable(chunk, epoch)));
         });
         self.0.replace(State::Uploading(message, upload));
         chunk
@@ -59,7 +72,7 @@ impl StagedChunk {
             State::Open(_) => unreachable!("chunk is not sealed"),
             State::Uploading(_, upload) => upload.clone(),
             State::Failed(_, error) => return Err(*error),
-            State::Durable(_) => return Ok(()),
+            State::Durable(..) => return Ok(()),
         };
         upload.join().await
     }
@@ -98,7 +111,7 @@ impl Staging {
         let newest = self.0.last().and_then(Weak::upgrade);
         let chunk = newest.filter(|chunk| matches!(*chunk.0.borrow(), State::Open(_))).unwrap_or_else(|| {
             let chunk = Rc::new(StagedChunk(RefCell::new(State::Open(Vec::new()))));
-            self.0.retain(|old| old.upgrade().is_some_and(|old| !matches!(*old.0.borrow(), State::Durable(_))));
+            self.0.retain(|old| old.upgrade().is_some_and(|old| !matches!(*old.0.borrow(), State::Durable(..))));
             self.0.push(Rc::downgrade(&chunk));
             chunk
         });

@@ -4,25 +4,33 @@
 //! |---|---|
 //! | 0 | the format version |
 //! | 1 | the position up to which the segments are indexed |
-//! | 2, chunk id | the position of the chunk's record |
-//! | 3, chunk id, height | nothing; the site is known to hold this subtree durably |
+//! | 2, chunk id | the position of the chunk's record, and the last epoch in which the chunk was used |
+//! | 3, chunk id, height | an epoch; the site holds this subtree, and no sweep up to that epoch frees any of it |
 //! | 4, node index, position | a chunk id; that node should hold the chunk too, and has not confirmed it |
+//! | 5, segment | [`SegmentUsage`] |
+//! | 6, position | the chunk id whose row 2 has this position |
+//! | 7 | the highest epoch that this node has seen |
+//! | 8 | the position at which the scrub continues |
 //!
 //! A checkpoint is atomic, and the rows of a record are written together with row 1. So recovery restores them by
 //! indexing the segments from that position on. Rows 3 are a cache, which a crash may shorten.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pandofs_engine::{Database, KeyRange, ScanLimit, Table};
 use pandofs_runtime::SharedRuntime;
+use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{NodeId, ShardId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::segment::Position;
-use crate::chunk::ChunkId;
+use super::segment::{Position, get_record_bytes};
+use crate::chunk::{ChunkId, Fingerprint};
 use crate::protocol::{MAX_BATCH_LENGTH, Subtree};
 
 const FORMAT_VERSION: u8 = 1;
@@ -31,19 +39,68 @@ const END_KEY: [u8; 1] = [1];
 const RECORD_PREFIX: u8 = 2;
 const COMPLETE_PREFIX: u8 = 3;
 const UNCONFIRMED_PREFIX: u8 = 4;
+const SEGMENT_PREFIX: u8 = 5;
+const POSITION_PREFIX: u8 = 6;
+const EPOCH_KEY: [u8; 1] = [7];
+const SCRUB_KEY: [u8; 1] = [8];
 /// Bounds the rows in memory, and the segment bytes that recovery reads.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordRow {
+    pub position: Position,
+    pub epoch: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SegmentUsage {
+    /// The records that were ever written.
+    pub written_bytes: u64,
+    /// The records that the index refers to.
+    pub live_bytes: u64,
+}
+
+/// The progress of a scan, in key order, over the chunks with certain fingerprints.
+pub struct Cursor(KeyRange);
+
+impl Cursor {
+    pub fn for_records(fingerprints: &RangeInclusive<Fingerprint>) -> Self {
+        Self::new(RECORD_PREFIX, fingerprints)
+    }
+
+    pub fn for_complete_subtrees(fingerprints: &RangeInclusive<Fingerprint>) -> Self {
+        Self::new(COMPLETE_PREFIX, fingerprints)
+    }
+
+    fn new(prefix: u8, fingerprints: &RangeInclusive<Fingerprint>) -> Self {
+        let [first, last] =
+            [fingerprints.start(), fingerprints.end()].map(|bound| encode_key(prefix, &[&bound.to_be_bytes()]));
+        Self(KeyRange { start: first.into(), end: KeyRange::with_prefix(last).end })
+    }
+}
+
+fn encode_key(prefix: u8, fields: &[&[u8]]) -> Vec<u8> {
+    std::iter::once(&prefix).chain(fields.iter().copied().flatten()).copied().collect()
+}
+
 fn encode_record_key(chunk: &ChunkId) -> Vec<u8> {
-    [&[RECORD_PREFIX][..], &chunk.to_bytes()].concat()
+    encode_key(RECORD_PREFIX, &[&chunk.to_bytes()])
 }
 
 fn encode_complete_key(subtree: &Subtree) -> Vec<u8> {
-    [&[COMPLETE_PREFIX][..], &subtree.chunk.to_bytes(), &[subtree.height]].concat()
+    encode_key(COMPLETE_PREFIX, &[&subtree.chunk.to_bytes(), &[subtree.height]])
 }
 
 fn encode_unconfirmed_key(peer: NodeId, position: Position) -> Vec<u8> {
-    [&[UNCONFIRMED_PREFIX][..], &peer.index.to_be_bytes(), &position.to_bytes()].concat()
+    encode_key(UNCONFIRMED_PREFIX, &[&peer.index.to_be_bytes(), &position.to_bytes()])
+}
+
+fn encode_segment_key(segment: u64) -> Vec<u8> {
+    encode_key(SEGMENT_PREFIX, &[&segment.to_be_bytes()])
+}
+
+fn encode_position_key(position: Position) -> Vec<u8> {
+    encode_key(POSITION_PREFIX, &[&position.to_bytes()])
 }
 
 pub struct Index {
@@ -69,59 +126,169 @@ impl Index {
 
     /// The position after the last indexed record.
     pub fn get_end(&self) -> Position {
-        self.table.get(&END_KEY).and_then(|value| Position::from_bytes(&value)).unwrap_or_default()
+        self.get_row(&END_KEY).unwrap_or_default()
     }
 
-    pub fn find_record(&self, chunk: &ChunkId) -> Option<Position> {
-        Position::from_bytes(&self.table.get(&encode_record_key(chunk))?)
+    pub fn get_epoch(&self) -> u64 {
+        self.get_row(&EPOCH_KEY).unwrap_or(0)
     }
 
-    /// Adds a durable record that follows all indexed ones, and that `peers` have yet to confirm.
-    pub fn add_record(&self, chunk: &ChunkId, position: Position, peers: &[NodeId]) {
-        self.table.put(encode_record_key(chunk), position.to_bytes());
-        for &peer in peers {
-            self.table.insert(encode_unconfirmed_key(peer, position), chunk.to_bytes());
+    pub fn raise_epoch(&self, epoch: u64) {
+        if epoch > self.get_epoch() {
+            self.put_row(&EPOCH_KEY, &epoch);
         }
-        self.table.put(END_KEY, position.skip_record(chunk).to_bytes());
-        self.changed.notify_one();
     }
 
-    pub fn is_complete(&self, subtree: &Subtree) -> bool {
-        self.table.get(&encode_complete_key(subtree)).is_some()
+    pub fn get_scrub_position(&self) -> Position {
+        self.get_row(&SCRUB_KEY).unwrap_or_default()
     }
 
-    pub fn mark_complete(&self, subtree: &Subtree) {
-        self.table.put(encode_complete_key(subtree), []);
-        self.changed.notify_one();
+    pub fn set_scrub_position(&self, position: Position) {
+        self.put_row(&SCRUB_KEY, &position);
+    }
+
+    pub fn find_record(&self, chunk: &ChunkId) -> Option<RecordRow> {
+        self.get_row(&encode_record_key(chunk))
+    }
+
+    /// Protects `chunk` from the sweeps up to this node's epoch, and returns whether it has a record.
+    pub fn retain_record(&self, chunk: &ChunkId) -> bool {
+        let (Some(row), epoch) = (self.find_record(chunk), self.get_epoch()) else { return false };
+        if row.epoch < epoch {
+            self.put_row(&encode_record_key(chunk), &RecordRow { epoch, ..row });
+        }
+        true
+    }
+
+    /// Adds a durable record that follows all indexed ones. It replaces an earlier record of `chunk`.
+    pub fn add_record(&self, chunk: &ChunkId, row: RecordRow) {
+        self.remove_record(chunk);
+        self.add_dead_record(chunk, row.position);
+        self.put_row(&encode_record_key(chunk), &row);
+        self.table.insert(encode_position_key(row.position), chunk.to_bytes());
+        self.update_segment(row.position.segment, |usage| usage.live_bytes += get_record_bytes(chunk));
+    }
+
+    /// Accounts for a record that follows all indexed ones, and that nothing refers to.
+    pub fn add_dead_record(&self, chunk: &ChunkId, position: Position) {
+        self.update_segment(position.segment, |usage| usage.written_bytes += get_record_bytes(chunk));
+        self.put_row(&END_KEY, &position.skip_record(chunk));
+    }
+
+    pub fn remove_record(&self, chunk: &ChunkId) {
+        let Some(RecordRow { position, .. }) = self.find_record(chunk) else { return };
+        self.delete_row(&encode_record_key(chunk));
+        self.delete_row(&encode_position_key(position));
+        self.update_segment(position.segment, |usage| usage.live_bytes -= get_record_bytes(chunk));
+    }
+
+    /// The next batch of a cursor from [`Cursor::for_records`].
+    pub fn scan_records(&self, cursor: &mut Cursor) -> Option<Vec<(ChunkId, RecordRow)>> {
+        let decode_row = |(key, value): &(Bytes, Bytes)| Some((ChunkId::from_bytes(&key[1..])?, decode(value).ok()?));
+        Some(self.scan_rows(cursor)?.iter().filter_map(decode_row).collect())
+    }
+
+    /// The first batch of live records within `positions`.
+    pub fn list_records(&self, positions: Range<Position>) -> Vec<(ChunkId, Position)> {
+        self.list_positions(encode_position_key(positions.start), encode_position_key(positions.end))
+    }
+
+    /// The segments, in ascending order.
+    pub fn list_segments(&self) -> Vec<(u64, SegmentUsage)> {
+        let rows = self.table.scan(&KeyRange::with_prefix([SEGMENT_PREFIX]), ScanLimit::UNLIMITED);
+        let decode_row = |key: &[u8], value| Some((u64::from_be_bytes(*key.last_chunk()?), decode(value).ok()?));
+        rows.iter().filter_map(|(key, value)| decode_row(key, value)).collect()
+    }
+
+    /// Adds the row of `segment` if it is missing.
+    pub fn update_segment(&self, segment: u64, update: impl FnOnce(&mut SegmentUsage)) {
+        let key = encode_segment_key(segment);
+        let mut usage = self.get_row(&key).unwrap_or_default();
+        update(&mut usage);
+        self.put_row(&key, &usage);
+    }
+
+    pub fn remove_segment(&self, segment: u64) {
+        self.delete_row(&encode_segment_key(segment));
+    }
+
+    pub fn is_complete(&self, subtree: &Subtree, epoch: u64) -> bool {
+        self.get_row(&encode_complete_key(subtree)).is_some_and(|marked: u64| marked >= epoch)
+    }
+
+    pub fn mark_complete(&self, subtree: &Subtree, epoch: u64) {
+        if !self.is_complete(subtree, epoch) {
+            self.put_row(&encode_complete_key(subtree), &epoch);
+        }
+    }
+
+    pub fn unmark_complete(&self, subtree: &Subtree) {
+        self.delete_row(&encode_complete_key(subtree));
+    }
+
+    /// The next batch of a cursor from [`Cursor::for_complete_subtrees`], with their epochs.
+    pub fn scan_complete_subtrees(&self, cursor: &mut Cursor) -> Option<Vec<(Subtree, u64)>> {
+        let decode_row = |(key, value): &(Bytes, Bytes)| {
+            let (&height, chunk) = key[1..].split_last()?;
+            Some((Subtree { chunk: ChunkId::from_bytes(chunk)?, height }, decode(value).ok()?))
+        };
+        Some(self.scan_rows(cursor)?.iter().filter_map(decode_row).collect())
+    }
+
+    pub fn add_unconfirmed(&self, peer: NodeId, chunk: &ChunkId, position: Position) {
+        self.table.insert(encode_unconfirmed_key(peer, position), chunk.to_bytes());
     }
 
     /// The first batch of records within `positions` that `peer` has not confirmed.
     pub fn list_unconfirmed(&self, peer: NodeId, positions: Range<Position>) -> Vec<(ChunkId, Position)> {
-        let [start, end] = [positions.start, positions.end].map(|position| encode_unconfirmed_key(peer, position));
-        let rows = self.table.scan(&KeyRange::new(start, end), ScanLimit::with_row_count(MAX_BATCH_LENGTH));
-        let decode_row =
-            |key: &[u8], value| Some((ChunkId::from_bytes(value)?, Position::from_bytes(key.last_chunk::<16>()?)?));
-        rows.iter().filter_map(|(key, value)| decode_row(key, value)).collect()
+        self.list_positions(encode_unconfirmed_key(peer, positions.start), encode_unconfirmed_key(peer, positions.end))
     }
 
     pub fn mark_confirmed(&self, peer: NodeId, position: Position) {
-        self.table.delete(encode_unconfirmed_key(peer, position));
-        self.changed.notify_one();
+        self.delete_row(&encode_unconfirmed_key(peer, position));
     }
 
     /// After a failure the rows stay in memory, and the next checkpoint includes them.
-    pub async fn write_checkpoint(&self) {
-        if let Err(error) = self.database.write_checkpoint().await {
+    pub async fn write_checkpoint(&self) -> io::Result<()> {
+        self.database.write_checkpoint().await.inspect_err(|error| {
             tracing::warn!("cannot write a checkpoint of the chunk index: {error}");
             self.changed.notify_one();
-        }
+        })
     }
 
     pub async fn run_checkpoints(&self, runtime: &SharedRuntime) {
         loop {
             self.changed.notified().await;
             runtime.sleep(CHECKPOINT_INTERVAL).await;
-            self.write_checkpoint().await;
+            let _ = self.write_checkpoint().await;
         }
+    }
+
+    fn get_row<T: DeserializeOwned>(&self, key: &[u8]) -> Option<T> {
+        decode(&self.table.get(key)?).ok()
+    }
+
+    fn put_row(&self, key: &[u8], value: &impl Serialize) {
+        self.table.put(key, encode(value));
+        self.changed.notify_one();
+    }
+
+    fn delete_row(&self, key: &[u8]) {
+        self.table.delete(key);
+        self.changed.notify_one();
+    }
+
+    fn scan_rows(&self, Cursor(range): &mut Cursor) -> Option<Vec<(Bytes, Bytes)>> {
+        let rows = self.table.scan(range, ScanLimit::with_row_count(MAX_BATCH_LENGTH));
+        *range = range.start_after(&rows.last()?.0);
+        Some(rows)
+    }
+
+    /// The first batch of rows whose keys end with a position, and whose values are chunk ids.
+    fn list_positions(&self, start: Vec<u8>, end: Vec<u8>) -> Vec<(ChunkId, Position)> {
+        let rows = self.table.scan(&KeyRange::new(start, end), ScanLimit::with_row_count(MAX_BATCH_LENGTH));
+        let decode_row =
+            |key: &[u8], value| Some((ChunkId::from_bytes(value)?, Position::from_bytes(key.last_chunk::<16>()?)?));
+        rows.iter().filter_map(|(key, value)| decode_row(key, value)).collect()
     }
 }

@@ -1,10 +1,14 @@
 //! The chunk server of one node: request validation and dispatch.
 
+mod balance;
+mod compaction;
 mod index;
 mod repair;
+mod scrub;
 mod segment;
 mod shipping;
 mod store;
+mod sweep;
 mod window;
 
 use std::io;
@@ -17,15 +21,19 @@ use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
 use pandofs_transport::{CallError, Layout, NodeId, Service, SharedNetwork};
 
+use self::balance::Balancer;
 use self::repair::Repair;
 use self::segment::Record;
 use self::shipping::Shipping;
 use self::store::Store;
-use crate::ChunkError;
+use self::sweep::Leases;
 use crate::chunk::ChunkId;
 use crate::manifest::MAX_HEIGHT;
-use crate::protocol::{MAX_BATCH_LENGTH, PENDING_TIMEOUT, Purpose, Reply, Request, decode_message, encode_message};
+use crate::protocol::{
+    MAX_BATCH_LENGTH, NodeState, PENDING_TIMEOUT, Purpose, Reply, Request, Subtree, decode_message, encode_message,
+};
 use crate::replicas::Replicas;
+use crate::{ChunkError, ChunkStatus};
 
 /// Stores this node's replicas, repairs them, and fetches the chunks that it coordinates from other sites.
 pub struct ChunkServer {
@@ -34,6 +42,9 @@ pub struct ChunkServer {
     store: Rc<Store>,
     repair: Rc<Repair>,
     shipping: Rc<Shipping>,
+    balancer: Rc<Balancer>,
+    leases: Leases,
+    incarnation: u64,
 }
 
 impl ChunkServer {
@@ -47,24 +58,49 @@ impl ChunkServer {
         disk: Arc<dyn Disk>,
         database: Rc<Database>,
     ) -> io::Result<Rc<Self>> {
-        let store = Store::open(runtime.clone(), layout.clone(), node, disk, database).await?;
         let replicas = Replicas::new(runtime.clone(), network.clone(), layout.clone(), node.site, Service::ChunkPeer);
-        let repair = Repair::start(node, store.clone(), replicas.clone());
-        let server = Rc::new(Self { runtime, layout, shipping: Shipping::new(store.clone(), replicas), store, repair });
+        let store = Store::open(runtime.clone(), replicas.membership.clone(), node, disk, database).await?;
+        let repair = Repair::new(node, store.clone(), replicas.clone());
+        let balancer = Balancer::start(node, store.clone(), replicas.clone(), repair.clone());
+        runtime.spawn(compaction::run_compaction(store.clone(), repair.clone()));
+        runtime.spawn(scrub::run_scrub(store.clone(), repair.clone(), balancer.clone()));
+        let (shipping, incarnation) = (Shipping::new(store.clone(), replicas), runtime.generate_random());
+        let server = Rc::new(Self {
+            runtime,
+            layout,
+            store,
+            repair,
+            shipping,
+            balancer,
+            leases: Leases::default(),
+            incarnation,
+        });
         for service in [Service::Chunk, Service::ChunkPeer] {
             let server = server.clone();
-            network.register_handler(service, Rc::new(move |request| server.accept_request(request)));
+            network.register_handler(service, Rc::new(move |request| server.accept_request(service, request)));
         }
         Ok(server)
     }
 
+    pub fn get_status(&self) -> ChunkStatus {
+        let segments = self.store.index.list_segments();
+        ChunkStatus {
+            stored_bytes: segments.iter().map(|(_, usage)| usage.live_bytes).sum(),
+            reclaimable_bytes: segments.iter().map(|(_, usage)| usage.written_bytes - usage.live_bytes).sum(),
+            is_balanced: self.balancer.is_balanced(),
+            is_full: self.store.is_full(),
+            counters: *self.store.counters.borrow(),
+        }
+    }
+
     fn accept_request(
         self: &Rc<Self>,
+        service: Service,
         pandofs_transport::Request { payload, responder, .. }: pandofs_transport::Request,
     ) {
-        let Some((request, body)) = decode_message(&payload).filter(|(request, _)| self.is_valid(request)) else {
-            return responder(Err(CallError::Rejected));
-        };
+        let is_allowed = |request: &Request| service == Service::ChunkPeer || request.is_allowed_for_clients();
+        let message = decode_message(&payload).filter(|(request, _)| is_allowed(request) && self.is_valid(request));
+        let Some((request, body)) = message else { return responder(Err(CallError::Rejected)) };
         let server = self.clone();
         self.runtime.spawn(async move {
             let reply = server.runtime.run_with_timeout(PENDING_TIMEOUT, server.execute_request(request, body)).await;
@@ -74,14 +110,17 @@ impl ChunkServer {
 
     fn is_valid(&self, request: &Request) -> bool {
         match request {
-            Request::Ping | Request::GetUsage => true,
-            Request::Put { chunk } => chunk.is_valid(),
+            Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState => true,
+            Request::ListLeases | Request::Balance => true,
+            Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
+            Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
+            Request::Put { chunk, .. } => chunk.is_valid(),
             Request::Read { chunk, range } => chunk.is_valid() && chunk.is_aligned_range(range),
-            Request::Probe { chunks } => chunks.len() <= MAX_BATCH_LENGTH && chunks.iter().all(ChunkId::is_valid),
-            Request::Ensure { subtrees, purpose } => {
+            Request::Probe { chunks, .. } => chunks.len() <= MAX_BATCH_LENGTH && chunks.iter().all(ChunkId::is_valid),
+            Request::Ensure { subtrees, purpose, .. } => {
                 let max_height = if *purpose == Purpose::Read { 0 } else { MAX_HEIGHT };
                 subtrees.len() <= MAX_BATCH_LENGTH
-                    && subtrees.iter().all(|subtree| subtree.chunk.is_valid() && subtree.height <= max_height)
+                    && are_valid_subtrees(subtrees, max_height)
                     && !matches!(purpose, Purpose::Shipping { origin } if origin.to_index() >= self.layout.sites.len())
             }
         }
@@ -94,12 +133,10 @@ impl ChunkServer {
             Request::GetUsage => {
                 self.store.get_usage().await.map_or(Reply::Failed(ChunkError::Unavailable), Reply::Usage)
             }
-            Request::Put { chunk } => {
+            Request::Put { chunk, epoch } => {
                 let proof = chunk.create_proof(&body).ok_or(CallError::Rejected)?.into();
-                match self.store.start_write(Record { chunk, proof, data: body }) {
-                    Some(write) => to_reply(write.join().await),
-                    None => Reply::Pending,
-                }
+                self.store.index.raise_epoch(epoch);
+                self.store.write_chunk(Record { chunk, proof, data: body }).await.map_or(Reply::Pending, to_reply)
             }
             Request::Read { chunk, range } => {
                 if let Some(body) = self.store.read_chunk(chunk, range).await {
@@ -108,15 +145,41 @@ impl ChunkServer {
                 self.repair.request_local_repair(chunk);
                 Reply::Failed(ChunkError::Unavailable)
             }
-            Request::Probe { chunks } => {
+            Request::Probe { chunks, retain_epoch } => {
+                self.store.index.raise_epoch(retain_epoch.unwrap_or(0));
                 let mut flags = Vec::with_capacity(chunks.len());
                 for chunk in &chunks {
-                    flags.push(self.store.contains_chunk(chunk).await);
+                    let is_present = self.store.contains_chunk(chunk).await;
+                    flags.push(is_present && (retain_epoch.is_none() || self.store.index.retain_record(chunk)));
                 }
                 Reply::Present(flags)
             }
-            Request::Ensure { subtrees, purpose } => to_reply(self.shipping.ensure_subtrees(subtrees, purpose).await),
+            Request::Ensure { subtrees, purpose, epoch } => {
+                to_reply(self.shipping.ensure_subtrees(subtrees, purpose, epoch).await)
+            }
+            Request::RenewLease { client, subtrees } => {
+                let is_renewed = self.leases.renew_lease(client, subtrees, self.runtime.get_monotonic_time());
+                if is_renewed { Reply::Done } else { Reply::Pending }
+            }
+            Request::GetStatus => Reply::Status(self.get_status()),
+            Request::GetState => Reply::State(NodeState {
+                incarnation: self.incarnation,
+                change_count: self.store.get_added_count()
+                    + self.leases.expire_leases(self.runtime.get_monotonic_time()),
+                has_chunks: self.get_status().stored_bytes > 0,
+            }),
+            Request::ListLeases => Reply::Leases(self.leases.list_subtrees()),
+            Request::Sweep { incarnation, .. } if incarnation != self.incarnation => return Err(CallError::Rejected),
+            Request::Sweep { batch, .. } => Reply::Swept { has_deferred: self.store.sweep_chunks(&batch).await },
+            Request::Balance => {
+                self.balancer.request_pass();
+                Reply::Done
+            }
         };
         Ok(encode_message(&reply, &[]))
     }
+}
+
+fn are_valid_subtrees(subtrees: &[Subtree], max_height: u8) -> bool {
+    subtrees.iter().all(|subtree| subtree.chunk.is_valid() && subtree.height <= max_height)
 }

@@ -20,9 +20,10 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use pandofs_runtime::disk::{Disk, File};
+use serde::{Deserialize, Serialize};
 
 use crate::cache::Cache;
-use crate::chunk::{ChunkId, MAX_CHUNK_BYTES};
+use crate::chunk::{BLOCK_BYTES, ChunkId, MAX_CHUNK_BYTES};
 
 const MAGIC: &[u8; 8] = b"PANDOSEG";
 const FORMAT_VERSION: u32 = 1;
@@ -33,7 +34,7 @@ const MAX_OPEN_FILE_COUNT: usize = 128;
 /// A chunk from this size on is written from its own buffer. Smaller ones are copied, to share a system call.
 const DIRECT_WRITE_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     pub segment: u64,
     pub offset: u64,
@@ -52,9 +53,21 @@ impl Position {
 
     /// The position after the record of `chunk` that starts here.
     pub fn skip_record(self, chunk: &ChunkId) -> Self {
-        let length = RECORD_HEADER_BYTES + chunk.get_proof_length() + chunk.get_length();
-        Self { offset: self.offset + length as u64, ..self }
+        Self { offset: self.offset + get_record_bytes(chunk), ..self }
     }
+}
+
+pub fn get_record_bytes(chunk: &ChunkId) -> u64 {
+    (RECORD_HEADER_BYTES + chunk.get_proof_length() + chunk.get_length()) as u64
+}
+
+/// The bytes that `chunk` counts as in limits on memory and rates.
+pub fn get_io_cost(chunk: &ChunkId) -> u64 {
+    chunk.get_length().max(BLOCK_BYTES) as u64
+}
+
+fn format_segment_name(segment: u64) -> String {
+    format!("{segment:016x}{NAME_SUFFIX}")
 }
 
 /// A verified chunk.
@@ -96,9 +109,17 @@ impl Segments {
         if let Some(file) = open_files.get(&segment) {
             return Ok(file);
         }
-        let file = self.disk.open_file(&format!("{segment:016x}{NAME_SUFFIX}"))?;
+        let file = self.disk.open_file(&format_segment_name(segment))?;
         open_files.insert(segment, file.clone(), 1);
         Ok(file)
+    }
+
+    pub fn remove_segment(&self, segment: u64) -> io::Result<()> {
+        self.open_files.lock().expect("no thread panicked while holding the open files").remove(&segment);
+        match self.disk.remove_file(&format_segment_name(segment)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.disk.sync_directory(),
+        }
     }
 
     /// Writes `records` durably at `start`, where offset 0 creates the segment, and returns their positions.

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, ChunkServer, Manifest};
+use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, ChunkServer, ChunkStatus, Manifest};
 use pandofs_engine::{Database, MemoryEngine};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_runtime::disk::Disk;
 use pandofs_sim::{Process, SimulatedDisk, Simulation};
-use pandofs_transport::{CallError, Handler, Layout, Network, NodeId, Service, SharedNetwork, SiteId};
+use pandofs_transport::{CallError, Handler, Layout, Network, NodeId, Plane, Service, SharedNetwork, SiteId};
 
 pub const MIB: usize = 1 << 20;
 pub const SITES: [SiteId; 3] = [SiteId(0), SiteId(1), SiteId(2)];
@@ -62,7 +62,7 @@ impl Network for CountingNetwork {
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Result<Bytes, CallError>> {
         let (traffic, is_remote) = (self.traffic.clone(), node.site != self.site);
-        traffic.call_count.update(|count| count + 1);
+        traffic.call_count.update(|count| count + usize::from(service.get_plane() == Plane::Data));
         traffic.sent_bytes.update(|count| count + payload.len());
         let reply = self.network.call(node, service, payload, timeout);
         Box::pin(async move {
@@ -113,6 +113,12 @@ impl Cluster {
         self.start_with_engine(node, self.storage[&node].1.clone()).await
     }
 
+    pub async fn wipe_and_start_node(&self, node: NodeId) {
+        self.get_process(node).kill();
+        self.get_disk(node).wipe();
+        self.start_with_engine(node, Arc::default()).await.unwrap();
+    }
+
     pub async fn start_with_engine(&self, node: NodeId, engine: Arc<MemoryEngine>) -> io::Result<()> {
         let process = self.simulation.start_node(node);
         let (runtime, traffic) = (process.get_runtime(), self.server_traffic.clone());
@@ -133,6 +139,10 @@ impl Cluster {
     pub fn get_stored_bytes(&self, node: NodeId) -> usize {
         let usage = self.get_disk(node).get_usage().unwrap();
         (usage.total_bytes - usage.available_bytes) as usize
+    }
+
+    pub async fn get_status(&self, node: NodeId) -> ChunkStatus {
+        self.start_client(node.site, ChunkOptions::default()).get_node_status(node).await.unwrap()
     }
 
     pub fn start_client(&self, site: SiteId, options: ChunkOptions) -> Rc<ChunkClient> {

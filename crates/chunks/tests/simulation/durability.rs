@@ -116,13 +116,29 @@ fn slow_disks_delay_writes_without_failing_them() {
         let set_delay = |delay| {
             cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_process(node).set_blocking_delay(delay));
         };
-        set_delay(Duration::from_secs(20));
+        set_delay(Duration::from_secs(11));
         let files =
-            join(cluster.write_file(5 * MIB, ChunkOptions::default()), cluster.write_file(900, create_tiny_options()))
+            join(cluster.write_file(40 * MIB, ChunkOptions::default()), cluster.write_file(900, create_tiny_options()))
                 .await;
         set_delay(Duration::from_millis(1));
         for (manifest, content) in [files.0, files.1] {
             cluster.assert_content(HOME, &manifest, &content).await;
+        }
+    });
+}
+
+#[test]
+fn writes_to_hung_disks_are_refused_within_15_seconds() {
+    Simulation::run(10, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        for index in [0, 1] {
+            cluster.get_process(get_home_node(index)).set_blocking_delay(Duration::from_secs(1_000_000));
+        }
+        let client = cluster.start_client(HOME, ChunkOptions::default());
+        for length in [100 * MIB, 5000] {
+            let start = simulation.get_time();
+            assert_eq!(client.write_content(&cluster.generate_bytes(length)).await, Err(ChunkError::NoQuorum));
+            assert!(simulation.get_time() - start < Duration::from_secs(15));
         }
     });
 }
@@ -187,7 +203,7 @@ fn full_disks_refuse_writes_until_there_is_space() {
         set_capacity(30 << 20);
         cluster.assert_content(HOME, &editor.flush().await.unwrap(), &content).await;
         let usage = client.get_site_usage().await.unwrap();
-        assert_eq!((usage.total_bytes >> 20, usage.available_bytes >> 20), (30, 25));
+        assert_eq!((usage.total_bytes >> 20, usage.available_bytes >> 20), (30, 24));
     });
 }
 
@@ -199,16 +215,15 @@ fn corrupt_replicas_are_never_returned_and_are_repaired() {
         let (lost_manifest, _) = cluster.write_file(MIB, ChunkOptions::default()).await;
         simulation.sleep(REPAIR_TIME).await;
         let corrupt_byte = |index, offset| cluster.get_disk(get_home_node(index)).corrupt_byte(FIRST_SEGMENT, offset);
+        (0..3).for_each(|index| corrupt_byte(index, 1_500_000).unwrap());
         // The node of the first rank is unknown, so each node in turn gets a corrupt replica.
         for index in 0..3 {
             corrupt_byte(index, 500_000).unwrap();
-            corrupt_byte(index, 1_500_000).unwrap();
             cluster.assert_content(HOME, &manifest, &content).await;
             simulation.sleep(REPAIR_TIME).await;
         }
-        assert!(cluster.layout.list_nodes(HOME).any(|node| cluster.get_stored_bytes(node) > 3 * MIB));
 
-        assert_eq!(cluster.read_file(HOME, &lost_manifest).await, Err(ChunkError::Unavailable));
+        assert_eq!(cluster.read_file(HOME, &lost_manifest).await.err(), Some(ChunkError::Unavailable));
         simulation.sleep(REPAIR_TIME).await;
         cluster.server_traffic.call_count.take();
         simulation.sleep(REPAIR_TIME).await;
@@ -247,15 +262,17 @@ fn malformed_requests_are_rejected() {
         };
         let (put, read, ensure) = (&[2][..], &[3][..], &[5][..]);
         let chunk = &[&blake3::hash(b"data").as_bytes()[..], &[4]].concat()[..];
-        assert_eq!(send_request(1, &[put, chunk], b"date").await, Err(CallError::Rejected));
-        assert_eq!(send_request(2, &[put, chunk], b"data").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[0]], b"date").await, Err(CallError::Rejected));
+        assert_eq!(send_request(2, &[put, chunk, &[0]], b"data").await, Err(CallError::Rejected));
         assert_eq!(cluster.get_stored_bytes(get_home_node(0)), 0);
-        assert_eq!(send_request(1, &[put, chunk], b"data").await, Ok(()));
+        assert_eq!(send_request(1, &[put, chunk, &[0]], b"data").await, Ok(()));
         assert_eq!(send_request(1, &[read, chunk, &[0, 4]], b"").await, Ok(()));
         assert_eq!(send_request(1, &[read, chunk, &[0, 5]], b"").await, Err(CallError::Rejected));
         assert_eq!(send_request(1, &[read, chunk, &[3, 1]], b"").await, Err(CallError::Rejected));
         // One subtree, shipped from site 0 or from a site that does not exist.
-        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[1, 0, 0]], b"").await, Ok(()));
-        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[0, 0, 9]], b"").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[1, 0, 0, 0]], b"").await, Ok(()));
+        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[0, 0, 9, 0]], b"").await, Err(CallError::Rejected));
+        // Only nodes may ask for the state that a sweep needs.
+        assert_eq!(send_request(1, &[&[8]], b"").await, Err(CallError::Rejected));
     });
 }

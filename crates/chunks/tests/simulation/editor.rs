@@ -155,6 +155,7 @@ fn sequential_reads_prefetch_each_chunk_once() {
         for (index, expected) in content.chunks(MIB / 8).enumerate() {
             assert!(editor.read_range((index * MIB / 8) as u64, MIB / 8).await.unwrap() == expected);
             if index == 32 {
+                simulation.sleep(std::time::Duration::from_millis(100)).await;
                 assert!(cluster.client_traffic.received_bytes.get() > 8 * MIB);
             }
         }

@@ -1,6 +1,8 @@
 //! Chunk clients and servers on the simulator.
 
+mod balance;
 mod cluster;
+mod collection;
 mod durability;
 mod editor;
 mod shipping;

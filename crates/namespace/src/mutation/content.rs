@@ -7,7 +7,7 @@ use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
     AccessMask, Commit, CommitOutcome, Create, Error, NameHash, NewFile, OpenFile, TimeUpdate, is_directory_inode,
 };
-use pandofs_transport::SiteId;
+use pandofs_transport::{ShardId, SiteId};
 
 use super::attributes::{append_file_update, take_file};
 use super::{CallResult, Mutation};
@@ -27,6 +27,9 @@ impl Mutation<'_, '_> {
             return Err(Error::NotPermitted.into());
         }
         let home = self.lock_partition(create.parent, NameHash::compute(&create.name))?.shard;
+        if let NewFile::Regular(content) = &create.file {
+            self.check_chunk_epoch(home, &content.manifest, content.epochs.all)?;
+        }
         let inode = self.allocate_inode(home, false)?;
         let ownership = self.user.create_ownership(slot.directory, kind, create.mode);
         let mut plan =
@@ -38,6 +41,17 @@ impl Mutation<'_, '_> {
         }
         self.apply_plan(&plan)?;
         Ok(take_file(plan, inode).to_open_file(true))
+    }
+
+    /// Refuses a manifest whose chunks are protected only up to `chunk_epoch`, if a later collection has started.
+    fn check_chunk_epoch(&mut self, shard: ShardId, manifest: &Bytes, chunk_epoch: u64) -> CallResult<()> {
+        if Manifest::decode(manifest.clone()).is_ok_and(|manifest| manifest.has_chunks()) {
+            let epoch = self.transaction.lock_attachment_epoch(shard)?;
+            if chunk_epoch < epoch {
+                return Err(Error::OutdatedChunks { epoch }.into());
+            }
+        }
+        Ok(())
     }
 
     fn open_existing_file(&mut self, inode: Inode, mask: AccessMask) -> CallResult<OpenFile> {
@@ -71,6 +85,8 @@ impl Mutation<'_, '_> {
             });
         }
         let base = Some(commit.base).filter(|base| *base != file.get_version().timestamp);
+        let epoch = if base.is_none() { commit.content.epochs.added } else { commit.content.epochs.all };
+        self.check_chunk_epoch(self.state.shards.get_home_shard(inode), &commit.content.manifest, epoch)?;
         let copy_inode = self.allocate_inode(self.state.shards.get_home_shard(inode), false)?;
         let ownership = self.user.get_ownership_after_write(file.get_ownership());
         let attributes = ownership.map(|_| AttributeUpdate { ownership, ..AttributeUpdate::default() });

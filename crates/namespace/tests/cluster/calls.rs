@@ -133,7 +133,7 @@ fn bad_input_is_refused() {
             assert_eq!(root.create_file(ROOT, name, "").await, Err(Error::InvalidName));
         }
         assert_eq!(root.make_directory(ROOT, &"x".repeat(256)).await, Err(Error::NameTooLong));
-        let content = NewContent { manifest: vec![0xFF; 9].into(), mtime: TimeUpdate::Now };
+        let content = NewContent { manifest: vec![0xFF; 9].into(), ..NewContent::EMPTY };
         assert_eq!(
             root.create(create_file_call(ROOT, "f", NewFile::Regular(content))).await,
             Err(Error::InvalidManifest)

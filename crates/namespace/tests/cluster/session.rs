@@ -10,7 +10,7 @@ use pandofs_chunks::Manifest;
 use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, Call, Commit, CommitOutcome, Conflict, Create, Credentials,
     DirectoryEntry, DirectoryPage, Error, Inode, ListDirectory, NameHash, NewContent, NewFile, OpenFile, Redirect,
-    Rename, Reply, Request, RequestId, Response, ShardMap, Statistics, TimeUpdate, VersionId,
+    Rename, Reply, Request, RequestId, Response, ShardMap, Statistics, VersionId,
 };
 use pandofs_server::SimulatedCluster;
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
@@ -43,7 +43,7 @@ pub fn to_text(bytes: &[u8]) -> String {
 }
 
 pub fn create_content(text: &str) -> NewContent {
-    NewContent { manifest: Manifest::create_inline(text.as_bytes()).unwrap().to_bytes(), mtime: TimeUpdate::Now }
+    NewContent { manifest: Manifest::create_inline(text.as_bytes()).unwrap().to_bytes(), ..NewContent::EMPTY }
 }
 
 pub fn decode_content(manifest: &Bytes) -> String {

@@ -1,0 +1,178 @@
+//! Anti-entropy: brings every chunk to the three nodes that should hold it, and takes it off the others.
+//!
+//! A pass probes those nodes for each chunk of this node, and sends what they lack. A chunk that no longer belongs here
+//! is freed once all three have confirmed it. A pass runs when this node starts, when a peer starts (its disk may be
+//! empty or old), when the site's nodes change, and after each scrub. The node then reports to the topology
+//! leader that it has nothing left to hand over.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pandofs_transport::{MapChange, NodeId, NodeState, REPLICA_COUNT, Service, ShardRouter, SiteMap};
+
+use super::index::{Cursor, RecordRow};
+use super::repair::{REPAIR_CONCURRENCY, Repair};
+use super::segment::get_io_cost;
+use super::store::Store;
+use crate::ChunkError;
+use crate::chunk::{ChunkId, Fingerprint};
+use crate::placement::{list_members, place_chunk};
+use crate::protocol::{Request, encode_message};
+use crate::replicas::Replicas;
+
+/// What one node sends.
+const BYTES_PER_SECOND: u64 = 64 << 20;
+/// The pause after each batch of probes.
+const BATCH_DELAY: Duration = Duration::from_millis(2);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time before a pass is repeated for a node that answers, but has refused a chunk.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+pub struct Balancer {
+    node: NodeId,
+    store: Rc<Store>,
+    replicas: Rc<Replicas>,
+    repair: Rc<Repair>,
+    /// The epoch of the chunk nodes for which the last pass has reached all nodes.
+    balanced_epoch: Cell<Option<u64>>,
+}
+
+impl Balancer {
+    pub fn start(node: NodeId, store: Rc<Store>, replicas: Rc<Replicas>, repair: Rc<Repair>) -> Rc<Self> {
+        let balancer = Rc::new(Self { node, store, replicas, repair, balanced_epoch: Cell::new(None) });
+        balancer.store.runtime.spawn(balancer.clone().watch_nodes());
+        balancer.store.runtime.spawn(balancer.clone().run_passes());
+        balancer
+    }
+
+    pub fn request_pass(&self) {
+        self.store.needs_balancing.set(true);
+    }
+
+    pub fn is_balanced(&self) -> bool {
+        self.balanced_epoch.get() == Some(self.get_map().chunk_nodes.epoch) && !self.store.needs_balancing.get()
+    }
+
+    async fn watch_nodes(self: Rc<Self>) {
+        let (membership, site) = (&self.replicas.membership, self.node.site);
+        let (mut known_peers, mut map) = (BTreeSet::from([self.node]), membership.get_map(site));
+        loop {
+            for peer in list_members(membership, site).into_iter().filter(|&peer| known_peers.insert(peer)) {
+                self.store.runtime.spawn(self.repair.clone().run_peer_repair(peer));
+                self.store.runtime.spawn(self.clone().announce_start(peer));
+            }
+            map = membership.wait_for_newer_map(site, map.version).await;
+        }
+    }
+
+    /// Bypasses the health checks, so that a peer that starts a moment later does not become suspect.
+    async fn announce_start(self: Rc<Self>, peer: NodeId) {
+        let (network, request) = (self.replicas.rpc.get_network(), encode_message(&Request::Balance, &[]));
+        while list_members(&self.replicas.membership, peer.site).contains(&peer)
+            && network.call(peer, Service::ChunkPeer, request.clone(), RETRY_DELAY).await.is_err()
+        {
+            self.store.runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn run_passes(self: Rc<Self>) {
+        let Replicas { runtime, layout, rpc, .. } = &*self.replicas;
+        let router = ShardRouter::new(runtime.clone(), rpc.get_network(), layout.clone());
+        let (mut failed_nodes, mut retry_time, mut pass_epoch) = (BTreeSet::new(), Duration::ZERO, 0);
+        loop {
+            let (start, map) = (runtime.get_monotonic_time(), self.get_map());
+            let is_retry_due = start >= retry_time && failed_nodes.iter().any(|&node| !rpc.check_suspect(node));
+            if self.store.needs_balancing.take() || is_retry_due || pass_epoch != map.chunk_nodes.epoch {
+                self.balanced_epoch.set(None);
+                (pass_epoch, failed_nodes) = (map.chunk_nodes.epoch, self.run_pass().await);
+                let end = runtime.get_monotonic_time();
+                retry_time = end + RETRY_DELAY.max(end - start);
+            }
+            // A dead node is among the chunk nodes only if there is no spare. Its return starts a new epoch.
+            let is_dead = |node: &NodeId| map.find_node(node.index).is_some_and(|node| node.state == NodeState::Dead);
+            self.balanced_epoch.set(failed_nodes.iter().all(is_dead).then_some(pass_epoch));
+            if self.is_balanced() && map.find_node(self.node.index).is_some_and(|own| own.chunk_epoch < pass_epoch) {
+                let report = MapChange::ReportChunkEpoch { epoch: pass_epoch };
+                // A failed report is repeated in the next iteration.
+                let _ = router.change_map(self.node.site, &report, POLL_INTERVAL).await;
+            }
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn get_map(&self) -> Rc<SiteMap> {
+        self.replicas.membership.get_map(self.node.site)
+    }
+
+    /// Returns the nodes that have failed. It starts at a random chunk, so that two holders rarely send the same one.
+    async fn run_pass(&self) -> BTreeSet<NodeId> {
+        let (middle, mut failed_nodes) = (self.store.runtime.generate_random().max(1), BTreeSet::new());
+        for fingerprints in [middle..=Fingerprint::MAX, 0..=middle - 1] {
+            let mut cursor = Cursor::for_records(&fingerprints);
+            while let Some(records) = self.store.index.scan_records(&mut cursor) {
+                self.balance_records(&records, &mut failed_nodes).await;
+                self.store.runtime.sleep(BATCH_DELAY).await;
+            }
+        }
+        failed_nodes
+    }
+
+    async fn balance_records(&self, records: &[(ChunkId, RecordRow)], failed_nodes: &mut BTreeSet<NodeId>) {
+        let place = |chunk: &ChunkId| place_chunk(&self.replicas.membership, self.node.site, chunk);
+        // Keyed by the target, and by whether this node hands the chunks over.
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for (chunk, _) in records {
+            let nodes = place(chunk);
+            for &node in nodes.iter().filter(|&&node| node != self.node) {
+                batches.entry((node, !nodes.contains(&self.node))).or_default().push(*chunk);
+            }
+        }
+        let mut confirmations = BTreeMap::<_, Vec<_>>::new();
+        for ((node, is_handover), chunks) in batches {
+            if failed_nodes.contains(&node) {
+                continue;
+            }
+            match self.send_missing_chunks(node, chunks, is_handover).await {
+                Ok(held) => held.into_iter().for_each(|chunk| confirmations.entry(chunk).or_default().push(node)),
+                Err(_) => drop(failed_nodes.insert(node)),
+            }
+        }
+        for (chunk, row) in records {
+            let Some(holders) = confirmations.get(chunk).filter(|holders| holders.len() == REPLICA_COUNT) else {
+                continue;
+            };
+            // The new holders protect the chunk only up to the epoch that they were told.
+            let is_unused = self.store.index.find_record(chunk).is_none_or(|current| current.epoch == row.epoch);
+            if is_unused && place(chunk).iter().all(|node| holders.contains(node)) {
+                self.store.free_chunk(chunk);
+            } else {
+                self.request_pass();
+            }
+        }
+    }
+
+    /// Returns those of `chunks` that `node` holds afterwards.
+    async fn send_missing_chunks(
+        &self,
+        node: NodeId,
+        chunks: Vec<ChunkId>,
+        is_handover: bool,
+    ) -> Result<Vec<ChunkId>, ChunkError> {
+        let retain_epoch = is_handover.then(|| self.store.index.get_epoch());
+        let flags = self.replicas.probe_and_retain(node, chunks.clone(), retain_epoch).await;
+        let (present, missing): (Vec<_>, Vec<_>) =
+            chunks.into_iter().zip(flags.ok_or(ChunkError::NoQuorum)?).partition(|(_, is_present)| *is_present);
+        let mut held: Vec<_> = present.into_iter().map(|(chunk, _)| chunk).collect();
+        for group in missing.chunks(REPAIR_CONCURRENCY) {
+            let send_chunk = |&(chunk, _): &(ChunkId, bool)| async move {
+                Ok::<_, ChunkError>(Vec::from_iter(self.repair.send_replica(chunk, node).await?.then_some(chunk)))
+            };
+            held.extend(stream::iter(group).map(send_chunk).buffered(REPAIR_CONCURRENCY).try_concat().await?);
+            self.store.limit_rate(group.iter().map(|(chunk, _)| get_io_cost(chunk)).sum(), BYTES_PER_SECOND).await;
+        }
+        Ok(held)
+    }
+}

@@ -1,0 +1,89 @@
+//! A node's part of garbage collection: it keeps the leases of clients, and frees what the collector has not marked.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::index::Cursor;
+use super::store::Store;
+use crate::protocol::{Subtree, SweepBatch};
+
+/// A lease ends this long after its last renewal.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The subtrees of all leases together. They fit one reply.
+const MAX_LEASED_SUBTREE_COUNT: usize = 1 << 20;
+
+struct Lease {
+    subtrees: Vec<Subtree>,
+    expiry: Duration,
+}
+
+#[derive(Default)]
+pub struct Leases {
+    /// Keyed by client.
+    leases: RefCell<BTreeMap<u64, Lease>>,
+    change_count: Cell<u64>,
+}
+
+impl Leases {
+    /// Replaces the lease of `client`. Returns false if the node has too many leased subtrees.
+    pub fn renew_lease(&self, client: u64, subtrees: Vec<Subtree>, now: Duration) -> bool {
+        let mut leases = self.leases.borrow_mut();
+        let others = leases.iter().filter(|(other, _)| **other != client);
+        if others.map(|(_, lease)| lease.subtrees.len()).sum::<usize>() + subtrees.len() > MAX_LEASED_SUBTREE_COUNT {
+            return false;
+        }
+        if leases.remove(&client).is_some_and(|previous| previous.subtrees != subtrees) {
+            self.change_count.update(|count| count + 1);
+        }
+        if !subtrees.is_empty() {
+            leases.insert(client, Lease { subtrees, expiry: now + LEASE_TIMEOUT });
+        }
+        true
+    }
+
+    /// Ends the leases that have expired, and returns how often a lease has changed or ended.
+    pub fn expire_leases(&self, now: Duration) -> u64 {
+        let expired_count = self.leases.borrow_mut().extract_if(.., |_, lease| lease.expiry <= now).count();
+        self.change_count.update(|count| count + expired_count as u64);
+        self.change_count.get()
+    }
+
+    pub fn list_subtrees(&self) -> Vec<Subtree> {
+        self.leases.borrow().values().flat_map(|lease| &lease.subtrees).copied().collect()
+    }
+}
+
+impl Store {
+    /// Frees the chunks of `batch` that are neither marked nor used in its epoch. Returns whether any was kept only for
+    /// the latter reason.
+    pub async fn sweep_chunks(&self, batch: &SweepBatch) -> bool {
+        let mut cursor = Cursor::for_complete_subtrees(&batch.fingerprints);
+        while let Some(subtrees) = self.index.scan_complete_subtrees(&mut cursor) {
+            for (subtree, epoch) in subtrees.iter().filter(|(_, epoch)| *epoch < batch.epoch) {
+                // An older mark can have missed a sweep. A mark of a data chunk saves less than its rewriting costs.
+                if epoch + 1 == batch.epoch && subtree.height > 0 && batch.is_referenced(&subtree.chunk) {
+                    self.index.mark_complete(subtree, batch.epoch);
+                } else {
+                    self.index.unmark_complete(subtree);
+                }
+            }
+            self.runtime.yield_now().await;
+        }
+        let (mut cursor, mut has_deferred) = (Cursor::for_records(&batch.fingerprints), false);
+        while let Some(records) = self.index.scan_records(&mut cursor) {
+            for (chunk, row) in records {
+                if batch.is_referenced(&chunk) || batch.is_leased(&chunk) {
+                    continue;
+                }
+                if row.epoch < batch.epoch {
+                    self.free_chunk(&chunk);
+                } else {
+                    has_deferred = true;
+                }
+            }
+            self.runtime.yield_now().await;
+        }
+        has_deferred
+    }
+}

@@ -1,0 +1,116 @@
+//! The scrub, the refilling of a wiped node, and changes of the site's nodes.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_chunks::{ChunkClient, ChunkOptions};
+use pandofs_runtime::disk::Disk;
+use pandofs_sim::{Process, Simulation};
+use pandofs_transport::{ChunkNodes, Membership, NodeId, SiteMap};
+
+use crate::cluster::{Cluster, HOME, MIB, SITES, create_tiny_options, get_home_node};
+
+const BALANCE_TIME: Duration = Duration::from_secs(30);
+const SCRUB_TIME: Duration = Duration::from_secs(330);
+
+async fn list_stored_bytes(cluster: &Cluster) -> Vec<u64> {
+    let mut byte_counts = Vec::new();
+    for node in cluster.layout.list_nodes(HOME) {
+        let status = cluster.get_status(node).await;
+        assert!(status.is_balanced, "{node:?} is not balanced");
+        byte_counts.push(status.stored_bytes);
+    }
+    byte_counts
+}
+
+fn corrupt_first_segment(cluster: &Cluster, node: NodeId) {
+    let disk = cluster.get_disk(node);
+    disk.corrupt_byte(&disk.list_files().unwrap()[0], 500_000).unwrap();
+}
+
+#[test]
+fn a_wiped_node_regains_all_its_chunks_without_reads() {
+    for seed in 0..10 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 1, 5).await;
+            let (manifest, content) = cluster.write_file(30_000, create_tiny_options()).await;
+            simulation.sleep(BALANCE_TIME).await;
+            let expected = list_stored_bytes(&cluster).await;
+            for index in 0..5 {
+                cluster.wipe_and_start_node(get_home_node(index)).await;
+                // A peer that was wiped earlier in the loop would lose its index.
+                if index == 0 {
+                    simulation.sleep(Duration::from_millis(simulation.generate_random_below(1500))).await;
+                    cluster.start_node(get_home_node(1)).await.unwrap();
+                }
+                simulation.sleep(BALANCE_TIME).await;
+                assert_eq!(list_stored_bytes(&cluster).await, expected);
+            }
+            cluster.assert_content(HOME, &manifest, &content).await;
+        });
+    }
+}
+
+#[test]
+fn the_scrub_repairs_from_another_replica_or_site() {
+    for corrupt_count in [1, 3] {
+        Simulation::run(1, async |simulation| {
+            let cluster = Cluster::start(simulation, 2, 3).await;
+            let (manifest, content) = cluster.write_file(MIB, ChunkOptions::default()).await;
+            let remote_client = cluster.start_client(SITES[1], ChunkOptions::default());
+            remote_client.ensure_content_local(&manifest, HOME).await.unwrap();
+            simulation.sleep(BALANCE_TIME).await;
+            (0..corrupt_count).for_each(|index| corrupt_first_segment(&cluster, get_home_node(index)));
+            simulation.sleep(SCRUB_TIME).await;
+
+            let counters = cluster.get_status(get_home_node(0)).await.counters;
+            assert!(counters.scrub_pass_count == 1 && counters.repaired_chunk_count >= 1, "{counters:?}");
+            simulation.partition_sites(&[&[HOME], &[SITES[1]]]);
+            for index in [1, 2] {
+                cluster.get_process(get_home_node(index)).kill();
+            }
+            cluster.assert_content(HOME, &manifest, &content).await;
+        });
+    }
+}
+
+#[test]
+fn chunks_follow_the_chunk_nodes_and_stay_readable() {
+    for seed in 0..10 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 1, 6).await;
+            let publish_nodes = |process: &Process, epoch, current: &[u16]| {
+                let chunk_nodes = ChunkNodes { epoch, current: current.to_vec(), previous: Vec::new() };
+                let map = SiteMap { version: epoch, chunk_nodes, ..SiteMap::create_initial(&cluster.layout, HOME) };
+                let membership = Membership::new(process.get_runtime(), process.get_network(), cluster.layout.clone());
+                membership.publish_map(HOME, Rc::new(map));
+            };
+            let (manifest, content) = cluster.write_file(20_000, create_tiny_options()).await;
+            simulation.sleep(BALANCE_TIME).await;
+            let total_bytes: u64 = list_stored_bytes(&cluster).await.iter().sum();
+            for (epoch, current) in [(1, &[0, 1, 2][..]), (2, &[3, 4, 5]), (3, &[0, 2, 4, 5])] {
+                // While one target is down, no chunk that it should hold may leave its old nodes.
+                let down = get_home_node(current[0]);
+                simulation.isolate_node(down);
+                for node in cluster.layout.list_nodes(HOME) {
+                    publish_nodes(&cluster.get_process(node), epoch, current);
+                }
+                for _ in 0..3 {
+                    let process = simulation.start_client(HOME, false);
+                    publish_nodes(&process, epoch, current);
+                    let (runtime, network, layout) = (process.get_runtime(), process.get_network(), &cluster.layout);
+                    let client = ChunkClient::new(runtime, network, layout.clone(), HOME, ChunkOptions::default());
+                    assert!(client.read_range(&manifest, 0, usize::MAX).await.unwrap() == content);
+                    simulation.sleep(Duration::from_millis(simulation.generate_random_below(2000))).await;
+                }
+                simulation.heal_network();
+                simulation.sleep(2 * BALANCE_TIME).await;
+                let stored_bytes = list_stored_bytes(&cluster).await;
+                assert_eq!(stored_bytes.iter().sum::<u64>(), total_bytes);
+                for index in (0..6).filter(|index| !current.contains(index)) {
+                    assert_eq!(cluster.get_stored_bytes(get_home_node(index)), 0);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,288 @@
+//! Rounds of the collector against a model of the site's references.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select};
+use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, Collector, FileEditor, Manifest, References};
+use pandofs_sim::Simulation;
+use pandofs_transport::NodeId;
+
+use crate::cluster::{Cluster, HOME, MIB, SITES, create_tiny_options, get_home_node};
+
+const COMPACTION_TIME: Duration = Duration::from_secs(15);
+/// Small, so that a round needs several scans.
+const MARK_CAPACITY: usize = 100;
+
+struct Snapshot {
+    manifests: Vec<Manifest>,
+    is_scanned: bool,
+}
+
+impl References for Snapshot {
+    type Error = ChunkError;
+
+    fn restart_scan(&mut self) {
+        self.is_scanned = false;
+    }
+
+    async fn scan_manifests(&mut self) -> Result<Option<Vec<Manifest>>, ChunkError> {
+        Ok((!std::mem::replace(&mut self.is_scanned, true)).then(|| self.manifests.clone()))
+    }
+}
+
+/// The home site's files, and the rule by which its metadata accepts a commit.
+#[derive(Default)]
+struct Files {
+    epoch: Cell<u64>,
+    versions: RefCell<BTreeMap<u64, (Manifest, Vec<u8>)>>,
+}
+
+impl Files {
+    async fn commit_file(&self, number: u64, editor: &FileEditor, content: Vec<u8>) -> Result<(), ChunkError> {
+        loop {
+            let (manifest, epochs) = (editor.flush().await?, editor.get_flushed_epochs());
+            let is_base_current = self.versions.borrow().get(&number).is_some_and(|file| file.0 == editor.get_base());
+            if (if is_base_current { epochs.added } else { epochs.all }) >= self.epoch.get() {
+                editor.mark_committed(manifest.clone());
+                self.versions.borrow_mut().insert(number, (manifest, content));
+                return Ok(());
+            }
+            editor.require_epoch(self.epoch.get());
+        }
+    }
+
+    /// Runs `after_snapshot` between the snapshot and the sweep.
+    async fn run_round_with(
+        &self,
+        cluster: &Cluster,
+        after_snapshot: impl Future<Output = ()>,
+    ) -> Result<bool, ChunkError> {
+        let process = cluster.simulation.start_node(NodeId { site: HOME, index: 99 });
+        let (runtime, network, layout) = (process.get_runtime(), process.get_network(), cluster.layout.clone());
+        let collector =
+            Collector::new(ChunkClient::new(runtime, network, layout, HOME, Default::default()), MARK_CAPACITY);
+        let (mut poll, epoch) = (collector.poll_nodes().await, self.epoch.get() + 1);
+        collector.announce_epoch(&mut poll, epoch).await;
+        self.epoch.set(epoch);
+        let manifests = self.versions.borrow().values().map(|(manifest, _)| manifest.clone()).collect();
+        after_snapshot.await;
+        collector.mark_and_sweep(&poll, epoch, &mut Snapshot { manifests, is_scanned: false }).await
+    }
+
+    async fn run_round(&self, cluster: &Cluster) -> Result<bool, ChunkError> {
+        self.run_round_with(cluster, async {}).await
+    }
+
+    async fn assert_contents(&self, cluster: &Cluster) {
+        for (manifest, content) in self.versions.clone().into_inner().into_values() {
+            cluster.assert_content(HOME, &manifest, &content).await;
+        }
+    }
+}
+
+async fn start_editor(cluster: &Cluster, content: &[u8]) -> FileEditor {
+    let editor = FileEditor::new(cluster.start_client(HOME, create_tiny_options()), Manifest::default());
+    editor.append(content).await.unwrap();
+    editor
+}
+
+fn sum_disk_bytes(cluster: &Cluster) -> usize {
+    cluster.layout.list_nodes(HOME).map(|node| cluster.get_stored_bytes(node)).sum()
+}
+
+#[test]
+fn a_full_disk_accepts_writes_again_after_a_collection() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 1, 3).await, Files::default());
+        cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_disk(node).set_capacity(64 << 20));
+        let client = cluster.start_client(HOME, ChunkOptions::default());
+        for number in 0.. {
+            let content = cluster.generate_bytes(MIB / 4);
+            match client.write_content(&content).await {
+                Ok(manifest) if number % 2 == 0 => {
+                    drop(files.versions.borrow_mut().insert(number, (manifest, content)))
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    assert_eq!((error, number / 10), (ChunkError::NoSpace, 23));
+                    break;
+                }
+            }
+        }
+        assert!(cluster.get_status(get_home_node(0)).await.is_full);
+        assert_eq!(files.run_round(&cluster).await, Ok(false));
+        simulation.sleep(COMPACTION_TIME).await;
+        assert!(sum_disk_bytes(&cluster) < 3 * 31 * MIB);
+        cluster.write_file(25 * MIB, ChunkOptions::default()).await;
+        files.assert_contents(&cluster).await;
+    });
+}
+
+#[test]
+fn leases_protect_open_files_until_they_are_closed() {
+    Simulation::run(2, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 1, 4).await, Files::default());
+        let (manifest, deleted) = cluster.write_file(3000, create_tiny_options()).await;
+        let reader = FileEditor::new(cluster.start_client(HOME, create_tiny_options()), manifest);
+        let written = cluster.generate_bytes(3000);
+        let writer = start_editor(&cluster, &written).await;
+        for _ in 0..3 {
+            simulation.sleep(Duration::from_secs(100)).await;
+            files.run_round(&cluster).await.unwrap();
+        }
+        assert!(reader.read_range(0, 3000).await.unwrap() == deleted);
+        files.commit_file(0, &writer, written).await.unwrap();
+        files.assert_contents(&cluster).await;
+
+        drop((reader, writer, files.versions.take()));
+        simulation.sleep(COMPACTION_TIME).await;
+        files.run_round(&cluster).await.unwrap();
+        simulation.sleep(COMPACTION_TIME).await;
+        assert_eq!(sum_disk_bytes(&cluster), 0);
+    });
+}
+
+#[test]
+fn a_writer_whose_lease_has_lapsed_cannot_commit() {
+    Simulation::run(3, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 1, 3).await, Files::default());
+        let process = simulation.start_client(HOME, false);
+        let (runtime, network, layout) = (process.get_runtime(), process.get_network(), cluster.layout.clone());
+        let client = ChunkClient::new(runtime, network, layout, HOME, create_tiny_options());
+        let [appender, creator] = [0; 2].map(|_| FileEditor::new(client.clone(), Manifest::default()));
+        for editor in [&appender, &creator] {
+            editor.append(&cluster.generate_bytes(1000)).await.unwrap();
+        }
+        files.commit_file(0, &appender, Vec::new()).await.unwrap();
+        simulation.sleep(COMPACTION_TIME).await;
+        process.pause();
+        files.versions.take();
+        simulation.sleep(Duration::from_secs(150)).await;
+        files.run_round(&cluster).await.unwrap();
+        process.resume();
+
+        appender.append(b"tail").await.unwrap();
+        for editor in [&appender, &creator] {
+            assert_eq!(files.commit_file(0, editor, Vec::new()).await, Err(ChunkError::Unavailable));
+            assert_eq!(editor.read_range(0, 100).await, Err(ChunkError::Unavailable));
+        }
+    });
+}
+
+#[test]
+fn a_duplicate_of_garbage_survives_the_round_even_if_its_nodes_restart() {
+    for should_restart in [false, true] {
+        Simulation::run(4, async |simulation| {
+            let (cluster, files) = (Cluster::start(simulation, 1, 3).await, Files::default());
+            let (_, content) = cluster.write_file(3000, create_tiny_options()).await;
+            simulation.sleep(COMPACTION_TIME).await;
+            let write_duplicate = async {
+                simulation.sleep(COMPACTION_TIME).await;
+                files.commit_file(0, &start_editor(&cluster, &content).await, content.clone()).await.unwrap();
+                for node in cluster.layout.list_nodes(HOME).filter(|_| should_restart) {
+                    cluster.start_node(node).await.unwrap();
+                }
+            };
+            assert_eq!(files.run_round_with(&cluster, write_duplicate).await, Ok(true));
+            files.assert_contents(&cluster).await;
+        });
+    }
+}
+
+#[test]
+fn a_swept_subtree_is_shipped_again() {
+    Simulation::run(5, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 2, 3).await, Files::default());
+        let content = cluster.generate_bytes(3000);
+        let manifest = cluster.start_client(SITES[1], create_tiny_options()).write_content(&content).await.unwrap();
+        let client = cluster.start_client(HOME, ChunkOptions::default());
+        client.ensure_content_local(&manifest, SITES[1]).await.unwrap();
+        simulation.sleep(COMPACTION_TIME).await;
+        // This node misses the sweep, and keeps its marks of complete subtrees.
+        simulation.isolate_node(get_home_node(0));
+        files.run_round(&cluster).await.unwrap();
+        simulation.heal_network();
+        client.raise_epoch(files.epoch.get());
+        client.ensure_content_local(&manifest, SITES[1]).await.unwrap();
+
+        simulation.partition_sites(&[&[HOME], &[SITES[1]]]);
+        cluster.get_process(get_home_node(0)).kill();
+        cluster.assert_content(HOME, &manifest, &content).await;
+    });
+}
+
+#[test]
+fn an_unreadable_page_stops_the_round() {
+    Simulation::run(6, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 1, 6).await, Files::default());
+        let file = cluster.write_file(30_000, create_tiny_options()).await;
+        files.versions.borrow_mut().insert(0, file);
+        simulation.sleep(COMPACTION_TIME).await;
+        (0..3).for_each(|index| simulation.isolate_node(get_home_node(index)));
+        assert_eq!(files.run_round(&cluster).await, Err(ChunkError::Unavailable));
+        simulation.heal_network();
+        files.assert_contents(&cluster).await;
+    });
+}
+
+#[test]
+fn committed_files_survive_rounds_that_race_with_writers_and_crashes() {
+    for seed in 0..20 {
+        Simulation::run(seed, async |simulation| {
+            let (cluster, files) = (Cluster::start(simulation, 1, 4).await, Files::default());
+            let sleep_below =
+                |millis| simulation.sleep(Duration::from_millis(simulation.generate_random_below(millis)));
+            // Few distinct blocks, so that most writes are duplicates of garbage.
+            let blocks: Vec<_> = (0..30).map(|_| cluster.generate_bytes(128)).collect();
+            let run_writer = async |number| {
+                let client = cluster.start_client(HOME, create_tiny_options());
+                for _ in 0..12 {
+                    let previous = files.versions.borrow().get(&number).cloned();
+                    let (base, mut content) =
+                        previous.filter(|_| simulation.generate_random_below(2) == 0).unwrap_or_default();
+                    let editor = FileEditor::new(client.clone(), base);
+                    for _ in 0..=simulation.generate_random_below(3) {
+                        let block = &blocks[simulation.generate_random_below(30) as usize];
+                        editor.append(block).await.unwrap();
+                        content.extend(block);
+                        if simulation.generate_random_below(4) == 0 {
+                            files.versions.borrow_mut().remove(&number);
+                        }
+                        sleep_below(12_000).await;
+                        files.commit_file(number, &editor, content.clone()).await.unwrap();
+                    }
+                    drop(editor);
+                    sleep_below(12_000).await;
+                    let (manifest, content) = files.versions.borrow()[&number].clone();
+                    cluster.assert_content(HOME, &manifest, &content).await;
+                }
+            };
+            let run_rounds = async {
+                loop {
+                    let _ = files.run_round_with(&cluster, sleep_below(3000)).await;
+                }
+            };
+            let crash_nodes = async {
+                loop {
+                    sleep_below(20_000).await;
+                    let node = get_home_node(simulation.generate_random_below(4) as u16);
+                    cluster.get_process(node).kill_with_power_loss(&[cluster.get_disk(node)]);
+                    cluster.start_node(node).await.unwrap();
+                }
+            };
+            select(join_all((0..4).map(run_writer)), select(Box::pin(run_rounds), Box::pin(crash_nodes))).await;
+
+            for node in cluster.layout.list_nodes(HOME) {
+                cluster.start_node(node).await.unwrap();
+            }
+            files.assert_contents(&cluster).await;
+            files.versions.take();
+            simulation.sleep(COMPACTION_TIME).await;
+            while files.run_round(&cluster).await.unwrap() {}
+            simulation.sleep(COMPACTION_TIME).await;
+            assert_eq!(sum_disk_bytes(&cluster), 0, "seed {seed}");
+        });
+    }
+}

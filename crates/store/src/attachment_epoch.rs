@@ -1,0 +1,122 @@
+//! What a collector of attachment data needs from the store.
+//!
+//! Each shard has an *attachment epoch*, which only rises. A transaction that adds a reference to data reads it under a
+//! shared lock, and refuses data that is not protected in that epoch. So a snapshot that is taken after all shards were
+//! raised holds every reference that was accepted under an earlier epoch.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use pandofs_engine::{KeyRange, Table};
+use pandofs_runtime::codec::encode;
+use pandofs_transport::{Service, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::leader::Leader;
+use crate::log::decode_items;
+use crate::rows::{ATTACHMENT_EPOCH_KEY, MERGE_STATE_KEY, MergeState, Series, decode_stored, load_or_default};
+use crate::{
+    Attachment, Interrupt, LockId, LockMode, RequestId, Row, SiteSnapshot, SnapshotError, Store, StoreError,
+    Transaction, Vector, Write,
+};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardEpoch {
+    pub epoch: u64,
+    /// The timestamp of the shard's last transaction.
+    pub last_change: u64,
+}
+
+fn load_epoch(table: &Table) -> u64 {
+    load_or_default(table, ATTACHMENT_EPOCH_KEY)
+}
+
+impl Transaction<'_> {
+    /// The epoch of `shard`, which cannot rise before this transaction ends.
+    pub fn lock_attachment_epoch(&mut self, shard: ShardId) -> Result<u64, Interrupt> {
+        self.read_attachment_epoch(shard, LockMode::Shared)
+    }
+
+    fn read_attachment_epoch(&mut self, shard: ShardId, mode: LockMode) -> Result<u64, Interrupt> {
+        Ok(self.get(shard, LockId::ATTACHMENT_EPOCH, mode, ATTACHMENT_EPOCH_KEY)?.map_or(0, |row| decode_stored(&row)))
+    }
+}
+
+impl Store {
+    /// The highest epoch that this node has applied. Data that is fetched for an item of its logs must be protected in
+    /// it: the snapshots of later epochs hold the item.
+    pub fn get_attachment_epoch(&self) -> u64 {
+        let shards = self.router.layout.list_shards();
+        shards.map(|shard| load_epoch(&self.get_replica(shard).borrow().table)).max().unwrap_or(0)
+    }
+
+    pub fn is_leading(&self, shard: ShardId) -> bool {
+        self.get_leader(shard).is_ok()
+    }
+
+    /// Raises all shards of this site to at least `epoch`, and returns their states. Epoch 0 only reads them.
+    pub async fn raise_attachment_epochs(&self, epoch: u64) -> Result<Vec<ShardEpoch>, StoreError> {
+        try_join_all(self.router.layout.list_shards().map(|shard| self.raise_attachment_epoch(shard, epoch))).await
+    }
+
+    pub async fn raise_attachment_epoch(&self, shard: ShardId, epoch: u64) -> Result<ShardEpoch, StoreError> {
+        let (router, service) = (&self.router, Service::AttachmentEpoch);
+        Ok(router.call_with_retries(self.site, shard, service, &epoch, ATTEMPT_TIMEOUT, CALL_TIMEOUT).await?)
+    }
+
+    pub(crate) async fn serve_attachment_epoch(
+        &self,
+        leader: Rc<Leader>,
+        epoch: u64,
+    ) -> Result<ShardEpoch, StoreError> {
+        let shard = leader.shard;
+        leader.confirm_leadership().await?;
+        if load_epoch(&leader.table) < epoch {
+            let id = self.generate_id();
+            let request = RequestId { client: id.process, slot: shard.0.into(), sequence: id.sequence, shard };
+            let raise_epoch = |transaction: &mut Transaction| {
+                let value = encode(&transaction.read_attachment_epoch(shard, LockMode::Exclusive)?.max(epoch));
+                transaction.write(shard, Write::Put { key: ATTACHMENT_EPOCH_KEY.into(), value });
+                Ok(())
+            };
+            self.run_transaction(shard, request, raise_epoch).await?;
+        }
+        Ok(ShardEpoch {
+            epoch: load_epoch(&leader.table),
+            last_change: self.get_replica(shard).borrow().marks.committed,
+        })
+    }
+}
+
+/// The operations of other sites that a snapshot holds in its logs, but not yet in its rows.
+pub struct UnmergedOperations {
+    merged: Vector,
+    ranges: Vec<KeyRange>,
+}
+
+impl UnmergedOperations {
+    pub async fn load(store: &Store, snapshot: &SiteSnapshot) -> Result<Self, SnapshotError> {
+        let rows = snapshot.scan_page(ShardId::TOPOLOGY, KeyRange::with_prefix(MERGE_STATE_KEY)).await?;
+        let merged = rows.first().map(|(_, value)| decode_stored::<MergeState>(value).merged).unwrap_or_default();
+        let get_range = |origin| Series::Log(origin).get_range(merged.get(origin).saturating_add(1), u64::MAX);
+        Ok(Self { ranges: store.list_peer_sites().map(get_range).collect(), merged })
+    }
+
+    /// The keys to scan on each shard.
+    pub fn get_ranges(&self) -> &[KeyRange] {
+        &self.ranges
+    }
+
+    /// Empty for a row outside [`Self::get_ranges`].
+    pub fn list_attachments(&self, (key, value): &Row) -> Vec<Attachment> {
+        if !self.ranges.iter().any(|range| range.contains(key)) {
+            return Vec::new();
+        }
+        let merged = self.merged.get(Series::decode_log_origin(key));
+        decode_items(value.clone()).filter(|item| item.timestamp > merged).filter_map(|item| item.attachment).collect()
+    }
+}

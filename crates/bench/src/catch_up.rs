@@ -1,18 +1,18 @@
 //! The `catch-up` workload: the time to merge a backlog after a partition, and the latency meanwhile.
 
 use std::rc::Rc;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join;
-use pandofs_cluster::ClusterDirectory;
+
 use pandofs_dev::{DevCluster, UsageError};
 
-use crate::driver::{CallSource, Measurements, PhaseStatistics, Worker, run_workers};
+use crate::driver::{CallSource, Group, Measurements, PhaseStatistics, Worker};
 use crate::metadata::{MetadataCalls, Mix, SharedState};
 use crate::outcome::Failure;
-use crate::{Load, Settings, TreeSize, WorkloadResults};
+use crate::{Load, TreeSize, WorkloadResults};
 
 const BASELINE_DURATION: Duration = Duration::from_secs(10);
 
@@ -25,20 +25,15 @@ impl Drop for HealGuard<'_> {
     }
 }
 
-pub fn run_workload(
-    cluster: &ClusterDirectory,
-    settings: &Settings,
-    backlog: u64,
-    rate: u64,
-    size: TreeSize,
-) -> Result<Measurements> {
-    let dev_cluster = DevCluster::open(cluster.get_path()).context("catch-up must be able to partition the cluster")?;
-    let sites: Vec<_> = cluster.get_layout().list_sites().collect();
-    let [connected_sites @ .., isolated_site] = &sites[..] else { unreachable!("a cluster has a site") };
+pub fn run_workload(group: &Arc<Group>, backlog: u64, rate: u64, size: TreeSize) -> Result<Measurements> {
+    let dev_cluster =
+        DevCluster::open(group.cluster.get_path()).context("catch-up must be able to partition the cluster")?;
+
+    let [connected_sites @ .., isolated_site] = &group.sites[..] else { unreachable!("a cluster has a site") };
     ensure!(!connected_sites.is_empty(), UsageError("catch-up needs a cluster of two sites or more".into()));
     let _guard = HealGuard(&dev_cluster);
-    let (shared, converge_time) = (SharedState::new(cluster, settings), OnceLock::new());
-    let (outputs, mut measurements) = run_workers(cluster, settings, async |worker| {
+    let (shared, converge_time) = (SharedState::new(group), OnceLock::new());
+    let (outputs, mut measurements) = group.run_workers(async |worker| {
         let calls = MetadataCalls::set_up(&worker, &shared, Mix::CATCH_UP, size).await?;
         worker.announce_step("Measuring the baseline", Some(BASELINE_DURATION.as_secs())).await;
         let baseline = worker.run_open_loop(&calls, Load { rate, duration: BASELINE_DURATION }, || false).await?;
@@ -65,7 +60,7 @@ pub fn run_workload(
         };
         let merge = async {
             calls.set_visibility_measured(true);
-            let load = Load { rate, duration: settings.sync_timeout };
+            let load = Load { rate, duration: group.settings.sync_timeout };
             join(converge, worker.run_open_loop(&calls, load, || converge_time.get().is_some())).await.1
         };
         let phase = worker.measure_cpu_time(merge).await?;

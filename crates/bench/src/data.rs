@@ -4,20 +4,21 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::join_all;
 use pandofs_client::{Inode, OpenOptions};
-use pandofs_cluster::ClusterDirectory;
+
 use pandofs_dev::DevCluster;
 use pandofs_transport::SiteId;
 
+use crate::WorkloadResults;
+use crate::access::Location;
 use crate::content::{check_content, generate_content};
-use crate::driver::{Exchange, Mailboxes, Measurements, PhaseStatistics, Recipient, Worker, run_workers};
-use crate::outcome::{FILE_MODE, Failure, Success};
-use crate::{Settings, WorkloadResults};
+use crate::driver::{Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Recipient, Worker};
+use crate::outcome::{Failure, Success};
 
 const CALL_SIZE: usize = 64 << 10;
 /// Files of up to 1 GiB.
@@ -27,9 +28,10 @@ const STREAMS_PER_WORKER: u64 = 2;
 const FREE_SPACE_DIVISOR: u64 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct File {
     inode: Inode,
+    location: Location,
     content_seed: u64,
     call_count: u64,
 }
@@ -82,16 +84,17 @@ impl<'a> Phase<'a> {
     }
 
     async fn write_file(&self, directory: Inode, remaining_call_count: &mut u64) -> Result<File, Failure> {
-        let (client, id) = (self.worker.select_client(), self.worker.allocate_name_id());
-        let (name, options) = (format!("f{id:x}.bin"), OpenOptions { exclusive: true, ..OpenOptions::WRITE });
-        let handle = client.create_and_open(directory, name.as_bytes(), FILE_MODE, options).await?;
+        let (access, id) = (self.worker.select_access(), self.worker.allocate_name_id());
+        let location = Location { directory, name: format!("f{id:x}.bin") };
+        let inode = access.create_file(location.clone(), Vec::new()).await?.inode;
+        let handle = access.open_file(inode, location.clone(), OpenOptions::WRITE).await?;
         let content_seed = self.worker.group.settings.seed.wrapping_add(id.wrapping_mul(MAX_CALLS_PER_FILE));
-        let mut file = File { inode: handle.get_known_attributes().inode, content_seed, call_count: 0 };
+        let mut file = File { inode, location, content_seed, call_count: 0 };
         let mut statistics = PhaseStatistics::default();
         while *remaining_call_count > 0 && file.call_count < MAX_CALLS_PER_FILE && self.is_running() {
             let (block, start) = (file.generate_block(file.call_count), Instant::now());
             *remaining_call_count -= 1;
-            handle.write_at(file.call_count * CALL_SIZE as u64, &block).await?;
+            handle.write_at(file.call_count * CALL_SIZE as u64, block).await?;
             statistics.record_call(&Ok(Success::Mutation), start.elapsed(), true);
             file.call_count += 1;
             // A buffered write does not suspend, and so would keep the other stream and the network waiting.
@@ -112,7 +115,8 @@ impl<'a> Phase<'a> {
     }
 
     async fn read_file(&self, file: &File) -> Result<(), Failure> {
-        let handle = self.worker.select_client().open_file(file.inode, OpenOptions::READ).await?;
+        let handle =
+            self.worker.select_access().open_file(file.inode, file.location.clone(), OpenOptions::READ).await?;
         for index in (0..file.call_count).take_while(|_| self.is_running()) {
             let start = Instant::now();
             let block = handle.read_at(index * CALL_SIZE as u64, CALL_SIZE).await?;
@@ -120,7 +124,8 @@ impl<'a> Phase<'a> {
             check_content(&block, &file.generate_block(index))?;
             self.statistics.borrow_mut().record_call(&Ok(Success::Read), latency, true);
         }
-        check_content(&handle.read_at(file.call_count * CALL_SIZE as u64, 1).await?, &[])
+        check_content(&handle.read_at(file.call_count * CALL_SIZE as u64, 1).await?, &[])?;
+        Ok(handle.close().await?)
     }
 }
 
@@ -138,23 +143,18 @@ async fn compute_default_byte_limit(worker: &Worker) -> Result<u64> {
     Ok(usage.available_bytes / FREE_SPACE_DIVISOR / sharing_factor / layout.sites.len() as u64)
 }
 
-pub fn run_workload(
-    cluster: &ClusterDirectory,
-    settings: &Settings,
-    duration: Duration,
-    bytes_per_site: Option<u64>,
-) -> Result<Measurements> {
-    let (site_count, threads_per_site) = (cluster.get_layout().sites.len(), settings.get_threads_per_site());
-    let (setup, deliveries) = (OnceLock::new(), Exchange::create_deliveries(site_count, threads_per_site));
-    let written_files = Mailboxes::new(site_count * threads_per_site);
-    let (outputs, mut measurements) = run_workers(cluster, settings, async |worker| {
+pub fn run_workload(group: &Arc<Group>, duration: Duration, bytes_per_site: Option<u64>) -> Result<Measurements> {
+    let threads_per_site = group.threads_per_site;
+    let (setup, deliveries) = (OnceLock::new(), Exchange::create_deliveries(group));
+    let written_files = Mailboxes::new(group.worker_count);
+    let (outputs, mut measurements) = group.run_workers(async |worker| {
         let set_up = async || {
             let byte_limit = match bytes_per_site {
                 Some(byte_limit) => byte_limit,
                 None => compute_default_byte_limit(&worker).await?,
             };
             let directory = worker.create_run_directory().await?;
-            let probe_directory = worker.set_up_directory(directory, "probes").await?;
+            let probe_directory = worker.set_up_directory(Location { directory, name: "probes".into() }).await?;
             setup.get_or_init(|| (directory, probe_directory, byte_limit));
             worker.sync_cluster().await
         };

@@ -5,17 +5,18 @@ use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use pandofs_client::{AccessMask, AttributeChanges, Client, Inode, OpenOptions};
-use pandofs_cluster::ClusterDirectory;
+use pandofs_client::{Inode, OpenOptions};
+
 use pandofs_transport::SiteId;
 use rand::RngExt;
 
+use crate::access::{Access, Location};
 use crate::content::{check_content, generate_content};
 use crate::distribution::{Pool, draw_from_mix};
-use crate::driver::{CallSource, Exchange, Mailboxes, Measurements, PhaseStatistics, Recipient, Worker, run_workers};
-use crate::outcome::{DIRECTORY_MODE, ExpectedAttributes, FILE_MODE, Failure, Outcome, Success};
+use crate::driver::{CallSource, Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Recipient, Worker};
+use crate::outcome::{ExpectedAttributes, FILE_MODE, Failure, Outcome, Success};
 use crate::tree::Tree;
-use crate::{Load, Settings, WorkloadResults};
+use crate::{Load, WorkloadResults};
 
 const BLOCK_SIZE: usize = 4 << 10;
 const BLOCK_COUNT: usize = 4;
@@ -63,8 +64,8 @@ struct File {
 }
 
 impl File {
-    fn format_name(&self) -> String {
-        format!("f{:x}.v", self.name_id)
+    fn get_location(&self) -> Location {
+        Location { directory: self.directory, name: format!("f{:x}.v", self.name_id) }
     }
 
     fn generate_content(&self) -> Vec<u8> {
@@ -110,30 +111,29 @@ impl EdaCalls {
         }
     }
 
-    async fn create_file(&self, client: &Client) -> Outcome {
+    async fn create_file(&self, access: Access<'_>) -> Outcome {
         let file = self.draw_new_file();
-        let (name, content) = (file.format_name(), file.generate_content());
-        let attributes = client.create_file(file.directory, name.as_bytes(), file.mode, &content).await?;
-        ExpectedAttributes::for_new_file(content.len()).check(&attributes)?;
+        let attributes = access.create_file(file.get_location(), file.generate_content()).await?;
+        ExpectedAttributes { inode: None, ..file.get_expected_attributes() }.check(&attributes)?;
         self.release_changed_file(File { inode: attributes.inode, ..file });
         Ok(Success::Mutation)
     }
 
-    async fn make_directory(&self, client: &Client) -> Outcome {
+    async fn make_directory(&self, access: Access<'_>) -> Outcome {
         let parent = self.tree.draw_zipf_directory(&mut self.worker.borrow_random());
         let name = format!("d{:x}", self.worker.allocate_name_id());
         ExpectedAttributes::NEW_DIRECTORY
-            .check(&client.create_directory(parent, name.as_bytes(), DIRECTORY_MODE).await?)?;
+            .check(&access.create_directory(Location { directory: parent, name }).await?)?;
         Ok(Success::Mutation)
     }
 
     /// Calls that read or write bytes use the files that are not empty.
-    async fn use_file(&self, client: &Client, call: Call) -> Outcome {
+    async fn use_file(&self, access: Access<'_>, call: Call) -> Outcome {
         let needs_content = matches!(call, Call::WriteBlock | Call::WriteFile | Call::ReadBlock | Call::ReadFile);
         let is_match = |file: &File| file.block_seeds.is_some() || !needs_content;
         let file = self.files.borrow_mut().take_matching_object(&mut self.worker.borrow_random(), is_match);
         let mut file = file.ok_or(Failure::Skipped)?;
-        let outcome = self.send_file_call(client, call, &mut file).await;
+        let outcome = self.send_file_call(access, call, &mut file).await;
         match outcome {
             Ok(Success::Read) | Err(Failure::Refused) => self.keep_file(file),
             Ok(Success::Mutation) if call != Call::Unlink => self.release_changed_file(file),
@@ -143,42 +143,38 @@ impl EdaCalls {
     }
 
     /// Updates `file` if the call changes it. Reads and writes include their open and close.
-    async fn send_file_call(&self, client: &Client, call: Call, file: &mut File) -> Outcome {
+    async fn send_file_call(&self, access: Access<'_>, call: Call, file: &mut File) -> Outcome {
         let (block_index, mut seeds) =
             (self.worker.borrow_random().random_range(0..BLOCK_COUNT), file.block_seeds.unwrap_or_default());
-        let (block_offset, name) = ((block_index * BLOCK_SIZE) as u64, file.format_name());
+        let (block_offset, location) = ((block_index * BLOCK_SIZE) as u64, file.get_location());
         match call {
-            Call::Stat => {
-                file.get_expected_attributes().check(&client.lookup(file.directory, name.as_bytes()).await?)?
-            }
-            Call::Access => client.check_access(file.inode, AccessMask::READ).await?,
+            Call::Stat => file.get_expected_attributes().check(&access.lookup(location).await?)?,
+            Call::Access => access.check_read_access(file.inode, location).await?,
             Call::ReadBlock => {
-                let handle = client.open_file(file.inode, OpenOptions::READ).await?;
-                check_content(&handle.read_at(block_offset, BLOCK_SIZE).await?, &generate_block(seeds[block_index]))?;
+                let block = access.read_file(file.inode, location, block_offset, BLOCK_SIZE).await?;
+                check_content(&block, &generate_block(seeds[block_index]))?;
             }
             Call::ReadFile => {
-                let handle = client.open_file(file.inode, OpenOptions::READ).await?;
-                check_content(&handle.read_at(0, FILE_SIZE + 1).await?, &file.generate_content())?;
+                let content = access.read_file(file.inode, location, 0, FILE_SIZE + 1).await?;
+                check_content(&content, &file.generate_content())?;
             }
             Call::WriteBlock => {
                 seeds[block_index] = self.worker.borrow_random().random();
-                write_file(client, file.inode, OpenOptions::WRITE, block_offset, &generate_block(seeds[block_index]))
-                    .await?;
+                write_file(access, *file, OpenOptions::WRITE, block_offset, generate_block(seeds[block_index])).await?;
                 file.block_seeds = Some(seeds);
             }
             Call::WriteFile => {
                 let changed = File { block_seeds: Some(self.worker.borrow_random().random()), ..*file };
                 let options = OpenOptions { truncate: true, ..OpenOptions::WRITE };
-                write_file(client, file.inode, options, 0, &changed.generate_content()).await?;
+                write_file(access, *file, options, 0, changed.generate_content()).await?;
                 *file = changed;
             }
             Call::SetMode => {
                 let changed = File { mode: 0o600 | self.worker.borrow_random().random_range(0..0o100), ..*file };
-                let changes = AttributeChanges { mode: Some(changed.mode), ..AttributeChanges::default() };
-                changed.get_expected_attributes().check(&client.set_attributes(file.inode, changes).await?)?;
+                changed.get_expected_attributes().check(&access.set_mode(file.inode, location, changed.mode).await?)?;
                 *file = changed;
             }
-            Call::Unlink => client.remove_file(file.directory, name.as_bytes()).await?,
+            Call::Unlink => access.remove_file(location).await?,
             Call::Create | Call::MakeDirectory => unreachable!("{call:?} uses no existing file"),
         }
         let is_read = matches!(call, Call::Stat | Call::Access | Call::ReadBlock | Call::ReadFile);
@@ -188,13 +184,13 @@ impl EdaCalls {
 
 /// After a failed write the handle is dropped with its edits, which it may still commit.
 async fn write_file(
-    client: &Client,
-    inode: Inode,
+    access: Access<'_>,
+    file: File,
     options: OpenOptions,
     offset: u64,
-    data: &[u8],
+    data: Vec<u8>,
 ) -> Result<(), Failure> {
-    let handle = client.open_file(inode, options).await?;
+    let handle = access.open_file(file.inode, file.get_location(), options).await?;
     let write = async {
         handle.write_at(offset, data).await?;
         handle.close().await
@@ -207,11 +203,11 @@ async fn write_file(
 
 impl CallSource for EdaCalls {
     async fn make_call(&self) -> Outcome {
-        let (call, client) = (draw_from_mix(&MIX, &mut self.worker.borrow_random()), self.worker.select_client());
+        let (call, access) = (draw_from_mix(&MIX, &mut self.worker.borrow_random()), self.worker.select_access());
         let outcome = match call {
-            Call::Create => self.create_file(client).await,
-            Call::MakeDirectory => self.make_directory(client).await,
-            _ => self.use_file(client, call).await,
+            Call::Create => self.create_file(access).await,
+            Call::MakeDirectory => self.make_directory(access).await,
+            _ => self.use_file(access, call).await,
         };
         outcome.map_err(|failure| failure.add_context(|| format!("{call:?}")))
     }
@@ -223,25 +219,17 @@ impl Recipient<File> for EdaCalls {
     }
 }
 
-pub fn run_workload(
-    cluster: &ClusterDirectory,
-    settings: &Settings,
-    load: Load,
-    directory_count: usize,
-    file_count: usize,
-) -> Result<Measurements> {
-    let (site_count, threads_per_site) = (cluster.get_layout().sites.len(), settings.get_threads_per_site());
-    let (tree, deliveries) = (OnceLock::new(), Exchange::create_deliveries(site_count, threads_per_site));
-    let worker_count = site_count * threads_per_site;
+pub fn run_workload(group: &Arc<Group>, load: Load, directory_count: usize, file_count: usize) -> Result<Measurements> {
+    let (tree, deliveries, worker_count) = (OnceLock::new(), Exchange::create_deliveries(group), group.worker_count);
     let initial_files = Mailboxes::new(worker_count);
-    let (phases, mut measurements) = run_workers(cluster, settings, async |worker| {
+    let (phases, mut measurements) = group.run_workers(async |worker| {
         let tree = Tree::set_up(&worker, &tree, directory_count).await?;
         let exchange = Exchange::new(&worker, &deliveries, tree.probe_directory, FILE_SIZE);
         let calls = Rc::new(EdaCalls { worker: worker.clone(), tree, exchange, files: RefCell::default() });
         worker.announce_step("Creating files", Some(file_count as u64)).await;
         let create_file = async |index| {
             let file = calls.draw_new_file();
-            let inode = worker.set_up_file(file.directory, &file.format_name(), &file.generate_content()).await?;
+            let inode = worker.set_up_file(file.get_location(), &file.generate_content()).await?;
             initial_files.lock_queue((index as usize + worker.index) % worker_count).push_back(File { inode, ..file });
             Ok(())
         };
@@ -252,7 +240,7 @@ pub fn run_workload(
 
         let (phase, is_synced) = worker.measure_load(&calls, &calls.exchange, load).await?;
         let audit_file = async |_| {
-            if let Err(failure) = calls.use_file(worker.select_client(), Call::ReadFile).await {
+            if let Err(failure) = calls.use_file(worker.select_access(), Call::ReadFile).await {
                 worker.report_failure(&failure.add_context(|| "audit".into()));
             }
             Ok(())
@@ -263,7 +251,7 @@ pub fn run_workload(
     let phases: Vec<_> = phases.iter().collect();
     measurements.set_phase(&phases);
     measurements.results = WorkloadResults::Eda {
-        ops_per_second_per_site: PhaseStatistics::compute_slowest_rate(&phases, threads_per_site),
+        ops_per_second_per_site: PhaseStatistics::compute_slowest_rate(&phases, group.threads_per_site),
         read_p99_ms: measurements.phase.read_latencies.get_quantile_ms(0.99),
     };
     Ok(measurements)

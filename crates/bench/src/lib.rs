@@ -7,6 +7,7 @@
 //! known exactly. Workers pass objects to other sites in causal order, and stage races between two sites on purpose.
 //! Only the calls of such a race may fail.
 
+mod access;
 mod catch_up;
 mod content;
 mod cpu;
@@ -25,22 +26,24 @@ use anyhow::Result;
 use pandofs_cluster::ClusterDirectory;
 use pandofs_host::{Identity, run_with_router};
 
+use crate::driver::Group;
 pub use crate::report::{CallCounts, Report, WorkloadResults};
 pub use crate::settings::{Load, Settings, TreeSize, Workload};
 
 /// Fails if the workload cannot be set up. Wrong answers and a failed final check are part of the report.
 pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<Report> {
+    let group = Group::new(cluster, settings)?;
     let measurements = match settings.workload {
-        Workload::Metadata { load, size } => metadata::run_workload(cluster, settings, load, size),
+        Workload::Metadata { load, size } => metadata::run_workload(&group, load, size),
         Workload::Eda { load, directory_count, file_count } => {
-            eda::run_workload(cluster, settings, load, directory_count, file_count)
+            eda::run_workload(&group, load, directory_count, file_count)
         }
-        Workload::CatchUp { backlog, rate, size } => catch_up::run_workload(cluster, settings, backlog, rate, size),
-        Workload::Data { duration, bytes_per_site } => data::run_workload(cluster, settings, duration, bytes_per_site),
+        Workload::CatchUp { backlog, rate, size } => catch_up::run_workload(&group, backlog, rate, size),
+        Workload::Data { duration, bytes_per_site } => data::run_workload(&group, duration, bytes_per_site),
     }?;
-    let spinner = driver::create_spinner("Running fsck");
+    group.start_step("Running fsck", None);
     let fsck =
         run_with_router(cluster, Identity::Administrator, async |router| pandofs_check::check_cluster(&router).await)?;
-    spinner.finish_and_clear();
+
     Ok(Report::new(settings, measurements, &fsck))
 }

@@ -1,9 +1,15 @@
 //! The classification of answers.
 
+use std::sync::LazyLock;
+
+use nix::unistd::{getegid, geteuid};
 use pandofs_client::{Attributes, ChunkError, Credentials, Error, FileKind, Inode};
 
-/// An unprivileged user, so that nodes check permissions.
-pub const USER: Credentials = Credentials { uid: 1000, gid: 1000, groups: Vec::new() };
+/// An unprivileged user, so that nodes check permissions. Only root can call a mount as someone else.
+pub static USER: LazyLock<Credentials> = LazyLock::new(|| {
+    let (uid, gid) = if geteuid().is_root() { (1000, 1000) } else { (geteuid().as_raw(), getegid().as_raw()) };
+    Credentials { uid, gid, groups: Vec::new() }
+});
 pub const FILE_MODE: u16 = 0o644;
 pub const DIRECTORY_MODE: u16 = 0o755;
 

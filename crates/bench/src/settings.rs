@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// The rate that one thread generates with time to spare.
 const RATE_PER_THREAD: u64 = 15_000;
+/// Lower, because each thread has only a few system calls in flight.
+const MOUNT_RATE_PER_THREAD: u64 = 1000;
 /// For phases that run as fast as the cluster allows.
 const CLOSED_LOOP_THREAD_COUNT: usize = 2;
 
@@ -11,6 +13,8 @@ const CLOSED_LOOP_THREAD_COUNT: usize = 2;
 pub struct Settings {
     pub workload: Workload,
     pub seed: u64,
+    /// Whether the measured calls go through the mounts of a local cluster. The setup always uses the client library.
+    pub uses_mounts: bool,
     /// Each client has its own connections.
     pub clients_per_site: usize,
     /// `None` selects a number that suits the workload.
@@ -63,7 +67,8 @@ impl Settings {
     pub(crate) fn get_threads_per_site(&self) -> usize {
         self.threads_per_site.unwrap_or(match self.workload {
             Workload::Metadata { load, .. } | Workload::Eda { load, .. } => {
-                (load.rate.div_ceil(RATE_PER_THREAD) as usize).clamp(1, self.clients_per_site)
+                let rate_per_thread = if self.uses_mounts { MOUNT_RATE_PER_THREAD } else { RATE_PER_THREAD };
+                (load.rate.div_ceil(rate_per_thread) as usize).clamp(1, self.clients_per_site)
             }
             Workload::CatchUp { .. } | Workload::Data { .. } => CLOSED_LOOP_THREAD_COUNT,
         })

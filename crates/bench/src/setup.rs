@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use pandofs_client::{AttributeChanges, Client, Credentials, Error, Inode, NamespaceError};
 
+use crate::access::Location;
 use crate::driver::Worker;
 use crate::outcome::{DIRECTORY_MODE, FILE_MODE, Failure, USER};
 
@@ -28,16 +29,16 @@ impl Worker {
         Ok(inode)
     }
 
-    pub async fn set_up_directory(&self, parent: Inode, name: &str) -> Result<Inode> {
+    pub async fn set_up_directory(&self, Location { directory: parent, name }: Location) -> Result<Inode> {
         let client = self.select_client();
         let create = async || Ok(client.create_directory(parent, name.as_bytes(), DIRECTORY_MODE).await?.inode);
-        self.set_up_entry(client, parent, name, create).await
+        self.set_up_entry(client, parent, &name, create).await
     }
 
-    pub async fn set_up_file(&self, parent: Inode, name: &str, content: &[u8]) -> Result<Inode> {
+    pub async fn set_up_file(&self, Location { directory: parent, name }: Location, content: &[u8]) -> Result<Inode> {
         let client = self.select_client();
         let create = async || Ok(client.create_file(parent, name.as_bytes(), FILE_MODE, content).await?.inode);
-        self.set_up_entry(client, parent, name, create).await
+        self.set_up_entry(client, parent, &name, create).await
     }
 
     async fn set_up_entry(

@@ -10,6 +10,7 @@ use anyhow::Result;
 use pandofs_client::Inode;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use crate::access::Location;
 use crate::distribution::{Random, Zipf};
 use crate::driver::Worker;
 
@@ -28,8 +29,8 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn format_name(&self) -> String {
-        format!("d{:x}", self.name_id)
+    pub fn get_location(&self) -> Location {
+        Location { directory: self.parent, name: format!("d{:x}", self.name_id) }
     }
 }
 
@@ -57,10 +58,11 @@ impl Tree {
     async fn create(worker: &Worker, directory_count: usize) -> Result<Self> {
         worker.group.start_step("Creating directories", Some(directory_count as u64));
         let top = worker.create_run_directory().await?;
-        let probe_directory = worker.set_up_directory(top, "probes").await?;
+        let probe_directory = worker.set_up_directory(Location { directory: top, name: "probes".into() }).await?;
         let mut shared_directories = Vec::new();
         for index in 0..SHARED_DIRECTORY_COUNT {
-            shared_directories.push(worker.set_up_directory(top, &format!("shared-{index}")).await?);
+            shared_directories
+                .push(worker.set_up_directory(Location { directory: top, name: format!("shared-{index}") }).await?);
         }
         let (mut levels, directories) = (vec![vec![top]], RefCell::new(Vec::new()));
         for level_size in compute_level_sizes(directory_count) {
@@ -68,7 +70,7 @@ impl Tree {
             let create_directory = async |_| {
                 let parent = choose_inode(&levels[level - 1], &mut worker.borrow_random());
                 let directory = Directory { parent, name_id: worker.allocate_name_id(), level, ..Directory::default() };
-                let inode = worker.set_up_directory(parent, &directory.format_name()).await?;
+                let inode = worker.set_up_directory(directory.get_location()).await?;
                 directories.borrow_mut().push(Directory { inode, ..directory });
                 Ok(())
             };

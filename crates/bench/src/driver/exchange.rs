@@ -13,13 +13,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use pandofs_client::{Inode, OpenOptions};
+use pandofs_client::Inode;
 use pandofs_transport::SiteId;
-use rand::RngExt;
+use rand::seq::IteratorRandom;
 
-use super::Worker;
+use super::{Group, Worker};
+use crate::access::Location;
 use crate::content::{check_content, generate_content};
-use crate::outcome::{FILE_MODE, Failure};
+use crate::outcome::Failure;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -49,6 +50,7 @@ pub trait Recipient<T>: 'static {
 
 struct Probe {
     inode: Inode,
+    location: Location,
     content_seed: u64,
     /// The start of the create call, if the probe counts towards the visibility statistics.
     measured_from: Option<Instant>,
@@ -78,8 +80,8 @@ pub struct Exchange<T> {
 }
 
 impl<T: 'static> Exchange<T> {
-    pub fn create_deliveries(site_count: usize, threads_per_site: usize) -> Arc<Mailboxes<Delivery<T>>> {
-        Mailboxes::new(site_count * site_count * threads_per_site)
+    pub fn create_deliveries(group: &Group) -> Arc<Mailboxes<Delivery<T>>> {
+        Mailboxes::new(group.worker_count * group.cluster.get_layout().sites.len())
     }
 
     /// Probes of `probe_size` bytes are created in `directory`.
@@ -113,11 +115,9 @@ impl<T: 'static> Exchange<T> {
 
     /// A random other site, unless that one takes no objects now.
     pub fn draw_destination(&self) -> Option<SiteId> {
-        let site_count = self.outboxes.len();
-        let offset = self.worker.borrow_random().random_range(1..site_count.max(2));
-        let index = (self.worker.site.to_index() + offset) % site_count;
-        let is_open = !self.is_lagging[index].get() && self.outboxes[index].borrow().len() < MAX_OUTBOX_LENGTH;
-        Some(SiteId(index as u16)).filter(|&site| is_open && site != self.worker.site)
+        let site = self.list_other_sites().choose(&mut self.worker.borrow_random())?;
+        let is_full = self.outboxes[site.to_index()].borrow().len() >= MAX_OUTBOX_LENGTH;
+        (!is_full && !self.is_lagging[site.to_index()].get()).then_some(site)
     }
 
     pub fn send_object(&self, destination: SiteId, object: T) {
@@ -149,7 +149,7 @@ impl<T: 'static> Exchange<T> {
     }
 
     fn list_other_sites(&self) -> impl Iterator<Item = SiteId> {
-        self.worker.get_layout().list_sites().filter(|&site| site != self.worker.site)
+        self.worker.group.sites.iter().copied().filter(|&site| site != self.worker.site)
     }
 
     fn lock_deliveries(&self, worker_index: usize, origin: SiteId) -> MutexGuard<'_, VecDeque<Delivery<T>>> {
@@ -178,13 +178,15 @@ impl<T: 'static> Exchange<T> {
                 destinations.push((site, self.outboxes[site.to_index()].borrow().len()));
             }
         }
-        let is_measured = self.is_measuring.get() && destinations.len() + 1 == self.outboxes.len();
+        let is_measured = self.is_measuring.get() && destinations.len() + 1 == self.worker.group.sites.len();
         let (measured_from, id) = (is_measured.then(Instant::now), self.worker.allocate_name_id());
         let content_seed = self.worker.group.settings.seed ^ id;
-        let (name, content) = (format!("{id:x}"), generate_content(content_seed, self.probe_size));
-        let client = self.worker.select_causal_client();
-        let inode = client.create_file(self.directory, name.as_bytes(), FILE_MODE, &content).await?.inode;
-        let probe = Arc::new(Probe { inode, content_seed, measured_from, unread_count: destinations.len().into() });
+        let location = Location { directory: self.directory, name: format!("{id:x}") };
+        let content = generate_content(content_seed, self.probe_size);
+        self.worker.synchronize_clocks();
+        let inode = self.worker.select_access().create_file(location.clone(), content).await?.inode;
+        let probe =
+            Arc::new(Probe { inode, location, content_seed, measured_from, unread_count: destinations.len().into() });
         for (site, object_count) in destinations {
             let objects = self.outboxes[site.to_index()].borrow_mut().drain(..object_count).collect();
             self.lock_sent_deliveries(site).push_back(Delivery { probe: probe.clone(), objects });
@@ -221,11 +223,13 @@ impl<T: 'static> Exchange<T> {
     /// Fails with [`Failure::Skipped`] if the probe has not arrived yet.
     async fn read_probe(&self, probe: &Probe) -> Result<(), Failure> {
         let is_due = self.is_synced.get();
-        let file = match self.worker.select_client().open_file(probe.inode, OpenOptions::READ).await {
+        let read = self.worker.select_access().read_file(probe.inode, probe.location.clone(), 0, self.probe_size + 1);
+        let content = match read.await {
             Err(error) if error.is_not_found() && !is_due => return Err(Failure::Skipped),
+            // Through a mount, the create and the write are separate transactions.
+            Ok(content) if content.is_empty() && !is_due => return Err(Failure::Skipped),
             result => result?,
         };
-        let content = file.read_at(0, self.probe_size + 1).await?;
         check_content(&content, &generate_content(probe.content_seed, self.probe_size))?;
         if let (1, Some(start)) = (probe.unread_count.fetch_sub(1, Ordering::Relaxed), probe.measured_from) {
             self.worker

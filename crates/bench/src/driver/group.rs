@@ -1,6 +1,7 @@
 //! The threads of a run, and the state that they share.
 
 use std::panic::resume_unwind;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,24 +9,33 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use futures_util::future::{Either, select};
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pandofs_cluster::ClusterDirectory;
-use pandofs_host::run_on_runtime;
+use pandofs_dev::{DevCluster, UsageError};
+use pandofs_host::{Identity, run_on_runtime, run_with_router};
+use pandofs_store::retirement::list_active_sites;
+use pandofs_transport::SiteId;
 use tokio::sync::{Barrier, watch};
 
 use super::{Latencies, PhaseStatistics, Worker};
 use crate::{Settings, WorkloadResults};
 
 const MAX_PROBLEM_COUNT: usize = 20;
+const SITE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Group {
     pub cluster: ClusterDirectory,
     pub settings: Settings,
+    /// The sites that are not retired. Workers are numbered in this order.
+    pub sites: Vec<SiteId>,
+    /// Indexed by site id. Empty unless the run uses mounts.
+    pub mount_points: Vec<Vec<PathBuf>>,
     pub threads_per_site: usize,
     pub worker_count: usize,
     pub barrier: Barrier,
+    /// Drawn on standard error, if that is a terminal.
     pub progress: ProgressBar,
     measurements: Mutex<Measurements>,
     has_final_sync_failed: AtomicBool,
@@ -55,6 +65,28 @@ impl Measurements {
 }
 
 impl Group {
+    pub fn new(cluster: &ClusterDirectory, settings: &Settings) -> Result<Arc<Self>> {
+        let mount_points = if settings.uses_mounts { list_mount_points(cluster)? } else { Vec::new() };
+        let list_sites = async |router| list_active_sites(&router, SITE_QUERY_TIMEOUT).await;
+        let sites = run_with_router(cluster, Identity::Administrator, list_sites)?;
+        let threads_per_site = settings.get_threads_per_site();
+        let worker_count = threads_per_site * sites.len();
+        let progress = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+        progress.enable_steady_tick(Duration::from_millis(200));
+        Ok(Arc::new(Self {
+            cluster: cluster.clone(),
+            settings: settings.clone(),
+            sites,
+            mount_points,
+            threads_per_site,
+            worker_count,
+            barrier: Barrier::new(worker_count),
+            progress,
+            measurements: Mutex::default(),
+            has_final_sync_failed: AtomicBool::new(false),
+        }))
+    }
+
     pub fn update_measurements(&self, update: impl FnOnce(&mut Measurements)) {
         update(&mut self.measurements.lock().expect("no worker has panicked"));
     }
@@ -86,11 +118,12 @@ impl Group {
     }
 }
 
-/// It is drawn on standard error, if that is a terminal.
-pub fn create_spinner(message: &'static str) -> ProgressBar {
-    let spinner = ProgressBar::new_spinner().with_message(message);
-    spinner.enable_steady_tick(Duration::from_millis(200));
-    spinner
+fn list_mount_points(cluster: &ClusterDirectory) -> Result<Vec<Vec<PathBuf>>> {
+    let dev_cluster = DevCluster::open(cluster.get_path()).context("--via mount needs a local cluster")?;
+    let mount_points: Vec<_> = dev_cluster.load_summary()?.sites.into_iter().map(|site| site.mounts).collect();
+    let message = "--via mount needs a mount at each site, but the cluster was started with --mounts 0";
+    ensure!(mount_points.iter().all(|mounts| !mounts.is_empty()), UsageError(message.into()));
+    Ok(mount_points)
 }
 
 /// Stops the other workers when its thread fails or panics, since they would wait for it at the next barrier.
@@ -102,41 +135,30 @@ impl Drop for AbortGuard<'_> {
     }
 }
 
-/// Runs `program` on every worker thread. Returns its results in the order of the workers, which are grouped by site.
-pub fn run_workers<T: Send>(
-    cluster: &ClusterDirectory,
-    settings: &Settings,
-    program: impl AsyncFn(Rc<Worker>) -> Result<T> + Sync,
-) -> Result<(Vec<T>, Measurements)> {
-    let threads_per_site = settings.get_threads_per_site();
-    let worker_count = threads_per_site * cluster.get_layout().sites.len();
-    let group = Arc::new(Group {
-        cluster: cluster.clone(),
-        settings: settings.clone(),
-        threads_per_site,
-        worker_count,
-        barrier: Barrier::new(worker_count),
-        progress: create_spinner("Connecting"),
-        measurements: Mutex::default(),
-        has_final_sync_failed: AtomicBool::new(false),
-    });
-    let is_aborted = watch::Sender::new(false);
-    let run_thread = |index| -> Result<Option<T>> {
-        let (mut guard, mut receiver) = (AbortGuard(Some(&is_aborted)), is_aborted.subscribe());
-        run_on_runtime(async |runtime| {
-            let worker = Worker::new(group.clone(), index, runtime)?;
-            match select(pin!(program(worker)), pin!(receiver.wait_for(|is_aborted| *is_aborted))).await {
-                Either::Left((result, _)) => result.map(Some).inspect(|_| guard.0 = None),
-                Either::Right(_) => Ok(None),
-            }
-        })
-    };
-    let outputs: Result<Vec<_>> = thread::scope(|scope| {
-        let run_thread = &run_thread;
-        let threads: Vec<_> = (0..worker_count).map(|index| scope.spawn(move || run_thread(index))).collect();
-        threads.into_iter().map(|thread| thread.join().unwrap_or_else(|payload| resume_unwind(payload))).collect()
-    });
-    group.progress.finish_and_clear();
-    let measurements = std::mem::take(&mut *group.measurements.lock().expect("no worker has panicked"));
-    Ok((outputs?.into_iter().flatten().collect(), measurements))
+impl Group {
+    /// Runs `program` on every worker thread. Returns its results in the order of the workers.
+    pub fn run_workers<T: Send>(
+        self: &Arc<Self>,
+        program: impl AsyncFn(Rc<Worker>) -> Result<T> + Sync,
+    ) -> Result<(Vec<T>, Measurements)> {
+        let is_aborted = watch::Sender::new(false);
+        let run_thread = |index| -> Result<Option<T>> {
+            let (mut guard, mut receiver) = (AbortGuard(Some(&is_aborted)), is_aborted.subscribe());
+            run_on_runtime(async |runtime| {
+                let worker = Worker::new(self.clone(), index, runtime)?;
+                match select(pin!(program(worker)), pin!(receiver.wait_for(|is_aborted| *is_aborted))).await {
+                    Either::Left((result, _)) => result.map(Some).inspect(|_| guard.0 = None),
+                    Either::Right(_) => Ok(None),
+                }
+            })
+        };
+        let outputs: Result<Vec<_>> = thread::scope(|scope| {
+            let run_thread = &run_thread;
+            let threads: Vec<_> = (0..self.worker_count).map(|index| scope.spawn(move || run_thread(index))).collect();
+            threads.into_iter().map(|thread| thread.join().unwrap_or_else(|payload| resume_unwind(payload))).collect()
+        });
+
+        let measurements = std::mem::take(&mut *self.measurements.lock().expect("no worker has panicked"));
+        Ok((outputs?.into_iter().flatten().collect(), measurements))
+    }
 }

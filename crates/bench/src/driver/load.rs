@@ -16,6 +16,8 @@ use crate::outcome::Outcome;
 
 /// The calls in flight at each site in a closed loop.
 const CLOSED_LOOP_CONCURRENCY: usize = 512;
+/// A worker has 16 blocking threads for system calls. Probes must not queue behind the load, so some stay free.
+const MOUNT_CONCURRENCY: usize = 12;
 
 pub trait CallSource: 'static {
     /// Draws a call from the mix, makes it, and checks the answer.
@@ -53,7 +55,10 @@ impl Worker {
         let thread_count = self.group.threads_per_site;
         let call_count = load.rate as f64 * load.duration.as_secs_f64() / thread_count as f64;
         let (mut schedule, timer) = (Schedule::new(call_count.ceil() as u64, load.duration), PreciseTimer::new()?);
-        let permit_count = self.group.settings.max_calls_in_flight_per_site.div_ceil(thread_count);
+        let mut permit_count = self.group.settings.max_calls_in_flight_per_site.div_ceil(thread_count);
+        if self.group.settings.uses_mounts {
+            permit_count = permit_count.min(MOUNT_CONCURRENCY);
+        }
         let permits = Arc::new(Semaphore::new(permit_count));
         let statistics = Rc::new(RefCell::new(PhaseStatistics::default()));
         let start = Instant::now();

@@ -8,7 +8,7 @@ mod statistics;
 mod worker;
 
 pub use exchange::{Delivery, Exchange, Mailboxes, Recipient};
-pub use group::{Measurements, create_spinner, run_workers};
+pub use group::{Group, Measurements};
 pub use load::CallSource;
 pub use statistics::{Latencies, PhaseStatistics};
 pub use worker::Worker;

@@ -16,6 +16,7 @@ use pandofs_transport::{Layout, ShardRouter, SiteId};
 use rand::SeedableRng;
 
 use super::group::Group;
+use crate::access::{Access, Mount};
 use crate::cpu::CpuMeter;
 use crate::distribution::Random;
 use crate::outcome::{Failure, USER};
@@ -30,6 +31,7 @@ pub struct Worker {
     pub runtime: SharedRuntime,
     administrator: Rc<ShardRouter>,
     clients: Vec<Client>,
+    mount: Option<Rc<Mount>>,
     next_client_index: Cell<usize>,
     last_name_id: Cell<u64>,
     random: RefCell<Random>,
@@ -37,18 +39,22 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(group: Arc<Group>, index: usize, runtime: SharedRuntime) -> Result<Rc<Self>> {
-        let site = SiteId((index / group.threads_per_site) as u16);
+        let site = group.sites[index / group.threads_per_site];
         let create_client = |_| {
             let router =
                 create_router(runtime.clone(), &group.cluster, Identity::Client { site, is_root_trusted: true })?;
-            Ok(Client::new(router, site, USER))
+            Ok(Client::new(router, site, USER.clone()))
         };
         let client_count = group.settings.clients_per_site.div_ceil(group.threads_per_site);
+        let clients: Vec<_> = (0..client_count).map(create_client).collect::<Result<_>>()?;
+        let mount_point = group.mount_points.get(site.to_index()).map(|mounts| &mounts[index % mounts.len()]);
+        let mount = mount_point.map(|path| Mount::open(path, clients[0].clone(), group.worker_count)).transpose()?;
         Ok(Rc::new(Self {
             index,
             site,
             administrator: create_router(runtime.clone(), &group.cluster, Identity::Administrator)?,
-            clients: (0..client_count).map(create_client).collect::<Result<_>>()?,
+            clients,
+            mount,
             next_client_index: Cell::new(0),
             last_name_id: Cell::new((index as u64) << NAME_COUNTER_BITS),
             random: RefCell::new(Random::seed_from_u64(group.settings.seed ^ (index as u64).rotate_right(16))),
@@ -68,7 +74,8 @@ impl Worker {
 
     /// The index of the worker that has this worker's position at `site`.
     pub fn get_peer_index(&self, site: SiteId) -> usize {
-        site.to_index() * self.group.threads_per_site + self.index % self.group.threads_per_site
+        self.group.sites.partition_point(|&other| other < site) * self.group.threads_per_site
+            + self.index % self.group.threads_per_site
     }
 
     /// This worker's part of a `total` that all workers share.
@@ -83,13 +90,17 @@ impl Worker {
         &self.clients[index]
     }
 
-    /// A client whose next call is causally after all calls that this worker has completed.
-    pub fn select_causal_client(&self) -> &Client {
-        let client = self.select_client();
-        for other in &self.clients {
-            client.get_router().clock.observe_timestamp(other.get_router().clock.get_highest_timestamp());
-        }
-        client
+    /// What a measured call goes through.
+    pub fn select_access(&self) -> Access<'_> {
+        self.mount.as_ref().map_or_else(|| Access::Library(self.select_client()), Access::Mount)
+    }
+
+    /// Makes the next call of every client causally later than all calls that this worker has completed. A mount is one
+    /// client, so it needs no such step.
+    pub fn synchronize_clocks(&self) {
+        let clocks = self.clients.iter().map(|client| &client.get_router().clock);
+        let timestamp = clocks.clone().map(|clock| clock.get_highest_timestamp()).max().unwrap_or(0);
+        clocks.for_each(|clock| clock.observe_timestamp(timestamp));
     }
 
     pub fn borrow_random(&self) -> RefMut<'_, Random> {
@@ -141,7 +152,7 @@ impl Worker {
     }
 
     pub async fn sync_cluster(&self) -> Result<()> {
-        self.sync_sites(&Vec::from_iter(self.get_layout().list_sites())).await
+        self.sync_sites(&self.group.sites).await
     }
 
     /// Runs `phase` on all workers. The coordinator measures the CPU time that the nodes use meanwhile.

@@ -139,7 +139,7 @@ impl MetadataCalls {
     }
 
     async fn is_in_parent(&self, directory: Directory, parent: Inode) -> Result<bool, Failure> {
-        match self.worker.select_client().lookup(parent, directory.format_name().as_bytes()).await {
+        match self.worker.select_client().lookup(parent, directory.get_location().name.as_bytes()).await {
             Err(error) if error.is_not_found() => Ok(false),
             result => Ok(result?.inode == directory.inode),
         }

@@ -1,9 +1,9 @@
 //! Calls on directories.
 
-use pandofs_client::{Error, Inode, Rename};
+use pandofs_client::{Error, Inode};
 
 use super::{MetadataCalls, Object};
-use crate::outcome::{DIRECTORY_MODE, ExpectedAttributes, Failure, Outcome, Success};
+use crate::outcome::{ExpectedAttributes, Failure, Outcome, Success};
 use crate::tree::Directory;
 
 /// A directory of the initial tree, with its files and subdirectories.
@@ -27,8 +27,7 @@ impl MetadataCalls {
     pub(super) async fn make_directory(&self) -> Outcome {
         let directory = self.draw_new_directory();
         let create = async {
-            let (client, name) = (self.worker.select_client(), directory.format_name());
-            let attributes = client.create_directory(directory.parent, name.as_bytes(), DIRECTORY_MODE).await?;
+            let attributes = self.worker.select_access().create_directory(directory.get_location()).await?;
             ExpectedAttributes::NEW_DIRECTORY.check(&attributes)?;
             let has_surplus = self.empty_directories.borrow().has_surplus();
             self.release_object(
@@ -43,8 +42,7 @@ impl MetadataCalls {
     pub(super) async fn remove_directory(&self) -> Outcome {
         let directory = self.empty_directories.borrow_mut().take_object(&mut self.worker.borrow_random());
         let directory = directory.ok_or(Failure::Skipped)?;
-        let name = directory.format_name();
-        let result = self.worker.select_client().remove_directory(directory.parent, name.as_bytes()).await;
+        let result = self.worker.select_access().remove_directory(directory.get_location()).await;
         let outcome = result.map(|()| Success::Mutation).map_err(Failure::from);
         if outcome == Err(Failure::Refused) {
             self.keep_object(Object::EmptyDirectory(directory));
@@ -78,14 +76,7 @@ impl MetadataCalls {
     }
 
     pub(super) async fn send_move(&self, directory: Directory, target_parent: Inode) -> Result<(), Error> {
-        let rename = Rename {
-            source_parent: directory.parent,
-            source_name: directory.format_name().into(),
-            target_parent,
-            target_name: directory.format_name().into(),
-            no_replace: false,
-            is_directory_hint: true,
-        };
-        self.worker.select_client().rename_entry(rename).await
+        let target = Directory { parent: target_parent, ..directory }.get_location();
+        self.worker.select_access().rename_entry(directory.get_location(), target, true).await
     }
 }

@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 
 use anyhow::Result;
-use pandofs_client::{AttributeChanges, Attributes, Error, FileKind, Inode, OpenOptions, Rename};
+use pandofs_client::{Attributes, Error, FileKind, Inode};
 use rand::RngExt;
 
 use super::{MetadataCalls, Object};
+use crate::access::Location;
 use crate::content::{check_content, generate_content};
 use crate::distribution::Pool;
 use crate::outcome::{ExpectedAttributes, FILE_MODE, Failure, Outcome, Success, ensure_answer};
@@ -40,8 +41,8 @@ pub struct FileLink {
 }
 
 impl FileLink {
-    pub fn format_name(&self) -> String {
-        format!("f{:x}.o", self.name_id)
+    pub fn get_location(&self) -> Location {
+        Location { directory: self.directory, name: format!("f{:x}.o", self.name_id) }
     }
 
     pub fn generate_content(&self) -> Vec<u8> {
@@ -93,9 +94,9 @@ impl MetadataCalls {
     pub(super) async fn create_file(&self, is_shared: bool) -> Outcome {
         let link = self.draw_new_file(self.draw_directory(is_shared), is_shared);
         let create = async {
-            let (client, name, content) = (self.worker.select_client(), link.format_name(), link.generate_content());
-            let attributes = client.create_file(link.directory, name.as_bytes(), link.mode, &content).await?;
-            ExpectedAttributes::for_new_file(content.len()).check(&attributes)?;
+            let attributes =
+                self.worker.select_access().create_file(link.get_location(), link.generate_content()).await?;
+            ExpectedAttributes { inode: None, ..link.get_expected_attributes() }.check(&attributes)?;
             self.release_file(FileLink { inode: attributes.inode, ..link });
             Ok(Success::Mutation)
         };
@@ -151,27 +152,14 @@ impl MetadataCalls {
         link: FileLink,
         target: FileLink,
     ) -> Result<Option<Attributes>, Error> {
-        let client = self.worker.select_client();
+        let (access, location) = (self.worker.select_access(), link.get_location());
         match call {
-            FileCall::Unlink => client.remove_file(link.directory, link.format_name().as_bytes()).await.map(|()| None),
+            FileCall::Unlink => access.remove_file(location).await.map(|()| None),
             FileCall::Rename | FileCall::Move => {
-                let rename = Rename {
-                    source_parent: link.directory,
-                    source_name: link.format_name().into(),
-                    target_parent: target.directory,
-                    target_name: target.format_name().into(),
-                    no_replace: false,
-                    is_directory_hint: false,
-                };
-                client.rename_entry(rename).await.map(|()| None)
+                access.rename_entry(location, target.get_location(), false).await.map(|()| None)
             }
-            FileCall::SetMode => {
-                let changes = AttributeChanges { mode: Some(target.mode), ..AttributeChanges::default() };
-                client.set_attributes(link.inode, changes).await.map(Some)
-            }
-            FileCall::Link => {
-                client.create_link(link.inode, target.directory, target.format_name().as_bytes()).await.map(Some)
-            }
+            FileCall::SetMode => access.set_mode(link.inode, location, target.mode).await.map(Some),
+            FileCall::Link => access.create_link(link.inode, location, target.get_location()).await.map(Some),
         }
     }
 
@@ -214,15 +202,14 @@ impl MetadataCalls {
     }
 
     async fn audit_link(&self, link: FileLink, exists: bool) -> Result<(), Failure> {
-        let (client, name) = (self.worker.select_client(), link.format_name());
-        let attributes =
-            match self.worker.repeat_call(async || client.lookup(link.directory, name.as_bytes()).await).await {
-                Err(error) if error.is_not_found() && !exists => return Ok(()),
-                result => result?,
-            };
+        let access = self.worker.select_access();
+        let attributes = match self.worker.repeat_call(async || access.lookup(link.get_location()).await).await {
+            Err(error) if error.is_not_found() && !exists => return Ok(()),
+            result => result?,
+        };
         ensure_answer!(exists, "the removed name exists");
         link.get_expected_attributes().check(&attributes)?;
-        let file = client.open_file(link.inode, OpenOptions::READ).await?;
-        check_content(&file.read_at(0, SMALL_FILE_SIZE + 1).await?, &link.generate_content())
+        let content = access.read_file(link.inode, link.get_location(), 0, SMALL_FILE_SIZE + 1).await?;
+        check_content(&content, &link.generate_content())
     }
 }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use pandofs_cluster::ClusterDirectory;
+
 use pandofs_transport::SiteId;
 use rand::RngExt;
 
@@ -20,11 +20,11 @@ use self::directories::MovableDirectory;
 use self::files::{FileCall, FileLink};
 use crate::distribution::{Pool, draw_from_mix};
 use crate::driver::{
-    CallSource, Delivery, Exchange, Mailboxes, Measurements, PhaseStatistics, Recipient, Worker, run_workers,
+    CallSource, Delivery, Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Recipient, Worker,
 };
 use crate::outcome::Outcome;
 use crate::tree::{Directory, Tree};
-use crate::{Load, Settings, TreeSize, WorkloadResults};
+use crate::{Load, TreeSize, WorkloadResults};
 
 /// After a successful call, its object goes to another site with this probability.
 const TRANSFER_PROBABILITY: f64 = 0.25;
@@ -89,15 +89,13 @@ pub struct SharedState {
 }
 
 impl SharedState {
-    pub fn new(cluster: &ClusterDirectory, settings: &Settings) -> Arc<Self> {
-        let (site_count, threads_per_site) = (cluster.get_layout().sites.len(), settings.get_threads_per_site());
-        let worker_count = site_count * threads_per_site;
+    pub fn new(group: &Group) -> Arc<Self> {
         Arc::new(Self {
             tree: OnceLock::new(),
-            deliveries: Exchange::create_deliveries(site_count, threads_per_site),
-            initial_objects: Mailboxes::new(worker_count),
-            contested_files: Mailboxes::new(worker_count),
-            crossing_moves: Mailboxes::new(worker_count),
+            deliveries: Exchange::create_deliveries(group),
+            initial_objects: Mailboxes::new(group.worker_count),
+            contested_files: Mailboxes::new(group.worker_count),
+            crossing_moves: Mailboxes::new(group.worker_count),
         })
     }
 }
@@ -189,14 +187,9 @@ impl Recipient<Object> for MetadataCalls {
     }
 }
 
-pub fn run_workload(
-    cluster: &ClusterDirectory,
-    settings: &Settings,
-    load: Load,
-    size: TreeSize,
-) -> Result<Measurements> {
-    let shared = SharedState::new(cluster, settings);
-    let (outputs, mut measurements) = run_workers(cluster, settings, async |worker| {
+pub fn run_workload(group: &Arc<Group>, load: Load, size: TreeSize) -> Result<Measurements> {
+    let shared = SharedState::new(group);
+    let (outputs, mut measurements) = group.run_workers(async |worker| {
         let calls = MetadataCalls::set_up(&worker, &shared, Mix::METADATA, size).await?;
         let (phase, is_synced) = worker.measure_load(&calls, &calls.exchange, load).await?;
         if is_synced {
@@ -207,7 +200,7 @@ pub fn run_workload(
     let phases: Vec<_> = outputs.iter().map(|(phase, _)| phase).collect();
     measurements.set_phase(&phases);
     measurements.results = WorkloadResults::Metadata {
-        ops_per_second_per_site: PhaseStatistics::compute_slowest_rate(&phases, settings.get_threads_per_site()),
+        ops_per_second_per_site: PhaseStatistics::compute_slowest_rate(&phases, group.threads_per_site),
         cycle_count: outputs.iter().map(|(_, cycle_count)| cycle_count).sum(),
     };
     Ok(measurements)

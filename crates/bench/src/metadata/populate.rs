@@ -61,7 +61,7 @@ impl MetadataCalls {
         };
         let create_file = async |index, directory, is_shared| {
             let mut link = self.draw_new_file(directory, is_shared);
-            link.inode = worker.set_up_file(directory, &link.format_name(), &link.generate_content()).await?;
+            link.inode = worker.set_up_file(link.get_location(), &link.generate_content()).await?;
             deal_object(index, Object::File(link));
             Ok(())
         };
@@ -73,7 +73,7 @@ impl MetadataCalls {
         worker.run_closed_loop(worker.get_share(file_count), create_zipf_file).await?;
         let create_empty_directory = async |index| {
             let directory = self.draw_new_directory();
-            let inode = worker.set_up_directory(directory.parent, &directory.format_name()).await?;
+            let inode = worker.set_up_directory(directory.get_location()).await?;
             deal_object(index, Object::EmptyDirectory(Directory { inode, ..directory }));
             Ok(())
         };

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, ValueEnum};
 use pandofs_bench::{Load, Report, Settings, TreeSize, Workload, run_benchmark};
-use pandofs_dev::UsageError;
+
 use serde_json::Value;
 
 use crate::arguments::{ClusterArgument, parse_seconds};
@@ -124,7 +124,7 @@ pub struct CommonArguments {
 enum Via {
     /// The client library
     Library,
-    /// Not implemented
+    /// System calls on the mounts of a local cluster
     Mount,
 }
 
@@ -153,11 +153,11 @@ impl From<TreeArguments> for TreeSize {
 impl BenchCommand {
     pub fn run(self) -> Result<()> {
         let (workload, common) = self.into_workload();
-        let message = "--via mount is not implemented; omit it to run the workload through the client library";
-        ensure!(common.via == Via::Library, UsageError(message.into()));
+
         let settings = Settings {
             workload,
             seed: common.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            uses_mounts: common.via == Via::Mount,
             clients_per_site: common.clients,
             threads_per_site: common.threads,
             max_calls_in_flight_per_site: common.max_in_flight,

@@ -57,4 +57,14 @@ fn the_other_workloads_are_verified() {
     assert_eq!(report["calls"]["succeeded"], 2 * 2 * 16 * 16, "{report}");
     let report = cluster.query_json(&format!("bench catch-up --backlog 4000 --rate 500 {SMALL_TREE}"));
     assert_verified(&report, &["backlog_operations", "converge_seconds", "baseline_p99_ms"]);
+    cluster.assert_failure("bench data --cluster DIR --duration 1 --via mount", 2, "needs a mount at each site");
+}
+
+#[test]
+fn workloads_are_verified_through_mounts() {
+    let cluster = TestCluster::start("--sites 2 --shards 3 --wan none");
+    for workload in ["metadata --directories 200 --shared-entries 100", "eda --directories 20 --files 200"] {
+        let report = cluster.query_json(&format!("bench {workload} --via mount --rate 100 --duration 2 --seed 1"));
+        assert_verified(&report, &["ops_per_second_per_site"]);
+    }
 }

@@ -25,7 +25,7 @@ const RECOVERY_TIMEOUT: Microseconds = 120 * SECOND;
 struct Injector<'a> {
     cluster: &'a Cluster,
     writer: &'a EventWriter,
-    /// No fault starts after this time.
+    /// The time at which the repair of all remaining faults starts.
     end: Microseconds,
     /// Serializes `pandofs dev` commands, which rewrite `cluster.json`.
     command_lock: Mutex<()>,
@@ -80,7 +80,7 @@ impl Injector<'_> {
                 (self.run_dev_command(&["partition"], &[&first.join(","), &second.join(",")])?, &names[..])
             };
             let injected = get_time();
-            sleep_until(injected + random.random_range(4 * SECOND..20 * SECOND));
+            sleep_until(self.end.min(injected + random.random_range(4 * SECOND..20 * SECOND)));
             let repair_start = self.run_dev_command(&["heal"], &[])?;
             let targets = targets.iter().map(ToString::to_string).collect();
             let fault = Fault { kind, targets, start, injected, repair_start, end: get_time(), recovery_error: None };
@@ -113,7 +113,7 @@ impl Injector<'_> {
         let backup = self.cluster.directory.join(format!("backup-{}", node.name));
         let copy_disk = || run_command(Command::new("cp").arg("-aT").arg(&node.data_directory).arg(&backup));
         self.stop_nodes_temporarily(FaultKind::Kill, site, &[node], random, copy_disk)?;
-        sleep_until(get_time() + random.random_range(SECOND..8 * SECOND));
+        sleep_until(self.end.min(get_time() + random.random_range(SECOND..8 * SECOND)));
         self.stop_nodes_temporarily(FaultKind::Rollback, site, &[node], random, || {
             std::fs::remove_dir_all(&node.data_directory)?;
             Ok(std::fs::rename(&backup, &node.data_directory)?)
@@ -137,7 +137,7 @@ impl Injector<'_> {
         let start = self.control_nodes(stop_action, nodes)?;
         let injected = get_time();
         change_disk()?;
-        sleep_until(injected + duration);
+        sleep_until(self.end.min(injected + duration));
         let repair_start = get_time();
         let recovery = self.control_nodes(repair_action, nodes).and_then(|_| self.wait_until_healthy(site));
         let targets = nodes.iter().map(|node| node.name.clone()).collect();

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::history::get_entry_ids;
 use super::{Check, History, Report};
 use crate::event::{Call, Entry, Operation, Workload};
-use crate::layout::{CONFLICT_MARKER, DELETE_SUFFIX};
+use crate::layout::{CLASH_SUFFIX, CONFLICT_MARKER, DELETE_SUFFIX};
 
 pub fn check_races(history: &History, report: &mut Report) {
     for (path, operations) in history.group_operations(Workload::Races, |operation| &operation.path) {
@@ -34,8 +34,8 @@ pub fn check_races(history: &History, report: &mut Report) {
         }
         for entry in entries.iter().filter(|entry| entry.path != *path) {
             let has_winner = entries[0].path == *path || path.ends_with(DELETE_SUFFIX);
-            let is_valid = has_winner && is_valid_suffix(path, entry, &operations);
-            report.add_case(Check::ConflictSuffixes, is_valid, || format!("{entry:?} after {operations:?}"));
+            let is_valid = has_winner && is_valid_suffix(path, entry, entries, &operations);
+            report.add_case(Check::ConflictSuffixes, is_valid, || format!("{} among {entries:?}", entry.path));
         }
     }
 }
@@ -57,16 +57,24 @@ fn select_survival_check(
     Some(if has_remote_writer { Check::ConcurrentVersionsKept } else { Check::DurableData })
 }
 
-/// The name must be `PATH.conflict-SITE-ID`, where SITE wrote the entry's last record and ID is its inode number.
-fn is_valid_suffix(path: &str, entry: &Entry, operations: &[&Operation]) -> bool {
-    let suffix = entry.path[path.len()..].strip_prefix(CONFLICT_MARKER);
-    let Some((site, id)) = suffix.and_then(|suffix| suffix.split_once('-')) else { return false };
-    let is_inode = [32, 36].into_iter().any(|radix| u64::from_str_radix(id, radix) == Ok(entry.inode));
-    let last_id = get_entry_ids(entry).last().copied();
-    // A deleted file can also lose its name by a placement, whose site need not be the last writer's.
-    let is_author = |operation: &&Operation| {
-        let is_any_site_possible = last_id.is_none() || path.ends_with(DELETE_SUFFIX);
-        operation.get_site() == site && (is_any_site_possible || operation.get_written_id() == last_id)
+/// The name must be `PATH.conflict-SITE-ID`, where SITE wrote the entry's last record, and ID is an inode number in base
+/// 36: the entry's own if it lost a name clash, and its file's if it is a conflict copy. An ordinal may follow only if
+/// the name without it is taken. `entries` holds `path` and all of its suffixed names.
+fn is_valid_suffix(path: &str, entry: &Entry, entries: &[Entry], operations: &[&Operation]) -> bool {
+    let Some(suffix) = entry.path[path.len()..].strip_prefix(CONFLICT_MARKER) else { return false };
+    let is_taken = |site, id| entries.iter().any(|other| other.path == format!("{path}{CONFLICT_MARKER}{site}-{id}"));
+    let (site, id) = match suffix.split('-').collect::<Vec<_>>()[..] {
+        [site, id] => (site, id),
+        [site, id, ordinal] if is_taken(site, id) && ordinal.parse::<u32>().is_ok() => (site, id),
+        _ => return false,
     };
-    is_inode && id == id.to_lowercase() && operations.iter().any(is_author)
+    let is_inode_of = |file: &Entry| id == id.to_lowercase() && u64::from_str_radix(id, 36) == Ok(file.inode);
+    let last_id = get_entry_ids(entry).last().copied();
+    let mut site_operations = operations.iter().filter(|operation| operation.get_site() == site);
+    if path.ends_with(DELETE_SUFFIX) {
+        // A writer can have recreated the file as a new inode, so both kinds of conflict occur together.
+        return entries.iter().any(is_inode_of) && site_operations.next().is_some();
+    }
+    is_inode_of(if path.ends_with(CLASH_SUFFIX) { entry } else { &entries[0] })
+        && site_operations.any(|operation| last_id.is_none() || operation.get_written_id() == last_id)
 }

@@ -250,8 +250,8 @@ fn detects_fsck_violations() {
     });
 }
 
-/// Inode 101 is `2t` in base 36.
-const CONFLICT_COPY: &str = "races/1.edit.conflict-munich-2t";
+/// The file's inode 100 is `2s` in base 36.
+const CONFLICT_COPY: &str = "races/1.edit.conflict-munich-2s";
 
 fn create_edit_race(copy_path: &str) -> History {
     let edits = [create_write("austin-0", 0, "races/1.edit", 1), create_write("munich-0", 0, "races/1.edit", 2)];
@@ -260,7 +260,7 @@ fn create_edit_race(copy_path: &str) -> History {
 
 #[test]
 fn detects_a_wrong_suffix() {
-    for suffix in ["conflict-austin-2t", "conflict-munich-2u", "conflict-munich-2T", "orig"] {
+    for suffix in ["conflict-austin-2s", "conflict-munich-2t", "conflict-munich-2S", "conflict-munich-2s-2", "orig"] {
         assert_detected(Check::ConflictSuffixes, CONFLICT_COPY, &format!("races/1.edit.{suffix}"), create_edit_race);
     }
 }

@@ -25,8 +25,28 @@ The alternatives in this table were rejected by reasoning. None was built or mea
 The price of the first two choices is fragmentation: nothing rewrites a file after random writes, and a chunk stays
 whole while any byte of it is referenced.
 
+## Collection
+
+Reference counts were rejected: manifests share subtrees, and every commit would need a transaction with the chunk
+servers. A site instead marks from a snapshot and sweeps. The difficulty is a reference that appears after the snapshot,
+to a chunk that was garbage in it: a slow writer, a duplicate, or a remote version with inherited chunks.
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Late references | Chunks carry the epoch of their last use, a commit states its epoch, and the shard refuses an old one | A grace period fails with a paused client. Checking each commit's chunks at the leader adds calls to every commit. |
+| How clients learn the epoch | From the refusal: once per client and round | Polling costs every idle client, and the refusal is needed anyway. |
+| Stamps lost in a crash | A node refuses a sweep if it has restarted since the epoch was chosen | A synchronous write for each duplicate. |
+| Open files | Leases, which serve availability only | Leases as the safety mechanism need a fence for each client on every shard. |
+| The marked set | Sorted 8-byte hash prefixes, in ranges that shrink to fit memory | A Bloom filter is smaller, but a false positive on a page would keep its mark of completeness while its children go. |
+| Marks of complete subtrees | Valid for one epoch; a sweep advances those of referenced pages | Deleting them at each sweep needs every node to take part. |
+| An unreadable page | The round stops | Treating it as empty frees live chunks when nodes are down. |
+| A hung disk | The node refuses writes after 12 s without a completed one | The client cannot tell a long queue from no progress. |
+
 ## Failures and wrong guesses
 
+- **Announcing a start made healthy peers suspect.** A peer that started a moment later failed the call, so other nodes
+  coordinated its chunks at first, and the incremental shipping test made 139 calls where it allows 120. The
+  announcement now bypasses the health checks.
 - **A flush reported an error whose cause had ended.** It waited for an upload that had started while two nodes were
   down, and that ran out of retries just after one came back. A flush now repeats uploads that are older than itself.
 - **Lagging replicas are common.** Shipping 64 MiB over a simulated 250 ms link took five round trips (1.27 s) where four
@@ -66,8 +86,8 @@ follows the two changes to reads above; the noise is too large to attribute any 
 
 ## Not built
 
-- Garbage collection, compaction and scrubbing. Records do not depend on their position, so a compactor can copy them.
-  A collector must also delete the marks of complete subtrees, and fence a `Put` that deduplicates against a dead chunk.
-- Refilling a wiped node, and moving chunks when nodes are added. A wiped node regains only the chunks that are read.
-- A write to nodes that answer pings but whose disks hang fails after 60 s, not within the 15 s of P1.
-- Recovery stops at the first corrupt record header of a segment's tail, and leaves the rest to repair on read.
+- A round scans all rows of the site that can hold a manifest, however little has changed.
+- The first commit of a handle that keeps chunks of its base probes all of them if the marks of complete subtrees are
+  not of the current epoch, as during a round.
+- Nothing notices that all three replicas of a referenced chunk are gone, until it is read.
+- Recovery stops at the first corrupt record header of a segment's tail, and leaves the rest to its peers.

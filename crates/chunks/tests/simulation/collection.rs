@@ -121,6 +121,30 @@ fn a_full_disk_accepts_writes_again_after_a_collection() {
 }
 
 #[test]
+fn a_power_loss_during_compaction_leaves_only_intact_chunks_in_the_index() {
+    for seed in 0..20 {
+        Simulation::run(seed, async |simulation| {
+            let (cluster, files) = (Cluster::start(simulation, 1, 3).await, Files::default());
+            let kept = cluster.write_file(50_000, ChunkOptions::default()).await;
+            files.versions.borrow_mut().insert(0, kept);
+            cluster.write_file(100_000, ChunkOptions::default()).await;
+            simulation.sleep(COMPACTION_TIME).await;
+            let node = get_home_node(0);
+            cluster.get_process(node).set_blocking_delay(Duration::from_millis(200));
+            files.run_round(&cluster).await.unwrap();
+            simulation.sleep(Duration::from_millis(1000 + 50 * seed)).await;
+            cluster.get_process(node).kill_with_power_loss(&[cluster.get_disk(node)]);
+            for index in [1, 2] {
+                cluster.get_process(get_home_node(index)).kill();
+            }
+            cluster.start_node(node).await.unwrap();
+            assert!(cluster.get_status(node).await.stored_bytes <= cluster.get_stored_bytes(node) as u64);
+            files.assert_contents(&cluster).await;
+        });
+    }
+}
+
+#[test]
 fn leases_protect_open_files_until_they_are_closed() {
     Simulation::run(2, async |simulation| {
         let (cluster, files) = (Cluster::start(simulation, 1, 4).await, Files::default());

@@ -1,6 +1,8 @@
 //! Decodes rows, checks each one by itself, and then runs the checks that need all of them.
 
-use pandofs_crdt::{DirectoryRecord, Entry as StoredEntry, FileKind, FileRecord, Inode, Location};
+use std::collections::BTreeMap;
+
+use pandofs_crdt::{DirectoryRecord, Entry as StoredEntry, FileKind, FileRecord, Inode, Location, Version};
 use pandofs_namespace::rows::{Header, RowKey};
 use pandofs_protocol::ShardMap;
 use pandofs_protocol::limits::validate_name;
@@ -22,13 +24,24 @@ pub struct SiteChecker {
     shards: ShardMap,
     tables: Tables,
     file_claims: Vec<Claim>,
+    /// The records whose other versions are in `version_rows`, with their shard and whether they are tombstones.
+    partial_records: Vec<(ShardId, Inode, FileRecord, bool)>,
+    version_rows: BTreeMap<Inode, Vec<Version>>,
     violations: Violations,
 }
 
 impl SiteChecker {
     pub fn new(layout: &Layout) -> Self {
-        let (tables, file_claims, violations) = Default::default();
-        Self { layout: layout.clone(), shards: ShardMap::new(layout), tables, file_claims, violations }
+        let (tables, file_claims, partial_records, version_rows, violations) = Default::default();
+        Self {
+            layout: layout.clone(),
+            shards: ShardMap::new(layout),
+            tables,
+            file_claims,
+            partial_records,
+            version_rows,
+            violations,
+        }
     }
 
     pub fn add_row(&mut self, shard: ShardId, key: &[u8], value: &[u8]) {
@@ -49,8 +62,9 @@ impl SiteChecker {
         }
     }
 
-    pub fn finish(self, site: SiteId) -> SiteReport {
-        let Self { layout, shards, mut tables, file_claims: mut claims, mut violations } = self;
+    pub fn finish(mut self, site: SiteId) -> SiteReport {
+        self.add_partial_records();
+        let Self { layout, shards, mut tables, file_claims: mut claims, mut violations, .. } = self;
         tables.entries.sort_unstable_by(|left, right| left.get_location().cmp(&right.get_location()));
         tables.files.sort_unstable_by_key(|file| file.inode);
         let root_header = (shards.get_home_shard(Inode::ROOT), Header::create_initial(Inode::ROOT));
@@ -71,18 +85,39 @@ impl SiteChecker {
     fn decode_value(&mut self, shard: ShardId, row_key: RowKey, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let tables = &mut self.tables;
         match row_key {
-            RowKey::File(inode) => self.add_file(shard, inode, &decode(value)?, false),
-            RowKey::Tombstone(inode) => self.add_file(shard, inode, &decode(value)?, true),
+            RowKey::File(inode) | RowKey::Tombstone(inode) => {
+                let (record, is_tombstone): (FileRecord, _) = (decode(value)?, row_key == RowKey::Tombstone(inode));
+                match record.has_version_rows {
+                    true => self.partial_records.push((shard, inode, record, is_tombstone)),
+                    false => self.add_file(shard, inode, &record, is_tombstone),
+                }
+            }
+            RowKey::Version { inode, .. } => self.version_rows.entry(inode).or_default().push(decode(value)?),
+            RowKey::Retained { .. } | RowKey::Incomplete { .. } | RowKey::SplitRequest(_) => {}
             RowKey::Entry(location) => self.add_entry(shard, StoredEntry::decode_value(location, value)?, value),
             RowKey::Header(inode) => tables.headers.entry(inode).or_default().push((shard, decode(value)?)),
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
             RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),
             RowKey::Counts => tables.counts.entry(shard).or_default().stored = decode(value)?,
-            RowKey::Alias(_) | RowKey::Conflict { .. } => {
+            RowKey::Alias(_) | RowKey::Conflict { .. } | RowKey::Expiry { .. } => {
                 tables.index_rows.stored.insert((shard, key.to_vec(), value.to_vec()));
             }
         }
         Ok(())
+    }
+
+    fn add_partial_records(&mut self) {
+        for (shard, inode, mut record, is_tombstone) in std::mem::take(&mut self.partial_records) {
+            match self.version_rows.remove(&inode) {
+                Some(versions) => record.versions.extend(versions),
+                None => report!(self.violations, CorruptRow, "the version rows of file {inode} are missing"),
+            }
+            record.versions.sort_by_key(|version| version.timestamp);
+            self.add_file(shard, inode, &record, is_tombstone);
+        }
+        for inode in self.version_rows.keys() {
+            report!(self.violations, CorruptRow, "file {inode} has version rows that no record refers to");
+        }
     }
 
     fn add_file(&mut self, shard: ShardId, inode: Inode, record: &FileRecord, is_tombstone: bool) {
@@ -90,6 +125,10 @@ impl SiteChecker {
         *(if is_tombstone { &mut counts.tombstone_count } else { &mut counts.visible_count }) += 1;
         if record.versions.is_empty() || record.kind == FileKind::Directory {
             return report!(self.violations, CorruptRow, "file {inode} has no version, or is of kind directory");
+        }
+        if is_tombstone {
+            let key = RowKey::Expiry { changed_at: record.changed_at, inode }.encode();
+            self.tables.index_rows.expected.insert((shard, key.into(), Vec::new()));
         }
         let visible_files = resolve_file(inode, record, &mut self.file_claims);
         if is_tombstone != visible_files.is_empty() {

@@ -24,6 +24,7 @@ mod rpc;
 mod server;
 mod single_flight;
 mod status;
+mod survival;
 mod tree;
 
 pub use client::{ChunkClient, ChunkOptions};

@@ -6,8 +6,11 @@ use bytes::Bytes;
 use pandofs_protocol::Call;
 
 use crate::error::expect_reply;
+use crate::file_state::FileState;
 use crate::file_table::Epoch;
-use crate::{AccessMask, AttributeChanges, Attributes, Client, Error, Inode, TimeUpdate, XattrMode};
+use crate::{
+    AccessMask, AttributeChanges, Attributes, Client, Error, FileTime, Inode, NamespaceError, TimeUpdate, XattrMode,
+};
 
 impl Client {
     pub async fn get_attributes(&self, inode: Inode) -> Result<Attributes, Error> {
@@ -74,11 +77,34 @@ impl Client {
             self.commit_edits(&state).await?;
         }
         let epoch = self.shared.files.get_epoch();
-        let attributes = self.send_attribute_changes(self.shared.files.resolve_inode(inode), changes).await?;
+        let result = self.send_attribute_changes(self.shared.files.resolve_inode(inode), changes).await;
+        let attributes = match (result, self.shared.files.get_state(inode)) {
+            (Err(error), Some(state)) if error.is_not_found() => self.change_purged_attributes(&state, changes)?,
+            (result, _) => result?,
+        };
         if let (Some(state), Some(_)) = (self.shared.files.get_state(inode), changes.mtime) {
             state.set_mtime(attributes.mtime);
         }
         Ok(Attributes { inode, ..self.complete_attributes(attributes, epoch).await })
+    }
+
+    /// The record is purged, but the file is still open. Only its owner may change it, and only root may give it away.
+    fn change_purged_attributes(&self, state: &FileState, changes: AttributeChanges) -> Result<Attributes, Error> {
+        let (user, Attributes { uid, gid, .. }) = (&self.credentials, state.get_attributes());
+        let is_own_group = |group| group == gid || group == user.gid || user.groups.contains(&group);
+        let is_permitted =
+            user.uid == uid && changes.uid.is_none_or(|new| new == uid) && changes.gid.is_none_or(is_own_group);
+        if !is_permitted && !user.is_root() {
+            return Err(NamespaceError::NotPermitted.into());
+        }
+        let now = FileTime::from_nanoseconds(self.get_runtime().get_wall_time());
+        state.change_purged_attributes(changes, now);
+        let attributes = state.get_attributes();
+        Ok(match changes.mtime {
+            Some(TimeUpdate::At(mtime)) => Attributes { mtime, ..attributes },
+            Some(_) => Attributes { mtime: now, ..attributes },
+            None => attributes,
+        })
     }
 
     pub(crate) async fn send_attribute_changes(

@@ -97,7 +97,17 @@ impl Client {
             state.editor.require_epoch(epoch);
             return Ok(false);
         }
-        match expect_reply!(result?, Commit)? {
+        let outcome = match result {
+            Err(Error::Namespace(NamespaceError::StaleInode)) => {
+                // The record is purged. A file whose name was never seen comes back in the root.
+                let name = format!("recovered-{}", state.get_inode()).into();
+                let location = state.known_path.borrow().location.clone();
+                let (parent, name) = location.map_or((Inode::ROOT, name), |location| (location.parent, location.name));
+                CommitOutcome::Deleted { is_local_unlink: state.is_unlinked.get(), parent, name }
+            }
+            result => expect_reply!(result?, Commit)?,
+        };
+        match outcome {
             CommitOutcome::Committed(attributes) => state.mark_committed(attributes, manifest, mark)?,
             CommitOutcome::Stale { attributes, content } => {
                 probe!("client.commit_rebased");
@@ -110,7 +120,9 @@ impl Client {
             }
             CommitOutcome::Deleted { is_local_unlink: false, parent, name } => {
                 let content = describe_content(state, &manifest, mark);
-                let attributes = self.revive_file(state.get_attributes(), parent, &name, content).await?;
+                let ancestors = state.known_path.borrow().ancestors.clone();
+                let attributes = self.revive_file(state.get_attributes(), parent, &name, ancestors, content).await?;
+                state.known_path.take();
                 state.mark_committed(attributes, manifest, mark)?;
                 probe!("client.open_file_revived");
                 self.shared.files.insert_state(attributes.inode, state);

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::cache::InodeCache;
 use crate::slots::{Slot, SlotPool};
-use crate::{Credentials, Error, Inode};
+use crate::{Credentials, Error, Inode, NamespaceError};
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
@@ -90,12 +90,20 @@ impl Connection {
         let Ok(_permit) = runtime.run_with_timeout(timeout, self.permits.acquire()).await else {
             return Err(call.create_timeout_error(shard));
         };
-        if call.request.call.is_mutation() {
-            call.request.request_id = Some(call.slot.get_or_insert_with(|| self.slots.acquire_slot(shard)).request_id);
-        }
         for _ in 0..MAX_REDIRECT_COUNT {
+            if call.request.call.is_mutation() {
+                let acquire_slot = || self.slots.acquire_slot(shard, self.router.clock.generate_timestamp());
+                call.request.request_id = Some(call.slot.get_or_insert_with(acquire_slot).request_id);
+            }
             match self.send_to_shard(call, shard, start + timeout).await? {
                 Some(Response::Reply(reply)) => return Ok(reply),
+                Some(Response::Error(NamespaceError::RequestExpired | NamespaceError::SiteRefused))
+                    if call.may_have_executed =>
+                {
+                    return Err(call.create_timeout_error(shard));
+                }
+                // This client's clock was far behind, and the reply has raised it.
+                Some(Response::Error(NamespaceError::RequestExpired)) => call.slot = None,
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
                 Some(Response::Redirect(Redirect::Topology)) => call.needs_topology = true,

@@ -127,6 +127,7 @@ impl File {
         if file.is_writable() {
             file.state.writer_count.update(|count| count + 1);
             file.state.writer.replace(file.client.credentials.clone());
+            file.client.start_tracking_locations();
         }
         if truncate {
             file.state.editor.set_size(0)?;

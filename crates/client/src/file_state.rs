@@ -13,7 +13,8 @@ use tokio::sync::Mutex;
 
 use crate::commit::PendingCommit;
 use crate::file_table::FileTable;
-use crate::{Attributes, Client, Credentials, Error, FileTime, Inode};
+use crate::location::KnownPath;
+use crate::{AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, TimeUpdate};
 
 /// Identifies the latest edit of a file.
 #[derive(Clone, Copy, Default)]
@@ -44,6 +45,7 @@ pub(crate) struct FileState {
     /// A node has reported another version than the base.
     pub is_outdated: Cell<bool>,
     pub has_background_commit: Cell<bool>,
+    pub known_path: RefCell<KnownPath>,
     /// Shared by all states of one inode.
     siblings: Rc<()>,
 }
@@ -67,6 +69,7 @@ impl FileState {
             is_unlinked: Cell::new(false),
             is_outdated: Cell::new(false),
             has_background_commit: Cell::new(false),
+            known_path: RefCell::default(),
             siblings: table.get_state(inode).map(|previous| previous.siblings.clone()).unwrap_or_default(),
         });
         table.insert_state(inode, &state);
@@ -109,6 +112,21 @@ impl FileState {
     pub fn get_attributes(&self) -> Attributes {
         let base = self.base.get();
         self.apply_edits(Attributes { link_count: if self.is_unlinked.get() { 0 } else { base.link_count }, ..base })
+    }
+
+    /// Changes the attributes of a file whose record is purged, and so exists only in this state.
+    pub fn change_purged_attributes(&self, changes: AttributeChanges, now: FileTime) {
+        let resolve_time = |update| if let TimeUpdate::At(time) = update { time } else { now };
+        self.base.update(|base| Attributes {
+            mode: changes.mode.unwrap_or(base.mode),
+            uid: changes.uid.unwrap_or(base.uid),
+            gid: changes.gid.unwrap_or(base.gid),
+            atime: changes.atime.map_or(base.atime, resolve_time),
+            mtime: changes.mtime.map_or(base.mtime, resolve_time),
+            ctime: now,
+            link_count: 0,
+            ..base
+        });
     }
 
     fn apply_edits(&self, attributes: Attributes) -> Attributes {

@@ -27,6 +27,7 @@ pub(crate) struct FileTable {
     /// The last change of any inode with this hash. A collision costs one repeated request.
     last_changes: Box<[Cell<Epoch>]>,
     invalidation_handler: RefCell<Option<InvalidationHandler>>,
+    pub is_tracking_locations: Cell<bool>,
 }
 
 impl Default for FileTable {
@@ -36,6 +37,7 @@ impl Default for FileTable {
             epoch: Cell::default(),
             last_changes: vec![Cell::default(); CHANGE_BUCKET_COUNT].into(),
             invalidation_handler: RefCell::default(),
+            is_tracking_locations: Cell::new(false),
         }
     }
 }
@@ -43,6 +45,12 @@ impl Default for FileTable {
 impl FileTable {
     pub fn get_state(&self, inode: Inode) -> Option<Rc<FileState>> {
         self.states.borrow().get(&inode)?.upgrade()
+    }
+
+    /// Each state once.
+    pub fn list_states(&self) -> Vec<Rc<FileState>> {
+        let states = self.states.borrow();
+        states.iter().filter_map(|(inode, state)| state.upgrade().filter(|state| state.get_inode() == *inode)).collect()
     }
 
     pub fn insert_state(&self, inode: Inode, state: &Rc<FileState>) {

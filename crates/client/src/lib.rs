@@ -27,6 +27,8 @@ mod file;
 mod file_state;
 mod file_table;
 mod listing;
+mod location;
+mod lost_files;
 mod paths;
 mod revival;
 mod site;
@@ -36,6 +38,7 @@ pub use client::Client;
 pub use error::Error;
 pub use file::{File, OpenOptions};
 pub use listing::Listing;
+pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
 pub use pandofs_chunks::ChunkError;
 pub use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, Conflict, ConflictKind, Credentials, DirectoryEntry,

@@ -5,6 +5,7 @@
 
 use pandofs_protocol::{NewContent, NewFile};
 
+use crate::location::Ancestors;
 use crate::{AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError, PathComponent};
 
 const OWNER_PERMISSIONS: u16 = 0o700;
@@ -12,20 +13,25 @@ const OWNER_PERMISSIONS: u16 = 0o700;
 const MAX_NAME_ATTEMPTS: u32 = 16;
 
 impl Client {
-    /// `deleted` are the attributes of the file that was `name` in `parent`.
+    /// `deleted` are the attributes of the file that was `name` in `parent`. `known_ancestors` stand in for those of a
+    /// purged `parent`.
     pub(crate) async fn revive_file(
         &self,
         deleted: Attributes,
         mut parent: Inode,
         name: &[u8],
+        known_ancestors: Ancestors,
         content: NewContent,
     ) -> Result<Attributes, Error> {
         let mut ancestors = Vec::new();
-        if self.get_attributes(parent).await?.link_count == 0 {
-            let path = self.get_path(parent).await?;
+        if !self.is_directory_visible(parent).await? {
+            let path = match self.fetch_ancestors(parent).await {
+                Err(error) if error.is_not_found() => known_ancestors,
+                result => result?,
+            };
             parent = Inode::ROOT;
-            for component in path {
-                parent = self.revive_directory(parent, component, &mut ancestors).await?;
+            for (component, previous) in path {
+                parent = self.revive_directory(parent, component, previous, &mut ancestors).await?;
             }
         }
         for name in self.generate_names(name, deleted.inode) {
@@ -43,16 +49,16 @@ impl Client {
         Err(NamespaceError::AlreadyExists.into())
     }
 
-    /// Returns the directory that stands for `component` in `parent`. If that is new, appends its attributes and those
-    /// of the deleted directory to `recreated`.
+    /// Returns the directory that stands for `component` in `parent`. If that is new, appends its attributes and the
+    /// `previous` ones to `recreated`.
     async fn revive_directory(
         &self,
         parent: Inode,
         component: PathComponent,
+        previous: Attributes,
         recreated: &mut Vec<(Attributes, Attributes)>,
     ) -> Result<Inode, Error> {
-        let previous = self.get_attributes(component.inode).await?;
-        if previous.link_count > 0 {
+        if self.is_directory_visible(component.inode).await? {
             return Ok(component.inode);
         }
         for name in self.generate_names(&component.name, component.inode) {
@@ -71,6 +77,13 @@ impl Client {
             }
         }
         Err(NamespaceError::AlreadyExists.into())
+    }
+
+    async fn is_directory_visible(&self, directory: Inode) -> Result<bool, Error> {
+        match self.fetch_attributes(directory, false).await {
+            Err(error) if error.is_not_found() => Ok(false),
+            result => Ok(result?.link_count > 0),
+        }
     }
 
     /// Gives `created` the owner, group and mode of `deleted`. If the user may not, it stays private to the user.

@@ -27,11 +27,11 @@ impl SlotPool {
     }
 
     /// `shard` is the destination of the first attempt.
-    pub fn acquire_slot(self: &Rc<Self>, shard: ShardId) -> Slot {
+    pub fn acquire_slot(self: &Rc<Self>, shard: ShardId, started_at: u64) -> Slot {
         let free_slot = self.free_slots.borrow_mut().pop();
         let slot = free_slot.unwrap_or_else(|| self.slot_count.replace(self.slot_count.get() + 1));
         self.last_sequence.set(self.last_sequence.get() + 1);
-        let request_id = RequestId { client: self.client, slot, sequence: self.last_sequence.get(), shard };
+        let request_id = RequestId { client: self.client, slot, sequence: self.last_sequence.get(), shard, started_at };
         Slot { pool: self.clone(), request_id }
     }
 }

@@ -127,6 +127,20 @@ impl Attributes {
         }
     }
 
+    /// Forgets the extended attributes that were removed before `horizon`. This site must have merged every operation
+    /// of each site that had not merged such a removal, so that no older assignment can follow.
+    pub fn prune_removed_xattrs(&mut self, horizon: u64) {
+        self.xattrs.retain(|(_, register)| match register.priority {
+            Priority::Assigned(at) | Priority::Inherited(at) => register.value.is_some() || at.time >= horizon,
+            Priority::Initial => true,
+        });
+    }
+
+    /// Whether any extended attribute has been assigned or removed.
+    pub fn has_xattr_registers(&self) -> bool {
+        !self.xattrs.is_empty()
+    }
+
     /// Applies everything in `update` except the mtime.
     pub(crate) fn apply_update(&mut self, stamp: Stamp, update: &AttributeUpdate) {
         self.update_ctime(stamp);

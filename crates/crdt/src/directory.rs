@@ -68,6 +68,8 @@ pub struct DirectoryRecord {
     /// Site-local: a bit for each partition of the directory that has an entry other than a directory. Merges maintain
     /// it while there is no token, and adding a token clears it.
     pub file_partitions: u32,
+    /// Site-local, and set by the layer that stores the record: the timestamp of its last change.
+    pub changed_at: u64,
 }
 
 impl DirectoryRecord {

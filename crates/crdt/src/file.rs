@@ -75,6 +75,10 @@ pub struct FileRecord {
     pub tombstones: Vec<Tombstone>,
     /// The placements that a pin created, sorted. Each is created at most once.
     pub materialized: Vec<Timestamp>,
+    /// Site-local, and set by the layer that stores a deleted record: the timestamp of its last change.
+    pub changed_at: u64,
+    /// Site-local, and set by the layer that stores the record: whether it keeps all but the head version elsewhere.
+    pub has_version_rows: bool,
 }
 
 impl FileRecord {

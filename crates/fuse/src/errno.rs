@@ -27,7 +27,7 @@ impl From<Error> for Failure {
             | Error::UnexpectedReply => Errno::EIO,
         };
         // These numbers do not tell the application the cause.
-        if errno == Errno::EIO || errno == Errno::ETIMEDOUT {
+        if [Errno::EIO, Errno::ETIMEDOUT, Errno::EROFS].contains(&errno) {
             tracing::warn!(%error, "a request failed");
         }
         Self(errno)

@@ -3,20 +3,24 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, Manifest};
-use pandofs_crdt::{DirectoryRecord, DirectoryState, Inode, Topology};
+use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode, Topology};
 use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashSet, LocalBoxFuture};
-use pandofs_store::{Application, AttachmentUnavailable, JobKind, JobWorker, Store, Write};
+use pandofs_store::{Application, AttachmentUnavailable, JobKind, JobWorker, StableTimestamps, Store, Write};
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::NamespaceOptions;
+use crate::collection::directory_index::DirectoryIndex;
+use crate::collection::leases::Leases;
+use crate::collection::retention::list_replacements;
+use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
 use crate::rows::{Header, RowKey, combine_delta, decode_stored, ranges};
-use crate::split::SplitWorker;
 
 /// A longer placement stack is pruned when its record is written.
 const MAX_UNPRUNED_PLACEMENTS: usize = 8;
@@ -27,6 +31,8 @@ pub(crate) struct NodeState {
     pub site_names: Vec<String>,
     /// The committed `Directory` rows, if this node has a replica of the topology shard.
     pub topology: RefCell<Topology>,
+    pub directory_index: RefCell<DirectoryIndex>,
+    pub leases: RefCell<Leases>,
     /// Weak, because the store owns the application.
     store: Weak<Store>,
     options: NamespaceOptions,
@@ -36,9 +42,13 @@ pub(crate) struct NodeState {
 
 #[derive(Default)]
 struct ReplicaState {
+    /// `None` if this node has no replica of the shard.
+    table: Option<Table>,
     /// The committed `Split` rows. Exact within a job, because jobs are serial. A local call can miss a recent split.
     split_directories: HashSet<Inode>,
-    /// Hints: the directories with this home shard that were too large when their header last changed.
+    /// The directories with this home shard that a delta has left too large, until their `SplitRequest` is written.
+    oversized_directories: BTreeSet<Inode>,
+    /// The `SplitRequest` rows. They are hints, and can differ between replicas.
     split_candidates: BTreeSet<Inode>,
 }
 
@@ -49,6 +59,8 @@ impl NodeState {
             shards: ShardMap::new(layout),
             site_names: layout.sites.iter().map(|site| site.name.clone()).collect(),
             topology: RefCell::default(),
+            directory_index: RefCell::default(),
+            leases: RefCell::default(),
             store: Rc::downgrade(store),
             options,
             replicas: layout.list_shards().map(|_| RefCell::default()).collect(),
@@ -78,14 +90,37 @@ impl NodeState {
             && self.shards.get_partition_count() > 1
     }
 
-    /// Drops the stable placements that can never be effective again, so that a record does not grow with its moves.
-    pub fn prune_placements(&self, inode: Inode, record: &mut DirectoryRecord) {
-        if record.placements.len() > MAX_UNPRUNED_PLACEMENTS
-            && let Some(store) = self.store.upgrade()
-        {
-            let horizon = store.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
+    /// Readies `record` for a transaction with `timestamp`. Drops the stable placements that can never be effective
+    /// again, so that a record that is moved without pause does not grow.
+    pub fn prepare_directory(&self, inode: Inode, record: &mut DirectoryRecord, timestamp: u64) {
+        record.changed_at = timestamp;
+        if record.placements.len() > MAX_UNPRUNED_PLACEMENTS {
+            let horizon = self.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
             self.topology.borrow().prune_placements(inode, record, horizon);
         }
+    }
+
+    /// Forgets the extended attributes of `record` whose removal is stable, as far as the leader of `observer` knows.
+    pub fn prune_xattrs(&self, observer: ShardId, record: &mut FileRecord) {
+        if record.attributes.has_xattr_registers() {
+            record.attributes.prune_removed_xattrs(self.get_stable_timestamps(observer).horizon);
+        }
+    }
+
+    pub fn get_stable_timestamps(&self, shard: ShardId) -> StableTimestamps {
+        self.store.upgrade().map(|store| store.get_stable_timestamps(shard)).unwrap_or_default()
+    }
+
+    pub fn get_complete_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
+        self.store.upgrade().map_or(0, |store| store.get_complete_timestamp(shard, origin))
+    }
+
+    pub fn get_monotonic_time(&self) -> Duration {
+        self.store.upgrade().map(|store| store.router.runtime.get_monotonic_time()).unwrap_or_default()
+    }
+
+    pub fn get_table(&self, shard: ShardId) -> Table {
+        self.get_replica(shard).borrow().table.clone().expect("this node has a replica of the shard")
     }
 
     pub fn get_split_candidate(&self, shard: ShardId) -> Option<Inode> {
@@ -96,12 +131,22 @@ impl NodeState {
         &self.replicas[shard.to_index()]
     }
 
-    pub fn update_split_candidate(&self, directory: Inode, header: &Header) {
-        let candidates = &mut self.get_replica(self.shards.get_home_shard(directory)).borrow_mut().split_candidates;
+    fn observe_header(&self, directory: Inode, header: &Header) {
         if self.needs_split(header) {
-            candidates.insert(directory);
-        } else {
-            candidates.remove(&directory);
+            self.get_replica(self.shards.get_home_shard(directory))
+                .borrow_mut()
+                .oversized_directories
+                .insert(directory);
+        }
+    }
+
+    /// Runs on each replica after each transaction. The row makes a request outlive a restart.
+    fn request_splits(&self, shard: ShardId, table: &Table) {
+        let replica = &mut *self.get_replica(shard).borrow_mut();
+        while let Some(directory) = replica.oversized_directories.pop_first() {
+            if replica.split_candidates.insert(directory) {
+                table.put(RowKey::SplitRequest(directory).encode(), []);
+            }
         }
     }
 
@@ -109,12 +154,29 @@ impl NodeState {
         match RowKey::decode(key) {
             Some(RowKey::Directory(inode)) => {
                 let record: Option<DirectoryRecord> = value.map(decode_stored);
-                self.topology.borrow_mut().set_record(inode, record.as_ref());
+                let mut topology = self.topology.borrow_mut();
+                self.directory_index.borrow_mut().replace_record(
+                    inode,
+                    topology.get_record(inode).as_ref(),
+                    record.as_ref(),
+                );
+                topology.set_record(inode, record.as_ref());
             }
             Some(RowKey::Split(directory)) => {
-                let mut replica = self.get_replica(shard).borrow_mut();
-                replica.split_candidates.remove(&directory);
-                replica.split_directories.insert(directory);
+                let split_directories = &mut self.get_replica(shard).borrow_mut().split_directories;
+                if value.is_some() {
+                    split_directories.insert(directory);
+                } else {
+                    split_directories.remove(&directory);
+                }
+            }
+            Some(RowKey::SplitRequest(directory)) => {
+                let split_candidates = &mut self.get_replica(shard).borrow_mut().split_candidates;
+                if value.is_some() {
+                    split_candidates.insert(directory);
+                } else {
+                    split_candidates.remove(&directory);
+                }
             }
             _ => {}
         }
@@ -137,22 +199,26 @@ pub(crate) struct NamespaceApplication {
 
 impl Application for NamespaceApplication {
     fn combine_delta(&self, key: &[u8], value: Option<&[u8]>, delta: &[u8]) -> Option<Bytes> {
-        combine_delta(key, value, delta, |directory, header| self.state.update_split_candidate(directory, header))
+        combine_delta(key, value, delta, |directory, header| self.state.observe_header(directory, header))
     }
 
     fn load_shard(&self, shard: ShardId, table: &Table) {
         if let Some((key, _)) = table.scan(&ranges::get_unknown_range(), ScanLimit::with_row_count(1)).first() {
             panic!("{shard} has a row with tag {}, which only a newer version of PandoFS can read", key[0]);
         }
-        self.state.get_replica(shard).take();
+        self.state.get_replica(shard).replace(ReplicaState { table: Some(table.clone()), ..ReplicaState::default() });
+        self.state.mirror_range(shard, table, ranges::get_split_request_range());
         self.state.mirror_range(shard, table, ranges::get_split_range());
         if shard == ShardId::TOPOLOGY {
             self.state.topology.take();
+            self.state.directory_index.take();
             self.state.mirror_range(shard, table, ranges::get_directory_range());
+            self.state.directory_index.borrow_mut().finish_loading();
         }
     }
 
-    fn observe_writes(&self, shard: ShardId, _table: &Table, writes: &[Write]) {
+    fn observe_writes(&self, shard: ShardId, table: &Table, writes: &[Write]) {
+        self.state.request_splits(shard, table);
         for write in writes.iter().filter(|write| RowKey::is_mirrored(write.get_key())) {
             match write {
                 Write::Insert { key, value } | Write::Put { key, value } => {
@@ -165,14 +231,18 @@ impl Application for NamespaceApplication {
     }
 
     fn needs_maintenance(&self, shard: ShardId) -> bool {
-        !self.state.get_replica(shard).borrow().split_candidates.is_empty()
+        needs_maintenance(&self.state, shard)
     }
 
     fn create_worker(&self, shard: ShardId, kind: JobKind) -> Box<dyn JobWorker> {
         match kind {
             JobKind::Merge => Box::new(MergeWorker::new(self.state.clone(), shard)),
-            JobKind::Maintenance => Box::new(SplitWorker { state: self.state.clone(), shard }),
+            JobKind::Maintenance => Box::new(MaintenanceWorker { state: self.state.clone(), shard }),
         }
+    }
+
+    fn list_replacements(&self, table: &Table, origin: SiteId, timestamp: u64) -> Option<Vec<Bytes>> {
+        list_replacements(table, origin, timestamp)
     }
 
     fn fetch_attachment(

@@ -1,31 +1,89 @@
 //! Loading of everything that is not a directory, and what a user sees of it.
 
+use std::convert::Infallible;
+
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{FileKind, FileRecord, Inode, Ownership, Version};
-use pandofs_protocol::{Attributes, Content, OpenFile, VersionId};
-use pandofs_store::LockId;
-use pandofs_transport::SiteId;
+use pandofs_crdt::{FileKind, FileRecord, Inode, Location, Ownership, Version};
+use pandofs_engine::{KeyRange, ScanLimit, Table};
+use pandofs_protocol::{Attributes, Content, FileLocation, OpenFile, VersionId};
+use pandofs_store::{Interrupt, LockId, LockMode, ReadView, Row, Transaction};
+use pandofs_transport::{ShardId, SiteId};
 
 use crate::locks::get_file_lock;
-use crate::rows::{RowKey, decode_stored};
+use crate::rows::{RowKey, decode_stored, ranges};
 
-pub(crate) fn load_record<E>(
-    inode: Inode,
-    mut read_row: impl FnMut(LockId, &[u8]) -> Result<Option<Bytes>, E>,
-) -> Result<Option<FileRecord>, E> {
-    let value = match read_row(get_file_lock(inode), &RowKey::File(inode).encode())? {
-        Some(value) => Some(value),
-        None => read_row(get_file_lock(inode), &RowKey::Tombstone(inode).encode())?,
-    };
-    Ok(value.map(|value| decode_stored(&value)))
+/// The rows of an inode's home shard, each read under a lock.
+pub(crate) trait RowSource {
+    type Error;
+
+    fn get_row(&mut self, lock: LockId, key: &[u8]) -> Result<Option<Bytes>, Self::Error>;
+
+    fn scan_rows(&mut self, lock: LockId, prefix: &[u8]) -> Result<Vec<Row>, Self::Error>;
 }
 
-pub(crate) fn load_copy_owner<E>(
+impl RowSource for (&mut Transaction<'_>, ShardId) {
+    type Error = Interrupt;
+
+    fn get_row(&mut self, lock: LockId, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        self.0.get(self.1, lock, LockMode::Exclusive, key)
+    }
+
+    fn scan_rows(&mut self, lock: LockId, prefix: &[u8]) -> Result<Vec<Row>, Interrupt> {
+        self.0.scan(self.1, lock, LockMode::Exclusive, prefix)
+    }
+}
+
+impl RowSource for ReadView<'_> {
+    type Error = Interrupt;
+
+    fn get_row(&mut self, lock: LockId, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        self.get(lock, key)
+    }
+
+    fn scan_rows(&mut self, lock: LockId, prefix: &[u8]) -> Result<Vec<Row>, Interrupt> {
+        self.scan(lock, prefix)
+    }
+}
+
+/// The caller holds the locks, if it needs any.
+impl RowSource for &Table {
+    type Error = Infallible;
+
+    fn get_row(&mut self, _: LockId, key: &[u8]) -> Result<Option<Bytes>, Infallible> {
+        Ok(self.get(key))
+    }
+
+    fn scan_rows(&mut self, _: LockId, prefix: &[u8]) -> Result<Vec<Row>, Infallible> {
+        Ok(self.scan(&KeyRange::with_prefix(prefix), ScanLimit::UNLIMITED))
+    }
+}
+
+pub(crate) fn load_record<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<FileRecord>, S::Error> {
+    match load_record_row(RowKey::File, inode, source)? {
+        None => load_record_row(RowKey::Tombstone, inode, source),
+        record => Ok(record),
+    }
+}
+
+/// `create_key` is [`RowKey::File`] or [`RowKey::Tombstone`].
+pub(crate) fn load_record_row<S: RowSource>(
+    create_key: fn(Inode) -> RowKey,
     inode: Inode,
-    mut read_row: impl FnMut(LockId, &[u8]) -> Result<Option<Bytes>, E>,
-) -> Result<Option<Inode>, E> {
-    Ok(read_row(get_file_lock(inode), &RowKey::Alias(inode).encode())?.map(|value| decode_stored(&value)))
+    source: &mut S,
+) -> Result<Option<FileRecord>, S::Error> {
+    let Some(value) = source.get_row(get_file_lock(inode), &create_key(inode).encode())? else { return Ok(None) };
+    let mut record: FileRecord = decode_stored(&value);
+    if record.has_version_rows {
+        let rows = source.scan_rows(get_file_lock(inode), &ranges::get_version_prefix(inode))?;
+        record.versions.extend(rows.iter().map(|(_, value)| decode_stored::<Version>(value)));
+        record.versions.sort_by_key(|version| version.timestamp);
+    }
+    Ok(Some(record))
+}
+
+pub(crate) fn load_copy_owner<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<Inode>, S::Error> {
+    Ok(source.get_row(get_file_lock(inode), &RowKey::Alias(inode).encode())?.map(|value| decode_stored(&value)))
 }
 
 /// A file with a record of its own, or a conflict copy.
@@ -37,16 +95,12 @@ pub(crate) struct File {
 }
 
 impl File {
-    /// `read_row` reads a key of the inode's home shard under a lock.
-    pub fn load<E>(
-        inode: Inode,
-        mut read_row: impl FnMut(LockId, &[u8]) -> Result<Option<Bytes>, E>,
-    ) -> Result<Option<Self>, E> {
-        if let Some(record) = load_record(inode, &mut read_row)? {
+    pub fn load<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<Self>, S::Error> {
+        if let Some(record) = load_record(inode, source)? {
             return Ok(Some(Self { inode, record, is_copy: false }));
         }
-        let Some(owner) = load_copy_owner(inode, &mut read_row)? else { return Ok(None) };
-        let record = load_record(owner, read_row)?.filter(|record| record.get_copy_version(inode).is_some());
+        let Some(owner) = load_copy_owner(inode, source)? else { return Ok(None) };
+        let record = load_record(owner, source)?.filter(|record| record.get_copy_version(inode).is_some());
         Ok(record.map(|record| Self { inode, record, is_copy: true }))
     }
 
@@ -108,6 +162,19 @@ impl File {
         } else {
             self.record.versions.iter().rfind(|version| version.timestamp.origin == site && version.timestamp > base)
         }
+    }
+
+    /// The unlink is local if `site` removed the file's last link, even if another site removed it too.
+    pub fn get_location(&self, site: SiteId) -> FileLocation {
+        let FileRecord { tombstones, .. } = &self.record;
+        let visible_link = self.record.list_visible_links().first().copied();
+        let link =
+            visible_link.or(tombstones.last().map(|each| &each.link)).expect("a record has a link or a tombstone");
+        let is_deleted = visible_link.is_none();
+        let is_local_unlink = is_deleted
+            && tombstones.iter().any(|each| each.removed_at.origin == site && each.link.link_id == link.link_id);
+        let Location { parent, name } = link.location.clone();
+        FileLocation { parent, name, is_deleted, is_local_unlink }
     }
 
     pub fn to_open_file(&self, is_created: bool) -> OpenFile {

@@ -9,11 +9,13 @@
 //! | What each replica keeps in memory | `application` |
 //! | Requests | `service`, `permissions`, `xattrs`, `file` |
 //! | Calls that read, and calls that write | `query`, `mutation` |
-//! | Site-wide jobs | `merge`, `split` |
+//! | Site-wide jobs | `merge`, `maintenance`, `split`, `collection` |
 
 mod application;
+mod collection;
 mod file;
 mod locks;
+mod maintenance;
 mod merge;
 mod mutation;
 mod permissions;

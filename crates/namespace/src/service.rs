@@ -60,6 +60,7 @@ impl NamespaceService {
         let router = store.router.clone();
         let listings = RefCell::new(Listings::new(router.runtime.generate_random()));
         let service = Rc::new(Self { store, state, listings });
+        router.runtime.spawn(service.clone().pin_stable_cycles());
         register_shard_service(&router, Service::Namespace, move |request| {
             let service = service.clone();
             async move { service.serve_request(request).await.map_err(StoreError::to_route_error) }

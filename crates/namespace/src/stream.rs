@@ -20,7 +20,7 @@ pub(crate) fn publish_operation(transaction: &mut Transaction, shards: ShardMap,
     transaction.publish(shard, encode(&(STREAM_VERSION, operation)), create_attachment(operation));
 }
 
-fn create_attachment(operation: &Operation) -> Option<Attachment> {
+pub(crate) fn create_attachment(operation: &Operation) -> Option<Attachment> {
     if matches!(operation.change, Change::File(FileChange::Create { kind, .. }) if kind != FileKind::Regular) {
         return None;
     }

@@ -1,60 +1,118 @@
 //! The row writes that follow from a change of a record or an entry. Local calls, merges and splits share them.
 
-use pandofs_crdt::{DirectoryRecord, Entry, FileRecord, Inode};
+use bytes::Bytes;
+use pandofs_crdt::{DirectoryRecord, Entry, FileRecord, Inode, Version};
 use pandofs_runtime::codec::encode;
 use pandofs_store::Write;
 
 use crate::rows::{Counts, HeaderDelta, RowKey};
 
-/// What the rows derived from a file record depend on, other than its claims.
+/// What the rows of a file record depend on, other than its claims and the value of its own row.
 pub(crate) struct FileSummary {
-    is_deleted: bool,
+    /// For a deleted file, the timestamp of its last change.
+    deleted_at: Option<u64>,
+    /// Sorted.
     copies: Vec<Inode>,
+    /// The versions that have rows of their own, sorted by timestamp.
+    other_versions: Vec<Version>,
 }
 
 impl FileSummary {
     pub fn new(record: &FileRecord) -> Self {
-        let copies = record.list_copies().into_iter().map(|(inode, _)| inode).collect();
-        Self { is_deleted: record.is_deleted(), copies }
+        let mut copies: Vec<_> = record.list_copies().into_iter().map(|(inode, _)| inode).collect();
+        copies.sort_unstable();
+        let head = record.get_head_version().map(|head| head.timestamp);
+        let other_versions = record.versions.iter().filter(|each| Some(each.timestamp) != head).cloned().collect();
+        Self { deleted_at: record.is_deleted().then_some(record.changed_at), copies, other_versions }
     }
 
-    fn get_key(&self, inode: Inode) -> RowKey {
-        if self.is_deleted { RowKey::Tombstone(inode) } else { RowKey::File(inode) }
+    fn is_deleted(&self) -> bool {
+        self.deleted_at.is_some()
+    }
+
+    fn encode_key(&self, inode: Inode) -> Bytes {
+        if self.is_deleted() { RowKey::Tombstone(inode) } else { RowKey::File(inode) }.encode()
+    }
+
+    fn encode_expiry_key(&self, inode: Inode) -> Option<Bytes> {
+        Some(RowKey::Expiry { changed_at: self.deleted_at?, inode }.encode())
+    }
+
+    /// The value of the record's own row, which holds only the head version.
+    fn encode_value(&self, record: &FileRecord) -> Bytes {
+        let (changed_at, has_version_rows) = (self.deleted_at.unwrap_or(0), !self.other_versions.is_empty());
+        if !has_version_rows && !record.has_version_rows && record.changed_at == changed_at {
+            return encode(record);
+        }
+        let versions = record.get_head_version().cloned().into_iter().collect();
+        encode(&FileRecord { versions, changed_at, has_version_rows, ..record.clone() })
     }
 }
 
-/// Replaces the record of `inode`. Returns the conflict copies whose alias changes; the caller must lock them.
+/// Replaces the record of `inode` in a transaction with `timestamp`. Returns the conflict copies whose alias changes; the
+/// caller must lock them.
 pub(crate) fn write_file(
     inode: Inode,
     before: Option<FileSummary>,
     record: &FileRecord,
+    timestamp: u64,
     counts: &mut Counts,
     write: &mut impl FnMut(Write),
 ) -> Vec<Inode> {
-    let after = FileSummary::new(record);
-    let (key, value) = (after.get_key(inode).encode(), encode(record));
+    let mut after = FileSummary::new(record);
+    after.deleted_at = after.deleted_at.and(Some(timestamp));
+    let (key, value) = (after.encode_key(inode), after.encode_value(record));
     match &before {
-        Some(before) if before.is_deleted == after.is_deleted => write(Write::Put { key, value }),
+        Some(before) if before.is_deleted() == after.is_deleted() => write(Write::Put { key, value }),
         _ => {
             if let Some(before) = &before {
-                write(Write::Delete { key: before.get_key(inode).encode() });
-                counts.add_records(before.is_deleted, -1);
+                write(Write::Delete { key: before.encode_key(inode) });
+                counts.add_records(before.is_deleted(), -1);
             }
             write(Write::Insert { key, value });
-            counts.add_records(after.is_deleted, 1);
+            counts.add_records(after.is_deleted(), 1);
         }
     }
-    let old_copies = before.map(|before| before.copies).unwrap_or_default();
+    if let Some(key) = before.as_ref().and_then(|before| before.encode_expiry_key(inode)) {
+        write(Write::Delete { key });
+    }
+    if let Some(key) = after.encode_expiry_key(inode) {
+        write(Write::Insert { key, value: Bytes::new() });
+    }
+    let (old_copies, old_versions) = before.map(|before| (before.copies, before.other_versions)).unwrap_or_default();
+    write_versions(inode, &old_versions, &after.other_versions, write);
     let mut changed_copies = Vec::new();
-    for &copy in old_copies.iter().filter(|copy| !after.copies.contains(copy)) {
+    for &copy in old_copies.iter().filter(|copy| after.copies.binary_search(copy).is_err()) {
         write(Write::Delete { key: RowKey::Alias(copy).encode() });
         changed_copies.push(copy);
     }
-    for &copy in after.copies.iter().filter(|copy| !old_copies.contains(copy)) {
+    for &copy in after.copies.iter().filter(|copy| old_copies.binary_search(copy).is_err()) {
         write(Write::Put { key: RowKey::Alias(copy).encode(), value: encode(&inode) });
         changed_copies.push(copy);
     }
     changed_copies
+}
+
+/// Deletes all rows of the deleted file `inode`.
+pub(crate) fn delete_file(inode: Inode, summary: &FileSummary, counts: &mut Counts, write: &mut impl FnMut(Write)) {
+    let keys = [summary.encode_key(inode)].into_iter().chain(summary.encode_expiry_key(inode));
+    keys.for_each(|key| write(Write::Delete { key }));
+    write_versions(inode, &summary.other_versions, &[], write);
+    counts.add_records(true, -1);
+}
+
+/// Writes only the versions that differ. Both lists are sorted by timestamp.
+fn write_versions(inode: Inode, before: &[Version], after: &[Version], write: &mut impl FnMut(Write)) {
+    let encode_key = |version: &Version| RowKey::Version { inode, timestamp: version.timestamp }.encode();
+    let find = |versions: &[Version], version: &Version| {
+        versions.binary_search_by_key(&version.timestamp, |each| each.timestamp)
+    };
+    for version in before.iter().filter(|version| find(after, version).is_err()) {
+        write(Write::Delete { key: encode_key(version) });
+    }
+    for version in after.iter().filter(|version| !find(before, version).is_ok_and(|index| before[index] == **version)) {
+        write(Write::Put { key: encode_key(version), value: encode(version) });
+    }
 }
 
 /// Replaces the entry at one location, and its conflict row. Returns the change of the partition's file count.
@@ -93,5 +151,40 @@ pub(crate) fn write_header(directory: Inode, delta: &HeaderDelta, write: &mut im
 pub(crate) fn write_counts(delta: Counts, write: &mut impl FnMut(Write)) {
     if delta != Counts::default() {
         write(Write::Delta { key: RowKey::Counts.encode(), delta: encode(&delta) });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pandofs_crdt::{Content, FileChange, FileKind, FileTime, Location, Ownership, Stamp, Timestamp};
+
+    use super::*;
+
+    fn apply_write(record: &mut FileRecord, time: u64, observed_time: u64) {
+        let create_timestamp = |time| Timestamp { time, ..Timestamp::default() };
+        let change = FileChange::Write {
+            observed: vec![create_timestamp(observed_time)],
+            observed_unlinks: Vec::new(),
+            content: Content { data: Bytes::from(time.to_string().repeat(20)), size: 1 },
+            mtime: FileTime::default(),
+            copy_inode: Inode(time),
+        };
+        record.apply_change(Stamp { timestamp: create_timestamp(time), ..Stamp::default() }, &change);
+    }
+
+    #[test]
+    fn write_to_a_file_with_many_conflict_copies_writes_one_small_row() {
+        let (location, ownership, content) =
+            (Location::new(Inode::ROOT, "f"), Ownership::default(), Content::default());
+        let mut record = FileRecord::default();
+        let change = FileChange::Create { kind: FileKind::Regular, device_number: 0, ownership, location, content };
+        record.apply_change(Stamp::default(), &change);
+        (1000..3000).for_each(|time| apply_write(&mut record, time, 0));
+        assert_eq!(record.list_copies().len(), 1999);
+
+        let (before, mut writes) = (FileSummary::new(&record), Vec::new());
+        apply_write(&mut record, 3000, 2999);
+        write_file(Inode(5), Some(before), &record, 3000, &mut Counts::default(), &mut |write| writes.push(write));
+        assert!(matches!(&writes[..], [Write::Put { value, .. }] if value.len() < 200), "{writes:?}");
     }
 }

@@ -72,6 +72,11 @@ pub enum Call {
     GetPath { directory: Inode },
     /// `Conflicts`. The first cursor is empty. Needs a trusted root.
     ListConflicts { cursor: Bytes },
+    /// `Location`. Unless the file is deleted already, its record is not purged for [`crate::limits::HANDLE_LEASE_TIME`],
+    /// as long as the shard keeps its leader.
+    LocateFile { inode: Inode },
+    /// `RetainedVersions`, by inode and then from the oldest. The first cursor is empty. Needs a trusted root.
+    ListRetainedVersions { shard: ShardId, cursor: Bytes },
     /// `Statistics`. The sum over all shards describes the site.
     GetStatistics { shard: ShardId },
     /// `Peer`. One partition's share of a call that another node serves. Needs a node certificate.
@@ -197,6 +202,7 @@ impl Call {
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }
             | Self::CheckVersion { inode, .. }
+            | Self::LocateFile { inode }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }
             | Self::ListXattrs { inode }
@@ -204,7 +210,9 @@ impl Call {
             | Self::RemoveXattr { inode, .. }
             | Self::Commit(Commit { inode, .. })
             | Self::ListDirectory(ListDirectory { directory: inode, .. }) => shards.get_home_shard(*inode),
-            Self::GetStatistics { shard } | Self::Peer { shard, .. } => *shard,
+            Self::GetStatistics { shard } | Self::ListRetainedVersions { shard, .. } | Self::Peer { shard, .. } => {
+                *shard
+            }
         }
     }
 }

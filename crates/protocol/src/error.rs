@@ -56,6 +56,11 @@ pub enum Error {
     InodesExhausted,
     #[error("the directory entries disagree with the records; run `pandofs fsck`")]
     Inconsistent,
+    #[error("this site is retired or was restored from an old backup, and is read-only; see `pandofs status`")]
+    SiteRefused,
+    /// An earlier attempt of the request can have had an effect.
+    #[error("the request started so long ago that its outcome is no longer recorded")]
+    RequestExpired,
 }
 
 impl Error {
@@ -73,6 +78,8 @@ impl Error {
             Self::InvalidName | Self::MoveIntoDescendant | Self::InvalidArgument => libc::EINVAL,
             Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard | Self::Inconsistent => libc::EIO,
             Self::OutdatedChunks { .. } => libc::EIO,
+            Self::SiteRefused => libc::EROFS,
+            Self::RequestExpired => libc::ETIMEDOUT,
             Self::TooManyLinks => libc::EMLINK,
             Self::NoXattr => libc::ENODATA,
             Self::InvalidXattrName => libc::ERANGE,

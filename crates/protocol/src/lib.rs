@@ -19,8 +19,8 @@ pub use error::Error;
 pub use pandofs_crdt::{FileKind, FileTime, Inode};
 pub use pandofs_store::RequestId;
 pub use reply::{
-    CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, ListingId, OpenFile,
-    PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
+    CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation, ListingId,
+    OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, RetainedVersion, RetainedVersionPage, Statistics,
 };
 pub use routing::{NameHash, ShardMap, compose_inode, is_directory_inode};
 

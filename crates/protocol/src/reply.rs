@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Content, Error, FileKind, Inode, NameHash};
+use crate::{Attributes, Content, Error, FileKind, FileTime, Inode, NameHash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
@@ -34,6 +34,8 @@ pub enum Reply {
     Page(DirectoryPage),
     Path(Vec<PathComponent>),
     Conflicts(ConflictPage),
+    Location(FileLocation),
+    RetainedVersions(RetainedVersionPage),
     Statistics(Statistics),
     Peer(Bytes),
 }
@@ -70,6 +72,33 @@ pub enum CommitOutcome {
     Stale { attributes: Attributes, content: Content },
     /// Nothing changed, because the file has no name left.
     Deleted { is_local_unlink: bool, parent: Inode, name: Bytes },
+}
+
+/// One name of a file, or the last one if it is deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLocation {
+    pub parent: Inode,
+    pub name: Bytes,
+    pub is_deleted: bool,
+    /// The file is deleted, and this site removed its last link.
+    pub is_local_unlink: bool,
+}
+
+/// A version whose data the site may lack, or the last one before it whose data the site holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetainedVersion {
+    pub manifest: Bytes,
+    pub mtime: FileTime,
+    /// The inode of the version's conflict copy, if it has or gets one.
+    pub copy_inode: Option<Inode>,
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetainedVersionPage {
+    pub versions: Vec<(Inode, RetainedVersion)>,
+    /// `None` after the last page.
+    pub next_cursor: Option<Bytes>,
 }
 
 /// Identifies the snapshot of a listing.

@@ -1,4 +1,7 @@
 //! Fetches the attachments of received operations. The inbox is the queue, so a backlog costs no memory.
+//!
+//! Data that was overwritten before it was shipped can be gone at its origin. An unavailable attachment therefore counts
+//! as complete once the site holds the data that has replaced it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -8,9 +11,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, select, try_join_all};
 use futures_util::stream::FuturesOrdered;
-use pandofs_transport::SiteId;
+use pandofs_transport::{ShardId, SiteId};
 
 use crate::Store;
 use crate::leader::Leader;
@@ -83,7 +86,20 @@ impl Store {
         let is_needed =
             || leader.streams.directive.borrow().retirements.get_final_cut(origin).is_none_or(|cut| timestamp <= cut);
         while is_needed() && self.get_application().fetch_attachment(origin, descriptor.clone()).await.is_err() {
+            let replacements = self.get_application().list_replacements(&leader.table, origin, timestamp);
+            if let Some(replacements) = replacements.filter(|replacements| !replacements.contains(&descriptor)) {
+                let fetch = |replacement| self.get_application().fetch_attachment(origin, replacement);
+                if try_join_all(replacements.into_iter().map(fetch)).await.is_ok() {
+                    return;
+                }
+            }
             self.router.runtime.sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// The site holds the attachments that `origin` published on `shard` up to the result, or their replacements. The
+    /// result is 0 unless this node leads the shard.
+    pub fn get_complete_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
+        self.get_leader(shard).map_or(0, |leader| leader.streams.get_log(origin).attachments.complete.get())
     }
 }

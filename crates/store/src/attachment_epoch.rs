@@ -77,7 +77,9 @@ impl Store {
         leader.confirm_leadership().await?;
         if load_epoch(&leader.table) < epoch {
             let id = self.generate_id();
-            let request = RequestId { client: id.process, slot: shard.0.into(), sequence: id.sequence, shard };
+            let started_at = self.router.clock.generate_timestamp();
+            let request =
+                RequestId { client: id.process, slot: shard.0.into(), sequence: id.sequence, shard, started_at };
             let raise_epoch = |transaction: &mut Transaction| {
                 let value = encode(&transaction.read_attachment_epoch(shard, LockMode::Exclusive)?.max(epoch));
                 transaction.write(shard, Write::Put { key: ATTACHMENT_EPOCH_KEY.into(), value });

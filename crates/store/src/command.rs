@@ -103,6 +103,8 @@ pub(crate) enum Command {
         through: u64,
         items: Bytes,
     },
+    /// The keys and timestamps of session rows that have expired.
+    DeleteSessions(Vec<(Bytes, u64)>),
     /// Deletes a bounded number of the log rows and commit decisions up to these timestamps.
     Trim {
         logs: Vector,

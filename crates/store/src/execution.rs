@@ -46,7 +46,10 @@ impl Store {
         request: RequestId,
         mut body: impl FnMut(&mut Transaction) -> Result<T, Interrupt>,
     ) -> Result<T, StoreError> {
-        if request.shard.0 > self.router.layout.data_shard_count {
+        // A request raises the receiver's clock to that of its sender.
+        if request.shard.0 > self.router.layout.data_shard_count
+            || request.started_at > self.router.clock.get_highest_timestamp()
+        {
             return Err(StoreError::InvalidRequest);
         }
         let leader = self.get_leader(shard)?;
@@ -61,7 +64,9 @@ impl Store {
             match transaction.execute(request, contended.take(), &mut body).await {
                 Ok(value) => return Ok(value),
                 Err(Failure::Contended(shard, access)) => contended = Some((shard, access)),
-                Err(Failure::Error(StoreError::InvalidRequest)) => return Err(StoreError::InvalidRequest),
+                Err(Failure::Error(error @ (StoreError::InvalidRequest | StoreError::RequestExpired))) => {
+                    return Err(error);
+                }
                 Err(Failure::Error(error)) => {
                     is_outcome_unknown |= error == StoreError::OutcomeUnknown;
                     drop(transaction);
@@ -108,6 +113,9 @@ impl Transaction<'_> {
                 // The row is committed, so it is valid whoever leads now.
                 let reply = decode(&session.reply).ok().filter(|_| session.sequence == request.sequence);
                 return Ok(reply.ok_or(StoreError::InvalidRequest)?);
+            }
+            if matches!(session, Ok(None)) && request.is_expired(self) == Ok(true) {
+                return Err(StoreError::RequestExpired.into());
             }
             let result = body(self);
             let is_complete = !self.needs_counters && self.branches.iter().all(|branch| branch.missing.is_empty());

@@ -252,7 +252,7 @@ impl Leader {
                 self.streams.record_durable(origin, through);
                 false
             }
-            Command::RaiseCeiling(_) | Command::Import(_) | Command::Trim { .. } => false,
+            Command::RaiseCeiling(_) | Command::Import(_) | Command::DeleteSessions(_) | Command::Trim { .. } => false,
         };
         drop(transactions);
         replica.apply_command(application, command, entry, &mut |id, timestamp, writes| {

@@ -18,6 +18,7 @@ use crate::rows::{
     INTENT_PREFIX, MARKS_KEY, Marks, STATE_KEY, Series, ShardState, decode_stored, encode_intent_key,
     get_volume_interval, load_or_default,
 };
+use crate::session::delete_sessions;
 use crate::transaction::scan_prefix;
 use crate::{Application, Vector, Write};
 
@@ -101,6 +102,7 @@ impl Replica {
                 }
                 self.state.received.raise(origin, through);
             }
+            Command::DeleteSessions(sessions) => return delete_sessions(&self.table, &sessions),
             Command::Trim { logs, decisions } => self.trim_rows(&logs, decisions),
         }
         self.table.put(STATE_KEY, encode(&self.state));

@@ -7,13 +7,17 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::progress::{SyncError, get_site_position};
 use crate::{Store, StoreError};
 
+/// A timeout for [`list_active_sites`] that is long enough to pass over one paused replica.
+pub const SITE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -84,12 +88,19 @@ impl Store {
     }
 }
 
-/// The sites that no site that answers within `timeout` has retired.
+/// The sites that no site that answers within `timeout` has retired. It does not wait for those that are retired.
 pub async fn list_active_sites(router: &Rc<ShardRouter>, timeout: Duration) -> Vec<SiteId> {
-    let positions = join_all(router.layout.list_sites().map(|site| get_site_position(router, site, timeout))).await;
-    let is_retired =
-        |site| positions.iter().flatten().any(|position| position.retirements.get_final_cut(site).is_some());
-    router.layout.list_sites().filter(|&site| !is_retired(site)).collect()
+    let query_site = async |site| (site, get_site_position(router, site, timeout).await);
+    let mut queries: FuturesUnordered<_> = router.layout.list_sites().map(query_site).collect();
+    let (mut active_sites, mut finished_sites) = (Vec::from_iter(router.layout.list_sites()), Vec::new());
+    while active_sites.iter().any(|site| !finished_sites.contains(site))
+        && let Some((site, position)) = queries.next().await
+    {
+        finished_sites.push(site);
+        let retirements = position.map(|position| position.retirements).unwrap_or_default();
+        active_sites.retain(|&site| retirements.get_final_cut(site).is_none());
+    }
+    active_sites
 }
 
 /// Retires `lost_sites` at all other active sites, which must all be reachable. Needs an administrator's certificate.
@@ -99,7 +110,7 @@ pub async fn retire_sites(
     lost_sites: &[SiteId],
     timeout: Duration,
 ) -> Result<Vec<Retirement>, SyncError> {
-    let mut survivors = list_active_sites(router, ATTEMPT_TIMEOUT).await;
+    let mut survivors = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
     survivors.retain(|site| !lost_sites.contains(site));
     // A site that stops merging also stops merging the survivors that are ahead of it, so check them all first.
     try_join_all(survivors.iter().map(|&survivor| get_site_position(router, survivor, timeout))).await?;

@@ -10,6 +10,7 @@
 //! | `F5` timestamp / 2^30 | bytes published in that interval |
 //! | `F6` client, slot | the last request's sequence and reply |
 //! | `F7`, on the topology shard | [`MergeState`] |
+//! | `FA` | the session bound (see `session`) |
 //! | `FD` | the attachment epoch |
 
 use bytes::{BufMut, Bytes};
@@ -32,6 +33,7 @@ const DECISION_TAG: u8 = 0xF4;
 const VOLUME_TAG: u8 = 0xF5;
 const SESSION_TAG: u8 = 0xF6;
 pub(crate) const MERGE_STATE_KEY: &[u8] = &[0xF7];
+pub(crate) const SESSION_BOUND_KEY: &[u8] = &[0xFA];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 
 /// Clears the bits of a timestamp within one volume interval, which lasts about a second.
@@ -143,6 +145,10 @@ pub(crate) fn encode_session_key(client: u64, slot: u32) -> Bytes {
     key.put_u64(client);
     key.put_u32(slot);
     key.into()
+}
+
+pub(crate) fn get_session_range() -> KeyRange {
+    KeyRange::with_prefix([SESSION_TAG])
 }
 
 fn put_transaction_id(key: &mut Vec<u8>, id: TransactionId) {

@@ -31,6 +31,8 @@ pub struct StoreOptions {
     pub attachment_delay: Duration,
     /// The uncompressed size of a batch between sites.
     pub stream_batch_bytes: usize,
+    /// How long the outcome of a request is kept for its retries.
+    pub session_retention: Duration,
     /// Whether the site was added to a running cluster, and so serves only after [`crate::import::import_site`].
     pub is_added_site: bool,
 }
@@ -42,6 +44,7 @@ impl Default for StoreOptions {
             merge_time_budget: Duration::from_millis(100),
             attachment_delay: Duration::from_millis(300),
             stream_batch_bytes: 256 << 10,
+            session_retention: Duration::from_secs(15 * 60),
             is_added_site: false,
         }
     }
@@ -64,6 +67,9 @@ pub enum StoreError {
     SnapshotExpired,
     #[error("this site is retired or has lost part of its history, and accepts no writes")]
     SiteRefused,
+    /// This attempt had no effect.
+    #[error("the request started so long ago that the outcome of its earlier attempts is no longer recorded")]
+    RequestExpired,
 }
 
 impl StoreError {
@@ -73,7 +79,7 @@ impl StoreError {
             Self::NotLeader { leader_index } => RouteError::NotLeader { leader_index },
             Self::Aborted | Self::SnapshotExpired => RouteError::NotLeader { leader_index: None },
             Self::OutcomeUnknown => RouteError::NoReply,
-            Self::InvalidRequest | Self::SiteRefused => RouteError::Rejected,
+            Self::InvalidRequest | Self::SiteRefused | Self::RequestExpired => RouteError::Rejected,
         }
     }
 }
@@ -273,6 +279,7 @@ impl StateMachine for Store {
     fn start_leading(&self, shard: ShardId, term: u64) {
         let leader = Leader::new(self, &self.get_replica(shard).borrow(), term);
         self.leaders[shard.to_index()].replace(Some(leader.clone()));
+        leader.spawn(self.get_handle().expire_sessions(leader.clone()));
         self.start_serving(&leader, &self.get_replica(shard).borrow());
     }
 

@@ -4,4 +4,6 @@ mod faults;
 mod fixture;
 mod namespace;
 mod open_files;
+mod purged_files;
 mod remote_changes;
+mod site_loss;

@@ -50,6 +50,11 @@ pub enum Call {
         inode: Inode,
         target: Location,
     },
+    /// Records the effective placement of a popped directory, which can be deleted, so that the popped placements can be
+    /// pruned. It has no visible effect.
+    PinDirectory {
+        inode: Inode,
+    },
     /// `unlink` or `rmdir`.
     RemoveEntry {
         location: Location,

@@ -40,7 +40,7 @@ impl<V: View> Draft<'_, '_, V> {
     }
 
     pub fn move_directory(&mut self, inode: Inode, target: &Location, parents: TouchedParents) -> PlanResult<(), V> {
-        self.pin_popped_ancestors(inode, target.parent)?;
+        self.pin_popped_ancestors(Some(inode), target.parent)?;
         self.place_directory(inode, target, parents)?;
         self.emit_operation(inode, NO_PARENTS, Change::DirectoryAttributes(AttributeUpdate::default()))
     }
@@ -52,14 +52,14 @@ impl<V: View> Draft<'_, '_, V> {
     }
 
     pub fn pin_directory(&mut self, entry: &Entry) -> PlanResult<(), V> {
-        self.pin_popped_ancestors(entry.claim.inode, entry.claim.location.parent)?;
-        self.pin_placement(entry)?;
+        self.pin_popped_ancestors(Some(entry.claim.inode), entry.claim.location.parent)?;
+        self.pin_placement(entry.claim.inode, entry.get_location())?;
         if entry.claim.is_revived { self.keep_directory(entry.claim.inode) } else { Ok(()) }
     }
 
-    /// Precedes a placement of `inode` in `parent`, which could otherwise close the cycle of a popped ancestor and be
-    /// popped itself.
-    fn pin_popped_ancestors(&mut self, inode: Inode, parent: Inode) -> PlanResult<(), V> {
+    /// Pins those of `parent` and its ancestors that are popped. Precedes a placement of `child` in `parent`, which could
+    /// otherwise close the cycle of one of them and be popped itself.
+    pub fn pin_popped_ancestors(&mut self, child: Option<Inode>, parent: Inode) -> PlanResult<(), V> {
         if parent == Inode::ROOT {
             return Ok(());
         }
@@ -70,27 +70,31 @@ impl<V: View> Draft<'_, '_, V> {
         for &(ancestor, _) in &ancestors[1..] {
             self.reader.view.lock_topology(TopologyLock::Read(ancestor))?;
         }
-        if ancestors.iter().any(|(ancestor, _)| *ancestor == inode) {
+        if ancestors.iter().any(|(ancestor, _)| Some(*ancestor) == child) {
             return Err(PlanError::MoveIntoDescendant);
         }
         for (ancestor, _) in ancestors.into_iter().rev().filter(|(_, is_popped)| *is_popped) {
             self.reader.view.lock_topology(TopologyLock::Cycles)?;
-            let claim = self.reader.read_topology(|topology| topology.get_claim(ancestor))?;
-            let entry = self.reader.find_entry(&claim.ok_or(PlanError::NotFound)?)?;
-            self.pin_placement(&entry)?;
+            let (claim, placement) = self
+                .reader
+                .read_topology(|topology| (topology.get_claim(ancestor), topology.get_placement(ancestor)))?;
+            let location = match claim {
+                Some(claim) => self.reader.find_entry(&claim)?.get_location(),
+                None => placement.ok_or(PlanError::NotFound)?.location,
+            };
+            self.pin_placement(ancestor, location)?;
         }
         Ok(())
     }
 
-    fn pin_placement(&mut self, entry: &Entry) -> PlanResult<(), V> {
+    fn pin_placement(&mut self, inode: Inode, location: Location) -> PlanResult<(), V> {
         probe!("crdt.directory_pinned");
-        let inode = entry.claim.inode;
         if self.placed.contains(&inode) {
             return Ok(());
         }
         let (pinned_at, horizon) = (self.get_next_timestamp(), self.get_horizon());
         let timestamp = self.load_directory(inode)?.backdate_pin(pinned_at, horizon);
-        let change = self.create_placement_change(inode, Placement { timestamp, location: entry.get_location() })?;
+        let change = self.create_placement_change(inode, Placement { timestamp, location })?;
         self.emit_operation(inode, NO_PARENTS, Change::Directory(change))
     }
 

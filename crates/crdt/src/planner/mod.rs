@@ -102,7 +102,7 @@ impl<'a> Intent<'a> {
             Call::SetFileAttributes { inode, .. } => {
                 intent.source = reader.find_unplaced_entry(*inode)?.filter(|entry| entry.claim.copy_of.is_some());
             }
-            Call::SetDirectoryAttributes { .. } => {}
+            Call::SetDirectoryAttributes { .. } | Call::PinDirectory { .. } => {}
             Call::LinkFile { inode, target } => {
                 intent.source = reader.find_unplaced_entry(*inode)?;
                 intent.added_location = Some((target, *inode));
@@ -182,6 +182,7 @@ impl<V: View> Draft<'_, '_, V> {
             Call::SetDirectoryAttributes { inode, update } => {
                 self.emit_operation(*inode, NO_PARENTS, Change::DirectoryAttributes(update.clone()))
             }
+            Call::PinDirectory { inode } => self.pin_popped_ancestors(None, *inode),
             Call::LinkFile { inode, target } => self.link_file(*inode, target),
             Call::RemoveEntry { location } => self.remove_entry(get_source()?, [Some(location.parent), None]),
             Call::RenameEntry { source, target } => {

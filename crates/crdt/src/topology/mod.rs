@@ -114,6 +114,17 @@ impl Topology {
         self.pop_counts.contains_key(&inode)
     }
 
+    /// The directories with a popped placement inside a deleted directory, which it keeps from being purged. Sorted.
+    pub fn list_obstructing_directories(&self) -> Vec<Inode> {
+        let is_obstructing = |&(&inode, &pop_count): &(&Inode, &usize)| {
+            let popped = self.get_record(inode).into_iter().flat_map(|record| record.placements).rev();
+            popped.take(pop_count).any(|each| self.get_state(each.location.parent) == DirectoryState::Deleted)
+        };
+        let mut inodes: Vec<_> = self.pop_counts.iter().filter(is_obstructing).map(|(inode, _)| *inode).collect();
+        inodes.sort_unstable();
+        inodes
+    }
+
     /// The newest popped move of each visible directory, sorted by inode. Popped pins are not moves.
     pub fn list_undone_moves(&self) -> Vec<UndoneMove> {
         let find_move = |(&inode, &pop_count): (&Inode, &usize)| {

@@ -149,7 +149,7 @@ impl History<'_> {
                 let links = listing.values_mut().filter(|(other, _)| *other == inode);
                 links.fold(None, |_, (_, previous)| previous.replace(content.clone()))
             }
-            Call::SetFileAttributes { .. } | Call::SetDirectoryAttributes { .. } => None,
+            Call::SetFileAttributes { .. } | Call::SetDirectoryAttributes { .. } | Call::PinDirectory { .. } => None,
             Call::LinkFile { inode, target } => {
                 let item = listing.values().find(|(other, _)| *other == inode)?.clone();
                 listing.insert(target, item)?.1

@@ -58,6 +58,7 @@ pub(super) async fn apply_messages(
         if needs_report {
             outbox.add_report(directory, read_header(step, directory).file_count as i64 + delta.file_count > 0);
         }
+        delta.set_xattr_horizon(|| state.get_stable_timestamps(outbox.shard).horizon);
         write_header(directory, &delta, &mut |write| step.write(write));
     }
     Ok(())

@@ -1,15 +1,21 @@
 //! Step 0 of a merge on a data shard. Each file record is locked, read and written once, whatever its operation count.
+//!
+//! A file is purged only when nothing can revive it, but an open handle can still change its attributes. Such an
+//! operation is ignored where the record is purged, and has no visible effect where it is not.
 
-use pandofs_crdt::{Change, FileChange, FileRecord, Operation, diff_claims};
+use pandofs_crdt::{Change, FileChange, FileRecord, Operation, PinTarget, diff_claims};
 use pandofs_store::{JobAborted, JobStep, LockMode};
 
 use super::message::Outbox;
+use crate::application::NodeState;
+use crate::collection::retention::Retention;
 use crate::file::load_record;
 use crate::locks::get_file_lock;
 use crate::rows::Counts;
 use crate::writes::{FileSummary, write_counts, write_file};
 
 pub(super) async fn apply_operations(
+    state: &NodeState,
     step: &mut JobStep,
     operations: &[Operation],
     outbox: &mut Outbox<'_>,
@@ -17,7 +23,7 @@ pub(super) async fn apply_operations(
     let mut changes: Vec<_> = operations
         .iter()
         .filter_map(|operation| match &operation.change {
-            Change::File(change) => Some((operation.inode, &operation.stamp, change)),
+            Change::File(change) => Some((operation.inode, operation, change)),
             _ => None,
         })
         .collect();
@@ -27,17 +33,26 @@ pub(super) async fn apply_operations(
     for record_changes in changes.chunk_by(|left, right| left.0 == right.0) {
         let (inode, _, first_change) = record_changes[0];
         step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
-        let stored = match first_change {
-            FileChange::Create { .. } => None,
-            _ => load_record(inode, |_, key| Ok::<_, JobAborted>(step.get_table().get(key)))?,
+        let Ok(stored) = match first_change {
+            FileChange::Create { .. } => Ok(None),
+            _ => load_record(inode, &mut step.get_table()),
         };
+        let creates_record =
+            matches!(first_change, FileChange::Create { .. } | FileChange::Pin { target: PinTarget::Copy(_), .. });
+        if stored.is_none() && !creates_record {
+            continue;
+        }
         let summary = stored.as_ref().map(FileSummary::new);
         let old_claims = stored.as_ref().map(|record| record.list_claims(inode)).unwrap_or_default();
         let mut record: FileRecord = stored.unwrap_or_default();
-        for (_, stamp, change) in record_changes {
-            record.apply_change(**stamp, change);
+        let mut retention = Retention::new(state, outbox.shard);
+        for (_, operation, change) in record_changes {
+            retention.observe_operation(step, &record, operation);
+            record.apply_change(operation.stamp, change);
         }
-        for copy in write_file(inode, summary, &record, &mut counts, &mut |write| step.write(write)) {
+        state.prune_xattrs(outbox.shard, &mut record);
+        let timestamp = step.get_timestamp();
+        for copy in write_file(inode, summary, &record, timestamp, &mut counts, &mut |write| step.write(write)) {
             step.lock(get_file_lock(copy), LockMode::Exclusive).await?;
         }
         diff_claims(old_claims, record.list_claims(inode), &mut claim_changes);

@@ -30,7 +30,7 @@ pub(super) fn take_messages(step: &mut JobStep) -> impl Iterator<Item = (ShardId
 /// Collects one message per destination, with one delta per header.
 pub(super) struct Outbox<'a> {
     state: &'a NodeState,
-    shard: ShardId,
+    pub shard: ShardId,
     messages: BTreeMap<ShardId, Message>,
 }
 

@@ -60,7 +60,7 @@ impl JobWorker for MergeWorker {
                 }
                 (_, ROUTING_STEP) => {
                     let operations = route_operations(step, &mut outbox).await?;
-                    files::apply_operations(step, &operations, &mut outbox).await?;
+                    files::apply_operations(&self.state, step, &operations, &mut outbox).await?;
                 }
                 _ => entries::apply_messages(&self.state, step, &mut self.entry_changes, &mut outbox).await?,
             }

@@ -53,7 +53,7 @@ pub(super) async fn apply_operations(
     let changes = state.topology.borrow_mut().evaluate_records(&records);
     for (inode, mut record) in records {
         step.yield_if_due().await?;
-        state.prune_placements(inode, &mut record);
+        state.prepare_directory(inode, &mut record, step.get_timestamp());
         write_directory(inode, &record, &mut |write| step.write(write));
     }
     write_counts(Counts::from_state_changes(new_record_count, &changes.states), &mut |write| step.write(write));

@@ -36,7 +36,8 @@ impl Mutation<'_, '_> {
             }
             publish_operation(self.transaction, self.state.shards, operation);
         }
-        for (&(directory, shard), delta) in &deltas {
+        for (&(directory, shard), delta) in &mut deltas {
+            delta.set_xattr_horizon(|| self.state.get_stable_timestamps(self.shard).horizon);
             write_header(directory, delta, &mut |write| self.transaction.write(shard, write));
         }
         let new_record_count = plan.directories.iter().filter(|(inode, _)| Some(*inode) == *self.new_inode).count();
@@ -51,8 +52,9 @@ impl Mutation<'_, '_> {
         if Some(*inode) == *self.new_inode {
             self.transaction.lock(shard, get_file_lock(*inode), LockMode::Exclusive)?;
         }
+        let timestamp = self.transaction.get_timestamp();
         let (mut counts, write) = (Counts::default(), &mut |write| self.transaction.write(shard, write));
-        let copies = write_file(*inode, before.as_ref().map(FileSummary::new), after, &mut counts, write);
+        let copies = write_file(*inode, before.as_ref().map(FileSummary::new), after, timestamp, &mut counts, write);
         write_counts(counts, write);
         let results =
             copies.into_iter().map(|copy| self.transaction.lock(shard, get_file_lock(copy), LockMode::Exclusive));

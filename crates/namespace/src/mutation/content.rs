@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, FileRecord, FileTime, Inode, Location, Plan};
+use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, FileTime, Inode, Location, Plan};
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
-    AccessMask, Commit, CommitOutcome, Create, Error, NameHash, NewFile, OpenFile, TimeUpdate, is_directory_inode,
+    AccessMask, Commit, CommitOutcome, Create, Error, FileLocation, NameHash, NewFile, OpenFile, TimeUpdate,
+    is_directory_inode,
 };
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_transport::ShardId;
 
 use super::attributes::{append_file_update, take_file};
 use super::{CallResult, Mutation};
@@ -76,7 +77,8 @@ impl Mutation<'_, '_> {
         }
         self.user.check_handle_access(file.get_ownership(), AccessMask::WRITE)?;
         if file.record.is_deleted() {
-            return Ok(describe_deletion(&file.record, site));
+            let FileLocation { is_local_unlink, parent, name, .. } = file.get_location(site);
+            return Ok(CommitOutcome::Deleted { is_local_unlink, parent, name });
         }
         if let Some(version) = file.find_successor(commit.base, site, commit.rebase_on_remote) {
             return Ok(CommitOutcome::Stale {
@@ -124,13 +126,4 @@ fn append_mtime(plan: &mut Plan, inode: Inode, mtime: FileTime) {
     let mut stamp = stamps.max_by_key(|stamp| stamp.timestamp).expect("a creation has an operation");
     stamp.timestamp.sequence += 1;
     append_file_update(plan, inode, stamp, AttributeUpdate { mtime: Some(mtime), ..AttributeUpdate::default() });
-}
-
-/// The unlink is local if this site removed the file's last link, even if another site removed it too.
-fn describe_deletion(record: &FileRecord, site: SiteId) -> CommitOutcome {
-    let last_link = &record.tombstones.last().expect("a deleted file has a tombstone").link;
-    let is_local_unlink =
-        record.tombstones.iter().any(|each| each.removed_at.origin == site && each.link.link_id == last_link.link_id);
-    let Location { parent, name } = last_link.location.clone();
-    CommitOutcome::Deleted { is_local_unlink, parent, name }
 }

@@ -13,10 +13,10 @@ mod view;
 use bytes::Bytes;
 use pandofs_crdt::{CallContext, FileTime, Inode, Location, Plan, PlanError, plan_call};
 use pandofs_protocol::{
-    Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
+    Call, Create, Credentials, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
 };
 use pandofs_store::{Interrupt, StoreError, Transaction};
-use pandofs_transport::ShardId;
+use pandofs_transport::{Role, ShardId};
 
 use self::view::LockedHeader;
 use crate::application::NodeState;
@@ -48,12 +48,34 @@ impl NamespaceService {
         request_id: RequestId,
         call: &Call,
     ) -> Result<Response, StoreError> {
+        match self.run_mutation(shard, user, request_id, |mutation| mutation.run_call(call)).await {
+            Err(StoreError::SiteRefused) => Ok(Response::Error(Error::SiteRefused)),
+            Err(StoreError::RequestExpired) => Ok(Response::Error(Error::RequestExpired)),
+            result => result,
+        }
+    }
+
+    /// Records the effective placement of the popped directory `inode`. This node must lead the topology shard.
+    pub async fn pin_directory(&self, request_id: RequestId, inode: Inode) -> Result<Response, StoreError> {
+        let user = User::new(Credentials::ROOT, Role::Administrator);
+        let call = pandofs_crdt::Call::PinDirectory { inode };
+        let run = |mutation: &mut Mutation| mutation.execute_call(&call).map(|_| Reply::Done);
+        self.run_mutation(ShardId::TOPOLOGY, &user, request_id, run).await
+    }
+
+    async fn run_mutation(
+        &self,
+        shard: ShardId,
+        user: &User,
+        request_id: RequestId,
+        run: impl Fn(&mut Mutation) -> CallResult<Reply>,
+    ) -> Result<Response, StoreError> {
         let mut allocated_inode = None;
         let body = |transaction: &mut Transaction| {
             let now = FileTime::from_nanoseconds(self.store.router.runtime.get_wall_time());
             let (state, new_inode, headers) = (&*self.state, &mut allocated_inode, Vec::new());
             let mut mutation = Mutation { service: self, state, transaction, shard, user, now, new_inode, headers };
-            let response = create_response(mutation.run_call(call))?;
+            let response = create_response(run(&mut mutation))?;
             if matches!(response, Response::Redirect(_)) {
                 transaction.discard();
             }
@@ -145,7 +167,8 @@ impl Mutation<'_, '_> {
                 Error::Inconsistent.into()
             }
         })?;
-        plan.directories.iter_mut().for_each(|(inode, record)| self.state.prune_placements(*inode, record));
+        plan.directories.iter_mut().for_each(|(inode, record)| self.state.prepare_directory(*inode, record, time));
+        plan.files.iter_mut().for_each(|update| self.state.prune_xattrs(self.shard, &mut update.after));
         Ok(plan)
     }
 

@@ -76,7 +76,7 @@ impl Mutation<'_, '_> {
     /// The file `inode`, which can be deleted.
     pub(super) fn lock_file(&mut self, inode: Inode) -> CallResult<File> {
         let shard = self.state.shards.get_home_shard(inode);
-        let file = File::load(inode, |lock, key| self.transaction.get(shard, lock, LockMode::Exclusive, key))?;
+        let file = File::load(inode, &mut (&mut *self.transaction, shard))?;
         Ok(file.ok_or(Error::StaleInode)?)
     }
 
@@ -114,12 +114,12 @@ impl EntrySource for Mutation<'_, '_> {
 impl View for Mutation<'_, '_> {
     fn read_file(&mut self, inode: Inode) -> CallResult<Option<FileRecord>> {
         let shard = self.state.shards.get_home_shard(inode);
-        Ok(load_record(inode, |lock, key| self.transaction.get(shard, lock, LockMode::Exclusive, key))?)
+        Ok(load_record(inode, &mut (&mut *self.transaction, shard))?)
     }
 
     fn read_copy_owner(&mut self, inode: Inode) -> CallResult<Option<Inode>> {
         let shard = self.state.shards.get_home_shard(inode);
-        Ok(load_copy_owner(inode, |lock, key| self.transaction.get(shard, lock, LockMode::Exclusive, key))?)
+        Ok(load_copy_owner(inode, &mut (&mut *self.transaction, shard))?)
     }
 
     fn read_parent_state(&mut self, location: &Location) -> CallResult<DirectoryState> {

@@ -5,16 +5,18 @@ mod listing;
 mod peer;
 mod point;
 
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 pub(crate) use listing::Listings;
-use pandofs_protocol::{Call, Error, Inode, Reply, Response, is_directory_inode};
+use pandofs_protocol::{Call, Error, Inode, Reply, Response, RetainedVersionPage, is_directory_inode};
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
 
-use self::peer::PeerRequest;
+use self::peer::{PeerRequest, RowPage};
 use self::point::PointReader;
+use crate::collection::retention::decode_retained_row;
 use crate::permissions::User;
-use crate::rows::Header;
+use crate::rows::{Header, ranges};
 use crate::service::{Failure, NamespaceService, create_response};
 
 type QueryResult<T> = Result<T, Failure<StoreError>>;
@@ -29,13 +31,22 @@ impl NamespaceService {
             Call::ListDirectory(request) => Box::pin(self.list_directory(shard, user, request)).await.map(Reply::Page),
             Call::GetPath { directory } => Box::pin(self.get_path(*directory)).await.map(Reply::Path),
             Call::ListConflicts { cursor } => Box::pin(self.list_conflicts(user, cursor)).await.map(Reply::Conflicts),
+            Call::ListRetainedVersions { cursor, .. } => {
+                Box::pin(self.list_retained_versions(shard, user, cursor)).await.map(Reply::RetainedVersions)
+            }
             Call::Peer { payload, .. } => Ok(Reply::Peer(Box::pin(self.serve_peer(shard, payload)).await?)),
             _ => {
                 let shards = self.state.shards;
                 let response = self.store.read(shard, |view| {
                     create_response(PointReader { view, shards, shard }.serve_call(self.store.site, user, call))
                 });
-                return response.await;
+                let response = response.await?;
+                if let (Call::LocateFile { inode }, Response::Reply(Reply::Location(location))) = (call, &response)
+                    && !location.is_deleted
+                {
+                    self.state.leases.borrow_mut().renew_lease(*inode, self.store.router.runtime.get_monotonic_time());
+                }
+                return Ok(response);
             }
         };
         create_response(result)
@@ -44,6 +55,22 @@ impl NamespaceService {
     async fn read_header(&self, shard: ShardId, directory: Inode) -> Result<Header, StoreError> {
         let shards = self.state.shards;
         self.store.read(shard, |view| PointReader { view, shards, shard }.read_current_header(directory)).await
+    }
+
+    async fn list_retained_versions(
+        &self,
+        shard: ShardId,
+        user: &User,
+        cursor: &Bytes,
+    ) -> QueryResult<RetainedVersionPage> {
+        if !user.is_root() {
+            return Err(Error::NotPermitted.into());
+        }
+        let mut range = ranges::get_retained_range(None);
+        range.start = range.start.max(cursor.clone());
+        let RowPage { rows, rest } = self.scan_rows(shard, range).await?;
+        let versions = rows.iter().map(decode_retained_row).map(|(inode, _, version)| (inode, version)).collect();
+        Ok(RetainedVersionPage { versions, next_cursor: rest.map(|rest| rest.start) })
     }
 
     async fn combine_partitions(&self, home: ShardId, directory: Inode) -> QueryResult<Reply> {

@@ -95,7 +95,7 @@ impl NamespaceService {
         join_all(parts.iter().map(close)).await;
     }
 
-    async fn scan_rows(&self, shard: ShardId, range: KeyRange) -> Result<RowPage, StoreError> {
+    pub(super) async fn scan_rows(&self, shard: ShardId, range: KeyRange) -> Result<RowPage, StoreError> {
         let id = self.store.create_snapshot(shard, range.clone()).await?;
         let rows = self.store.read_snapshot(shard, id, |snapshot| snapshot.scan(&range, SCAN_PAGE))?;
         self.store.close_snapshot(shard, id);

@@ -54,6 +54,9 @@ impl PointReader<'_, '_> {
             Call::ListXattrs { inode } => {
                 Reply::XattrNames(list_xattr_names(user, &self.read_stored_attributes(*inode)?.1))
             }
+            Call::LocateFile { inode } => {
+                Reply::Location(self.read_file(*inode)?.ok_or(Error::StaleInode)?.get_location(site))
+            }
             Call::GetStatistics { .. } => Reply::Statistics(self.read_statistics()?),
             _ => unreachable!("{call:?} is not a point read"),
         })
@@ -80,7 +83,8 @@ impl PointReader<'_, '_> {
         if header.is_split && self.shards.get_partition_shard(parent, hash) != self.shard {
             return Err(Failure::Redirect(Redirect::SplitDirectory(parent)));
         } else if !header.is_split && self.shards.get_home_shard(parent) != self.shard {
-            return Err(Error::WrongShard.into());
+            // Only a split directory is looked up outside its home shard, so this partition has been purged.
+            return Err(Error::NotFound.into());
         } else if !header.is_visible() {
             return Err(Error::NotFound.into());
         }
@@ -144,6 +148,6 @@ impl PointReader<'_, '_> {
         if self.shards.get_home_shard(inode) != self.shard {
             return Ok(None);
         }
-        File::load(inode, |lock, key| self.view.get(lock, key))
+        File::load(inode, self.view)
     }
 }

@@ -62,6 +62,7 @@ impl Header {
         self.subdirectory_count = add(self.subdirectory_count, delta.subdirectory_count);
         if let Some(attributes) = &delta.attributes {
             self.attributes.merge(attributes);
+            self.attributes.common.prune_removed_xattrs(delta.xattr_horizon);
         }
         if let Some(stamp) = delta.touch {
             self.attributes.apply_touch(stamp);
@@ -106,9 +107,19 @@ pub(crate) struct HeaderDelta {
     /// The newest change of an entry, which sets the mtime and ctime.
     pub touch: Option<Stamp>,
     pub attributes: Option<Box<DirectoryAttributes>>,
+    /// Extended attributes that were removed before this timestamp are forgotten.
+    pub xattr_horizon: u64,
 }
 
 impl HeaderDelta {
+    /// Makes a delta that changes extended attributes also prune them. No two such deltas are in flight at once: a local
+    /// call locks the header exclusively for one, and merges are serial.
+    pub fn set_xattr_horizon(&mut self, get_horizon: impl FnOnce() -> u64) {
+        if self.attributes.as_ref().is_some_and(|attributes| attributes.common.has_xattr_registers()) {
+            self.xattr_horizon = get_horizon();
+        }
+    }
+
     /// What `operation` changes in the home header of its own inode.
     pub fn from_operation(operation: &Operation) -> Option<Self> {
         let Change::DirectoryAttributes(update) = &operation.change else { return None };

@@ -1,8 +1,9 @@
 //! Row keys and key ranges.
 
 use bytes::{Buf, BufMut, Bytes};
-use pandofs_crdt::{Inode, Location};
+use pandofs_crdt::{Inode, Location, Timestamp};
 use pandofs_protocol::NameHash;
+use pandofs_transport::SiteId;
 
 const FILE: u8 = 1;
 const TOMBSTONE: u8 = 2;
@@ -12,6 +13,12 @@ const CONFLICT: u8 = 5;
 const SPLIT: u8 = 6;
 const DIRECTORY: u8 = 7;
 const COUNTS: u8 = 8;
+const VERSION: u8 = 9;
+const EXPIRY: u8 = 10;
+const RETAINED: u8 = 11;
+const INCOMPLETE: u8 = 12;
+const SPLIT_REQUEST: u8 = 13;
+const LAST_TAG: u8 = SPLIT_REQUEST;
 /// The first tag of the store's own rows.
 const RESERVED: u8 = 0xF0;
 
@@ -22,6 +29,7 @@ const HASH_OFFSET: usize = 10;
 /// A hash is stored shifted by this many bits, so that the bits of its name group fill whole bytes.
 const HASH_SHIFT: u32 = 2;
 const GROUP_BYTES: usize = 5;
+const TIMESTAMP_BYTES: usize = 14;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RowKey {
@@ -34,6 +42,11 @@ pub enum RowKey {
     Split(Inode),
     Directory(Inode),
     Counts,
+    Version { inode: Inode, timestamp: Timestamp },
+    Expiry { changed_at: u64, inode: Inode },
+    Retained { inode: Inode, timestamp: Timestamp },
+    Incomplete { timestamp: Timestamp, inode: Inode },
+    SplitRequest(Inode),
 }
 
 impl RowKey {
@@ -49,6 +62,19 @@ impl RowKey {
             }
             Self::Split(inode) => encode_prefix(&[SPLIT], *inode, &[], 0),
             Self::Directory(inode) => encode_prefix(&[DIRECTORY], *inode, &[], 0),
+            Self::Version { inode, timestamp } => encode_prefix(&[VERSION], *inode, &encode_timestamp(*timestamp), 0),
+            Self::Expiry { changed_at, inode } => {
+                [&[EXPIRY][..], &changed_at.to_be_bytes(), &inode.0.to_be_bytes()].concat()
+            }
+            Self::Retained { inode, timestamp } => encode_prefix(&[RETAINED], *inode, &encode_timestamp(*timestamp), 0),
+            Self::Incomplete { timestamp, inode } => [
+                &[INCOMPLETE][..],
+                &timestamp.origin.0.to_be_bytes(),
+                &encode_timestamp(*timestamp),
+                &inode.0.to_be_bytes(),
+            ]
+            .concat(),
+            Self::SplitRequest(inode) => encode_prefix(&[SPLIT_REQUEST], *inode, &[], 0),
             Self::Counts => return Bytes::from_static(&[COUNTS]),
         }
         .into()
@@ -57,8 +83,15 @@ impl RowKey {
     /// `None` for a key of another layer, or a malformed one.
     pub fn decode(mut key: &[u8]) -> Option<Self> {
         let tag = key.try_get_u8().ok()?;
-        if tag == COUNTS {
-            return key.is_empty().then_some(Self::Counts);
+        let decode_inode = |rest: &[u8]| Some(Inode(u64::from_be_bytes(rest.try_into().ok()?)));
+        match tag {
+            COUNTS => return key.is_empty().then_some(Self::Counts),
+            EXPIRY => return Some(Self::Expiry { changed_at: key.try_get_u64().ok()?, inode: decode_inode(key)? }),
+            INCOMPLETE => {
+                let (timestamp, inode) = key.get(2..)?.split_at_checked(TIMESTAMP_BYTES)?;
+                return Some(Self::Incomplete { timestamp: decode_timestamp(timestamp)?, inode: decode_inode(inode)? });
+            }
+            _ => {}
         }
         let is_directory = tag == CONFLICT && key.try_get_u8().ok()? == 0;
         let inode = Inode(key.try_get_u64().ok()?);
@@ -72,13 +105,16 @@ impl RowKey {
             (CONFLICT, rest) => Some(Self::Conflict { is_directory, location: decode_location(rest)? }),
             (SPLIT, []) => Some(Self::Split(inode)),
             (DIRECTORY, []) => Some(Self::Directory(inode)),
+            (SPLIT_REQUEST, []) => Some(Self::SplitRequest(inode)),
+            (VERSION, rest) => Some(Self::Version { inode, timestamp: decode_timestamp(rest)? }),
+            (RETAINED, rest) => Some(Self::Retained { inode, timestamp: decode_timestamp(rest)? }),
             _ => None,
         }
     }
 
-    /// Whether [`Self::decode`] can return `Split` or `Directory`, the rows that replicas mirror in memory.
+    /// Whether [`Self::decode`] returns one of the rows that replicas mirror in memory.
     pub(crate) fn is_mirrored(key: &[u8]) -> bool {
-        matches!(key.first(), Some(&(SPLIT | DIRECTORY)))
+        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | DIRECTORY)))
     }
 }
 
@@ -88,6 +124,18 @@ fn encode_prefix(before: &[u8], inode: Inode, after: &[u8], extra_capacity: usiz
     key.put_u64(inode.0);
     key.put_slice(after);
     key
+}
+
+fn encode_timestamp(Timestamp { time, origin, sequence }: Timestamp) -> Vec<u8> {
+    [&time.to_be_bytes()[..], &origin.0.to_be_bytes(), &sequence.to_be_bytes()].concat()
+}
+
+fn decode_timestamp(mut bytes: &[u8]) -> Option<Timestamp> {
+    (bytes.len() == TIMESTAMP_BYTES).then(|| Timestamp {
+        time: bytes.get_u64(),
+        origin: SiteId(bytes.get_u16()),
+        sequence: bytes.get_u32(),
+    })
 }
 
 fn encode_location(before: &[u8], location: &Location, after: &[u8]) -> Vec<u8> {
@@ -132,13 +180,42 @@ pub(crate) mod ranges {
         KeyRange::with_prefix([SPLIT])
     }
 
+    pub fn get_split_request_range() -> KeyRange {
+        KeyRange::with_prefix([SPLIT_REQUEST])
+    }
+
     pub fn get_directory_range() -> KeyRange {
         KeyRange::with_prefix([DIRECTORY])
     }
 
+    pub fn get_version_prefix(inode: Inode) -> Vec<u8> {
+        encode_prefix(&[VERSION], inode, &[], 0)
+    }
+
+    /// The `Expiry` rows of the tombstones that last changed up to `through`.
+    pub fn get_expiry_range(through: u64) -> KeyRange {
+        KeyRange::new(vec![EXPIRY], RowKey::Expiry { changed_at: through.saturating_add(1), inode: Inode(0) }.encode())
+    }
+
+    /// The `Retained` rows of `inode`, or with `None` of all files.
+    pub fn get_retained_range(inode: Option<Inode>) -> KeyRange {
+        KeyRange::with_prefix(inode.map_or(vec![RETAINED], |inode| encode_prefix(&[RETAINED], inode, &[], 0)))
+    }
+
+    /// The `Incomplete` rows of the operations that `origin` ran from `first` through `last`.
+    pub fn get_incomplete_range(origin: SiteId, first: u64, last: u64) -> KeyRange {
+        let encode_bound = |time: u64| [&[INCOMPLETE][..], &origin.0.to_be_bytes(), &time.to_be_bytes()].concat();
+        KeyRange::new(encode_bound(first), encode_bound(last.saturating_add(1)))
+    }
+
+    /// The key ranges of a data shard that hold every row for which [`crate::rows::list_row_manifests`] is not empty.
+    pub fn list_manifest_ranges() -> Vec<KeyRange> {
+        [FILE, TOMBSTONE, VERSION, RETAINED].map(|tag| KeyRange::with_prefix([tag])).into()
+    }
+
     /// The rows that only a newer build writes.
     pub fn get_unknown_range() -> KeyRange {
-        KeyRange::new(vec![COUNTS + 1], vec![RESERVED])
+        KeyRange::new(vec![LAST_TAG + 1], vec![RESERVED])
     }
 
     fn encode_entry_prefix(directory: Inode, hash: NameHash) -> Vec<u8> {
@@ -157,7 +234,16 @@ mod tests {
         let (inode, location) = (Inode(0x0102), Location::new(Inode(7), "top.v"));
         let keys = [RowKey::File, RowKey::Tombstone, RowKey::Alias, RowKey::Header, RowKey::Split, RowKey::Directory];
         let conflicts = [false, true].map(|is_directory| RowKey::Conflict { is_directory, location: location.clone() });
-        let others = [RowKey::Entry(location), RowKey::Counts];
+        let timestamp = Timestamp { time: 1 << 60, origin: SiteId(3), sequence: 2 };
+        let others = [
+            RowKey::Entry(location),
+            RowKey::Counts,
+            RowKey::SplitRequest(inode),
+            RowKey::Version { inode, timestamp },
+            RowKey::Expiry { changed_at: 9, inode },
+            RowKey::Retained { inode, timestamp },
+            RowKey::Incomplete { timestamp, inode },
+        ];
         for key in keys.map(|create| create(inode)).into_iter().chain(conflicts).chain(others) {
             assert_eq!(RowKey::decode(&key.encode()), Some(key));
         }

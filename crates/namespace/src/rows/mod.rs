@@ -15,11 +15,15 @@
 //! | `Split` | `06` directory | empty | every shard |
 //! | `Directory` | `07` inode | [`DirectoryRecord`] | topology |
 //! | `Counts` | `08` | [`Counts`] | every shard |
+//! | `Version` | `09` inode timestamp | [`Version`] other than the head, which the record's row holds | the inode's home |
+//! | `Expiry` | `0A` time of the last change, inode of a `Tombstone` | empty | the inode's home |
+//! | `Retained` | `0B` inode timestamp | [`RetainedVersion`] | the inode's home |
+//! | `Incomplete` | `0C` origin timestamp inode of an incomplete `Retained` row | empty | the inode's home |
+//! | `SplitRequest` | `0D` directory that has grown too large | empty | the directory's home |
 //!
-//! `File`, `Tombstone`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
+//! `File`, `Tombstone`, `Version`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
 //! and can differ between sites in its partitioning. The root's header is absent until it first changes.
 //!
-//! [`FileRecord`]: pandofs_crdt::FileRecord
 //! [`DirectoryRecord`]: pandofs_crdt::DirectoryRecord
 
 mod header;
@@ -29,8 +33,11 @@ use bytes::Bytes;
 pub use header::Header;
 pub(crate) use header::HeaderDelta;
 pub use key::RowKey;
+pub use key::ranges::list_manifest_ranges;
 pub(crate) use key::{ranges, read_entry_hash};
-use pandofs_crdt::{DirectoryState, Entry, Inode, Location, NameGroup, StateChange};
+use pandofs_chunks::Manifest;
+use pandofs_crdt::{DirectoryState, Entry, FileKind, FileRecord, Inode, Location, NameGroup, StateChange, Version};
+use pandofs_protocol::RetainedVersion;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
@@ -85,6 +92,20 @@ pub fn combine_delta(
         }
         _ => panic!("the row {key:?} takes no deltas"),
     }
+}
+
+/// The manifests with chunks that a row refers to. The site must keep those chunks.
+pub fn list_row_manifests(key: &[u8], value: &[u8]) -> Vec<Manifest> {
+    let encoded = match RowKey::decode(key) {
+        Some(RowKey::File(_) | RowKey::Tombstone(_)) => {
+            let FileRecord { kind, versions, .. } = decode_stored(value);
+            versions.into_iter().filter(|_| kind == FileKind::Regular).map(|version| version.content.data).collect()
+        }
+        Some(RowKey::Version { .. }) => vec![decode_stored::<Version>(value).content.data],
+        Some(RowKey::Retained { .. }) => vec![decode_stored::<RetainedVersion>(value).manifest],
+        _ => Vec::new(),
+    };
+    encoded.into_iter().filter_map(|each| Manifest::decode(each).ok()).filter(Manifest::has_chunks).collect()
 }
 
 /// Decodes what this site has stored or sent to itself. A failure means corruption that checksums did not detect.

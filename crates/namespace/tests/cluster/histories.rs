@@ -4,19 +4,24 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
+use pandofs_check::check_cluster;
 use pandofs_protocol::{AttributeChanges, ConflictKind, DirectoryEntry, Error, FileKind, FileTime, Inode, TimeUpdate};
 use pandofs_server::SimulatedCluster;
 use pandofs_sim::Simulation;
 use pandofs_transport::SiteId;
 
+use crate::collection::assert_collected;
 use crate::session::{Session, to_text};
-use crate::tree::read_common_tree;
+use crate::tree::{read_common_tree, read_tree};
 use crate::{isolate_sites, merge_sites, start_cluster};
 
 const DURATION: Duration = Duration::from_secs(12);
+const COLLECTION_TIME: Duration = Duration::from_secs(10);
 
 struct Actor<'a> {
     simulation: &'a Simulation,
+    /// The longest pause between two calls, in milliseconds. With long pauses, collection runs between races.
+    max_pause: usize,
     session: Session,
 }
 
@@ -80,7 +85,7 @@ impl Actor<'_> {
                 Ok(()) => success_count += 1,
                 Err(error) => assert_ne!(error.to_errno(), Error::Inconsistent.to_errno(), "{error}"),
             }
-            self.simulation.sleep(Duration::from_millis(self.draw(150) as u64)).await;
+            self.simulation.sleep(Duration::from_millis(self.draw(self.max_pause) as u64)).await;
         }
         success_count
     }
@@ -104,15 +109,23 @@ async fn inject_faults(cluster: &SimulatedCluster, deadline: Duration) {
 }
 
 /// Returns the kinds of the conflicts in the converged tree.
-async fn run_history(simulation: &Simulation, split_threshold: u64) -> Vec<ConflictKind> {
+async fn run_history(simulation: &Simulation, split_threshold: u64, slowdown: u32) -> Vec<ConflictKind> {
     let cluster = start_cluster(simulation, 3, split_threshold).await;
-    let deadline = simulation.get_time() + DURATION;
-    let actors = Vec::from_iter((0..6).map(|index| Actor { simulation, session: Session::open(&cluster, index % 3) }));
+    let deadline = simulation.get_time() + DURATION * slowdown;
+    let max_pause = 150 * slowdown as usize;
+    let actors = Vec::from_iter((0..6).map(|index| Actor {
+        simulation,
+        max_pause,
+        session: Session::open(&cluster, index % 3),
+    }));
     let calls = join_all(actors.iter().map(|actor| actor.run_calls(deadline)));
     let (success_counts, ()) = join(calls, inject_faults(&cluster, deadline)).await;
     assert!(success_counts.iter().sum::<usize>() > 50);
     merge_sites(&cluster).await;
-    read_common_tree(&cluster).await;
+    let tree = read_tree(&actors[0].session).await;
+    simulation.sleep(COLLECTION_TIME).await;
+    assert_eq!(read_common_tree(&cluster).await, tree, "collection changed the tree");
+    assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);
     let conflicts = actors[0].session.list_conflicts().await;
 
     // Removal succeeds only if the counts in the headers are right, and must not promote or hide anything.
@@ -121,6 +134,7 @@ async fn run_history(simulation: &Simulation, split_threshold: u64) -> Vec<Confl
     }
     merge_sites(&cluster).await;
     assert_eq!(Vec::from_iter(read_common_tree(&cluster).await.keys()), [""]);
+    assert_collected(&cluster).await;
     conflicts.iter().map(|conflict| conflict.kind).collect()
 }
 
@@ -133,7 +147,9 @@ fn random_histories_converge_to_one_valid_tree() {
     for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
         println!("seed {seed}");
         let split_threshold = [2, 6, 4000][seed as usize % 3];
-        kinds.extend(Simulation::run(seed, async |simulation| run_history(simulation, split_threshold).await));
+        let slowdown = [1, 5][seed as usize % 2];
+        kinds
+            .extend(Simulation::run(seed, async |simulation| run_history(simulation, split_threshold, slowdown).await));
     }
     let expected = BTreeSet::from([ConflictKind::NameClash, ConflictKind::ConcurrentWrite, ConflictKind::Revived]);
     assert!(kinds.is_superset(&expected), "the histories caused only {kinds:?}");

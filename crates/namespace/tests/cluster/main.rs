@@ -1,6 +1,7 @@
 //! The namespace on a simulated cluster with the real store and consensus, driven through the wire protocol.
 
 mod calls;
+mod collection;
 mod histories;
 mod moves;
 mod scenarios;

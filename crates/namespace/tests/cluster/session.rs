@@ -83,8 +83,13 @@ impl Session {
 
     pub fn create_request(&self, call: Call) -> Request {
         self.sequence.set(self.sequence.get() + 1);
-        let id =
-            RequestId { client: self.client, slot: 0, sequence: self.sequence.get(), shard: self.get_shard(&call) };
+        let id = RequestId {
+            client: self.client,
+            slot: 0,
+            sequence: self.sequence.get(),
+            shard: self.get_shard(&call),
+            started_at: self.router.clock.generate_timestamp(),
+        };
         Request::new(self.credentials.clone(), Some(id), call)
     }
 

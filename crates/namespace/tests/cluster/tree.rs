@@ -60,7 +60,7 @@ async fn check_counts(session: &Session, tree: &Tree) {
     assert_eq!(statistics.directory_count as usize, tree.len() - files().count() - 1);
 }
 
-/// The tree of every site, which must be identical, as must the conflicts and the statistics.
+/// The tree of every site, which must be identical, as must the conflicts.
 pub async fn read_common_tree(cluster: &SimulatedCluster) -> Tree {
     let first = Session::open(cluster, 0);
     let tree = read_tree(&first).await;
@@ -70,7 +70,6 @@ pub async fn read_common_tree(cluster: &SimulatedCluster) -> Tree {
         assert_eq!(Vec::from_iter(tree.keys()), Vec::from_iter(other_tree.keys()), "{site:?}");
         tree.iter().for_each(|(path, node)| assert_eq!(*node, other_tree[path], "{path} at {site:?}"));
         assert_eq!(first.list_conflicts().await, other.list_conflicts().await);
-        assert_eq!(first.get_statistics().await, other.get_statistics().await);
     }
     tree
 }

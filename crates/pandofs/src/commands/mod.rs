@@ -6,7 +6,9 @@ mod dev;
 mod fsck;
 mod init;
 mod mount;
+mod retire;
 mod server;
+mod site;
 mod status;
 mod sync;
 
@@ -24,6 +26,8 @@ pub enum Command {
     Status(status::StatusCommand),
     #[command(subcommand)]
     Conflicts(conflicts::ConflictsCommand),
+    #[command(subcommand)]
+    Site(site::SiteCommand),
     Fsck(fsck::FsckCommand),
     #[command(subcommand)]
     Bench(bench::BenchCommand),
@@ -39,6 +43,7 @@ impl Command {
             Self::Sync(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Conflicts(command) => command.run(),
+            Self::Site(command) => command.run(),
             Self::Fsck(command) => command.run(),
             Self::Bench(command) => command.run(),
         }

@@ -6,6 +6,8 @@ use anyhow::{Result, anyhow};
 use clap::Args;
 use pandofs_host::{Identity, run_with_router};
 use pandofs_store::progress::{SyncError, wait_for_replication};
+use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
+use pandofs_transport::Layout;
 
 use crate::arguments::{ClusterArgument, parse_seconds};
 
@@ -23,21 +25,23 @@ pub struct SyncCommand {
 impl SyncCommand {
     pub fn run(self) -> Result<()> {
         let cluster = self.cluster.load()?;
-        let layout = cluster.get_layout();
-        let sites: Vec<_> = layout.list_sites().collect();
         let result = run_with_router(&cluster, Identity::Administrator, async |router| {
-            wait_for_replication(&router, &sites, &sites, self.timeout).await
+            let deadline = router.runtime.get_monotonic_time() + self.timeout;
+            let sites = list_active_sites(&router, SITE_QUERY_TIMEOUT.min(self.timeout / 2)).await;
+            let timeout = deadline.saturating_sub(router.runtime.get_monotonic_time());
+            wait_for_replication(&router, &sites, &sites, timeout).await
         })?;
-        let get_name = |site| layout.get_site_name(site);
-        let cause = match result {
-            Ok(()) => return Ok(()),
-            Err(SyncError::Unavailable { site, shard }) => {
-                format!("{shard} of {} has no reachable leader", get_name(site))
-            }
-            Err(SyncError::Behind { site, origin }) => {
-                format!("{} does not yet hold all writes of {}", get_name(site), get_name(origin))
-            }
-        };
-        Err(anyhow!("timed out after {:?}: {cause}", self.timeout))
+        let describe_error = |error| describe_sync_error(cluster.get_layout(), error);
+        result.map_err(|error| anyhow!("timed out after {:?}: {}", self.timeout, describe_error(error)))
+    }
+}
+
+pub fn describe_sync_error(layout: &Layout, error: SyncError) -> String {
+    let get_name = |site| layout.get_site_name(site);
+    match error {
+        SyncError::Unavailable { site, shard } => format!("{shard} of {} has no reachable leader", get_name(site)),
+        SyncError::Behind { site, origin } => {
+            format!("{} does not yet hold all writes of {}", get_name(site), get_name(origin))
+        }
     }
 }

@@ -8,5 +8,6 @@ mod faults;
 mod harness;
 mod mount;
 mod replication;
+mod retirement;
 mod scenarios;
 mod usage;

@@ -57,6 +57,7 @@ impl Client {
             slot: 0,
             sequence: self.transfer_count.get(),
             shard: counter.get_shard(),
+            started_at: self.router.clock.generate_timestamp(),
         };
         let request =
             Request::Transfer { id, client, source: draw(16), target: draw(16), other_client: draw(CLIENT_COUNT) };

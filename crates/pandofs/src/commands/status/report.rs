@@ -8,11 +8,12 @@ use futures_util::future::{join_all, join3};
 use futures_util::lock::Mutex;
 use pandofs_client::{Client, Credentials};
 use pandofs_server::get_node_status;
-use pandofs_store::progress::{Lag, get_site_progress};
+use pandofs_store::progress::{Lag, SitePosition, get_site_progress};
+use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteId};
 use serde::Serialize;
 
-/// Long enough to pass over one paused replica. A report takes about twice this time at most.
+/// Long enough to pass over one paused replica. A report takes about three times this time at most.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the query of one node delays that of the next node of its site.
 const NODE_QUERY_INTERVAL: Duration = Duration::from_millis(10);
@@ -20,7 +21,9 @@ const NODE_QUERY_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Serialize)]
 pub struct ClusterReport {
     pub verdict: Verdict,
+    /// Without the retired sites.
     pub sites: Vec<SiteReport>,
+    pub retired_sites: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -43,6 +46,10 @@ pub struct SiteReport {
     pub unavailable_shards: Vec<ShardId>,
     /// The sites from which no message has arrived directly for some seconds.
     pub silent_sites: Option<Vec<String>>,
+    /// The sites whose acknowledgement garbage collection has awaited for some seconds.
+    pub blocking_sites: Option<Vec<String>>,
+    /// The sites that were found to have lost history. Nothing is exchanged with them.
+    pub restored_sites: Option<Vec<String>>,
     pub nodes: Vec<NodeReport>,
 }
 
@@ -73,7 +80,8 @@ pub enum NodeState {
 
 impl ClusterReport {
     pub fn new(sites: Vec<SiteReport>) -> Self {
-        Self { verdict: sites.iter().map(SiteReport::get_verdict).max().unwrap_or(Verdict::Healthy), sites }
+        let verdict = sites.iter().map(SiteReport::get_verdict).max().unwrap_or(Verdict::Healthy);
+        Self { verdict, sites, retired_sites: Vec::new() }
     }
 }
 
@@ -81,7 +89,9 @@ impl SiteReport {
     pub fn get_verdict(&self) -> Verdict {
         if !self.unavailable_shards.is_empty() {
             Verdict::Unavailable
-        } else if self.healthy && self.silent_sites.as_ref().is_some_and(Vec::is_empty) {
+        } else if self.healthy
+            && [&self.silent_sites, &self.restored_sites].iter().all(|sites| sites.as_ref().is_some_and(Vec::is_empty))
+        {
             Verdict::Healthy
         } else {
             Verdict::Degraded
@@ -90,10 +100,16 @@ impl SiteReport {
 }
 
 pub async fn collect_report(router: &Rc<ShardRouter>) -> ClusterReport {
-    ClusterReport::new(join_all(router.layout.list_sites().map(|site| collect_site_report(router, site))).await)
+    let (layout, active_sites) = (&router.layout, list_active_sites(router, SITE_QUERY_TIMEOUT).await);
+    let sites = join_all(active_sites.iter().map(|&site| collect_site_report(router, site, &active_sites))).await;
+    let retired_sites = layout.list_sites().filter(|site| !active_sites.contains(site));
+    ClusterReport {
+        retired_sites: retired_sites.map(|site| layout.get_site_name(site).into()).collect(),
+        ..ClusterReport::new(sites)
+    }
 }
 
-async fn collect_site_report(router: &Rc<ShardRouter>, site: SiteId) -> SiteReport {
+async fn collect_site_report(router: &Rc<ShardRouter>, site: SiteId, active_sites: &[SiteId]) -> SiteReport {
     let (layout, client) = (&router.layout, Client::new(router.clone(), site, Credentials::ROOT));
     let (progress, statistics, nodes) = join3(
         get_site_progress(router, site, QUERY_TIMEOUT),
@@ -111,13 +127,19 @@ async fn collect_site_report(router: &Rc<ShardRouter>, site: SiteId) -> SiteRepo
             data_bytes: lag.map(|lag| lag.data_bytes),
         }
     };
+    let list_names = |get_sites: fn(&SitePosition) -> &Vec<SiteId>| {
+        let sites = get_sites(progress.position.as_ref()?).iter().filter(|site| active_sites.contains(site));
+        Some(sites.copied().map(get_name).collect())
+    };
     SiteReport {
         name: get_name(site),
         healthy: progress.unavailable_shards.is_empty() && nodes.iter().all(|node| node.state == NodeState::Up),
         tombstone_count: statistics.ok().and_then(Result::ok).map(|statistics| statistics.tombstone_count),
-        lag: layout.list_sites().filter(|&to| to != site).map(create_lag_report).collect(),
+        lag: active_sites.iter().copied().filter(|&to| to != site).map(create_lag_report).collect(),
+        silent_sites: list_names(|position| &position.silent_sites),
+        blocking_sites: list_names(|position| &position.blocking_sites),
+        restored_sites: list_names(|position| &position.restored_sites),
         unavailable_shards: progress.unavailable_shards,
-        silent_sites: progress.position.map(|position| position.silent_sites.into_iter().map(get_name).collect()),
         nodes,
     }
 }

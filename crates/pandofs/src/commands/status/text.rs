@@ -16,6 +16,9 @@ pub fn format_report(report: &ClusterReport) -> String {
     if !problems.is_empty() {
         sections.push(problems.join("\n"));
     }
+    if !report.retired_sites.is_empty() {
+        sections.push(format!("Retired: {}", report.retired_sites.join(", ")));
+    }
     sections.join("\n\n")
 }
 
@@ -52,7 +55,9 @@ fn format_site(site: &SiteReport) -> [String; 3] {
 fn list_problems(site: &SiteReport) -> Vec<String> {
     let list_nodes =
         |state| site.nodes.iter().filter(|node| node.state == state).map(|node| node.name.clone()).collect();
-    let problems: [(&str, Vec<String>); 5] = [
+    let retained_count = format_if_known(site.tombstone_count);
+    let blocked_collection = format!("{retained_count} tombstones and the pending data are retained for");
+    let problems: [(&str, Vec<String>); 7] = [
         (
             "no leader, so calls fail and replication stops",
             site.unavailable_shards.iter().map(ToString::to_string).collect(),
@@ -61,6 +66,8 @@ fn list_problems(site: &SiteReport) -> Vec<String> {
         ("stopped by a disk error", list_nodes(NodeState::Failed)),
         ("catching up", list_nodes(NodeState::CatchingUp)),
         ("no direct link", site.silent_sites.clone().unwrap_or_default()),
+        (&blocked_collection, site.blocking_sites.clone().unwrap_or_default()),
+        ("refused as restored from a backup, and read-only", site.restored_sites.clone().unwrap_or_default()),
     ];
     let problems = problems.into_iter().filter(|(_, subjects)| !subjects.is_empty());
     problems.map(|(problem, subjects)| format!("{}: {problem}: {}", site.name, subjects.join(", "))).collect()
@@ -91,6 +98,8 @@ mod tests {
             lag: vec![LagReport { to: to.into(), metadata_seconds: seconds, data_seconds: seconds, data_bytes }],
             unavailable_shards: Vec::new(),
             silent_sites: Some(Vec::new()),
+            blocking_sites: Some(Vec::new()),
+            restored_sites: Some(Vec::new()),
             nodes: vec![NodeReport { name: format!("{name}-0"), state: NodeState::Up }],
         }
     }
@@ -106,6 +115,7 @@ mod tests {
     fn the_lag_of_an_unavailable_site_is_unknown() {
         let mut sites = vec![create_site("austin", "munich", Some(1.5)), create_site("munich", "austin", None)];
         sites[0].silent_sites = Some(vec!["munich".into()]);
+        sites[0].blocking_sites = Some(vec!["munich".into()]);
         sites[1].unavailable_shards = vec![ShardId::TOPOLOGY, ShardId(3)];
         sites[1].nodes[0].state = NodeState::Unreachable;
         let expected = "\
@@ -120,6 +130,7 @@ austin  1 of 1    7
 munich  0 of 1    unknown
 
 austin: no direct link: munich
+austin: 7 tombstones and the pending data are retained for: munich
 munich: no leader, so calls fail and replication stops: topology shard, shard 3
 munich: no answer: munich-0";
         assert_eq!(format_report(&ClusterReport::new(sites)), expected);

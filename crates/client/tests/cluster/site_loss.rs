@@ -1,0 +1,128 @@
+//! The loss and retirement of a whole site.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select};
+use pandofs_check::check_cluster;
+use pandofs_client::{Client, Credentials, Error, Inode, LostFile, NamespaceError, RecoveryError, recover_lost_files};
+use pandofs_server::{NodeOptions, NodeStorage, SimulatedCluster};
+use pandofs_sim::Simulation;
+use pandofs_store::progress::get_site_progress;
+use pandofs_store::retirement::{Retirement, retire_sites};
+use pandofs_transport::{Layout, SiteId};
+
+const SURVIVORS: [SiteId; 2] = [SiteId(0), SiteId(1)];
+const LOST_SITE: SiteId = SiteId(2);
+const FILE_COUNT: usize = 8;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn start_cluster(simulation: &Simulation) -> Rc<SimulatedCluster> {
+    let layout = Layout::create_uniform(&["austin", "munich", "sydney"], 3, 4);
+    SimulatedCluster::start(simulation, layout, NodeOptions::default()).await
+}
+
+fn create_client(cluster: &SimulatedCluster, site: SiteId) -> Client {
+    Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT)
+}
+
+/// Too large to be stored inline.
+fn generate_version(file_index: usize, version: usize) -> Vec<u8> {
+    format!("{version:05} {file_index:03}\n").repeat(4000).into_bytes()
+}
+
+async fn recover_files(cluster: &SimulatedCluster, retirements: &[Retirement]) -> Result<Vec<LostFile>, RecoveryError> {
+    let files = RefCell::new(Vec::new());
+    recover_lost_files(&cluster.administrator, retirements, TIMEOUT, |file| files.borrow_mut().push(file)).await?;
+    Ok(files.take())
+}
+
+/// Returns the lost files.
+async fn destroy_site_under_load(simulation: &Simulation) -> Vec<LostFile> {
+    let cluster = start_cluster(simulation).await;
+    let (writer, save_times) = (create_client(&cluster, LOST_SITE), vec![RefCell::new(Vec::new()); FILE_COUNT]);
+    let write_versions = async |index: usize| {
+        for version in 0.. {
+            writer.write_file(index.to_string().as_bytes(), &generate_version(index, version)).await.unwrap();
+            save_times[index].borrow_mut().push(simulation.get_time());
+            simulation.sleep(Duration::from_millis(simulation.generate_random_below(200))).await;
+        }
+    };
+    // Each write that was saved before this time is outside the reported lag to some survivor.
+    let mut safe_time = Duration::ZERO;
+    let measure_lag = async {
+        simulation.sleep(Duration::from_millis(3000 + simulation.generate_random_below(1000))).await;
+        let start = simulation.get_time();
+        let lag = get_site_progress(&cluster.administrator, LOST_SITE, TIMEOUT).await.lag.unwrap();
+        safe_time = start - lag.iter().map(|lag| lag.data_age).min().unwrap();
+    };
+    select(pin!(join_all((0..FILE_COUNT).map(write_versions))), pin!(measure_lag)).await;
+    cluster.layout.list_nodes(LOST_SITE).for_each(|node| cluster.kill_node(node));
+    simulation.sleep(Duration::from_secs(2)).await;
+
+    let retirements = retire_sites(&cluster.administrator, &[LOST_SITE], TIMEOUT).await.unwrap();
+    // A survivor that does not answer can have the data, so nothing may be declared lost.
+    cluster.layout.list_nodes(SURVIVORS[1]).for_each(|node| cluster.get_process(node).pause());
+    let report = |file| panic!("{file:?} was declared lost");
+    assert!(recover_lost_files(&cluster.administrator, &retirements, Duration::ZERO, report).await.is_err());
+    cluster.layout.list_nodes(SURVIVORS[1]).for_each(|node| cluster.get_process(node).resume());
+    let lost_files = recover_files(&cluster, &retirements).await.unwrap();
+    assert_eq!(recover_files(&cluster, &retirements).await, Ok(Vec::new()));
+
+    let clients = SURVIVORS.map(|site| create_client(&cluster, site));
+    for (index, save_times) in save_times.iter().enumerate() {
+        let content = clients[0].read_file(index.to_string().as_bytes()).await.unwrap();
+        assert_eq!(content, clients[1].read_file(index.to_string().as_bytes()).await.unwrap());
+        let version: usize = str::from_utf8(&content[..5]).unwrap().parse().unwrap();
+        assert_eq!(content, generate_version(index, version));
+        let safe_count = save_times.borrow().iter().filter(|&&time| time < safe_time).count();
+        assert!(safe_count > 0 && version + 1 >= safe_count, "file {index} has version {version} of {safe_count}");
+    }
+    assert_eq!(clients[1].list_conflicts().await.unwrap(), []);
+    let report = check_cluster(&cluster.administrator).await;
+    assert!(report.sites.len() == 2 && report.is_clean() && report.are_digests_equal());
+
+    for index in 0..FILE_COUNT {
+        clients[index % 2].remove_file(Inode::ROOT, index.to_string().as_bytes()).await.unwrap();
+    }
+    simulation.sleep(Duration::from_secs(20)).await;
+    for client in &clients {
+        assert_eq!(client.get_statistics().await.unwrap(), Default::default());
+    }
+    lost_files
+}
+
+#[test]
+fn destroyed_site_loses_only_its_reported_lag() {
+    let lost_files = (0..4).flat_map(|seed| Simulation::run(seed, destroy_site_under_load));
+    assert_eq!(BTreeSet::from_iter(lost_files.map(|file| file.fallback.is_some())), BTreeSet::from([true]));
+}
+
+#[test]
+fn file_without_a_complete_version_becomes_empty_and_the_retired_site_read_only() {
+    Simulation::run(5, async |simulation| {
+        let cluster = start_cluster(simulation).await;
+        let (writer, reader) = (create_client(&cluster, LOST_SITE), create_client(&cluster, SURVIVORS[1]));
+        let directory = writer.create_directory(Inode::ROOT, b"d", 0o755).await.unwrap().inode;
+        cluster.wait_for_replication().await;
+        writer.create_file(directory, b"new", 0o644, &generate_version(0, 0)).await.unwrap();
+        // The operation is still sent, but its data is gone.
+        for node in cluster.layout.list_nodes(LOST_SITE) {
+            let empty = NodeStorage::create_empty(simulation);
+            let (chunk_disk, chunk_engine) = (empty.chunk_disk, empty.chunk_engine);
+            cluster
+                .restart_node_with_storage(node, NodeStorage { chunk_disk, chunk_engine, ..cluster.get_storage(node) });
+        }
+        simulation.sleep(Duration::from_secs(15)).await;
+
+        let retirements = retire_sites(&cluster.administrator, &[LOST_SITE], TIMEOUT).await.unwrap();
+        let expected = LostFile { path: "d/new".into(), lost_size: 40_000, fallback: None };
+        assert_eq!(recover_files(&cluster, &retirements).await, Ok(vec![expected]));
+        assert_eq!(reader.read_file(b"d/new").await.unwrap(), "");
+        let refusal = writer.remove_file(directory, b"new").await;
+        assert_eq!(refusal, Err(Error::Namespace(NamespaceError::SiteRefused)));
+    });
+}

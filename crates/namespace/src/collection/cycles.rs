@@ -1,0 +1,45 @@
+//! Pins the directories whose popped placements keep deleted directories from being purged.
+//!
+//! A popped placement refers to a descendant, so the members of its cycle refer to each other. A pin covers it with the
+//! effective placement, after which it is pruned. While its destination exists it is left alone, and stays listed as an
+//! undone move. Only the first site that is not retired writes pins, because one site is enough.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_protocol::RequestId;
+use pandofs_transport::ShardId;
+
+use super::FILE_GRACE_GENERATIONS;
+use crate::service::NamespaceService;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl NamespaceService {
+    pub async fn pin_stable_cycles(self: Rc<Self>) {
+        let (store, shard) = (&self.store, ShardId::TOPOLOGY);
+        let (client, mut sequence, mut checked_through) = (store.router.runtime.generate_random(), 0, 0);
+        loop {
+            store.router.runtime.sleep(CHECK_INTERVAL).await;
+            // This is 0 unless the node leads the topology shard.
+            let through = store.get_stable_timestamps(shard).get_unchanged_before(FILE_GRACE_GENERATIONS);
+            let first_site = store.router.layout.list_sites().find(|&site| !store.is_retired(shard, site));
+            if first_site != Some(store.site) || through == 0 || through == checked_through {
+                continue;
+            }
+            checked_through = through;
+            let directories = self.state.topology.borrow().list_obstructing_directories();
+            for inode in directories {
+                if self.state.topology.borrow().get_record(inode).is_some_and(|record| record.changed_at <= through) {
+                    sequence += 1;
+                    let started_at = store.router.clock.generate_timestamp();
+                    let request_id = RequestId { client, slot: 0, sequence, shard, started_at };
+                    if self.pin_directory(request_id, inode).await.is_err() {
+                        checked_through = 0;
+                        break;
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Purges deleted directories, and prunes the placements that refer to former parents.
+//!
+//! In step 0 the topology shard changes the records. In step 1 the other shards delete the headers and split markers.
+
+use std::collections::BTreeMap;
+
+use pandofs_crdt::{DirectoryRecord, Inode};
+use pandofs_runtime::HashSet;
+use pandofs_runtime::codec::encode;
+use pandofs_store::{JobAborted, JobStep, LockMode, Write};
+use pandofs_transport::ShardId;
+
+use super::DIRECTORY_GRACE_GENERATIONS;
+use crate::application::NodeState;
+use crate::locks::{TOPOLOGY_LOCK, get_directory_lock, get_header_lock};
+use crate::maintenance::Message;
+use crate::rows::{Counts, RowKey};
+use crate::writes::{write_counts, write_directory};
+
+/// The records that one job purges, and that it prunes.
+const BATCH_SIZE: usize = 1024;
+/// The records that one poll tries to prune.
+const PROBE_COUNT: usize = 32;
+
+pub(crate) fn has_due_work(state: &NodeState) -> bool {
+    let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
+    let prunable = state.directory_index.borrow().list_prunable(horizon, PROBE_COUNT);
+    !list_purgeable(state, 1).is_empty()
+        || prunable.into_iter().any(|inode| prune_record(state, inode, horizon).is_some())
+}
+
+fn list_purgeable(state: &NodeState, limit: usize) -> Vec<Inode> {
+    let through = state.get_stable_timestamps(ShardId::TOPOLOGY).get_unchanged_before(DIRECTORY_GRACE_GENERATIONS);
+    state.directory_index.borrow().list_purgeable(through, limit)
+}
+
+/// The record of `inode` without the placements that can never be effective. If it has none, its pruning is deferred.
+fn prune_record(state: &NodeState, inode: Inode, horizon: u64) -> Option<DirectoryRecord> {
+    let topology = state.topology.borrow();
+    let mut record = topology.get_record(inode)?;
+    let placement_count = record.placements.len();
+    topology.prune_placements(inode, &mut record, horizon);
+    if record.placements.len() == placement_count {
+        state.directory_index.borrow_mut().defer_pruning(inode, horizon);
+        return None;
+    }
+    Some(record)
+}
+
+pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
+    // Only a call that holds this lock exclusively can change a deleted directory, or refer to one.
+    step.lock(TOPOLOGY_LOCK, LockMode::Shared).await?;
+    let purged = list_purgeable(state, BATCH_SIZE);
+    let mut messages: BTreeMap<ShardId, Vec<Inode>> = BTreeMap::new();
+    for &inode in &purged {
+        step.lock(get_directory_lock(inode), LockMode::Exclusive).await?;
+        step.write(Write::Delete { key: RowKey::Directory(inode).encode() });
+        let home = state.shards.get_home_shard(inode).0;
+        let shards = if state.is_split(ShardId::TOPOLOGY, inode) {
+            0..=state.shards.get_data_shard_count()
+        } else {
+            home..=home
+        };
+        shards.for_each(|shard| messages.entry(ShardId(shard)).or_default().push(inode));
+    }
+    messages.into_iter().for_each(|(shard, inodes)| step.send(shard, encode(&Message::PurgeDirectories(inodes))));
+    write_counts(Counts { visible_count: 0, tombstone_count: -(purged.len() as i64) }, &mut |write| step.write(write));
+
+    let (horizon, purged) = (state.get_stable_timestamps(ShardId::TOPOLOGY).horizon, HashSet::from_iter(purged));
+    let prunable = state.directory_index.borrow().list_prunable(horizon, BATCH_SIZE);
+    for inode in prunable.into_iter().filter(|inode| !purged.contains(inode)) {
+        step.lock(get_directory_lock(inode), LockMode::Exclusive).await?;
+        if let Some(record) = prune_record(state, inode, horizon) {
+            let record = DirectoryRecord { changed_at: step.get_timestamp(), ..record };
+            write_directory(inode, &record, &mut |write| step.write(write));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) async fn delete_partitions(
+    state: &NodeState,
+    shard: ShardId,
+    step: &mut JobStep,
+    directories: &[Inode],
+) -> Result<(), JobAborted> {
+    for &directory in directories {
+        step.lock(get_header_lock(directory), LockMode::Exclusive).await?;
+        let is_split = state.is_split(shard, directory);
+        if state.shards.list_partition_shards(directory, is_split).any(|partition| partition == shard) {
+            step.write(Write::Delete { key: RowKey::Header(directory).encode() });
+        }
+        if is_split {
+            step.write(Write::Delete { key: RowKey::Split(directory).encode() });
+        }
+    }
+    Ok(())
+}

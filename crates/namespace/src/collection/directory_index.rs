@@ -1,0 +1,111 @@
+//! The directories that can be purged or pruned, in the order in which they become due. It mirrors the `Directory` rows.
+//!
+//! A directory can be purged if it has no token, no file, and no placement of another directory refers to it. Its grace
+//! period restarts when its record changes, and when another record drops a placement that refers to it: a site that has
+//! not dropped that placement can still make the directory visible.
+
+use std::collections::BTreeSet;
+
+use pandofs_crdt::{DirectoryRecord, Inode};
+use pandofs_runtime::HashMap;
+
+/// Inodes in the order of a timestamp.
+#[derive(Default)]
+struct Queue {
+    timestamps: HashMap<Inode, u64>,
+    order: BTreeSet<(u64, Inode)>,
+}
+
+impl Queue {
+    /// `None` removes `inode`.
+    fn set_timestamp(&mut self, inode: Inode, timestamp: Option<u64>) {
+        if let Some(previous) = self.timestamps.remove(&inode) {
+            self.order.remove(&(previous, inode));
+        }
+        if let Some(timestamp) = timestamp {
+            self.timestamps.insert(inode, timestamp);
+            self.order.insert((timestamp, inode));
+        }
+    }
+
+    fn list_inodes_before(&self, end: u64, limit: usize) -> Vec<Inode> {
+        self.order.range(..(end, Inode(0))).take(limit).map(|(_, inode)| *inode).collect()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct DirectoryIndex {
+    /// The number of placements that have each directory as their parent.
+    reference_counts: HashMap<Inode, u32>,
+    /// The start of the grace period of each directory without a token or a file.
+    grace_starts: HashMap<Inode, u64>,
+    /// Those of `grace_starts` that are not referred to.
+    purge_queue: Queue,
+    /// The directories with several placements, by the time of the newest.
+    prune_queue: Queue,
+    /// The greatest `changed_at` of any record.
+    last_change: u64,
+    /// No grace period starts earlier: rows do not tell when the placements that they lack were dropped.
+    loaded_at: u64,
+}
+
+impl DirectoryIndex {
+    pub fn replace_record(&mut self, inode: Inode, before: Option<&DirectoryRecord>, after: Option<&DirectoryRecord>) {
+        self.last_change = self.last_change.max(after.map_or(0, |record| record.changed_at));
+        let [old_placements, placements] =
+            [before, after].map(|record| record.map_or(&[][..], |each| &each.placements));
+        for placement in placements.iter().filter(|placement| !old_placements.contains(placement)) {
+            *self.reference_counts.entry(placement.location.parent).or_default() += 1;
+            self.update_purge_queue(placement.location.parent);
+        }
+        // A purged record has been invisible everywhere since its own grace period started.
+        let dropped_at =
+            if after.is_some() { self.last_change } else { self.grace_starts.get(&inode).copied().unwrap_or(0) };
+        for placement in old_placements.iter().filter(|placement| !placements.contains(placement)) {
+            self.drop_reference(placement.location.parent, dropped_at);
+        }
+        match after.filter(|record| record.tokens.is_empty() && record.file_partitions == 0) {
+            Some(_) => self.grace_starts.insert(inode, self.last_change),
+            None => self.grace_starts.remove(&inode),
+        };
+        self.update_purge_queue(inode);
+        let newest = placements.last().filter(|_| placements.len() > 1);
+        self.prune_queue.set_timestamp(inode, newest.map(|placement| placement.timestamp.base.time));
+    }
+
+    pub fn finish_loading(&mut self) {
+        self.loaded_at = self.last_change;
+    }
+
+    /// At most `limit` directories that nothing refers to, and whose grace period started up to `through`.
+    pub fn list_purgeable(&self, through: u64, limit: usize) -> Vec<Inode> {
+        if through < self.loaded_at { Vec::new() } else { self.purge_queue.list_inodes_before(through + 1, limit) }
+    }
+
+    /// At most `limit` directories with several placements, all below `horizon`.
+    pub fn list_prunable(&self, horizon: u64, limit: usize) -> Vec<Inode> {
+        self.prune_queue.list_inodes_before(horizon, limit)
+    }
+
+    /// Hides `inode` from [`Self::list_prunable`] until the horizon exceeds `horizon`.
+    pub fn defer_pruning(&mut self, inode: Inode, horizon: u64) {
+        self.prune_queue.set_timestamp(inode, Some(horizon));
+    }
+
+    fn drop_reference(&mut self, parent: Inode, dropped_at: u64) {
+        let count = self.reference_counts.get_mut(&parent).expect("each placement is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.reference_counts.remove(&parent);
+        }
+        if let Some(start) = self.grace_starts.get_mut(&parent) {
+            *start = dropped_at.max(*start);
+            self.update_purge_queue(parent);
+        }
+    }
+
+    fn update_purge_queue(&mut self, inode: Inode) {
+        let start = self.grace_starts.get(&inode).filter(|_| !self.reference_counts.contains_key(&inode));
+        self.purge_queue.set_timestamp(inode, start.copied());
+    }
+}

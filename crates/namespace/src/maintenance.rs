@@ -1,0 +1,70 @@
+//! The maintenance job: each shard does a bounded amount of whatever work is due on it.
+
+use std::rc::Rc;
+
+use pandofs_crdt::Inode;
+use pandofs_runtime::LocalBoxFuture;
+use pandofs_store::{JobAborted, JobStep, JobWorker};
+use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::application::NodeState;
+use crate::collection::{directories, files, retention};
+use crate::rows::decode_stored;
+use crate::split::{self, SplitMessage};
+
+/// What step 0 asks of another shard.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message {
+    Split(Box<SplitMessage>),
+    PurgeDirectories(Vec<Inode>),
+}
+
+pub(crate) fn needs_maintenance(state: &NodeState, shard: ShardId) -> bool {
+    if shard == ShardId::TOPOLOGY {
+        return directories::has_due_work(state);
+    }
+    let table = state.get_table(shard);
+    state.get_split_candidate(shard).is_some()
+        || files::has_due_work(state, shard, &table)
+        || retention::has_due_work(state, shard, &table)
+}
+
+pub(crate) struct MaintenanceWorker {
+    pub state: Rc<NodeState>,
+    pub shard: ShardId,
+}
+
+impl MaintenanceWorker {
+    async fn run_due_work(&self, step: &mut JobStep) -> Result<(), JobAborted> {
+        let (state, shard) = (&*self.state, self.shard);
+        if shard == ShardId::TOPOLOGY {
+            return directories::collect_directories(state, step).await;
+        }
+        files::purge_files(state, shard, step).await?;
+        retention::release_versions(state, shard, step).await?;
+        match state.get_split_candidate(shard) {
+            Some(directory) => split::distribute_entries(state, step, directory).await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl JobWorker for MaintenanceWorker {
+    fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
+        Box::pin(async move {
+            if step.index == 0 {
+                self.run_due_work(step).await?;
+            }
+            for (_, message) in std::mem::take(&mut step.messages) {
+                match decode_stored(&message) {
+                    Message::Split(message) => split::accept_partition(step, *message).await?,
+                    Message::PurgeDirectories(inodes) => {
+                        directories::delete_partitions(&self.state, self.shard, step, &inodes).await?;
+                    }
+                }
+            }
+            Ok(())
+        })
+    }
+}

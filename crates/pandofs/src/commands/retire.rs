@@ -1,0 +1,67 @@
+//! `pandofs site retire`.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Args;
+use indicatif::HumanBytes;
+use pandofs_client::{LostFile, RecoveryError, recover_lost_files};
+use pandofs_host::{Identity, run_with_router};
+use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites, retire_sites};
+
+use super::sync::describe_sync_error;
+use crate::arguments::{ClusterArgument, parse_seconds};
+use crate::output::{escape_path, print_line};
+
+/// Remove sites that are lost for good. This cannot be undone
+///
+/// All other sites must be reachable. Writes that reached none of them are lost. Each file whose data was lost falls back
+/// to its last complete version, and is printed as soon as it has. After a failure, run the same command again.
+#[derive(Args)]
+#[command(after_help = "Example:\n  pandofs site retire --cluster /etc/pandofs hsinchu | tee lost-files.txt")]
+pub struct RetireCommand {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// Sites that were lost together must be retired together
+    #[arg(value_name = "SITE", required = true)]
+    sites: Vec<String>,
+    /// Exit with status 1 if a phase takes longer than this
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+impl RetireCommand {
+    pub fn run(self) -> Result<()> {
+        let cluster = self.cluster.load()?;
+        let sites = self.sites.iter().map(|name| cluster.find_site(name)).collect::<Result<Vec<_>, _>>()?;
+        let describe_error = |error| anyhow!(describe_sync_error(cluster.get_layout(), error));
+        let file_count = Cell::new(0u64);
+        let report = |file: LostFile| {
+            file_count.update(|count| count + 1);
+            let line = format_lost_file(&file);
+            print_line(&line).unwrap_or_else(|error| tracing::warn!(%error, "{line}"));
+        };
+        run_with_router(&cluster, Identity::Administrator, async |router| {
+            let active_sites = list_active_sites(&router, SITE_QUERY_TIMEOUT).await;
+            ensure!(active_sites.iter().any(|site| !sites.contains(site)), "at least one site must remain");
+            let retirements = retire_sites(&router, &sites, self.timeout).await.map_err(describe_error);
+            let retirements = retirements.context("the remaining sites did not agree on the retirement")?;
+            let result =
+                recover_lost_files(&router, &retirements, self.timeout, report).await.map_err(|error| match error {
+                    RecoveryError::Replication(error) => describe_error(error),
+                    error => error.into(),
+                });
+            result.context("the sites are retired, but the recovery of files is unfinished; run the command again")
+        })??;
+        print_line(format!("Retired {}. Files that lost data: {}.", self.sites.join(", "), file_count.get()))
+    }
+}
+
+fn format_lost_file(LostFile { path, lost_size, fallback }: &LostFile) -> String {
+    let outcome = match fallback {
+        Some((size, mtime)) => format!("reverted to {} with mtime @{}", HumanBytes(*size), mtime.seconds),
+        None => "now empty".into(),
+    };
+    format!("/{}: lost a version of {}; {outcome}", escape_path(path), HumanBytes(*lost_size))
+}

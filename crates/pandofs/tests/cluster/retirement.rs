@@ -1,0 +1,44 @@
+//! The loss of a whole site.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, assert_same_tree, generate_bytes, read_tree, wait_until};
+
+/// More than the limited links carry before the site is destroyed.
+const LARGE_FILE_BYTES: usize = 48 << 20;
+
+#[test]
+fn files_fall_back_when_their_site_is_retired_and_collection_resumes() {
+    let cluster = TestCluster::start("--sites 3 --shards 2 --wan-mbit 8");
+    let (sites, mounts) = (cluster.load_summary().sites, cluster.list_mounts());
+    let old_content = generate_bytes(0, 100_000);
+    fs::write(mounts[2].join("report"), &old_content).unwrap();
+    fs::write(mounts[2].join("obsolete"), "text").unwrap();
+    cluster.sync_sites();
+    fs::write(mounts[2].join("report"), generate_bytes(1, LARGE_FILE_BYTES)).unwrap();
+    let has_new_size = || fs::metadata(mounts[0].join("report")).unwrap().len() == LARGE_FILE_BYTES as u64;
+    wait_until("the new version is visible ahead of its data", has_new_size);
+    for node in &sites[2].nodes {
+        cluster.run_command(&format!("dev node kill DIR {}", node.name));
+    }
+    fs::remove_file(mounts[0].join("obsolete")).unwrap();
+    wait_until("collection is blocked", || {
+        cluster.query_json("status")["sites"][0]["blocking_sites"] == json!(["bengaluru"])
+    });
+
+    cluster.assert_failure("site retire --cluster DIR austin munich bengaluru", 1, "at least one site must remain");
+    let output = cluster.run_command("site retire --cluster DIR bengaluru");
+    assert!(output.starts_with("/report: lost a version of 48.00 MiB; reverted to 97.66 KiB"), "{output}");
+    cluster.sync_sites();
+    assert_eq!(fs::read(mounts[1].join("report")).unwrap(), old_content);
+    assert_same_tree(&read_tree(&mounts[0]), &read_tree(&mounts[1]), "the survivors");
+    assert_eq!(cluster.query_json("fsck")["sites"].as_array().unwrap().len(), 2);
+    wait_until("the survivors are healthy and have no tombstones", || {
+        let status = cluster.query_json("status");
+        assert_eq!(status["retired_sites"], json!(["bengaluru"]));
+        let is_collected = |site: &Value| site["tombstone_count"] == 0;
+        status["verdict"] == "healthy" && status["sites"].as_array().unwrap().iter().all(is_collected)
+    });
+}

@@ -1,0 +1,64 @@
+# Garbage collection and lost sites
+
+## Stability
+
+A record can go only when no concurrent operation can still arrive, and no timer can tell that. Topology leaders gossip
+what they have merged, with a bound on what they wrote before. A vector is stable when every site has announced it and this
+site has merged those sites up to their bounds. A generation captures a vector and ends when that is stable. An
+announcement is kept until it is confirmed: a site that announces faster than this one merges would otherwise never be.
+
+Generations are not stored or numbered. A row carries the timestamp of its last change, and the store reports the captures
+of the last five generations. A new topology leader starts again from none, which only delays collection.
+
+The grace periods, 2 generations for files and 6 for directories, come from earlier research on a model, in which one
+generation failed one in ten collection-heavy histories.
+
+## Finding what is due
+
+| Option | Verdict |
+|---|---|
+| Scan the tombstones | Rejected: a blocked collection would rescan millions of rows. |
+| An index row per deleted file, ordered by the time of its last change | Chosen. It costs one more row per delete, and a blocked collection costs one empty scan per poll. |
+| The same for directories | Rejected: a directory's grace period restarts when *another* record drops a placement, which would need its lock. The records are in memory anyway, so the index is too, and after a restart all grace periods start at the newest change. |
+
+A job purges up to 8,192 files per site. Its throughput on real processes has not been measured.
+
+Pinning every stable cycle would remove an undone move from `conflicts list` about two seconds after the merge, before
+anyone has seen it. So a cycle is pinned only when a popped placement refers to a deleted directory.
+
+## Versions as rows
+
+A file's row holds its head version, and each other version has a row. A write to a file with 1,999 conflict copies writes
+one row of under 200 bytes (a unit test). It still reads them all, because the merge rules work on a whole record.
+
+## Open files
+
+A tombstone is purged about a second after the unlink, and with it the answer to "was this unlink local?", which decides
+whether a later commit is dropped or brings the file back. Treating every purged file as remotely deleted would make
+`rm -rf` of a running job's directory undo itself. So a client polls the files that stay open for writing, and the poll
+leaves an in-memory lease that delays the purge. A lost lease errs towards keeping data.
+
+## Sessions
+
+Deleting a session row would let a delayed duplicate run again. A request therefore carries its start timestamp, and a
+shard refuses one without a row that started at or before the newest row that it has deleted. The bound is read only when
+the row is absent, so the common path is unchanged.
+
+## Retirement
+
+Each survivor stops merging the lost site and reports how far it got. The greatest position is the final cut: some survivor
+has merged it, so it is causally closed and can be relayed, and none is beyond it. Each step is durable and repeatable.
+
+Keeping only "the version that was complete when a newer one was merged" is not enough. Under sustained lag, a version
+becomes complete after it was superseded, the lag reports it as safe, and the fallback would still be an older one. So
+every version that is merged ahead of its data is retained until a newer one is complete. One survivor then has all
+candidates, and one client commits the fallbacks there, which cannot conflict with itself.
+
+The attachment cursor must pass the lost versions. Instead of a rule for retired sites, an unavailable attachment counts as
+complete once the file's current versions are local. That also covers data that was overwritten before it was shipped.
+
+## Continuity
+
+Before a stream resumes, the receiver names its last item, which must be the sender's last item up to that position. A
+nanosecond timestamp identifies the item, so no hash chain is computed. On a mismatch nothing is sent, the site is reported
+as restored, and it refuses writes.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all, try_join_all};
 use pandofs_engine::KeyRange;
+use pandofs_store::retirement::list_active_sites;
 use pandofs_store::{Row, SiteSnapshot, SnapshotError};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
 
@@ -15,13 +16,15 @@ use crate::{ClusterReport, SiteChecker, SiteReport};
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// Each failure to create a snapshot has already waited for a leader.
 const MAX_CREATION_FAILURE_COUNT: usize = 2;
+const SITE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Keys from this byte on belong to the store and to consensus.
 const FIRST_RESERVED_TAG: u8 = 0xF0;
 
-/// Checks all sites in parallel. Their snapshots are not taken at one instant.
+/// Checks all sites that are not retired, in parallel. Their snapshots are not taken at one instant.
 pub async fn check_cluster(router: &Rc<ShardRouter>) -> ClusterReport {
-    ClusterReport { sites: join_all(router.layout.list_sites().map(|site| check_site(router, site))).await }
+    let sites = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
+    ClusterReport { sites: join_all(sites.into_iter().map(|site| check_site(router, site))).await }
 }
 
 /// A site of which no whole snapshot can be read gets an `Unreachable` violation.

@@ -1,4 +1,4 @@
-//! What the checks keep of a site's rows: about 200 bytes for each file, without its content.
+//! What the checks keep of a site's rows: a fixed-size summary of each file, without its content.
 
 use std::collections::BTreeSet;
 use std::fmt;

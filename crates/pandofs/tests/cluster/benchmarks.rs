@@ -1,11 +1,11 @@
 //! `bench` and `fsck`.
 
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use serde_json::Value;
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, assert_outcome, wait_until};
 
 const SMALL_TREE: &str = "--directories 600 --shared-entries 1500 --seed 1";
 
@@ -67,4 +67,21 @@ fn workloads_are_verified_through_mounts() {
         let report = cluster.query_json(&format!("bench {workload} --via mount --rate 100 --duration 2 --seed 1"));
         assert_verified(&report, &["ops_per_second_per_site"]);
     }
+}
+
+#[test]
+fn a_lost_file_fails_the_verification() {
+    let cluster = TestCluster::start("--sites 1 --shards 3");
+    let (directory, shared_directory) = (cluster.get_directory(), cluster.list_mounts()[0].join("bench-1-1/shared-0"));
+    let command_line =
+        "bench metadata --cluster DIR --json --rate 20 --duration 3 --directories 100 --shared-entries 50 --seed 1";
+    let output = thread::scope(|scope| {
+        let benchmark = scope.spawn(|| assert_outcome(&directory, command_line, 1, "no such file or directory"));
+        wait_until("a file of the benchmark is removed", || {
+            let mut entries = fs::read_dir(&shared_directory).into_iter().flatten().flatten();
+            entries.any(|entry| fs::remove_file(entry.path()).is_ok())
+        });
+        benchmark.join().unwrap()
+    });
+    assert_eq!(serde_json::from_str::<Value>(&output).unwrap()["verified"], false);
 }

@@ -36,11 +36,18 @@ fn is_within_fault(history: &History, time: Microseconds, fault: &Fault) -> bool
     history.is_before(fault.injected, time) && history.is_before(time, fault.repair_start)
 }
 
-/// Every error is one that the call can have on a local disk or that reports an outage, and every system call returns
-/// within the refusal limit.
+/// A `read` may wait for bytes that have not arrived, without a promised limit. Its `open` may not.
+fn is_read_slowest(operation: &Operation) -> bool {
+    operation.slowest_system_call.0 == "read"
+}
+
+/// Every error is one that the call can have on a local disk or that reports an outage, and every system call
+/// except `read` returns within the refusal limit.
 fn check_error(operation: &Operation, report: &mut Report) {
     let duration = operation.slowest_system_call.1;
-    if operation.is_unavailable() || duration > REFUSAL_LIMIT {
+    if is_read_slowest(operation) {
+        report.add_duration("read that was slower than its open", duration);
+    } else if operation.is_unavailable() || duration > REFUSAL_LIMIT {
         report.add_duration("refused or overdue system call", duration);
         report.add_case(Check::RefusalTime, duration <= REFUSAL_LIMIT, || format!("{operation:?}"));
     }
@@ -92,10 +99,8 @@ fn check_network_fault<'a>(
     report: &mut Report,
 ) {
     for operation in operations.filter(|operation| is_within_fault(history, operation.start, fault)) {
-        // A `read` may wait for bytes that have not arrived. Its `open` may not.
-        let is_waiting_for_data = operation.call == Call::Read && operation.slowest_system_call.0 == "read";
         let mut node_faults = history.faults.iter().filter(|other| !other.is_network_fault());
-        if !is_waiting_for_data && !node_faults.any(|other| overlaps_fault(operation, other)) {
+        if !is_read_slowest(operation) && !node_faults.any(|other| overlaps_fault(operation, other)) {
             let duration = operation.end - operation.start;
             report.add_duration("call during a network fault", duration);
             let is_local = !operation.is_unavailable() && duration <= PARTITION_LATENCY_LIMIT;

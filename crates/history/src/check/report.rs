@@ -9,6 +9,7 @@ use super::CheckOptions;
 use crate::event::{Microseconds, SECOND};
 
 const MAXIMUM_EXAMPLE_COUNT: usize = 5;
+const MAXIMUM_EXAMPLE_LENGTH: usize = 2000;
 
 /// `docs/promises.md` states the rule of each check. The time limits come last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -122,7 +123,7 @@ impl fmt::Display for Report {
         }
         for (check, tally) in &self.tallies {
             for example in &tally.examples {
-                writeln!(formatter, "\n{}: {example}", check.get_name())?;
+                writeln!(formatter, "\n{}: {example:.MAXIMUM_EXAMPLE_LENGTH$}", check.get_name())?;
             }
         }
         Ok(())

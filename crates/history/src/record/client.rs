@@ -20,6 +20,7 @@ use crate::layout::ROOT_DIRECTORY;
 
 /// Larger than any file of the workloads, so that one `read` returns a whole file.
 pub const READ_BUFFER_LENGTH: usize = 256 * 1024;
+const PAGE_LENGTH: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum WriteMode {
@@ -153,8 +154,16 @@ impl<'a> Client<'a> {
         self.run_operation(path, Call::Read, |calls, path| {
             let mut file = calls.run_call("open", || File::open(path))?;
             let mut buffer = vec![0; READ_BUFFER_LENGTH];
-            let length = calls.run_call("read", || file.read(&mut buffer))?;
-            Ok(Outcome::Content(decode_content(&buffer[..length])))
+            let mut length = 0;
+            // A `read` can be short after a transient error. It then ends at a page boundary. Any other result is final,
+            // because a second `read` may return bytes of a newer version.
+            loop {
+                let read_length = calls.run_call("read", || file.read(&mut buffer[length..]))?;
+                length += read_length;
+                if read_length == 0 || length % PAGE_LENGTH != 0 {
+                    return Ok(Outcome::Content(decode_content(&buffer[..length])));
+                }
+            }
         })
     }
 

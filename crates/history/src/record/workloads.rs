@@ -63,7 +63,8 @@ fn run_register_step(client: &mut Client, interval: Microseconds) -> Result<()> 
     let large_length = READ_BUFFER_LENGTH * 3 / 4;
     let large_probability = LARGE_WRITE_BYTE_RATE * (interval as f64 / SECOND as f64) / (large_length / 2) as f64;
     let maximum_length = if client.random.random_bool(large_probability.min(1.0)) { large_length } else { 512 };
-    let body_length = client.random.random_range(MINIMUM_BODY_LENGTH..maximum_length);
+    // With an odd length the file never ends at a page boundary, so a complete `read` is never followed by another.
+    let body_length = client.random.random_range(MINIMUM_BODY_LENGTH..maximum_length) | 1;
     let (suffix, mode) = styles[client.random.random_range(0..2)];
     client.write_record(&get_register_path(client.mount_name, suffix), mode, body_length).map(drop)
 }

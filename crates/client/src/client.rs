@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
 use pandofs_protocol::{Call, Reply};
-use pandofs_runtime::SharedRuntime;
+use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_transport::{ShardRouter, SiteId};
 
 use crate::cache::InodeCache;
@@ -66,7 +66,9 @@ impl Client {
     /// `handler` is invoked when another client's version changes the bytes of an open file, so that a cache can drop
     /// them. It must not call the client. It is not invoked if the cache learns of the change from a new size: the kernel
     /// then drops its pages itself, and would ignore the attributes with that size if an invalidation overtook them.
-    pub fn set_invalidation_handler(&self, handler: impl Fn(Inode) + 'static) {
+    ///
+    /// `handler` starts the invalidation, and returns a future of its completion, which only the taking of a lock awaits.
+    pub fn set_invalidation_handler(&self, handler: impl Fn(Inode) -> LocalBoxFuture<'static, ()> + 'static) {
         self.shared.files.set_invalidation_handler(Box::new(handler));
     }
 

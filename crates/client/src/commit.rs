@@ -19,6 +19,8 @@ use crate::{AccessMask, Client, Error, Inode, NamespaceError, TimeUpdate};
 
 /// The maximum delay before a stale commit is repeated grows by this much with each attempt.
 const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
+/// How long an edit can stay uncommitted while the site is available.
+const COMMIT_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) struct PendingCommit {
     call: PendingCall,
@@ -41,6 +43,26 @@ impl Client {
         self.commit_locked(state, &mut *state.version_lock.lock().await).await
     }
 
+    /// Commits `state` at intervals while it has edits, so that a slowly growing log is visible, and counts as lag.
+    pub(crate) fn start_commit_timer(&self, state: &Rc<FileState>) {
+        if state.has_commit_timer.replace(true) {
+            return;
+        }
+        let (client, state) = (self.clone(), Rc::downgrade(state));
+        self.get_runtime().spawn(async move {
+            loop {
+                client.get_runtime().sleep(COMMIT_DELAY).await;
+                let Some(state) = state.upgrade() else { return };
+                if !state.is_dirty() || state.is_unlinked.get() || state.check_not_fenced().is_err() {
+                    return state.has_commit_timer.set(false);
+                }
+                if let Err(error) = client.commit_edits(&state).await {
+                    tracing::warn!(inode = ?state.get_inode(), %error, "a periodic commit failed");
+                }
+            }
+        });
+    }
+
     /// `unresolved` is the value that the version lock guards.
     async fn commit_locked(&self, state: &Rc<FileState>, unresolved: &mut Option<PendingCommit>) -> Result<(), Error> {
         let writer = self.with_credentials(state.writer.borrow().clone());
@@ -49,6 +71,7 @@ impl Client {
         }
         let (runtime, mut deadline, mut attempt_count) = (self.get_runtime(), None, 0);
         while state.is_dirty() {
+            state.check_not_fenced()?;
             if state.is_unlinked.get() {
                 // No version is needed, but the edits must not accumulate in memory.
                 if state.editor.needs_commit() {
@@ -75,11 +98,13 @@ impl Client {
     async fn prepare_commit(&self, state: &FileState) -> Result<PendingCommit, Error> {
         let mark = state.get_last_edit();
         let manifest = state.editor.flush().await?;
+        state.check_not_fenced()?;
         let call = Call::Commit(Commit {
             inode: state.get_inode(),
             base: state.get_base_version(),
             content: describe_content(state, &manifest, mark),
             rebase_on_remote: false,
+            lock_holder: state.locks.get_holder(state.get_inode()),
         });
         Ok(PendingCommit { call: PendingCall::new(self.credentials.clone(), call), manifest, mark })
     }
@@ -105,7 +130,7 @@ impl Client {
                 let (parent, name) = location.map_or((Inode::ROOT, name), |location| (location.parent, location.name));
                 CommitOutcome::Deleted { is_local_unlink: state.is_unlinked.get(), parent, name }
             }
-            result => expect_reply!(result?, Commit)?,
+            result => expect_reply!(result.inspect_err(|error| state.observe_error(*error))?, Commit)?,
         };
         match outcome {
             CommitOutcome::Committed(attributes) => state.mark_committed(attributes, manifest, mark)?,

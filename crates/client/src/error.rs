@@ -18,6 +18,8 @@ pub enum Error {
     OutcomeUnknown { shard: ShardId },
     #[error("other writers kept replacing the file until the timeout; the call had no effect")]
     Contended,
+    #[error("another owner holds a conflicting lock")]
+    Locked,
     #[error("the node rejected the request: it is malformed, too large, or not allowed for this certificate")]
     Rejected,
     #[error("the node's reply does not match the request")]

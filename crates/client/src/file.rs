@@ -1,8 +1,10 @@
 //! Open files, with close-to-open consistency.
 //!
 //! Opening a file fetches its current version. Edits are visible to all handles of this client at once, and to other
-//! clients after a commit: at `sync`, at `close`, and whenever [`COMMIT_INTERVAL_BYTES`] have been written.
+//! clients after a commit: at `sync`, at `close`, a few seconds after an edit, and whenever
+//! [`COMMIT_INTERVAL_BYTES`] have been written.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -11,7 +13,7 @@ use pandofs_protocol::{NewContent, NewFile, OpenFile};
 
 use crate::file_state::FileState;
 use crate::file_table::Epoch;
-use crate::{AccessMask, Attributes, Client, Error, FileKind, FileTime, Inode, NamespaceError};
+use crate::{AccessMask, Attributes, Client, Error, FileKind, FileTime, Inode, LockOwner, LockRange, NamespaceError};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
 const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
@@ -38,9 +40,11 @@ impl OpenOptions {
 
 /// A handle of a regular file. Dropping it commits in the background, where an error can only be logged.
 pub struct File {
-    client: Client,
-    state: Rc<FileState>,
-    access: AccessMask,
+    pub(crate) client: Client,
+    pub(crate) state: Rc<FileState>,
+    pub(crate) access: AccessMask,
+    /// The owners that have asked for a lock through this handle.
+    pub(crate) lock_owners: RefCell<Vec<LockOwner>>,
     is_closed: bool,
 }
 
@@ -108,13 +112,16 @@ impl Client {
                 state.observe_attributes(file.attributes, false);
                 return Ok(state);
             }
-            match self.refresh_state(&state, mask).await? {
-                None => return Ok(state),
-                Some(current) if table.get_state(inode).is_some_and(|listed| Rc::ptr_eq(&listed, &state)) => {
+            match self.refresh_state(&state, mask).await {
+                // The state has just left the table.
+                _ if state.check_not_fenced().is_err() => {}
+                Err(error) => return Err(error),
+                Ok(None) => return Ok(state),
+                Ok(Some(current)) if table.get_state(inode).is_some_and(|listed| Rc::ptr_eq(&listed, &state)) => {
                     return FileState::register(self, current);
                 }
                 // A concurrent open has already registered the new state.
-                Some(_) => {}
+                Ok(Some(_)) => {}
             }
         }
     }
@@ -122,7 +129,7 @@ impl Client {
 
 impl File {
     fn new(client: Client, state: Rc<FileState>, access: AccessMask, truncate: bool) -> Result<Self, Error> {
-        let file = Self { client, state, access, is_closed: false };
+        let file = Self { client, state, access, lock_owners: RefCell::default(), is_closed: false };
         file.state.reader_count.update(|count| count + usize::from(file.is_readable()));
         if file.is_writable() {
             file.state.writer_count.update(|count| count + 1);
@@ -185,6 +192,7 @@ impl File {
         if !self.is_readable() {
             return Err(Error::WrongAccessMode);
         }
+        self.state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
         Ok(self.state.editor.read_range(offset, length).await?)
     }
@@ -220,11 +228,12 @@ impl File {
         self.client.commit_edits(&self.state).await
     }
 
-    /// Saves the edits, if the handle is writable. After an error they are discarded with the last handle.
+    /// Saves the edits, if the handle is writable, and releases its locks. After an error they are discarded with the last handle.
     pub async fn close(mut self) -> Result<(), Error> {
-        let result = if self.is_writable() { self.sync().await } else { Ok(()) };
+        let released = self.release_locks().await;
+        let saved = if self.is_writable() { self.sync().await } else { Ok(()) };
         self.is_closed = true;
-        result
+        released.and(saved)
     }
 
     async fn refresh_if_outdated(&self) -> Result<(), Error> {
@@ -241,6 +250,7 @@ impl File {
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
         }
+        self.state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
         if self.state.editor.needs_commit() { self.sync().await } else { Ok(()) }
     }
@@ -262,6 +272,7 @@ impl File {
 
     fn record_edit(&self) {
         self.state.record_edit(FileTime::from_nanoseconds(self.client.get_runtime().get_wall_time()));
+        self.client.start_commit_timer(&self.state);
     }
 
     fn start_commit(&self) {
@@ -279,6 +290,9 @@ impl Drop for File {
     fn drop(&mut self) {
         self.state.reader_count.update(|count| count - usize::from(self.is_readable()));
         self.state.writer_count.update(|count| count - usize::from(self.is_writable()));
+        for owner in self.lock_owners.take() {
+            self.start_unlock(owner, LockRange::WHOLE_FILE);
+        }
         if self.is_writable() && !self.is_closed && self.state.is_dirty() {
             self.start_commit();
         }

@@ -9,12 +9,14 @@ use std::rc::Rc;
 
 use pandofs_chunks::{FileEditor, Manifest};
 use pandofs_protocol::{Content, OpenFile, VersionId};
+use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::Mutex;
 
 use crate::commit::PendingCommit;
 use crate::file_table::FileTable;
 use crate::location::KnownPath;
-use crate::{AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, TimeUpdate};
+use crate::locks::LockState;
+use crate::{AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate};
 
 /// Identifies the latest edit of a file.
 #[derive(Clone, Copy, Default)]
@@ -46,6 +48,13 @@ pub(crate) struct FileState {
     pub is_outdated: Cell<bool>,
     pub has_background_commit: Cell<bool>,
     pub known_path: RefCell<KnownPath>,
+    pub has_commit_timer: Cell<bool>,
+    pub locks: LockState,
+    /// The locks under which the file was used are gone, so its bytes can be neither trusted nor saved.
+    is_fenced: Cell<bool>,
+    /// The base has changed, and no invalidation has started since.
+    has_stale_pages: Cell<bool>,
+    last_invalidation: Cell<Option<LocalBoxFuture<'static, ()>>>,
     /// Shared by all states of one inode.
     siblings: Rc<()>,
 }
@@ -70,6 +79,11 @@ impl FileState {
             is_outdated: Cell::new(false),
             has_background_commit: Cell::new(false),
             known_path: RefCell::default(),
+            has_commit_timer: Cell::new(false),
+            locks: LockState::default(),
+            is_fenced: Cell::new(false),
+            has_stale_pages: Cell::new(false),
+            last_invalidation: Cell::new(None),
             siblings: table.get_state(inode).map(|previous| previous.siblings.clone()).unwrap_or_default(),
         });
         table.insert_state(inode, &state);
@@ -157,10 +171,49 @@ impl FileState {
         let previous_size = self.editor.get_size();
         self.editor.rebase(Manifest::decode(content.manifest)?);
         self.set_base(attributes, content.version);
+        self.has_stale_pages.set(true);
         if self.is_dirty() || self.editor.get_size() == previous_size {
-            self.table.invalidate_content(self.opened_inode);
+            self.start_invalidation();
         }
         Ok(())
+    }
+
+    /// Returns once the cache holds no bytes of an earlier base.
+    pub async fn drop_stale_pages(&self) {
+        self.start_invalidation();
+        if let Some(invalidation) = self.last_invalidation.take() {
+            invalidation.await;
+        }
+    }
+
+    fn start_invalidation(&self) {
+        if self.has_stale_pages.take() {
+            self.last_invalidation.set(self.table.invalidate_content(self.opened_inode));
+        }
+    }
+
+    /// Fails the existing handles from now on. New ones get another state.
+    pub fn fence_handles(&self) {
+        self.is_fenced.set(true);
+        self.unregister();
+        self.has_stale_pages.set(true);
+        self.start_invalidation();
+    }
+
+    pub fn check_not_fenced(&self) -> Result<(), Error> {
+        if self.is_fenced.get() { Err(NamespaceError::LocksLost.into()) } else { Ok(()) }
+    }
+
+    /// For the error of a call that named the holder of the locks.
+    pub fn observe_error(&self, error: Error) {
+        if error == NamespaceError::LocksLost.into() {
+            self.forget_locks();
+        }
+    }
+
+    fn unregister(&self) {
+        self.table.remove_state(self.opened_inode, self);
+        self.table.remove_state(self.get_inode(), self);
     }
 
     /// Makes the version that holds `manifest` and the edits up to `mark` the base.
@@ -186,7 +239,6 @@ impl Drop for FileState {
         if self.is_dirty() && !self.is_unlinked.get() {
             tracing::warn!(inode = ?self.get_inode(), "discarding edits that could not be committed");
         }
-        self.table.remove_state(self.opened_inode, self);
-        self.table.remove_state(self.get_inode(), self);
+        self.unregister();
     }
 }

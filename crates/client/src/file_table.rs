@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 
-use pandofs_runtime::HashMap;
+use pandofs_runtime::{HashMap, LocalBoxFuture};
 
 use crate::Inode;
 use crate::file_state::FileState;
@@ -18,7 +18,7 @@ const CHANGE_BUCKET_COUNT: usize = 1024;
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Epoch(u64);
 
-type InvalidationHandler = Box<dyn Fn(Inode)>;
+type InvalidationHandler = Box<dyn Fn(Inode) -> LocalBoxFuture<'static, ()>>;
 
 pub(crate) struct FileTable {
     /// The state that a new handle of each inode joins. A revived file is listed under its old and its new inode.
@@ -91,9 +91,7 @@ impl FileTable {
         self.invalidation_handler.replace(Some(handler));
     }
 
-    pub fn invalidate_content(&self, inode: Inode) {
-        if let Some(handler) = &*self.invalidation_handler.borrow() {
-            handler(inode);
-        }
+    pub fn invalidate_content(&self, inode: Inode) -> Option<LocalBoxFuture<'static, ()>> {
+        self.invalidation_handler.borrow().as_ref().map(|handler| handler(inode))
     }
 }

@@ -28,6 +28,8 @@ mod file_state;
 mod file_table;
 mod listing;
 mod location;
+mod lock_set;
+mod locks;
 mod lost_files;
 mod paths;
 mod revival;
@@ -42,6 +44,6 @@ pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
 pub use pandofs_chunks::ChunkError;
 pub use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, Conflict, ConflictKind, Credentials, DirectoryEntry,
-    Error as NamespaceError, FileKind, FileTime, Inode, NameHash, PathComponent, Rename, Statistics, TimeUpdate,
-    XattrMode, limits,
+    Error as NamespaceError, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, NameHash, PathComponent,
+    Rename, Statistics, TimeUpdate, XattrMode, limits,
 };

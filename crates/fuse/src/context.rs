@@ -9,12 +9,14 @@ use pandofs_client::{Client, Error, Inode};
 use crate::directories::OpenDirectory;
 use crate::files::OpenFile;
 use crate::handles::HandleTable;
+use crate::interrupt::Interrupts;
 
 pub(crate) struct MountState {
     pub client: Client,
     pub notifier: Notifier,
     pub files: HandleTable<OpenFile>,
     pub directories: HandleTable<OpenDirectory>,
+    pub interrupts: Interrupts,
 }
 
 /// What one request runs with.
@@ -29,13 +31,21 @@ impl MountState {
         let (runtime, handler_notifier) = (client.get_runtime().clone(), notifier.clone());
         client.set_invalidation_handler(move |inode| {
             let notifier = handler_notifier.clone();
-            runtime.spawn_blocking(Box::new(move || invalidate_pages(&notifier, inode, 0)));
+            Box::pin(runtime.run_blocking(move || invalidate_pages(&notifier, inode, 0)))
         });
-        Self { client, notifier, files: HandleTable::default(), directories: HandleTable::default() }
+        Self {
+            client,
+            notifier,
+            files: HandleTable::default(),
+            directories: HandleTable::default(),
+            interrupts: Interrupts::default(),
+        }
     }
 
+    /// Saves the edits of the open files, and releases their locks.
     pub async fn sync_open_files(&self) -> Result<(), Error> {
-        join_all(self.files.list_values().iter().map(|file| file.sync())).await.into_iter().collect()
+        let finish_file = async |file: Rc<OpenFile>| file.sync().await.and(file.release_locks().await);
+        join_all(self.files.list_values().into_iter().map(finish_file)).await.into_iter().collect()
     }
 }
 

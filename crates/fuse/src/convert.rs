@@ -5,8 +5,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use fuser::{FileAttr, FileType, INodeNo, OpenAccMode, OpenFlags, SetAttr, TimeOrNow};
-use pandofs_client::{AccessMask, AttributeChanges, Attributes, FileKind, FileTime, Inode, OpenOptions, TimeUpdate};
+use fuser::{FileAttr, FileType, INodeNo, LockType, OpenAccMode, OpenFlags, SetAttr, TimeOrNow};
+use pandofs_client::{
+    AccessMask, AttributeChanges, Attributes, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, OpenOptions,
+    TimeUpdate,
+};
 
 /// `st_blksize`, from which `stdio` and `cp` size their buffers. Each call costs a round trip through the kernel.
 const PREFERRED_IO_BYTES: u32 = 128 << 10;
@@ -120,4 +123,8 @@ mod tests {
             }
         }
     }
+}
+
+pub(crate) fn to_file_lock(owner: LockOwner, range: LockRange, lock_type: LockType, pid: u32) -> FileLock {
+    FileLock { owner, range, is_exclusive: lock_type == LockType::Write, pid }
 }

@@ -13,6 +13,7 @@ use tokio::sync::Mutex;
 use crate::context::Context;
 use crate::convert::to_file_type;
 use crate::errno::Failure;
+use crate::reply::Registration;
 
 const FIRST_ENTRY_OFFSET: u64 = 2;
 
@@ -22,12 +23,13 @@ pub(crate) struct OpenDirectory {
 }
 
 impl Context {
-    pub async fn open_directory(&self, inode: Inode) -> Result<(FileHandle, FopenFlags), Failure> {
+    pub async fn open_directory(self, inode: Inode) -> Result<Registration, Failure> {
         self.client.check_access(inode, AccessMask::READ).await?;
         let directory = OpenDirectory { inode, listing: Mutex::new(self.client.open_listing(inode)) };
-        Ok((self.mount.directories.insert(directory), FopenFlags::empty()))
+        Ok(Box::new(move || (self.mount.directories.insert(directory), FopenFlags::empty())))
     }
 
+    /// Changes no state but the listing's buffer, so it can be dropped at any point.
     pub async fn read_directory(
         &self,
         handle: FileHandle,

@@ -7,17 +7,25 @@
 use std::ops::Deref;
 
 use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenFlags, SetAttr, WriteFlags};
-use pandofs_client::{AttributeChanges, Attributes, File, Inode};
+use pandofs_client::{AttributeChanges, Attributes, File, Inode, LockOwner};
 
 use crate::context::{Context, invalidate_pages};
 use crate::convert::to_attribute_changes;
 use crate::errno::Failure;
+use crate::reply::Registration;
 
 pub(crate) struct OpenFile {
     file: File,
     /// Whether the handle bypasses the page cache. If not, the kernel keeps pages locked while it waits for a write, and
     /// invalidating them would deadlock.
     is_direct: bool,
+}
+
+impl OpenFile {
+    /// A read-only handle neither waits for the edits of other handles nor reports their errors.
+    async fn save_edits(&self) -> Result<(), pandofs_client::Error> {
+        if self.is_writable() { self.sync().await } else { Ok(()) }
+    }
 }
 
 impl Deref for OpenFile {
@@ -29,12 +37,11 @@ impl Deref for OpenFile {
 }
 
 impl Context {
-    pub fn register_file(&self, file: File, flags: OpenFlags) -> (FileHandle, FopenFlags) {
+    pub fn register_file(self, file: File, flags: OpenFlags) -> Registration {
         let is_direct = flags.0 & libc::O_APPEND != 0 || file.is_diverged();
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
-        reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !file.is_writable());
-        (self.mount.files.insert(OpenFile { file, is_direct }), reply_flags)
+        Box::new(move || (self.mount.files.insert(OpenFile { file, is_direct }), reply_flags))
     }
 
     pub async fn get_attributes(&self, inode: Inode, handle: Option<FileHandle>) -> Result<Attributes, Failure> {
@@ -116,20 +123,18 @@ impl Context {
         Ok(())
     }
 
-    /// Serves `close`. Closing a read-only handle neither waits for the edits of other handles nor reports their errors.
-    pub async fn flush_file(&self, handle: FileHandle) -> Result<(), Failure> {
+    /// Serves `close`, which releases the `fcntl` locks of the calling process.
+    pub async fn flush_file(&self, handle: FileHandle, owner: LockOwner) -> Result<(), Failure> {
         let file = self.mount.files.get(handle)?;
-        if file.is_writable() {
-            file.sync().await?;
-        }
-        Ok(())
+        Ok(file.release_owner(owner).await.and(file.save_edits().await)?)
     }
 
-    /// Saves what was written through a mapping after `close`. The handle stays listed until then, so that an unmount
-    /// waits for it.
+    /// Releases the locks of the open file description, and saves what was written through a mapping after `close`.
+    /// The handle stays listed until then, so that an unmount waits for it.
     pub async fn release_file(&self, handle: FileHandle) -> Result<(), Failure> {
-        let result = self.flush_file(handle).await;
+        let file = self.mount.files.get(handle)?;
+        let result = file.release_locks().await.and(file.save_edits().await);
         self.mount.files.remove(handle);
-        result
+        Ok(result?)
     }
 }

@@ -1,61 +1,28 @@
-//! Copies each request out of the kernel's buffer, and queues it for the client's event loop.
+//! Copies each request out of the kernel's buffer, and names the call that serves it.
 
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::rc::Rc;
 
 use bytes::Bytes;
 use fuser::{
     AccessFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, INodeNo, InitFlags, IoctlFlags, KernelConfig,
-    LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty,
-    ReplyEntry, ReplyIoctl, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr,
-    WriteFlags, XattrFlags,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
+    SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
 use futures_util::future::try_join;
-use pandofs_client::{AccessMask, Credentials, FileKind, Rename, XattrMode};
-use pandofs_runtime::LocalBoxFuture;
-use tokio::sync::mpsc;
+use pandofs_client::LockOwner::{Fcntl, Flock};
+use pandofs_client::{AccessMask, FileKind, LockRange, Rename, XattrMode};
 
-use crate::context::{Context, MountState};
-use crate::convert::{copy_name, to_file_kind, to_inode, to_open_options};
-use crate::credentials::{get_primary_credentials, read_credentials};
-use crate::errno::Failure;
-use crate::reply::Reply;
+use crate::adapter::{Adapter, Caller};
+use crate::convert::{copy_name, to_file_kind, to_file_lock, to_inode, to_open_options};
 
 /// The kernel's default limit of 256 pages per request.
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// Read-ahead, write-back and release requests in flight.
 const MAX_BACKGROUND_REQUESTS: u16 = 256;
-
-pub(crate) type Job = Box<dyn FnOnce(Rc<MountState>) -> LocalBoxFuture<'static, ()> + Send>;
-
-pub(crate) struct Adapter {
-    jobs: mpsc::UnboundedSender<Job>,
-}
-
-impl Adapter {
-    pub fn new(jobs: mpsc::UnboundedSender<Job>) -> Self {
-        Self { jobs }
-    }
-
-    /// If the event loop has stopped, `task` is dropped, and its reply object answers with `EIO`.
-    fn queue_task(&self, credentials: Credentials, task: impl AsyncFnOnce(Context) + Send + 'static) {
-        drop(self.jobs.send(Box::new(move |mount| {
-            Box::pin(task(Context { client: mount.client.with_credentials(credentials), mount }))
-        })));
-    }
-
-    fn serve_request<R: Reply>(
-        &self,
-        credentials: Credentials,
-        reply: R,
-        serve: impl AsyncFnOnce(Context) -> Result<R::Value, Failure> + Send + 'static,
-    ) {
-        self.queue_task(credentials, async move |context| reply.send_result(serve(context).await));
-    }
-}
 
 /// Access control lists and security labels are not supported. The kernel asks for `security.capability` before writes,
 /// and `ls -l` for both kinds, so they are refused without a round trip.
@@ -69,6 +36,8 @@ impl Filesystem for Adapter {
         let capabilities = InitFlags::FUSE_HANDLE_KILLPRIV
             | InitFlags::FUSE_HANDLE_KILLPRIV_V2
             | InitFlags::FUSE_ATOMIC_O_TRUNC
+            | InitFlags::FUSE_POSIX_LOCKS
+            | InitFlags::FUSE_FLOCK_LOCKS
             | InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
         config.add_capabilities(capabilities & config.capabilities()).expect("the kernel offers the capabilities");
@@ -77,16 +46,21 @@ impl Filesystem for Adapter {
         Ok(())
     }
 
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
+        self.interrupt_request(id);
+        Ok(())
+    }
+
     /// The kernel asks again for the attributes of a `stat`, so those of a directory need not be current.
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.lookup_component(to_inode(parent), &name).await?)
         });
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::new(request), reply, async move |context| {
             context.get_attributes(to_inode(inode), handle).await
         });
     }
@@ -100,19 +74,19 @@ impl Filesystem for Adapter {
         _kill_suid_gid: bool,
         reply: ReplyAttr,
     ) {
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             context.set_attributes(to_inode(inode), changes, handle).await
         });
     }
 
     fn access(&self, request: &Request, inode: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.check_access(to_inode(inode), AccessMask(mask.bits() as u8)).await?)
         });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::new(request), reply, async move |context| {
             Ok(context.client.read_symlink(to_inode(inode)).await?)
         });
     }
@@ -131,7 +105,7 @@ impl Filesystem for Adapter {
         reply: ReplyEntry,
     ) {
         let (parent, name, mode) = (to_inode(parent), copy_name(name), mode.bits());
-        self.serve_request(read_credentials(request), reply, async move |context| match to_file_kind(file_type) {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| match to_file_kind(file_type) {
             FileKind::Regular => Ok(context.client.create_file(parent, &name, mode, b"").await?),
             kind => Ok(context.client.create_special_file(parent, &name, mode, kind, device.into()).await?),
         });
@@ -149,7 +123,7 @@ impl Filesystem for Adapter {
         reply: ReplyEntry,
     ) {
         let name = copy_name(name);
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.create_directory(to_inode(parent), &name, mode.bits()).await?)
         });
     }
@@ -165,28 +139,28 @@ impl Filesystem for Adapter {
         reply: ReplyEntry,
     ) {
         let (name, target) = (copy_name(name), copy_name(target.as_os_str()));
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.create_symlink(to_inode(parent), &name, &target).await?)
         });
     }
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.create_link(to_inode(inode), to_inode(parent), &name).await?)
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.remove_file(to_inode(parent), &name).await?)
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.remove_directory(to_inode(parent), &name).await?)
         });
     }
@@ -213,7 +187,7 @@ impl Filesystem for Adapter {
             no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
             is_directory_hint: false,
         };
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.rename_entry(rename).await?)
         });
     }
@@ -232,14 +206,14 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let (parent, name) = (to_inode(parent), copy_name(name));
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             let file = context.client.create_and_open(parent, &name, mode.bits(), to_open_options(flags)).await?;
             Ok((file.get_known_attributes(), context.register_file(file, flags)))
         });
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _kill_suid_gid: bool, reply: ReplyOpen) {
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             let file = context.client.open_file(to_inode(inode), to_open_options(flags)).await?;
             Ok(context.register_file(file, flags))
         });
@@ -256,7 +230,7 @@ impl Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::new(request), reply, async move |context| {
             Ok(context.mount.files.get(handle)?.read_at(offset, length as usize).await?)
         });
     }
@@ -274,7 +248,7 @@ impl Filesystem for Adapter {
         reply: ReplyWrite,
     ) {
         let data = data.to_vec();
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::new(request), reply, async move |context| {
             context.write_file(handle, offset, &data, write_flags, flags).await
         });
     }
@@ -289,20 +263,20 @@ impl Filesystem for Adapter {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::new(request), reply, async move |context| {
             context.allocate_range(handle, offset, length, mode).await
         });
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _is_data_only: bool, reply: ReplyEmpty) {
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::new(request), reply, async move |context| {
             Ok(context.mount.files.get(handle)?.sync().await?)
         });
     }
 
-    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
-            context.flush_file(handle).await
+    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        self.serve_request(Caller::new(request), reply, async move |context| {
+            context.flush_file(handle, Fcntl(owner.0)).await
         });
     }
 
@@ -316,28 +290,70 @@ impl Filesystem for Adapter {
         _flush: bool,
         reply: ReplyEmpty,
     ) {
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
-            context.release_file(handle).await
+        self.serve_request(Caller::new(request), reply, async move |context| context.release_file(handle).await);
+    }
+
+    fn getlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock_type: LockType,
+        reply: ReplyLock,
+    ) {
+        let lock = to_file_lock(Fcntl(owner.0), LockRange { start, end }, lock_type, 0);
+        self.serve_request(Caller::new(request), reply, async move |context| {
+            Ok(context.mount.files.get(handle)?.find_conflicting_lock(lock).await?)
         });
     }
 
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock_type: LockType,
+        pid: u32,
+        is_blocking: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = to_file_lock(Fcntl(owner.0), LockRange { start, end }, lock_type, pid);
+        self.serve_lock(Caller::new(request), reply, handle, lock, lock_type, is_blocking);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        pid: u32,
+        is_blocking: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = to_file_lock(Flock(owner.0), LockRange::WHOLE_FILE, lock_type, pid);
+        self.serve_lock(Caller::new(request), reply, handle, lock, lock_type, is_blocking);
+    }
+
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             context.open_directory(to_inode(inode)).await
         });
     }
 
-    fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, mut reply: ReplyDirectory) {
-        self.queue_task(get_primary_credentials(request), async move |context| {
-            match context.read_directory(handle, offset, &mut reply).await {
-                Ok(()) => reply.ok(),
-                Err(Failure(errno)) => reply.error(errno),
-            }
-        });
+    fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory) {
+        self.serve_listing(Caller::new(request), reply, handle, offset);
     }
 
     fn releasedir(&self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::new(request), reply, async move |context| {
             context.mount.directories.remove(handle);
             Ok(())
         });
@@ -349,7 +365,7 @@ impl Filesystem for Adapter {
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.serve_request(get_primary_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::new(request), reply, async move |context| {
             Ok(try_join(context.client.get_disk_usage(), context.client.get_statistics()).await?)
         });
     }
@@ -359,13 +375,13 @@ impl Filesystem for Adapter {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let name = copy_name(name);
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok((context.client.get_xattr(to_inode(inode), &name).await?, buffer_size))
         });
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, buffer_size: u32, reply: ReplyXattr) {
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             let names = context.client.list_xattrs(to_inode(inode)).await?;
             Ok((names.iter().flat_map(|name| name.iter().chain(b"\0")).copied().collect(), buffer_size))
         });
@@ -390,7 +406,7 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (name, value) = (copy_name(name), Bytes::copy_from_slice(value));
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.set_xattr(to_inode(inode), &name, value, mode).await?)
         });
     }
@@ -400,7 +416,7 @@ impl Filesystem for Adapter {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let name = copy_name(name);
-        self.serve_request(read_credentials(request), reply, async move |context| {
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.remove_xattr(to_inode(inode), &name).await?)
         });
     }

@@ -4,6 +4,7 @@
 //! and writes the replies. The kernel caches no name and no attribute, and drops a file's pages whenever it is opened.
 //! It checks no permission either: nodes do, with the credentials that each request carries.
 
+mod adapter;
 mod context;
 mod convert;
 mod credentials;
@@ -12,6 +13,7 @@ mod errno;
 mod files;
 mod filesystem;
 mod handles;
+mod interrupt;
 mod mount;
 mod reply;
 

@@ -12,8 +12,8 @@ use pandofs_client::Client;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::adapter::{Adapter, Job};
 use crate::context::MountState;
-use crate::filesystem::{Adapter, Job};
 
 /// How long a detached mount keeps serving the processes that still use it.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(2);

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr,
+    Errno, FileHandle, FopenFlags, Generation, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyEmpty, ReplyEntry,
+    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use pandofs_client::limits::MAX_NAME_BYTES;
-use pandofs_client::{Attributes, Statistics};
+use pandofs_client::{Attributes, FileLock, Statistics};
 use pandofs_runtime::disk::DiskUsage;
 
 use crate::convert::to_file_attr;
@@ -21,6 +21,9 @@ const GENERATION: Generation = Generation(0);
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// No practical limit applies, but tools take a count of 0 for a full file system.
 const FREE_INODE_COUNT: u64 = 1 << 40;
+
+/// Registers an open handle. It runs only if the kernel gets the reply, because no release would follow otherwise.
+pub(crate) type Registration = Box<dyn FnOnce() -> (FileHandle, FopenFlags)>;
 
 pub(crate) trait Reply: Send + 'static {
     type Value;
@@ -47,13 +50,25 @@ implement_reply!(ReplyEmpty, |reply, (): ()| reply.ok());
 implement_reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
 implement_reply!(ReplyWrite, |reply, byte_count: u32| reply.written(byte_count));
 implement_reply!(ReplyAttr, |reply, attributes: Attributes| reply.attr(&CACHE_TTL, &to_file_attr(&attributes)));
-implement_reply!(ReplyOpen, |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags));
+
+implement_reply!(ReplyOpen, |reply, register: Registration| {
+    let (handle, flags) = register();
+    reply.opened(handle, flags)
+});
+
+implement_reply!(ReplyLock, |reply, conflict: Option<FileLock>| match conflict {
+    Some(FileLock { range, is_exclusive, pid, .. }) => {
+        reply.locked(range.start, range.end, if is_exclusive { LockType::Write } else { LockType::Read }, pid)
+    }
+    None => reply.locked(0, 0, LockType::Unlock, 0),
+});
 
 implement_reply!(ReplyEntry, |reply, attributes: Attributes| {
     reply.entry(&CACHE_TTL, &to_file_attr(&attributes), GENERATION)
 });
 
-implement_reply!(ReplyCreate, |reply, (attributes, (handle, flags)): (Attributes, (FileHandle, FopenFlags))| {
+implement_reply!(ReplyCreate, |reply, (attributes, register): (Attributes, Registration)| {
+    let (handle, flags) = register();
     reply.created(&CACHE_TTL, &to_file_attr(&attributes), GENERATION, handle, flags)
 });
 

@@ -7,13 +7,14 @@
 //! |---|---|
 //! | What is stored, and which lock protects it | [`rows`], `locks`, `writes` |
 //! | What each replica keeps in memory | `application` |
-//! | Requests | `service`, `permissions`, `xattrs`, `file` |
+//! | Requests | `service`, `permissions`, `xattrs`, `file`, `file_locks` |
 //! | Calls that read, and calls that write | `query`, `mutation` |
 //! | Site-wide jobs | `merge`, `maintenance`, `split`, `collection` |
 
 mod application;
 mod collection;
 mod file;
+mod file_locks;
 mod locks;
 mod maintenance;
 mod merge;

@@ -2,7 +2,7 @@
 //!
 //! | Lock | Protects | Shared | Exclusive |
 //! |---|---|---|---|
-//! | file | the `File`, `Tombstone`, `Version`, `Expiry` and `Alias` rows of an inode | | every change |
+//! | file | the `File`, `Tombstone`, `Version`, `Expiry` and `Alias` rows of an inode, and its file locks | | every change |
 //! | group | the `Entry` and `Conflict` rows of a name group | | every change |
 //! | header | a partition's header | changes of its entries and times | changes of state and ownership, splits |
 //! | directory | a directory's record | it is an ancestor of a destination | it changes |

@@ -12,6 +12,7 @@ use pandofs_store::{Interrupt, Store, StoreError};
 use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_service};
 
 use crate::application::NodeState;
+use crate::file_locks::{Leases, validate_locks};
 use crate::permissions::User;
 use crate::query::Listings;
 
@@ -53,13 +54,14 @@ pub(crate) struct NamespaceService {
     pub store: Rc<Store>,
     pub state: Rc<NodeState>,
     pub listings: RefCell<Listings>,
+    pub leases: RefCell<Leases>,
 }
 
 impl NamespaceService {
     pub fn register(store: Rc<Store>, state: Rc<NodeState>) {
         let router = store.router.clone();
         let listings = RefCell::new(Listings::new(router.runtime.generate_random()));
-        let service = Rc::new(Self { store, state, listings });
+        let service = Rc::new(Self { store, state, listings, leases: RefCell::default() });
         router.runtime.spawn(service.clone().pin_stable_cycles());
         register_shard_service(&router, Service::Namespace, move |request| {
             let service = service.clone();
@@ -71,6 +73,9 @@ impl NamespaceService {
         let ShardRequest { caller, shard, body } = request;
         if let Err(error) = self.validate_request(caller.role, shard, &body) {
             return Ok(Response::Error(error));
+        }
+        if let Call::SetLocks(request) = &body.call {
+            self.renew_lease(request.holder);
         }
         let user = User::new(body.credentials, caller.role);
         match body.request_id {
@@ -105,6 +110,7 @@ impl NamespaceService {
             Call::ListDirectory(ListDirectory { directory, .. }) | Call::GetPath { directory } => {
                 validate_directory(directory)?;
             }
+            Call::SetLocks(request) => validate_locks(&request.locks)?,
             Call::Peer { .. } if !matches!(role, Role::Node(_)) => return Err(Error::NotPermitted),
             _ => {}
         }

@@ -6,8 +6,8 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessMask, AttributeChanges, Credentials, FileKind, Inode, ListingId, NameHash, PROTOCOL_VERSION, RequestId,
-    ShardMap, TimeUpdate, VersionId,
+    AccessMask, AttributeChanges, Credentials, FileKind, FileLock, Inode, ListingId, LockHolder, NameHash,
+    PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,12 @@ pub enum Call {
     RemoveXattr { inode: Inode, name: Bytes },
     /// `Commit`.
     Commit(Commit),
+    /// `Locks`.
+    SetLocks(SetLocks),
+    /// `ConflictingLock`, of a holder other than `holder`.
+    TestLock { inode: Inode, holder: Option<LockHolder>, lock: FileLock },
+    /// `Done`. Renews the lease of `holder`.
+    RenewLocks { inode: Inode, holder: LockHolder },
     /// `Page`.
     ListDirectory(ListDirectory),
     /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path.
@@ -142,6 +148,8 @@ pub struct Commit {
     /// Whether the commit is stale if a version from another site has superseded `base`. If not, it becomes a
     /// concurrent version. It is always stale if a write at this site has replaced `base`.
     pub rebase_on_remote: bool,
+    /// If set, the commit fails with [`Error::LocksLost`](crate::Error::LocksLost) unless this holder has locks on `inode`.
+    pub lock_holder: Option<LockHolder>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +186,7 @@ impl Call {
                 | Self::SetXattr { .. }
                 | Self::RemoveXattr { .. }
                 | Self::Commit(_)
+                | Self::SetLocks(_)
         )
     }
 
@@ -209,6 +218,9 @@ impl Call {
             | Self::SetXattr { inode, .. }
             | Self::RemoveXattr { inode, .. }
             | Self::Commit(Commit { inode, .. })
+            | Self::SetLocks(SetLocks { inode, .. })
+            | Self::TestLock { inode, .. }
+            | Self::RenewLocks { inode, .. }
             | Self::ListDirectory(ListDirectory { directory: inode, .. }) => shards.get_home_shard(*inode),
             Self::GetStatistics { shard } | Self::ListRetainedVersions { shard, .. } | Self::Peer { shard, .. } => {
                 *shard

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::PROTOCOL_VERSION;
-use crate::limits::{MAX_LINK_COUNT, MAX_XATTR_TOTAL_BYTES};
+use crate::limits::{MAX_LINK_COUNT, MAX_LOCKS_PER_FILE, MAX_LOCKS_PER_HOLDER, MAX_XATTR_TOTAL_BYTES};
 
 /// The call had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -61,6 +61,12 @@ pub enum Error {
     /// An earlier attempt of the request can have had an effect.
     #[error("the request started so long ago that its outcome is no longer recorded")]
     RequestExpired,
+    #[error(
+        "the file would have more than {MAX_LOCKS_PER_HOLDER} locked ranges of one client, or {MAX_LOCKS_PER_FILE} in all"
+    )]
+    TooManyLocks,
+    #[error("the client has lost its locks on the file, and the writes made under them; open the file again")]
+    LocksLost,
 }
 
 impl Error {
@@ -80,6 +86,8 @@ impl Error {
             Self::OutdatedChunks { .. } => libc::EIO,
             Self::SiteRefused => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
+            Self::LocksLost => libc::EIO,
+            Self::TooManyLocks => libc::ENOLCK,
             Self::TooManyLinks => libc::EMLINK,
             Self::NoXattr => libc::ENODATA,
             Self::InvalidXattrName => libc::ERANGE,

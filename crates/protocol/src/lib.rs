@@ -7,6 +7,7 @@
 mod attributes;
 mod call;
 mod error;
+mod file_lock;
 pub mod limits;
 mod reply;
 mod routing;
@@ -16,6 +17,7 @@ pub use attributes::{
 };
 pub use call::{Call, Commit, Create, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
 pub use error::Error;
+pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, SetLocks};
 pub use pandofs_crdt::{FileKind, FileTime, Inode};
 pub use pandofs_store::RequestId;
 pub use reply::{

@@ -11,6 +11,9 @@ pub const MAX_XATTR_NAME_BYTES: usize = 255;
 pub const MAX_XATTR_VALUE_BYTES: usize = 65_536;
 /// The names and values of one inode together.
 pub const MAX_XATTR_TOTAL_BYTES: usize = 128 << 10;
+/// The locked ranges of one file: of one client, and of the whole site.
+pub const MAX_LOCKS_PER_HOLDER: usize = 1024;
+pub const MAX_LOCKS_PER_FILE: usize = 4096;
 /// Nodes cap the entry count of a listing page at this value.
 pub const MAX_PAGE_ENTRIES: u32 = 4096;
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Content, Error, FileKind, FileTime, Inode, NameHash};
+use crate::{Attributes, Content, Error, FileKind, FileLock, FileTime, Inode, LockOutcome, NameHash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
@@ -29,6 +29,8 @@ pub enum Reply {
     File(OpenFile),
     Removed(Option<RemovedLink>),
     Commit(CommitOutcome),
+    Locks(LockOutcome),
+    ConflictingLock(Option<FileLock>),
     Xattr(Bytes),
     XattrNames(Vec<Bytes>),
     Page(DirectoryPage),

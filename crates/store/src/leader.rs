@@ -120,6 +120,8 @@ impl Transactions {
 pub(crate) struct Leader {
     pub shard: ShardId,
     pub term: u64,
+    /// In monotonic time.
+    pub started_at: Duration,
     pub table: Table,
     pub runtime: SharedRuntime,
     pub transactions: RefCell<Transactions>,
@@ -146,6 +148,7 @@ impl Leader {
         let leader = Rc::new(Self {
             shard: replica.shard,
             term,
+            started_at: runtime.get_monotonic_time(),
             table: replica.table.clone(),
             runtime,
             transactions: RefCell::default(),

@@ -48,6 +48,7 @@ pub use job::{JobAborted, JobStep, RemoteOperations};
 pub use lock::{LockId, LockMode};
 pub use read::ReadView;
 pub use replica::AppliedCommit;
+pub use rows::SITE_LOCAL_TAG;
 pub use session::RequestId;
 pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
 pub use stability::{MAX_GENERATION_COUNT, StableTimestamps};

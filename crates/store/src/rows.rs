@@ -12,6 +12,7 @@
 //! | `F7`, on the topology shard | [`MergeState`] |
 //! | `FA` | the session bound (see `session`) |
 //! | `FD` | the attachment epoch |
+//! | `FE` and any suffix | a site-local row of the application |
 
 use bytes::{BufMut, Bytes};
 use pandofs_engine::{KeyRange, Table};
@@ -35,6 +36,9 @@ const SESSION_TAG: u8 = 0xF6;
 pub(crate) const MERGE_STATE_KEY: &[u8] = &[0xF7];
 pub(crate) const SESSION_BOUND_KEY: &[u8] = &[0xFA];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
+
+/// The first byte of the application's rows that describe only this site. An added site does not import them.
+pub const SITE_LOCAL_TAG: u8 = 0xFE;
 
 /// Clears the bits of a timestamp within one volume interval, which lasts about a second.
 const VOLUME_INTERVAL_MASK: u64 = !((1 << 30) - 1);

@@ -184,6 +184,11 @@ impl Store {
         self.get_leader(shard).map(|leader| leader.streams.directive.borrow().collectable).unwrap_or_default()
     }
 
+    /// The monotonic time since which this node has led `shard`, if it does.
+    pub fn get_leadership_start(&self, shard: ShardId) -> Option<Duration> {
+        self.get_leader(shard).ok().map(|leader| leader.started_at)
+    }
+
     pub(crate) fn load_merge_state(&self) -> MergeState {
         load_or_default(&self.get_replica(ShardId::TOPOLOGY).borrow().table, MERGE_STATE_KEY)
     }

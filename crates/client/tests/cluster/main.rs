@@ -2,6 +2,7 @@
 
 mod faults;
 mod fixture;
+mod locks;
 mod namespace;
 mod open_files;
 mod purged_files;

@@ -198,3 +198,16 @@ fn reads_that_race_commits_see_every_earlier_write() {
         join(write, join_all((0..3).map(read))).await;
     });
 }
+
+#[test]
+fn a_slowly_written_file_is_committed_while_it_is_open() {
+    run_test(40, async |fixture| {
+        let (writer, reader) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+        let log = writer.create_and_open(Inode::ROOT, b"log", 0o644, OpenOptions::WRITE).await.unwrap();
+        for line_count in 1..4 {
+            log.append(b"line\n").await.unwrap();
+            writer.get_runtime().sleep(std::time::Duration::from_secs(3 + 4 * line_count as u64)).await;
+            assert_eq!(reader.read_file(b"log").await.unwrap(), "line\n".repeat(line_count));
+        }
+    });
+}

@@ -71,6 +71,9 @@ impl Mutation<'_, '_> {
         }
         let (content, mtime) =
             (validate_manifest(&commit.content.manifest)?, resolve_time(commit.content.mtime, self.now)?);
+        if let Some(holder) = commit.lock_holder {
+            self.load_file_locks(inode)?.check_holder(holder)?;
+        }
         let file = self.lock_file(inode)?;
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());

@@ -8,6 +8,7 @@ mod apply;
 mod attributes;
 mod content;
 mod entries;
+mod file_locks;
 mod view;
 
 use bytes::Bytes;
@@ -103,6 +104,7 @@ impl Mutation<'_, '_> {
             Call::Link { inode, parent, name } => self.link_file(*inode, locate(parent, name)).map(Reply::Attributes),
             Call::Rename(rename) => self.rename_entry(rename).map(Reply::Removed),
             Call::Commit(commit) => self.commit_content(commit).map(Reply::Commit),
+            Call::SetLocks(request) => self.set_locks(request).map(Reply::Locks),
             Call::SetAttributes { inode, changes } => {
                 let (user, now) = (self.user, self.now);
                 self.update_attributes(*inode, |kind, current| {

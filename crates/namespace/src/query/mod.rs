@@ -1,6 +1,7 @@
 //! Calls that change nothing. They take no locks, and most read one shard.
 
 mod conflicts;
+mod file_locks;
 mod listing;
 mod peer;
 mod point;
@@ -34,6 +35,8 @@ impl NamespaceService {
             Call::ListRetainedVersions { cursor, .. } => {
                 Box::pin(self.list_retained_versions(shard, user, cursor)).await.map(Reply::RetainedVersions)
             }
+            Call::TestLock { inode, holder, lock } => Box::pin(self.test_lock(shard, *inode, *holder, *lock)).await,
+            Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,
             Call::Peer { payload, .. } => Ok(Reply::Peer(Box::pin(self.serve_peer(shard, payload)).await?)),
             _ => {
                 let shards = self.state.shards;

@@ -161,7 +161,11 @@ impl Session {
         text: &str,
         rebase_on_remote: bool,
     ) -> Result<CommitOutcome, Error> {
-        call_for!(self, Commit, Call::Commit(Commit { inode, base, content: create_content(text), rebase_on_remote }))
+        call_for!(
+            self,
+            Commit,
+            Call::Commit(Commit { inode, base, content: create_content(text), rebase_on_remote, lock_holder: None })
+        )
     }
 
     pub async fn write_file(&self, inode: Inode, text: &str) -> Result<CommitOutcome, Error> {

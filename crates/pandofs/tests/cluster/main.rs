@@ -6,6 +6,7 @@ mod benchmarks;
 mod commands;
 mod faults;
 mod harness;
+mod locks;
 mod mount;
 mod replication;
 mod retirement;

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use crate::harness::TestCluster;
 
 /// Returns a cluster of one site, with its two mounts.
-fn start_two_mounts() -> (TestCluster, [PathBuf; 2]) {
+pub fn start_two_mounts() -> (TestCluster, [PathBuf; 2]) {
     let cluster = TestCluster::start("--sites 1 --mounts 2");
     let mounts = cluster.load_summary().sites.swap_remove(0).mounts.try_into().unwrap();
     (cluster, mounts)

@@ -1,0 +1,201 @@
+//! File locks between the clients of one site.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{join, join_all};
+use pandofs_client::limits::MAX_LOCKS_PER_HOLDER;
+use pandofs_client::{Client, Credentials, Error, File, FileLock, LockOwner, LockRange, NamespaceError, OpenOptions};
+use pandofs_protocol::LOCK_LEASE;
+use pandofs_sim::Process;
+use pandofs_transport::{NodeId, ShardRouter};
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, run_test};
+
+const OWNER: LockOwner = LockOwner::Fcntl(1);
+const EXCLUSIVE: FileLock = FileLock { owner: OWNER, range: LockRange::WHOLE_FILE, is_exclusive: true, pid: 7 };
+const SHARED: FileLock = FileLock { is_exclusive: false, ..EXCLUSIVE };
+const LOCKS_LOST: Result<(), Error> = Err(Error::Namespace(NamespaceError::LocksLost));
+
+fn create_range_lock(start: u64, end: u64) -> FileLock {
+    FileLock { range: LockRange { start, end }, ..EXCLUSIVE }
+}
+
+impl Fixture {
+    /// Opens `f`, which holds `0`, through a new client each.
+    async fn open_from_clients<const N: usize>(&self) -> [File; N] {
+        self.create_client(AUSTIN).write_file(b"f", 0o644, b"0").await.unwrap();
+        let open = async |_| open_path(&self.create_client(AUSTIN), "f", OpenOptions::READ_WRITE).await;
+        join_all((0..N).map(open)).await.try_into().ok().unwrap()
+    }
+
+    fn create_pausable_client(&self) -> (Process, Client) {
+        let process = self.cluster.simulation.start_client(AUSTIN, true);
+        let router = ShardRouter::new(process.get_runtime(), process.get_network(), self.cluster.layout.clone());
+        (process, Client::new(router, AUSTIN, Credentials::ROOT))
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.cluster.administrator.runtime.sleep(duration).await;
+    }
+}
+
+#[test]
+fn locks_conflict_by_range_mode_and_family() {
+    run_test(1, async |fixture| {
+        let [first, second] = fixture.open_from_clients().await;
+        first.try_lock(create_range_lock(0, 99)).await.unwrap();
+        first.unlock_range(OWNER, LockRange { start: 10, end: 19 }).await.unwrap();
+        second.try_lock(create_range_lock(10, 19)).await.unwrap();
+        assert_eq!(second.try_lock(create_range_lock(10, 20)).await, Err(Error::Locked));
+        let conflict = second.find_conflicting_lock(create_range_lock(50, 50)).await;
+        assert_eq!(conflict, Ok(Some(FileLock { pid: 0, ..create_range_lock(20, 99) })));
+        let local_rival = FileLock { owner: LockOwner::Fcntl(2), ..create_range_lock(5, 5) };
+        assert_eq!(first.try_lock(local_rival).await, Err(Error::Locked));
+        assert_eq!(first.find_conflicting_lock(local_rival).await, Ok(Some(create_range_lock(0, 9))));
+        second.try_lock(FileLock { owner: LockOwner::Flock(1), ..EXCLUSIVE }).await.unwrap();
+
+        second.release_owner(OWNER).await.unwrap();
+        first.try_lock(SHARED).await.unwrap();
+        second.try_lock(SHARED).await.unwrap();
+        assert_eq!(first.try_lock(EXCLUSIVE).await, Err(Error::Locked));
+        second.close().await.unwrap();
+        first.try_lock(EXCLUSIVE).await.unwrap();
+
+        fixture.cluster.wait_for_replication().await;
+        let remote = open_path(&fixture.create_client(MUNICH), "f", OpenOptions::READ_WRITE).await;
+        remote.try_lock(EXCLUSIVE).await.unwrap();
+        let report = pandofs_check::check_cluster(&fixture.cluster.administrator).await;
+        assert!(report.is_clean() && report.are_digests_equal());
+    });
+}
+
+#[test]
+fn a_counter_under_a_lock_loses_no_increment_while_nodes_restart() {
+    const INCREMENT_COUNT: usize = 25;
+    for seed in 0..4 {
+        run_test(seed, async |fixture| {
+            let files: [File; 3] = fixture.open_from_clients().await;
+            let increment = async |file: &File| {
+                for _ in 0..INCREMENT_COUNT {
+                    file.wait_for_lock(EXCLUSIVE).await.unwrap();
+                    let count: usize = str::from_utf8(&read_whole_file(file).await).unwrap().parse().unwrap();
+                    fixture.sleep(Duration::from_millis(200)).await;
+                    file.write_at(0, (count + 1).to_string().as_bytes()).await.unwrap();
+                    file.release_owner(OWNER).await.unwrap();
+                }
+            };
+            let restart_nodes = async {
+                for node in (0..6).map(|index| NodeId { site: AUSTIN, index: index % 3 }) {
+                    fixture.cluster.kill_node_with_power_loss(node);
+                    fixture.sleep(Duration::from_secs(2)).await;
+                    fixture.cluster.restart_node(node);
+                    fixture.sleep(Duration::from_secs(2)).await;
+                }
+            };
+            join(join_all(files.iter().map(increment)), restart_nodes).await;
+            let content = fixture.create_client(AUSTIN).read_file(b"f").await.unwrap();
+            assert_eq!(content, (files.len() * INCREMENT_COUNT).to_string());
+        });
+    }
+}
+
+#[test]
+fn a_lock_outlasts_its_lease_and_an_outage_of_all_nodes() {
+    run_test(2, async |fixture| {
+        let [holder, rival] = fixture.open_from_clients().await;
+        holder.try_lock(EXCLUSIVE).await.unwrap();
+        fixture.sleep(LOCK_LEASE * 3).await;
+        assert_eq!(rival.try_lock(SHARED).await, Err(Error::Locked));
+
+        holder.write_at(0, b"1").await.unwrap();
+        let nodes = (0..3).map(|index| NodeId { site: AUSTIN, index });
+        nodes.clone().for_each(|node| fixture.cluster.kill_node_with_power_loss(node));
+        fixture.sleep(LOCK_LEASE * 3).await;
+        nodes.for_each(|node| fixture.cluster.restart_node(node));
+        for _ in 0..30 {
+            assert_eq!(rival.try_lock(SHARED).await, Err(Error::Locked));
+            fixture.sleep(Duration::from_secs(1)).await;
+        }
+        holder.close().await.unwrap();
+        rival.try_lock(SHARED).await.unwrap();
+        assert_eq!(read_whole_file(&rival).await, "1");
+    });
+}
+
+#[test]
+fn an_evicted_client_cannot_commit() {
+    run_test(3, async |fixture| {
+        let [rival] = fixture.open_from_clients().await;
+        let (process, client) = fixture.create_pausable_client();
+        let holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+        holder.try_lock(EXCLUSIVE).await.unwrap();
+        holder.write_at(0, b"stale").await.unwrap();
+
+        process.pause();
+        rival.wait_for_lock(EXCLUSIVE).await.unwrap();
+        rival.write_at(0, b"1").await.unwrap();
+        rival.close().await.unwrap();
+        process.resume();
+
+        assert_eq!(holder.sync().await, LOCKS_LOST);
+        assert_eq!(holder.write_at(0, b"stale").await, LOCKS_LOST);
+        assert_eq!(holder.try_lock(EXCLUSIVE).await, LOCKS_LOST);
+        let reopened = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+        reopened.try_lock(EXCLUSIVE).await.unwrap();
+        reopened.append(b"2").await.unwrap();
+        assert_eq!(holder.close().await, LOCKS_LOST);
+        reopened.close().await.unwrap();
+        assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), "12");
+    });
+}
+
+#[test]
+fn an_expired_lock_that_nobody_needed_is_kept() {
+    run_test(4, async |fixture| {
+        let [other] = fixture.open_from_clients().await;
+        let (process, client) = fixture.create_pausable_client();
+        let holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+        holder.try_lock(create_range_lock(0, 0)).await.unwrap();
+        holder.write_at(0, b"1").await.unwrap();
+        process.pause();
+        fixture.sleep(LOCK_LEASE * 3).await;
+        other.try_lock(create_range_lock(1, 1)).await.unwrap();
+        process.resume();
+        holder.close().await.unwrap();
+    });
+}
+
+#[test]
+fn an_abandoned_request_leaves_no_lock() {
+    run_test(5, async |fixture| {
+        let [first, second] = fixture.open_from_clients().await;
+        for delay_micros in (0..4000).step_by(200) {
+            let is_granted = {
+                let mut request = pin!(first.try_lock(EXCLUSIVE));
+                assert!(request.as_mut().now_or_never().is_none());
+                fixture.sleep(Duration::from_micros(delay_micros)).await;
+                request.now_or_never().is_some()
+            };
+            if is_granted {
+                first.release_owner(OWNER).await.unwrap();
+            }
+            fixture.sleep(Duration::from_secs(1)).await;
+            assert_eq!(second.find_conflicting_lock(EXCLUSIVE).await, Ok(None));
+        }
+    });
+}
+
+#[test]
+fn too_many_ranges_are_refused() {
+    run_test(6, async |fixture| {
+        let [file] = fixture.open_from_clients().await;
+        let lock_byte = async |index: usize| file.try_lock(create_range_lock(2 * index as u64, 2 * index as u64)).await;
+        for index in 0..MAX_LOCKS_PER_HOLDER {
+            lock_byte(index).await.unwrap();
+        }
+        assert_eq!(lock_byte(MAX_LOCKS_PER_HOLDER).await, Err(NamespaceError::TooManyLocks.into()));
+        file.try_lock(EXCLUSIVE).await.unwrap();
+    });
+}

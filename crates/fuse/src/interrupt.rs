@@ -1,0 +1,78 @@
+//! Ends a blocked request when its caller receives a signal.
+//!
+//! The kernel reports every signal, but programs do not expect `EINTR` from `stat` or `mkdir`: a `SIGCHLD` during an
+//! election must not fail a build. So any signal ends only a wait for a lock. Other requests end for a signal that asks
+//! the process to stop, and their work continues, as after a timeout.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::time::Duration;
+
+use fuser::RequestId;
+use futures_util::future::{Either, select};
+use pandofs_runtime::{HashMap, SharedRuntime};
+use tokio::sync::oneshot;
+
+/// The kernel reports only the first signal of a request, so the later ones are polled for.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The kernel adds `SIGKILL` to the pending signals of a thread for any signal that is fatal to it.
+const TERMINATION_SIGNALS: [i32; 5] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGKILL, libc::SIGTERM];
+
+/// The requests that have not been answered.
+#[derive(Default)]
+pub(crate) struct Interrupts(RefCell<HashMap<u64, oneshot::Sender<()>>>);
+
+impl Interrupts {
+    /// The receiver completes when the request is removed.
+    pub fn register_request(&self, id: RequestId) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.0.borrow_mut().insert(id.0, sender);
+        receiver
+    }
+
+    /// For a request that has been interrupted or answered.
+    pub fn remove_request(&self, id: RequestId) {
+        self.0.borrow_mut().remove(&id.0);
+    }
+}
+
+/// Returns `None` if `interruption` completes before `work`.
+pub(crate) async fn run_until<T>(work: impl Future<Output = T>, interruption: impl Future) -> Option<T> {
+    match select(pin!(work), pin!(interruption)).await {
+        Either::Left((output, _)) => Some(output),
+        Either::Right(_) => None,
+    }
+}
+
+/// Never completes for a thread that cannot be found in `/proc`.
+pub(crate) async fn wait_for_termination_signal(runtime: &SharedRuntime, thread_id: u32) {
+    loop {
+        runtime.sleep(POLL_INTERVAL).await;
+        let status = std::fs::read(format!("/proc/{thread_id}/status")).unwrap_or_default();
+        if has_termination_signal(&String::from_utf8_lossy(&status)) {
+            return;
+        }
+    }
+}
+
+fn has_termination_signal(status: &str) -> bool {
+    let parse_mask = |label| {
+        let digits = status.lines().find_map(|line| line.strip_prefix(label)).unwrap_or_default();
+        u64::from_str_radix(digits.trim(), 16).unwrap_or(0)
+    };
+    let pending = (parse_mask("SigPnd:") | parse_mask("ShdPnd:")) & !parse_mask("SigBlk:");
+    TERMINATION_SIGNALS.iter().any(|signal| pending & 1 << (signal - 1) != 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_unblocked_termination_signals_count() {
+        assert!(has_termination_signal("SigPnd:\t0000000000000100\nShdPnd:\t0\nSigBlk:\t0\n"));
+        assert!(has_termination_signal("SigPnd:\t0\nShdPnd:\t0000000000010002\nSigBlk:\t0\n"));
+        assert!(!has_termination_signal("SigPnd:\t0\nShdPnd:\t0000000000010002\nSigBlk:\t2\n"));
+        assert!(!has_termination_signal(""));
+    }
+}

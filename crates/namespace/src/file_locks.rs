@@ -1,0 +1,138 @@
+//! The `flock` and `fcntl` locks of a file, and their leases.
+//!
+//! A file with locks has one row on its home shard, under the file's lock. The key is [`SITE_LOCAL_TAG`], `01` and the
+//! inode; the value is a list of [`Holding`]. Raft replicates it within the site, and it never leaves the site.
+//!
+//! Leases live only in the leader's memory, so renewing one writes nothing, and a new leader starts them all afresh.
+//! They decide only when a holder may be evicted. Safety rests on the row: a commit that names an absent holder fails.
+
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use pandofs_protocol::limits::{MAX_LOCKS_PER_FILE, MAX_LOCKS_PER_HOLDER};
+use pandofs_protocol::{Error, FileLock, Inode, LOCK_LEASE, LockHolder, SetLocks};
+use pandofs_runtime::codec::encode;
+use pandofs_runtime::{HashMap, probe};
+use pandofs_store::{LockId, SITE_LOCAL_TAG, Write};
+use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::locks::get_file_lock;
+use crate::rows::decode_stored;
+use crate::service::NamespaceService;
+
+const LOCKS_TAG: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Holding {
+    holder: LockHolder,
+    /// Never empty.
+    locks: Vec<FileLock>,
+}
+
+impl Holding {
+    fn find_conflict(&self, requested: &[FileLock]) -> Option<FileLock> {
+        self.locks.iter().copied().find(|held| requested.iter().any(|lock| lock.excludes(held)))
+    }
+}
+
+pub(crate) struct FileLocks {
+    inode: Inode,
+    holdings: Vec<Holding>,
+}
+
+impl FileLocks {
+    /// `read_row` reads a key of the inode's home shard under a lock.
+    pub fn load<E>(inode: Inode, read_row: impl FnOnce(LockId, &[u8]) -> Result<Option<Bytes>, E>) -> Result<Self, E> {
+        let value = read_row(get_file_lock(inode), &encode_key(inode))?;
+        Ok(Self { inode, holdings: value.map(|value| decode_stored(&value)).unwrap_or_default() })
+    }
+
+    pub fn check_holder(&self, holder: LockHolder) -> Result<(), Error> {
+        self.holdings.iter().any(|each| each.holder == holder).then_some(()).ok_or(Error::LocksLost)
+    }
+
+    /// A lock that excludes one of `requested`, and whose holder is neither `requester` nor expired.
+    pub fn find_conflict(
+        &self,
+        requester: Option<LockHolder>,
+        requested: &[FileLock],
+        is_expired: impl Fn(LockHolder) -> bool,
+    ) -> Option<FileLock> {
+        let others = self.holdings.iter().filter(|each| Some(each.holder) != requester && !is_expired(each.holder));
+        others.into_iter().find_map(|each| each.find_conflict(requested))
+    }
+
+    /// Applies `request`, for which [`Self::find_conflict`] has found nothing, and evicts the holders in its way.
+    pub fn replace_locks(
+        mut self,
+        request: &SetLocks,
+        is_expired: impl Fn(LockHolder) -> bool,
+    ) -> Result<Write, Error> {
+        self.holdings.retain(|each| each.holder != request.holder);
+        let holder_count = self.holdings.len();
+        self.holdings.retain(|each| each.find_conflict(&request.locks).is_none());
+        let is_full = |holdings: &[Holding]| {
+            holdings.iter().map(|each| each.locks.len()).sum::<usize>() + request.locks.len() > MAX_LOCKS_PER_FILE
+        };
+        if is_full(&self.holdings) {
+            self.holdings.retain(|each| !is_expired(each.holder));
+        }
+        if is_full(&self.holdings) {
+            return Err(Error::TooManyLocks);
+        }
+        if self.holdings.len() < holder_count {
+            probe!("namespace.lock_holder_evicted");
+        }
+        if !request.locks.is_empty() {
+            self.holdings.push(Holding { holder: request.holder, locks: request.locks.clone() });
+        }
+        let key = encode_key(self.inode).into();
+        Ok(if self.holdings.is_empty() {
+            Write::Delete { key }
+        } else {
+            Write::Put { key, value: encode(&self.holdings) }
+        })
+    }
+}
+
+pub(crate) fn validate_locks(locks: &[FileLock]) -> Result<(), Error> {
+    if locks.len() > MAX_LOCKS_PER_HOLDER {
+        return Err(Error::TooManyLocks);
+    }
+    locks.iter().all(|lock| lock.range.is_valid()).then_some(()).ok_or(Error::InvalidArgument)
+}
+
+fn encode_key(inode: Inode) -> Vec<u8> {
+    let mut key = vec![SITE_LOCAL_TAG, LOCKS_TAG];
+    key.put_u64(inode.0);
+    key
+}
+
+/// When this node last heard from each holder, for those heard within about two leases.
+#[derive(Default)]
+pub(crate) struct Leases {
+    renewed_at: HashMap<LockHolder, Duration>,
+    pruned_at: Duration,
+}
+
+impl NamespaceService {
+    pub fn renew_lease(&self, holder: LockHolder) {
+        let (now, leases) = (self.store.router.runtime.get_monotonic_time(), &mut *self.leases.borrow_mut());
+        if now - leases.pruned_at > LOCK_LEASE {
+            leases.renewed_at.retain(|_, renewed_at| now - *renewed_at <= LOCK_LEASE);
+            leases.pruned_at = now;
+        }
+        leases.renewed_at.insert(holder, now);
+    }
+
+    /// Tells whether a holder has been silent for a whole lease, during which this node has led `shard`.
+    pub fn create_expiry_check(&self, shard: ShardId) -> impl Fn(LockHolder) -> bool + Copy {
+        let now = self.store.router.runtime.get_monotonic_time();
+        let leading_since = self.store.get_leadership_start(shard).unwrap_or(now);
+        move |holder| {
+            let renewed_at = self.leases.borrow().renewed_at.get(&holder).copied().unwrap_or_default();
+            now - renewed_at.max(leading_since) > LOCK_LEASE
+        }
+    }
+}

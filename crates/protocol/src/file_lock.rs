@@ -1,0 +1,80 @@
+//! `flock` and `fcntl` locks, which hold across one site.
+//!
+//! A *holder* is one client's tenure of locks on one file, from its first lock to the release of its last. The client
+//! arbitrates between its own processes, and sends the holder's whole set of locks with each change. Nodes arbitrate
+//! between holders.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Inode, VersionId};
+
+/// A holder that has not renewed its lease for this long loses all its locks to the first request that conflicts.
+pub const LOCK_LEASE: Duration = Duration::from_secs(15);
+
+/// Drawn at random and never reused, so that it also serves as the fencing token of a [`Commit`](crate::Commit).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LockHolder(pub u64);
+
+/// A process or an open file description, within one holder. As on Linux, the two families never conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockOwner {
+    Fcntl(u64),
+    Flock(u64),
+}
+
+/// The bytes from `start` to `end`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockRange {
+    pub start: u64,
+    pub end: u64,
+}
+
+impl LockRange {
+    pub const WHOLE_FILE: Self = Self { start: 0, end: i64::MAX as u64 };
+
+    pub fn is_valid(self) -> bool {
+        self.start <= self.end && self.end <= Self::WHOLE_FILE.end
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start <= other.end && other.start <= self.end
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLock {
+    pub owner: LockOwner,
+    pub range: LockRange,
+    pub is_exclusive: bool,
+    /// The process that took the lock, on the holder's host.
+    pub pid: u32,
+}
+
+impl FileLock {
+    /// Whether different owners cannot hold both locks.
+    pub fn excludes(&self, other: &Self) -> bool {
+        let is_same_family = std::mem::discriminant(&self.owner) == std::mem::discriminant(&other.owner);
+        is_same_family && (self.is_exclusive || other.is_exclusive) && self.range.overlaps(other.range)
+    }
+}
+
+/// Replaces the locks of `holder` on `inode`. Permissions are checked as for [`Call::Open`](crate::Call::Open) with
+/// `is_open`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetLocks {
+    pub inode: Inode,
+    pub holder: LockHolder,
+    /// If not set, the call fails with [`Error::LocksLost`](crate::Error::LocksLost) unless `holder` has locks.
+    pub is_new_holder: bool,
+    pub locks: Vec<FileLock>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockOutcome {
+    /// `version` is the file's current one, or `None` if its record has been purged.
+    Granted { version: Option<VersionId> },
+    /// Nothing changed, because another holder has this lock.
+    Conflict(FileLock),
+}

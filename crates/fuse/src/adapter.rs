@@ -132,7 +132,8 @@ impl Adapter {
                 (mount.client.with_credentials(credentials), mount.interrupts.register_request(request_id));
             let signals = Signals { runtime: client.get_runtime().clone(), thread_id, interrupt };
             Box::pin(async move {
-                task(Context { client, mount: mount.clone() }, signals).await;
+                let previous_lookup = mount.last_lookups.take_lookup(thread_id);
+                task(Context { client, mount: mount.clone(), thread_id, previous_lookup }, signals).await;
                 mount.interrupts.remove_request(request_id);
             })
         })));

@@ -10,6 +10,7 @@ use crate::directories::OpenDirectory;
 use crate::files::OpenFile;
 use crate::handles::HandleTable;
 use crate::interrupt::Interrupts;
+use crate::lookup::{LastLookups, Lookup};
 
 pub(crate) struct MountState {
     pub client: Client,
@@ -17,6 +18,7 @@ pub(crate) struct MountState {
     pub files: HandleTable<OpenFile>,
     pub directories: HandleTable<OpenDirectory>,
     pub interrupts: Interrupts,
+    pub last_lookups: LastLookups,
 }
 
 /// What one request runs with.
@@ -24,6 +26,8 @@ pub(crate) struct Context {
     pub mount: Rc<MountState>,
     /// Has the credentials of the calling process.
     pub client: Client,
+    pub thread_id: u32,
+    pub previous_lookup: Option<Lookup>,
 }
 
 impl MountState {
@@ -39,6 +43,7 @@ impl MountState {
             files: HandleTable::default(),
             directories: HandleTable::default(),
             interrupts: Interrupts::default(),
+            last_lookups: LastLookups::default(),
         }
     }
 

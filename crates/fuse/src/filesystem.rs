@@ -55,7 +55,7 @@ impl Filesystem for Adapter {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.lookup_component(to_inode(parent), &name).await?)
+            context.look_up_name(to_inode(parent), name).await
         });
     }
 

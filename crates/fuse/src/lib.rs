@@ -14,6 +14,7 @@ mod files;
 mod filesystem;
 mod handles;
 mod interrupt;
+mod lookup;
 mod mount;
 mod reply;
 

@@ -25,7 +25,7 @@ fn create_range_lock(start: u64, end: u64) -> FileLock {
 impl Fixture {
     /// Opens `f`, which holds `0`, through a new client each.
     async fn open_from_clients<const N: usize>(&self) -> [File; N] {
-        self.create_client(AUSTIN).write_file(b"f", 0o644, b"0").await.unwrap();
+        self.create_client(AUSTIN).write_file(b"f", b"0").await.unwrap();
         let open = async |_| open_path(&self.create_client(AUSTIN), "f", OpenOptions::READ_WRITE).await;
         join_all((0..N).map(open)).await.try_into().ok().unwrap()
     }

@@ -7,7 +7,7 @@ use futures_util::future::{join, join_all};
 use pandofs_client::{AttributeChanges, Credentials, FileTime, Inode, OpenOptions, TimeUpdate};
 use pandofs_sim::LinkConditions;
 
-use crate::fixture::{AUSTIN, generate_content, list_names, open_path, read_whole_file, rename_path, run_test};
+use crate::fixture::{AUSTIN, MUNICH, generate_content, list_names, open_path, read_whole_file, rename_path, run_test};
 
 #[test]
 fn edits_are_shared_at_once_and_published_at_close() {

@@ -114,3 +114,20 @@ fn handles_on_concurrent_versions_do_not_share_pages() {
     versions.sort();
     assert_eq!(versions, [(b"Llll".to_vec(), 0o640), (b"rrrrrr".to_vec(), 0o640)]);
 }
+
+#[test]
+fn one_of_two_equal_renames_succeeds() {
+    let (_cluster, mounts) = start_two_mounts();
+    for round in 0..200 {
+        fs::write(mounts[0].join("a"), "").unwrap();
+        let rename = |index: usize| {
+            thread::sleep(Duration::from_micros(index as u64 * round * 15));
+            fs::rename(mounts[index].join("a"), mounts[index].join("b")).map_err(|error| error.kind())
+        };
+        let mut results = thread::scope(|scope| {
+            [0, 1].map(|index| scope.spawn(move || rename(index))).map(|each| each.join().unwrap())
+        });
+        results.sort();
+        assert_eq!(results, [Ok(()), Err(std::io::ErrorKind::NotFound)], "round {round}");
+    }
+}

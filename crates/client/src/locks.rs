@@ -27,6 +27,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 /// A waiter polls the node. Its delay doubles between these bounds.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(2);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(200);
+/// A change continues through an outage of this length.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Registration {
@@ -53,7 +55,7 @@ impl LockState {
 }
 
 impl FileState {
-    /// Records that the node has evicted the holder.
+    /// For a holder that the node has evicted, or will evict because its lease is no longer renewed.
     pub(crate) fn forget_locks(&self) {
         self.locks.held.take();
         self.locks.registration.take();
@@ -197,11 +199,27 @@ impl Client {
 
     /// Edits that were made under a lock must not be committed after its release, so they are saved now or never.
     async fn commit_or_fence(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        self.repeat_call(state, async || self.commit_edits(state).await).await.inspect_err(|_| state.fence_handles())
+    }
+
+    /// Repeats `send` until it has an outcome. If it gets none, the locks are left to expire: unlike a release, the
+    /// eviction of their holder also stops an attempt that is still on its way.
+    async fn repeat_call<T>(
+        &self,
+        state: &FileState,
+        mut send: impl AsyncFnMut() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let runtime = self.get_runtime();
+        let deadline = runtime.get_monotonic_time() + CHANGE_TIMEOUT;
         loop {
-            match self.commit_edits(state).await {
-                Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) => {}
-                result => return result.inspect_err(|_| state.fence_handles()),
+            let result = send().await;
+            if !matches!(result, Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. })) {
+                return result.inspect_err(|error| state.observe_error(*error));
+            } else if runtime.get_monotonic_time() >= deadline {
+                state.forget_locks();
+                return result;
             }
+            runtime.sleep(MAX_POLL_DELAY).await;
         }
     }
 
@@ -226,12 +244,7 @@ impl Client {
         }
         let request = SetLocks { inode, holder, is_new_holder: current.is_none(), locks: locks.0.clone() };
         let mut call = PendingCall::new(self.credentials.clone(), Call::SetLocks(request));
-        let reply = loop {
-            match self.shared.connection.send_call(&mut call).await {
-                Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) => {}
-                result => break result.inspect_err(|error| state.observe_error(*error))?,
-            }
-        };
+        let reply = self.repeat_call(state, async || self.shared.connection.send_call(&mut call).await).await?;
         let LockOutcome::Granted { version } = expect_reply!(reply, Locks)? else { return Err(Error::Locked) };
         if current.is_none() {
             state.locks.registration.set(Some(registration));

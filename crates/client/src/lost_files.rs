@@ -142,7 +142,7 @@ impl Client {
                 break;
             }
         }
-        let commit = Commit { inode, base: file.content.version, content, rebase_on_remote: true };
+        let commit = Commit { inode, base: file.content.version, content, rebase_on_remote: true, lock_holder: None };
         let result = self.send_call(Call::Commit(commit)).await;
         if let Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })) = result {
             // The next round protects the chunks in that epoch.

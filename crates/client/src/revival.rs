@@ -6,7 +6,7 @@
 use pandofs_protocol::{NewContent, NewFile};
 
 use crate::location::Ancestors;
-use crate::{AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError, PathComponent};
+use crate::{AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError, PathComponent, XattrMode};
 
 const OWNER_PERMISSIONS: u16 = 0o700;
 /// The literal name, then conflict names.
@@ -40,6 +40,9 @@ impl Client {
                 Err(Error::Namespace(NamespaceError::AlreadyExists)) => continue,
                 result => result?.attributes,
             };
+            if let Err(error) = self.copy_xattrs(deleted.inode, created.inode).await {
+                tracing::warn!(inode = ?created.inode, %error, "cannot restore the extended attributes of a revived file");
+            }
             let restored = self.restore_access(created, deleted).await;
             for (created, deleted) in ancestors.into_iter().rev() {
                 self.restore_access(created, deleted).await;
@@ -77,6 +80,14 @@ impl Client {
             }
         }
         Err(NamespaceError::AlreadyExists.into())
+    }
+
+    /// Fails if the record of `source` has been purged.
+    async fn copy_xattrs(&self, source: Inode, target: Inode) -> Result<(), Error> {
+        for name in self.list_xattrs(source).await? {
+            self.set_xattr(target, &name, self.get_xattr(source, &name).await?, XattrMode::CreateOrReplace).await?;
+        }
+        Ok(())
     }
 
     async fn is_directory_visible(&self, directory: Inode) -> Result<bool, Error> {

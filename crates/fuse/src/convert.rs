@@ -110,6 +110,10 @@ fn to_file_time(time: SystemTime) -> FileTime {
     }
 }
 
+pub(crate) fn to_file_lock(owner: LockOwner, range: LockRange, lock_type: LockType, pid: u32) -> FileLock {
+    FileLock { owner, range, is_exclusive: lock_type == LockType::Write, pid }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -123,8 +127,4 @@ mod tests {
             }
         }
     }
-}
-
-pub(crate) fn to_file_lock(owner: LockOwner, range: LockRange, lock_type: LockType, pid: u32) -> FileLock {
-    FileLock { owner, range, is_exclusive: lock_type == LockType::Write, pid }
 }

@@ -122,3 +122,21 @@ fn a_remotely_replaced_file_returns_under_a_conflict_name() {
         assert_eq!(sort_contents(files), ["a2", "m"]);
     });
 }
+
+#[test]
+fn a_revived_file_keeps_its_extended_attributes() {
+    run_test(41, async |fixture| {
+        let (writer, remover) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+        let file = writer.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::WRITE).await.unwrap();
+        let inode = file.get_known_attributes().inode;
+        writer.set_xattr(inode, b"user.tag", "signed".into(), pandofs_client::XattrMode::Create).await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        remover.remove_file(Inode::ROOT, b"f").await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        file.append(b"late").await.unwrap();
+        file.close().await.unwrap();
+        let revived = writer.resolve_path(b"f").await.unwrap();
+        assert_ne!(revived, inode);
+        assert_eq!(writer.get_xattr(revived, b"user.tag").await.unwrap(), "signed");
+    });
+}

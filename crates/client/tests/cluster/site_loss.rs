@@ -34,6 +34,15 @@ fn generate_version(file_index: usize, version: usize) -> Vec<u8> {
     format!("{version:05} {file_index:03}\n").repeat(4000).into_bytes()
 }
 
+/// The operations of the lost site are still sent, but their data is gone.
+fn destroy_file_data(cluster: &SimulatedCluster) {
+    for node in cluster.layout.list_nodes(LOST_SITE) {
+        let empty = NodeStorage::create_empty(&cluster.simulation);
+        let (chunk_disk, chunk_engine) = (empty.chunk_disk, empty.chunk_engine);
+        cluster.restart_node_with_storage(node, NodeStorage { chunk_disk, chunk_engine, ..cluster.get_storage(node) });
+    }
+}
+
 async fn recover_files(cluster: &SimulatedCluster, retirements: &[Retirement]) -> Result<Vec<LostFile>, RecoveryError> {
     let files = RefCell::new(Vec::new());
     recover_lost_files(&cluster.administrator, retirements, TIMEOUT, |file| files.borrow_mut().push(file)).await?;
@@ -109,13 +118,7 @@ fn file_without_a_complete_version_becomes_empty_and_the_retired_site_read_only(
         let directory = writer.create_directory(Inode::ROOT, b"d", 0o755).await.unwrap().inode;
         cluster.wait_for_replication().await;
         writer.create_file(directory, b"new", 0o644, &generate_version(0, 0)).await.unwrap();
-        // The operation is still sent, but its data is gone.
-        for node in cluster.layout.list_nodes(LOST_SITE) {
-            let empty = NodeStorage::create_empty(simulation);
-            let (chunk_disk, chunk_engine) = (empty.chunk_disk, empty.chunk_engine);
-            cluster
-                .restart_node_with_storage(node, NodeStorage { chunk_disk, chunk_engine, ..cluster.get_storage(node) });
-        }
+        destroy_file_data(&cluster);
         simulation.sleep(Duration::from_secs(15)).await;
 
         let retirements = retire_sites(&cluster.administrator, &[LOST_SITE], TIMEOUT).await.unwrap();
@@ -124,5 +127,34 @@ fn file_without_a_complete_version_becomes_empty_and_the_retired_site_read_only(
         assert_eq!(reader.read_file(b"d/new").await.unwrap(), "");
         let refusal = writer.remove_file(directory, b"new").await;
         assert_eq!(refusal, Err(Error::Namespace(NamespaceError::SiteRefused)));
+    });
+}
+
+#[test]
+fn lost_conflict_copies_and_deleted_files_do_not_block_the_recovery() {
+    Simulation::run(6, async |simulation| {
+        let cluster = start_cluster(simulation).await;
+        let (writer, survivor) = (create_client(&cluster, LOST_SITE), create_client(&cluster, SURVIVORS[1]));
+        writer.write_file(b"shared", &generate_version(0, 0)).await.unwrap();
+        cluster.wait_for_replication().await;
+        simulation.partition_sites(&[&SURVIVORS, &[LOST_SITE]]);
+        writer.write_file(b"shared", &generate_version(0, 1)).await.unwrap();
+        writer.write_file(b"deleted", &generate_version(1, 0)).await.unwrap();
+        simulation.sleep(Duration::from_secs(1)).await;
+        survivor.write_file(b"shared", &generate_version(0, 2)).await.unwrap();
+        destroy_file_data(&cluster);
+        simulation.heal_network();
+        simulation.sleep(Duration::from_secs(15)).await;
+        cluster.layout.list_nodes(LOST_SITE).for_each(|node| cluster.kill_node(node));
+        survivor.remove_file(Inode::ROOT, b"deleted").await.unwrap();
+
+        let retirements = retire_sites(&cluster.administrator, &[LOST_SITE], TIMEOUT).await.unwrap();
+        let lost_files = recover_files(&cluster, &retirements).await.unwrap();
+        let [LostFile { path, .. }] = &lost_files[..] else { panic!("{lost_files:?}") };
+        assert!(path.starts_with(b"shared.conflict-sydney-"), "{path:?}");
+        assert_eq!(survivor.read_file(path).await.unwrap().len(), 40_000);
+        assert_eq!(survivor.read_file(b"shared").await.unwrap(), generate_version(0, 2));
+        let report = check_cluster(&cluster.administrator).await;
+        assert!(report.is_clean() && report.are_digests_equal());
     });
 }

@@ -122,7 +122,8 @@ pub(crate) async fn release_versions(state: &NodeState, shard: ShardId, step: &m
 }
 
 /// The manifests that are visible now in the files to which the transaction of `origin` at `time` gave incomplete
-/// versions. `None` until it is merged.
+/// versions. A deleted file counts until it is purged, because a concurrent rename can revive it. `None` until the
+/// transaction is merged.
 pub(crate) fn list_replacements(mut table: &Table, origin: SiteId, time: u64) -> Option<Vec<Bytes>> {
     let rows = table.scan(&ranges::get_incomplete_range(origin, time, time), ScanLimit::UNLIMITED);
     let mut manifests = Vec::new();
@@ -131,7 +132,7 @@ pub(crate) fn list_replacements(mut table: &Table, origin: SiteId, time: u64) ->
         // A pin moves a version to the record of its conflict copy.
         for inode in [inode].into_iter().chain(version.copy_inode) {
             let Ok(record) = load_record(inode, &mut table);
-            let Some(record) = record.filter(|record| !record.is_deleted()) else { continue };
+            let Some(record) = record else { continue };
             let copies = record.list_copies().into_iter().map(|(_, version)| version);
             manifests.extend(copies.chain(record.get_head_version()).map(|version| version.content.data.clone()));
         }

@@ -3,7 +3,7 @@
 //! Most handles are closed before the first check, and cost nothing. Each check also delays the purge of the file, so the
 //! next one can tell an unlink at this site, after which the file must go, from an unlink at another site.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -51,7 +51,7 @@ impl Client {
                 let mut path = state.known_path.borrow_mut();
                 path.tick_count = path.tick_count.wrapping_add(1);
                 if path.tick_count == 2 || path.tick_count % RENEWAL_TICK_COUNT == SECOND_CHECK_TICK {
-                    let (client, state) = (self.clone(), state.clone());
+                    let (client, state) = (self.clone(), Rc::downgrade(&state));
                     // After an error, the next check tries again.
                     self.get_runtime().spawn(async move { client.check_location(&state).await.unwrap_or_default() });
                 }
@@ -59,12 +59,11 @@ impl Client {
         }
     }
 
-    async fn check_location(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        let inode = state.get_inode();
+    /// Holds no reference during a call: that would keep the edits of a failed `close` for the next handle to commit.
+    async fn check_location(&self, weak_state: &Weak<FileState>) -> Result<(), Error> {
+        let Some(inode) = weak_state.upgrade().map(|state| state.get_inode()) else { return Ok(()) };
         let location = self.locate_file(inode).await?;
-        if state.get_inode() != inode {
-            return Ok(());
-        }
+        let Some(state) = weak_state.upgrade().filter(|state| state.get_inode() == inode) else { return Ok(()) };
         state.is_unlinked.update(|is_unlinked| is_unlinked || location.is_local_unlink);
         let needs_ancestors = {
             let mut path = state.known_path.borrow_mut();
@@ -72,9 +71,12 @@ impl Client {
             path.location = Some(location.clone());
             known_parent != location.parent && (location.is_deleted || path.tick_count >= SECOND_CHECK_TICK)
         };
+        drop(state);
         if needs_ancestors && !location.is_local_unlink {
             let ancestors = self.fetch_ancestors(location.parent).await?;
-            state.known_path.borrow_mut().ancestors = ancestors;
+            if let Some(state) = weak_state.upgrade() {
+                state.known_path.borrow_mut().ancestors = ancestors;
+            }
         }
         Ok(())
     }

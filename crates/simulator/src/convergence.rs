@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use pandofs_check::check_cluster;
+use pandofs_client::{Client, Credentials};
 use pandofs_server::SimulatedCluster;
 use pandofs_store::progress::wait_for_replication;
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
+const COLLECTION_TIMEOUT: Duration = Duration::from_secs(60);
+const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the digest of all sites. They must have the same one as soon as `sync` succeeds, and within
 /// [`CONVERGENCE_TIMEOUT`] of `heal_time`.
@@ -21,4 +24,17 @@ pub async fn wait_for_convergence(cluster: &SimulatedCluster, heal_time: Duratio
     assert!(report.are_digests_equal(), "the digests differ after `sync` has succeeded");
     assert!(!get_remaining_time().is_zero(), "convergence took more than {CONVERGENCE_TIMEOUT:?}");
     report.sites.remove(0).tree_digest.expect("a site that was checked has a digest")
+}
+
+/// Returns when no site has a tombstone.
+pub async fn wait_for_collection(cluster: &SimulatedCluster) {
+    let deadline = cluster.simulation.get_time() + COLLECTION_TIMEOUT;
+    for site in cluster.layout.list_sites() {
+        let client = Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT);
+        while let count @ 1.. = client.get_statistics().await.expect("the site is available").tombstone_count {
+            let is_late = cluster.simulation.get_time() > deadline;
+            assert!(!is_late, "{site:?} has {count} tombstones {COLLECTION_TIMEOUT:?} after it converged");
+            cluster.simulation.sleep(COLLECTION_POLL_INTERVAL).await;
+        }
+    }
 }

@@ -3,6 +3,7 @@
 /// The name of each probe, and the number of passed seeds from which a run fails if none has reached it.
 pub const PROBES: &[(&str, u64)] = &[
     ("chunks.missing_replica_sent", 200),
+    ("client.commit_outdated", 5000),
     ("client.commit_rebased", 200),
     ("client.open_file_revived", 200),
     ("consensus.append_dropped", 200),
@@ -21,9 +22,13 @@ pub const PROBES: &[(&str, u64)] = &[
     ("crdt.file_revived", 200),
     ("crdt.name_clash_lost", 200),
     ("crdt.pop_undone", 200),
+    ("namespace.directory_purged", 200),
     ("namespace.directory_split", 200),
+    ("namespace.file_purged", 200),
     ("namespace.listing_resumed_on_new_snapshot", 5000),
     ("namespace.name_group_merged_twice", 200),
+    ("namespace.placements_pruned", 200),
+    ("namespace.stable_cycle_pinned", 20_000),
     ("simulator.call_unavailable", 5000),
     ("simulator.edit_survived_unlink", 200),
     ("simulator.outcome_unknown", 10_000),

@@ -32,6 +32,8 @@ enum Fault {
     RebootNode,
     PauseNode,
     IsolateNode,
+    /// Clients still reach the node, which can believe for a while that it leads.
+    CutNodeFromPeers,
     BlockNodeLink,
     IsolateSite,
     CutSiteLink,
@@ -45,13 +47,14 @@ enum Fault {
     RollBackDisks,
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 17] = [
+const FAULT_WEIGHTS: [(Fault, usize); 18] = [
     (Fault::CrashNode, 2),
     (Fault::CutNodePower, 3),
     (Fault::CutSitePower, 2),
     (Fault::RebootNode, 3),
     (Fault::PauseNode, 3),
-    (Fault::IsolateNode, 3),
+    (Fault::IsolateNode, 2),
+    (Fault::CutNodeFromPeers, 3),
     (Fault::BlockNodeLink, 3),
     (Fault::IsolateSite, 2),
     (Fault::CutSiteLink, 3),
@@ -93,11 +96,13 @@ impl<'a> FaultInjector<'a> {
         let mix = simulation.generate_mix(&FAULT_WEIGHTS);
         // Faults that overlap in one site find more than the same number spread over all sites.
         let target_sites = if simulation.generate_bool(50) { vec![simulation.choose(&sites)] } else { sites };
+        // With rare repairs, a site can be without a majority until its clients' calls time out.
+        let event_count = simulation.choose(&[20, 20, 20, 100]);
         while simulation.get_time() < end_time {
             let delay = simulation.generate_duration(self.scenario.fault_interval);
             simulation.sleep(delay.min(end_time - simulation.get_time())).await;
             let site = simulation.choose(&target_sites);
-            match simulation.generate_index(20) {
+            match simulation.generate_index(event_count) {
                 0 => self.repair_all(),
                 1..=2 => self.repair_local_networks(),
                 3..=6 => self.repair_nodes(site),
@@ -131,6 +136,7 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::PauseNode => cluster.get_process(node).pause(),
             Fault::IsolateNode => simulation.isolate_node(node),
+            Fault::CutNodeFromPeers => cluster.layout.list_nodes(site).for_each(|peer| simulation.cut_link(node, peer)),
             Fault::BlockNodeLink if simulation.generate_bool(20) => simulation.block_link(node, Endpoint::Any),
             Fault::BlockNodeLink => simulation.block_link(node, self.choose_node(site)),
             Fault::IsolateSite => {

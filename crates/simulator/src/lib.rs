@@ -28,7 +28,7 @@ use pandofs_server::SimulatedCluster;
 use pandofs_sim::Simulation;
 pub use summary::Summary;
 
-use crate::convergence::wait_for_convergence;
+use crate::convergence::{wait_for_collection, wait_for_convergence};
 use crate::faults::FaultInjector;
 use crate::recorder::Recorder;
 use crate::scenario::Scenario;
@@ -78,6 +78,9 @@ pub fn run_seed(seed: u64) -> Outcome {
         if scenario.ends_with_power_loss {
             cluster.list_nodes().into_iter().for_each(|node| cluster.kill_node_with_power_loss(node));
             cluster.list_nodes().into_iter().for_each(|node| cluster.restart_node(node));
+        }
+        if scenario.waits_for_collection {
+            wait_for_collection(&cluster).await;
         }
         let final_digest = wait_for_convergence(&cluster, simulation.get_time()).await;
         assert_eq!(final_digest, digest, "the tree has changed after it converged");

@@ -25,6 +25,8 @@ pub struct Scenario {
     pub client_count_per_site: usize,
     /// Whether all nodes lose power after the sites have converged.
     pub ends_with_power_loss: bool,
+    /// Whether the run continues until no tombstone is left.
+    pub waits_for_collection: bool,
 }
 
 impl Scenario {
@@ -46,6 +48,7 @@ impl Scenario {
             fault_interval: fault_duration / random.choose(&[3, 6, 12, 24]),
             client_count_per_site: random.choose(if site_count > 3 { &[1, 2] } else { &[2, 2, 3] }),
             ends_with_power_loss: random.generate_bool(20),
+            waits_for_collection: random.generate_bool(25),
         }
     }
 }

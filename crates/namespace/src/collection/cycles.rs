@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_protocol::RequestId;
+use pandofs_runtime::probe;
 use pandofs_transport::ShardId;
 
 use super::FILE_GRACE_GENERATIONS;
@@ -31,6 +32,7 @@ impl NamespaceService {
             let directories = self.state.topology.borrow().list_obstructing_directories();
             for inode in directories {
                 if self.state.topology.borrow().get_record(inode).is_some_and(|record| record.changed_at <= through) {
+                    probe!("namespace.stable_cycle_pinned");
                     sequence += 1;
                     let started_at = store.router.clock.generate_timestamp();
                     let request_id = RequestId { client, slot: 0, sequence, shard, started_at };

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use pandofs_crdt::{DirectoryRecord, Inode};
-use pandofs_runtime::HashSet;
 use pandofs_runtime::codec::encode;
+use pandofs_runtime::{HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode, Write};
 use pandofs_transport::ShardId;
 
@@ -54,6 +54,7 @@ pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -
     let mut messages: BTreeMap<ShardId, Vec<Inode>> = BTreeMap::new();
     for &inode in &purged {
         step.lock(get_directory_lock(inode), LockMode::Exclusive).await?;
+        probe!("namespace.directory_purged");
         step.write(Write::Delete { key: RowKey::Directory(inode).encode() });
         let home = state.shards.get_home_shard(inode).0;
         let shards = if state.is_split(ShardId::TOPOLOGY, inode) {
@@ -71,6 +72,7 @@ pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -
     for inode in prunable.into_iter().filter(|inode| !purged.contains(inode)) {
         step.lock(get_directory_lock(inode), LockMode::Exclusive).await?;
         if let Some(record) = prune_record(state, inode, horizon) {
+            probe!("namespace.placements_pruned");
             let record = DirectoryRecord { changed_at: step.get_timestamp(), ..record };
             write_directory(inode, &record, &mut |write| step.write(write));
         }

@@ -1,6 +1,7 @@
 //! Purges the records of deleted files, in the order of their `Expiry` rows.
 
 use pandofs_engine::{ScanLimit, Table};
+use pandofs_runtime::probe;
 use pandofs_store::{JobAborted, JobStep, LockMode, Row};
 use pandofs_transport::ShardId;
 
@@ -42,6 +43,7 @@ pub(crate) async fn purge_files(state: &NodeState, shard: ShardId, step: &mut Jo
         if state.leases.borrow_mut().has_lease(inode, now) {
             write_file(inode, Some(summary), &record, timestamp, &mut counts, write);
         } else {
+            probe!("namespace.file_purged");
             delete_file(inode, &summary, &mut counts, write);
         }
     }

@@ -30,7 +30,7 @@ impl Appends {
         let result = client.list_directory(self.directory).await;
         let (Effect::Applied, Ok(entries)) = (Effect::from_result(&result), result) else { return };
         let (index, inode) = (self.lines.borrow().len(), self.random.choose(&entries).inode);
-        let line = generate_line(&self.random, index);
+        let line = generate_line(&self.random, format_args!("append-{index}"));
         self.lines.borrow_mut().push((line.clone(), Effect::Unknown));
         let result = write_line(client, inode, &line, false).await;
         tracing::debug!("{:?}: {:?} appends {index} to {inode}: {result:?}", self.random.get_time(), client.get_site());
@@ -42,7 +42,7 @@ impl Appends {
     }
 
     pub fn check_final_files(&self, files: &[NamedFile]) {
-        let files: Vec<_> = files.iter().filter(|file| file.parent == self.directory).collect();
+        let files: Vec<_> = files.iter().filter(|file| file.parent == self.directory || file.is_recovered()).collect();
         for (index, (line, effect)) in self.lines.borrow().iter().enumerate() {
             let count_line = |file: &&NamedFile| file.content.split_inclusive('\n').filter(|each| each == line).count();
             let count = files.iter().map(count_line).max().unwrap_or(0);

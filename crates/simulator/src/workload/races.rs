@@ -80,7 +80,10 @@ impl Races {
 
     pub fn check_final_files(&self, files: &[NamedFile]) {
         for Race { name, edit_effect, unlink_effect, was_edit_visible, .. } in &self.races {
-            let is_own = |file: &&NamedFile| file.parent == self.directory && file.name.starts_with(name);
+            let is_own = |file: &&NamedFile| {
+                file.parent == self.directory && file.name.starts_with(name)
+                    || file.is_recovered() && file.content == *name
+            };
             let contents: Vec<_> = files.iter().filter(is_own).map(|file| &file.content).collect();
             match (edit_effect.get(), unlink_effect.get(), was_edit_visible.get()) {
                 (Effect::NotApplied, Effect::Applied, _) | (_, Effect::Applied, (true, _)) => {

@@ -11,6 +11,13 @@ pub struct NamedFile {
     pub content: String,
 }
 
+impl NamedFile {
+    /// Whether a client saved this file after its inode had ceased to exist, without knowing its name.
+    pub fn is_recovered(&self) -> bool {
+        self.parent == Inode::ROOT && self.name.starts_with("recovered-")
+    }
+}
+
 /// In an order that depends only on the tree.
 pub async fn read_files(client: &Client) -> Vec<NamedFile> {
     let (mut files, mut directories) = (Vec::new(), vec![Inode::ROOT]);

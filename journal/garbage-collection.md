@@ -21,7 +21,12 @@ generation failed one in ten collection-heavy histories.
 | An index row per deleted file, ordered by the time of its last change | Chosen. It costs one more row per delete, and a blocked collection costs one empty scan per poll. |
 | The same for directories | Rejected: a directory's grace period restarts when *another* record drops a placement, which would need its lock. The records are in memory anyway, so the index is too, and after a restart all grace periods start at the newest change. |
 
-A job purges up to 8,192 files per site. Its throughput on real processes has not been measured.
+A job purges up to 8,192 files per site, which is sized for 50,000 deletes a second. That rate has not been measured. Two
+pairs of `bench metadata` runs at 2,000 calls a second (2 sites, development build, load average above 100) used 460 and
+477 µs of CPU per operation with collection, and 471 and 477 without. They show only that the cost is small at that rate.
+
+180 seeded histories with partitions and power losses, half of them slow enough for collection to run between the races,
+all converged, passed `fsck`, and left only the counts and the root's rows once everything was deleted.
 
 Pinning every stable cycle would remove an undone move from `conflicts list` about two seconds after the merge, before
 anyone has seen it. So a cycle is pinned only when a popped placement refers to a deleted directory.

@@ -62,6 +62,8 @@ pub(crate) struct Effects {
     pub writes: Vec<Write>,
     /// Encoded items for the shard's outbound stream.
     pub items: Bytes,
+    /// How far the timestamp was ahead of the wall clock, which makes the items look younger than they are.
+    pub clock_lead: u64,
 }
 
 /// A transaction that spans shards. It is committed exactly if it is prepared on all of `shards`.

@@ -20,7 +20,7 @@ use crate::{Store, StoreError};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
 /// A joined transaction loses its locks after this long without a message from its coordinator.
-const JOINED_TIMEOUT: Duration = Duration::from_millis(1500);
+const JOINED_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The same for a job. Normally the next topology leader's first poll aborts it much earlier.
 const JOINED_JOB_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_DELAY: Duration = Duration::from_millis(400);

@@ -34,7 +34,7 @@ const TRIM_INTERVAL: Duration = Duration::from_millis(250);
 /// The timeout of a step doubles with each failed job, up to the maximum.
 const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
-const MIN_CUT_BYTES: usize = 16 << 10;
+const MIN_CUT_BYTES: usize = 64 << 10;
 const MAX_CUT_BYTES: usize = 1 << 20;
 
 struct Coordinator {
@@ -55,7 +55,7 @@ struct Coordinator {
 impl Store {
     pub(crate) async fn coordinate_jobs(self: Rc<Self>, leader: Rc<Leader>) {
         let now = leader.runtime.get_monotonic_time();
-        let directive = Directive { epoch: (leader.term, 0), cut_bytes: 4 * MIN_CUT_BYTES, ..Directive::default() };
+        let directive = Directive { epoch: (leader.term, 0), cut_bytes: MIN_CUT_BYTES, ..Directive::default() };
         let (store, step_timeout) = (self, MIN_STEP_TIMEOUT);
         let mut coordinator = Coordinator {
             store,
@@ -236,6 +236,7 @@ impl Coordinator {
             probe!("store.merge_aborted" if !is_merged);
             has_backlog = is_merged && reports.iter().any(|report| report.has_backlog);
             self.resize_cuts(self.get_time() - start, has_backlog);
+            tracing::debug!(has_backlog, cut_bytes = self.directive.cut_bytes, time = ?self.get_time() - start, "ran a merge");
         }
         let MergeState { merged, import_source, .. } = self.store.load_merge_state();
         // The inbox of an import's source also stands for the data that other origins wrote before the snapshot.
@@ -310,11 +311,13 @@ impl Coordinator {
             if mailboxes.is_empty() {
                 break;
             }
+            let start = self.get_time();
             let run_step = async |(shard, messages)| {
                 let request = StepRequest { job: job.clone(), token: tokens.get(&shard).copied(), index, messages };
                 (shard, self.call_shard(shard, CoordinatorRequest::Step(request), self.step_timeout).await)
             };
             let replies = join_all(std::mem::take(&mut mailboxes).into_iter().map(run_step)).await;
+            tracing::debug!(index, shard_count = replies.len(), time = ?self.get_time() - start, "ran a step");
             let mut result = self.leader.touch(job.id);
             for (shard, reply) in replies {
                 let Ok(CoordinatorReply::Step(Some(reply))) = reply else {
@@ -345,7 +348,7 @@ impl Coordinator {
         state.complete.raise_all(&self.directive.complete);
         let writes = vec![Write::Put { key: Bytes::from_static(MERGE_STATE_KEY), value: encode(&state) }];
         let mut branches: Vec<_> = tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
-        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items };
+        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, clock_lead: 0 };
         self.store.commit_branches(id, timestamp, branches).await
     }
 

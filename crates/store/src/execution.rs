@@ -20,7 +20,7 @@ use crate::transaction::{Access, Branch, Query};
 use crate::{Interrupt, RequestId, Store, StoreError, Transaction};
 
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
-const QUEUED_WAIT: LockWait = LockWait { timeout: Duration::from_secs(1), may_wait_for_job: true };
+const QUEUED_WAIT: LockWait = LockWait { timeout: Duration::from_millis(700), may_wait_for_job: true };
 /// The wait for a lock while others are held is between this value and twice it, so that one side of a deadlock wins.
 const BRIEF_WAIT_MICROS: u64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -167,8 +167,10 @@ impl Transaction<'_> {
     }
 
     async fn commit(&mut self) -> Result<(), StoreError> {
-        let take_effects =
-            |Branch { shard, token, writes, items, .. }| Some((shard, token?, Effects { writes, items: items.into() }));
+        let clock_lead = self.timestamp.saturating_sub(self.coordinator.runtime.get_wall_time());
+        let take_effects = |Branch { shard, token, writes, items, .. }| {
+            Some((shard, token?, Effects { writes, items: items.into(), clock_lead }))
+        };
         let branches = self.branches.drain(..).filter_map(take_effects).collect();
         self.store.commit_branches(self.id, self.timestamp, branches).await
     }

@@ -124,7 +124,7 @@ impl Replica {
                 if self.shard == ShardId::TOPOLOGY {
                     // Everything that this site will write depends on the snapshot.
                     let items = Item::encode_merge_record(timestamp, &state.merged);
-                    self.append_outbound(TransactionId { process: attempt, sequence: 0 }, timestamp, items);
+                    self.append_outbound(TransactionId { process: attempt, sequence: 0 }, timestamp, items, 0);
                     self.table.put(MERGE_STATE_KEY, encode(&state));
                 }
                 self.store_marks();

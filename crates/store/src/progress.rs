@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::leader::Leader;
 use crate::log::read_segment;
 use crate::retirement::Retirements;
-use crate::rows::{Series, decode_stored, get_volume_interval};
+use crate::rows::{Series, Volume, decode_stored, get_volume_interval};
 use crate::{Store, StoreError, Vector};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -175,7 +175,7 @@ impl Store {
                 to,
                 metadata_age: self.measure_age(leader, merged, last_operation),
                 data_age: self.measure_age(leader, complete, last_operation),
-                data_bytes: if complete < last_operation { sum_volumes(leader, complete) } else { 0 },
+                data_bytes: if complete < last_operation { sum_volumes(leader, complete).byte_count } else { 0 },
             }
         });
         Ok(ProgressReply { positions: Vec::new(), last_operation, lag: lag.collect() })
@@ -186,7 +186,8 @@ impl Store {
         while after < through {
             let segment = read_segment(&leader.table, self.site, after, through, 4096);
             if let Some(item) = segment.items.iter().find(|item| !item.is_merge_record) {
-                let age = self.router.clock.generate_timestamp().saturating_sub(item.timestamp);
+                let written_at = item.timestamp.saturating_sub(sum_volumes(leader, after).clock_lead);
+                let age = self.router.clock.generate_timestamp().saturating_sub(written_at);
                 return Duration::from_nanos(age).max(Duration::from_millis(1));
             }
             after = segment.through;
@@ -195,8 +196,8 @@ impl Store {
     }
 }
 
-fn sum_volumes(leader: &Leader, after: u64) -> u64 {
+fn sum_volumes(leader: &Leader, after: u64) -> Volume {
     let range = Series::Volumes.get_range(get_volume_interval(after), u64::MAX);
     let rows = leader.table.scan(&range, ScanLimit::UNLIMITED);
-    rows.iter().map(|(_, value)| decode_stored::<u64>(value)).fold(0, u64::saturating_add)
+    rows.iter().map(|(_, value)| decode_stored(value)).fold(Volume::default(), Volume::add)
 }

@@ -15,7 +15,7 @@ use pandofs_transport::{ShardId, SiteId};
 use crate::command::{Command, Effects, Intent, TransactionId};
 use crate::log::decode_items;
 use crate::rows::{
-    INTENT_PREFIX, MARKS_KEY, Marks, STATE_KEY, Series, ShardState, decode_stored, encode_intent_key,
+    INTENT_PREFIX, MARKS_KEY, Marks, STATE_KEY, Series, ShardState, Volume, decode_stored, encode_intent_key,
     get_volume_interval, load_or_default,
 };
 use crate::session::delete_sessions;
@@ -127,7 +127,7 @@ impl Replica {
         application: &dyn Application,
         id: TransactionId,
         timestamp: u64,
-        Effects { writes, items }: Effects,
+        Effects { writes, items, clock_lead }: Effects,
         observer: CommitObserver,
     ) {
         probe!("store.commit_applied" with AppliedCommit {
@@ -148,7 +148,7 @@ impl Replica {
         application.observe_writes(self.shard, &self.table, &writes);
         observer(id, timestamp, &writes);
         if !items.is_empty() {
-            self.append_outbound(id, timestamp, items);
+            self.append_outbound(id, timestamp, items, clock_lead);
         }
         self.marks.committed = self.marks.committed.max(timestamp);
         self.store_marks();
@@ -158,12 +158,13 @@ impl Replica {
         self.table.put(MARKS_KEY, encode(&self.marks));
     }
 
-    pub fn append_outbound(&mut self, id: TransactionId, timestamp: u64, items: Bytes) {
+    pub fn append_outbound(&mut self, id: TransactionId, timestamp: u64, items: Bytes, clock_lead: u64) {
         let volume_key = Series::Volumes.encode_key(get_volume_interval(timestamp), None);
-        let mut volume: u64 = load_or_default(&self.table, &volume_key);
+        let mut volume: Volume = load_or_default(&self.table, &volume_key);
         for item in decode_items(items.clone()).filter(|item| !item.is_merge_record) {
             let attached_bytes = item.attachment.map_or(0, |attachment| attachment.byte_count);
-            volume = volume.saturating_add(attached_bytes).saturating_add(item.payload.len() as u64);
+            volume =
+                volume.add(Volume { byte_count: attached_bytes.saturating_add(item.payload.len() as u64), clock_lead });
             self.marks.operation = self.marks.operation.max(timestamp);
         }
         self.table.put(volume_key, encode(&volume));

@@ -7,7 +7,7 @@
 //! | `F2` origin, timestamp of the last item, transaction | stream items (see `log`) |
 //! | `F3` transaction | the encoded `Command::Prepare` |
 //! | `F4` timestamp, transaction | empty: the transaction was committed |
-//! | `F5` timestamp / 2^30 | bytes published in that interval |
+//! | `F5` timestamp / 2^30 | [`Volume`] |
 //! | `F6` client, slot | the last request's sequence and reply |
 //! | `F7`, on the topology shard | [`MergeState`] |
 //! | `FA` | the session bound (see `session`) |
@@ -56,6 +56,23 @@ pub(crate) struct ShardState {
     pub trimmed_logs: Vector,
     pub trimmed_decisions: u64,
     pub import: ImportState,
+}
+
+/// What a shard published in one interval of timestamps.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Volume {
+    pub byte_count: u64,
+    /// The most that a timestamp was ahead of the wall clock.
+    pub clock_lead: u64,
+}
+
+impl Volume {
+    pub fn add(self, other: Self) -> Self {
+        Self {
+            byte_count: self.byte_count.saturating_add(other.byte_count),
+            clock_lead: self.clock_lead.max(other.clock_lead),
+        }
+    }
 }
 
 /// The greatest timestamps among the shard's transactions.

@@ -165,6 +165,7 @@ impl Store {
         self.register_service(Service::Import, |store, leader, request| async move {
             store.serve_import(&leader, request).await
         });
+        self.register_service(Service::Leadership, |_, _, ()| std::future::ready(Ok(())));
         self.consensus.start(self.clone());
     }
 

@@ -1,5 +1,6 @@
 //! The network interface, cluster layout, site maps and routing to shard leaders.
 
+mod failover;
 mod layout;
 mod membership;
 mod network;

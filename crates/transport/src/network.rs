@@ -55,6 +55,8 @@ pub enum Service {
     SiteMap,
     /// Changes of a site's map.
     Membership,
+    /// Answered only by the leader of a shard.
+    Leadership,
 }
 
 impl Service {
@@ -67,7 +69,7 @@ impl Service {
 
     pub fn is_allowed_for(self, role: Role) -> bool {
         match self {
-            Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap => true,
+            Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap | Self::Leadership => true,
             Self::Retirement | Self::Import => role == Role::Administrator,
             Self::AttachmentEpoch => matches!(role, Role::Node(_)),
             Self::Snapshot | Self::NodeStatus | Self::Membership => !matches!(role, Role::Client { .. }),

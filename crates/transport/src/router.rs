@@ -2,14 +2,17 @@
 
 use std::cell::RefCell;
 use std::future::Future;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::{HashMap, HybridClock, SharedRuntime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::failover::Probes;
 use crate::{
     CallError, Caller, Layout, Membership, NodeId, REPLICA_COUNT, Request, Service, ShardId, SharedNetwork, SiteId,
 };
@@ -44,6 +47,7 @@ pub struct ShardRouter {
     pub layout: Rc<Layout>,
     pub membership: Membership,
     pub clock: Rc<HybridClock>,
+    pub(crate) probes: Probes,
     leaders: RefCell<HashMap<(SiteId, ShardId), NodeId>>,
 }
 
@@ -51,7 +55,15 @@ impl ShardRouter {
     pub fn new(runtime: SharedRuntime, network: SharedNetwork, layout: Rc<Layout>) -> Rc<Self> {
         let clock = Rc::new(HybridClock::new(runtime.clone()));
         let membership = Membership::new(runtime.clone(), network.clone(), layout.clone());
-        Rc::new(Self { runtime, network, layout, membership, clock, leaders: RefCell::default() })
+        Rc::new(Self {
+            runtime,
+            network,
+            layout,
+            membership,
+            clock,
+            probes: Probes::default(),
+            leaders: RefCell::default(),
+        })
     }
 
     pub fn get_leader(&self, site: SiteId, shard: ShardId) -> NodeId {
@@ -79,7 +91,15 @@ impl ShardRouter {
         let reply = self.network.call(node, service, payload, timeout);
         let router = self.clone();
         async move {
-            let result = match reply.await.map(|payload| decode::<Envelope<Result<R, RouteError>>>(&payload)) {
+            let reply = match select(reply, pin!(router.wait_for_successor(shard, node))).await {
+                Either::Left((reply, _)) => reply,
+                Either::Right((successor, _)) => {
+                    router.replace_silent_node(node, successor);
+                    router.leaders.borrow_mut().insert((site, shard), successor);
+                    return Err(RouteError::NoReply);
+                }
+            };
+            let result = match reply.map(|payload| decode::<Envelope<Result<R, RouteError>>>(&payload)) {
                 Ok(Ok(envelope)) => {
                     router.clock.observe_timestamp(envelope.timestamp);
                     envelope.body
@@ -137,6 +157,14 @@ impl ShardRouter {
                 attempt_timeout *= 2;
             }
             self.runtime.sleep_with_jitter(RETRY_DELAY).await;
+        }
+    }
+
+    /// The other shards of a silent node have probably failed over too. If not, their replicas point back to it.
+    fn replace_silent_node(&self, silent: NodeId, successor: NodeId) {
+        for shard in self.layout.list_shards().filter(|&shard| self.get_leader(silent.site, shard) == silent) {
+            let hint = Some(successor.index).filter(|_| self.list_replicas(silent.site, shard).contains(&successor));
+            self.replace_leader(shard, silent, RouteError::NotLeader { leader_index: hint });
         }
     }
 

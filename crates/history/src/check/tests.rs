@@ -243,7 +243,8 @@ fn detects_invalid_trees() {
 
 #[test]
 fn detects_fsck_violations() {
-    assert_detected(Check::ValidFsck, vec![], vec!["orphan".into()], |violations| {
+    assert_detected(Check::ValidFsck, "unreachable", "orphan", |kind| {
+        let violations = vec![serde_json::json!({ "kind": kind })];
         let sites =
             vec![SiteFsck { name: "austin".into(), tree_digest: Some("0".into()), violations: Some(violations) }];
         History { fsck_samples: vec![Sample { start: 0, end: 1, sites }], ..History::default() }

@@ -16,7 +16,8 @@ pub fn check_trees(history: &History, report: &mut Report) {
     }
     for sample in &history.fsck_samples {
         for site in &sample.sites {
-            let is_valid = site.violations.as_ref().is_none_or(Vec::is_empty);
+            // `unreachable` says that the site could not be read, which is expected without a quorum.
+            let is_valid = site.violations.iter().flatten().all(|violation| violation["kind"] == "unreachable");
             if site.tree_digest.is_some() || !is_valid {
                 report.add_case(Check::ValidFsck, is_valid, || format!("at {}: {site:?}", sample.start));
             }

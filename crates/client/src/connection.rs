@@ -143,7 +143,8 @@ impl Connection {
                 return Ok(None);
             }
             // The timeout grows with the elapsed time, so that a leader that is merely slow gets to reply.
-            let timeout = ATTEMPT_TIMEOUT.max((now - start) / 2).min(deadline - now);
+            // The last attempt gets enough time for a refusal, which would otherwise count as an unknown outcome.
+            let timeout = ATTEMPT_TIMEOUT.max((now - start) / 2).min(deadline - now).max(MAX_RETRY_DELAY);
             match self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await {
                 Ok(response) => return Ok(Some(response)),
                 Err(RouteError::Rejected) if call.may_have_executed => return Ok(None),

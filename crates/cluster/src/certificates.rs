@@ -2,8 +2,7 @@
 
 use pandofs_transport::Role;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
@@ -29,19 +28,26 @@ pub(crate) struct PemPair {
     pub private_key: String,
 }
 
-pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
+pub(crate) struct Authority(Issuer<'static, KeyPair>);
+
+fn create_authority_parameters() -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, "PandoFS cluster authority");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    parameters
+}
 
 impl Authority {
-    pub fn generate() -> Result<Self, rcgen::Error> {
-        let mut parameters = CertificateParams::default();
-        parameters.distinguished_name.push(DnType::CommonName, "PandoFS cluster authority");
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        CertifiedIssuer::self_signed(parameters, KeyPair::generate()?).map(Self)
+    pub fn generate_pair() -> Result<PemPair, rcgen::Error> {
+        let key = KeyPair::generate()?;
+        let certificate = create_authority_parameters().self_signed(&key)?;
+        Ok(PemPair { certificate: certificate.pem(), private_key: key.serialize_pem() })
     }
 
-    pub fn to_pem(&self) -> PemPair {
-        PemPair { certificate: self.0.pem(), private_key: self.0.key().serialize_pem() }
+    /// `private_key` is from [`Self::generate_pair`].
+    pub fn load(private_key: &str) -> Result<Self, rcgen::Error> {
+        Ok(Self(Issuer::new(create_authority_parameters(), KeyPair::from_pem(private_key)?)))
     }
 
     pub fn issue_certificate(&self, role: Role) -> Result<PemPair, rcgen::Error> {

@@ -7,6 +7,8 @@
 //! [tuning]                            # optional, as is each of its keys
 //! cache_mib = 256
 //! write_buffer_mib = 64
+//! dead_node_seconds = 300
+//! snapshot_mib_per_second = 64
 //!
 //! [[sites]]
 //! name = "austin"
@@ -17,14 +19,17 @@
 //! address = "10.0.0.10:7100"
 //! data_address = "10.0.0.10:7101"
 //! data_directory = "/var/lib/pandofs" # optional
+//!
+//! [[added_nodes.austin]]              # appended by `pandofs node add`, with the keys of a node
 //! ```
 //!
-//! Sites and nodes are numbered in file order, so their order, like their names and `data_shard_count`, is fixed at
-//! initialisation. Everything else can change between restarts.
+//! Sites and nodes are numbered in file order, and a site's added nodes follow its other ones. So names and order never
+//! change, and a removed node stays in the file. `data_shard_count` is fixed too. Everything else can change between restarts.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use pandofs_transport::{Layout, NodeId, Plane, SiteLayout};
+use pandofs_transport::{Layout, NodeId, Plane, SiteId, SiteLayout};
 use serde::{Deserialize, Serialize};
 
 pub const FORMAT_VERSION: u32 = 1;
@@ -39,6 +44,9 @@ pub struct ClusterConfig {
     #[serde(default)]
     pub tuning: Tuning,
     pub sites: Vec<SiteConfig>,
+    /// By site name. They are not part of the [`Layout`], so a process need not have them in its copy of the file.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub added_nodes: BTreeMap<String, Vec<NodeConfig>>,
 }
 
 fn get_default_data_shard_count() -> u16 {
@@ -53,11 +61,15 @@ pub struct Tuning {
     pub cache_mib: u32,
     /// The amount of changed metadata that triggers a checkpoint.
     pub write_buffer_mib: u32,
+    /// How long a node may be unreachable before its replicas are rebuilt on the other nodes of its site.
+    pub dead_node_seconds: u32,
+    /// The limit on the rate at which a node sends copies of shards.
+    pub snapshot_mib_per_second: u32,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { cache_mib: 256, write_buffer_mib: 64 }
+        Self { cache_mib: 256, write_buffer_mib: 64, dead_node_seconds: 300, snapshot_mib_per_second: 64 }
     }
 }
 
@@ -91,6 +103,7 @@ impl ClusterConfig {
             data_shard_count: DEFAULT_DATA_SHARD_COUNT,
             tuning: Tuning::default(),
             sites,
+            added_nodes: BTreeMap::new(),
         }
     }
 
@@ -108,9 +121,25 @@ impl ClusterConfig {
         Layout { sites: self.sites.iter().map(convert_site).collect(), data_shard_count: self.data_shard_count }
     }
 
+    /// The founding and added nodes of `site`, in index order.
+    pub fn list_site_nodes(&self, site: SiteId) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
+        let site_config = self.sites.get(site.to_index()).into_iter();
+        let nodes = site_config
+            .flat_map(|site| site.nodes.iter().chain(self.added_nodes.get(&site.name).into_iter().flatten()));
+        (0..).map(move |index| NodeId { site, index }).zip(nodes)
+    }
+
+    pub fn list_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
+        (0..self.sites.len() as u16).flat_map(|site| self.list_site_nodes(SiteId(site)))
+    }
+
+    pub fn find_node(&self, node: NodeId) -> Option<&NodeConfig> {
+        Some(self.list_site_nodes(node.site).nth(node.index.into())?.1)
+    }
+
     /// The `HOST:PORT` on which `node` serves `plane`, or `None` if there is no such node.
     pub fn find_address(&self, node: NodeId, plane: Plane) -> Option<&str> {
-        let node = self.sites.get(node.site.to_index())?.nodes.get(usize::from(node.index))?;
+        let node = self.find_node(node)?;
         Some(match plane {
             Plane::Metadata => &node.address,
             Plane::Data => &node.data_address,

@@ -14,7 +14,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::certificates::{Authority, PemPair};
-use crate::{ClusterConfig, ClusterError, Credentials};
+use crate::{ClusterConfig, ClusterError, Credentials, NodeConfig};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 const CERTIFICATE_DIRECTORY_NAME: &str = "certificates";
@@ -61,6 +61,36 @@ impl ClusterDirectory {
         Ok(())
     }
 
+    /// Appends `node` to the cluster file, which keeps its comments, after issuing its certificate. Does nothing if
+    /// `site` has an equal node already.
+    pub fn append_node(&mut self, site: SiteId, node: &NodeConfig) -> Result<NodeId, ClusterError> {
+        if let Some((existing, _)) = self.config.list_site_nodes(site).find(|(_, existing)| *existing == node) {
+            return Ok(existing);
+        }
+        let cluster_file = self.path.join(CLUSTER_FILE_NAME);
+        let mut text = fs::read_to_string(&cluster_file).map_err(attach_path(&cluster_file))?;
+        let keys = toml::to_string(node).map_err(io::Error::other).map_err(attach_path(&cluster_file))?;
+        text += &format!("\n[[added_nodes.{}]]\n{keys}", self.layout.get_site_name(site));
+        let changed = Self::new(&self.path, parse_config(&cluster_file, &text)?);
+        let added = changed.find_node(&node.name)?;
+        changed.issue_certificates([Role::Node(added)])?;
+        changed.write_cluster_file(&text)?;
+        *self = changed;
+        Ok(added)
+    }
+
+    /// Writes a certificate and a key for each of `roles`. It needs the authority's key.
+    pub fn issue_certificates(&self, roles: impl IntoIterator<Item = Role>) -> Result<(), ClusterError> {
+        let key_path = self.get_pem_path(AUTHORITY_NAME, "key");
+        let key = fs::read_to_string(&key_path).map_err(attach_path(&key_path))?;
+        let authority = Authority::load(&key).map_err(ClusterError::Certificate)?;
+        for role in roles {
+            let pair = authority.issue_certificate(role).map_err(ClusterError::Certificate)?;
+            self.write_pem_pair(&self.get_file_stem(role), pair)?;
+        }
+        sync_directory(&self.path.join(CERTIFICATE_DIRECTORY_NAME))
+    }
+
     pub fn get_path(&self) -> &Path {
         &self.path
     }
@@ -81,14 +111,25 @@ impl ClusterDirectory {
     }
 
     pub fn find_node(&self, name: &str) -> Result<NodeId, ClusterError> {
-        self.layout.find_node(name).ok_or_else(|| {
-            let expected = self.layout.sites.iter().flat_map(|site| site.node_names.clone()).collect();
+        let (node, _) = self.config.list_nodes().find(|(_, node)| node.name == name).ok_or_else(|| {
+            let expected = self.config.list_nodes().map(|(_, node)| node.name.clone()).collect();
             ClusterError::UnknownName { kind: "node", name: name.into(), expected }
-        })
+        })?;
+        Ok(node)
+    }
+
+    /// # Panics
+    /// If `node` is not in the cluster file.
+    pub fn get_node(&self, node: NodeId) -> &NodeConfig {
+        self.config.find_node(node).expect("node is in the cluster file")
+    }
+
+    pub fn get_node_name(&self, node: NodeId) -> &str {
+        &self.get_node(node).name
     }
 
     pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
-        let node = &self.config.sites[node.site.to_index()].nodes[usize::from(node.index)];
+        let node = self.get_node(node);
         self.path.join(node.data_directory.clone().unwrap_or_else(|| Path::new("data").join(&node.name)))
     }
 
@@ -113,7 +154,7 @@ impl ClusterDirectory {
 
     fn get_file_stem(&self, role: Role) -> String {
         match role {
-            Role::Node(node) => format!("node-{}", self.layout.get_node_name(node)),
+            Role::Node(node) => format!("node-{}", self.get_node_name(node)),
             Role::Client { is_root_trusted: false } => "client".into(),
             Role::Client { is_root_trusted: true } => "client-root-trusted".into(),
             Role::Administrator => "administrator".into(),
@@ -143,15 +184,10 @@ impl ClusterDirectory {
             _ => attach_path(&certificate_directory)(cause),
         })?;
 
-        let authority = Authority::generate().map_err(ClusterError::Certificate)?;
-        self.write_pem_pair(AUTHORITY_NAME, authority.to_pem())?;
-        let nodes = self.layout.list_sites().flat_map(|site| self.layout.list_nodes(site)).map(Role::Node);
+        self.write_pem_pair(AUTHORITY_NAME, Authority::generate_pair().map_err(ClusterError::Certificate)?)?;
+        let nodes = self.config.list_nodes().map(|(node, _)| Role::Node(node));
         let clients = [false, true].map(|is_root_trusted| Role::Client { is_root_trusted });
-        for role in nodes.chain(clients).chain([Role::Administrator]) {
-            let pair = authority.issue_certificate(role).map_err(ClusterError::Certificate)?;
-            self.write_pem_pair(&self.get_file_stem(role), pair)?;
-        }
-        sync_directory(&certificate_directory)?;
+        self.issue_certificates(nodes.chain(clients).chain([Role::Administrator]))?;
         self.write_cluster_file(text)?;
         Ok(self)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-use pandofs_transport::REPLICA_COUNT;
+use pandofs_transport::{MAX_NODE_COUNT, REPLICA_COUNT};
 use serde::Deserialize;
 use toml::de::{DeTable, DeValue};
 
@@ -12,10 +12,11 @@ use crate::{ClusterConfig, FORMAT_VERSION, NodeConfig, SiteConfig};
 
 /// An inode number has 10 origin bits.
 const SITE_COUNTS: RangeInclusive<usize> = 1..=1024;
-const NODE_COUNTS: RangeInclusive<usize> = REPLICA_COUNT..=1024;
+const NODE_COUNTS: RangeInclusive<usize> = REPLICA_COUNT..=MAX_NODE_COUNT;
 /// An inode number has 12 slot bits.
 const DATA_SHARD_COUNTS: RangeInclusive<usize> = 1..=4096;
 const MEMORY_SIZES_MIB: RangeInclusive<usize> = 1..=1 << 20;
+const DEAD_NODE_SECONDS: RangeInclusive<usize> = 1..=1 << 30;
 const SITE_NAME_LENGTHS: RangeInclusive<usize> = 1..=32;
 const NODE_NAME_LENGTHS: RangeInclusive<usize> = 1..=64;
 
@@ -110,11 +111,26 @@ impl Validator {
             ("data_shard_count", config.data_shard_count.into(), DATA_SHARD_COUNTS),
             ("tuning.cache_mib", config.tuning.cache_mib as usize, MEMORY_SIZES_MIB),
             ("tuning.write_buffer_mib", config.tuning.write_buffer_mib as usize, MEMORY_SIZES_MIB),
+            ("tuning.dead_node_seconds", config.tuning.dead_node_seconds as usize, DEAD_NODE_SECONDS),
+            ("tuning.snapshot_mib_per_second", config.tuning.snapshot_mib_per_second as usize, MEMORY_SIZES_MIB),
         ] {
             check_range(path, path, value, range)?;
         }
         check_range("sites", "the number of sites", config.sites.len(), SITE_COUNTS)?;
-        config.sites.iter().enumerate().try_for_each(|(index, site)| self.check_site(&format!("sites.{index}"), site))
+        config
+            .sites
+            .iter()
+            .enumerate()
+            .try_for_each(|(index, site)| self.check_site(&format!("sites.{index}"), site))?;
+        for (site_name, nodes) in &config.added_nodes {
+            let path = &format!("added_nodes.{site_name}");
+            let site = config.sites.iter().find(|site| site.name == *site_name);
+            check(site.is_some(), path, || format!("added_nodes names {site_name:?}, which is not a site"))?;
+            let node_count = site.map_or(0, |site| site.nodes.len()) + nodes.len();
+            check_range(path, &format!("the number of nodes of site {site_name:?}"), node_count, NODE_COUNTS)?;
+            nodes.iter().enumerate().try_for_each(|(index, node)| self.check_node(&format!("{path}.{index}"), node))?;
+        }
+        Ok(())
     }
 
     fn check_site(&mut self, path: &str, site: &SiteConfig) -> Result<(), Violation> {

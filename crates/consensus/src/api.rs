@@ -16,7 +16,8 @@ pub const MAX_COMMAND_BYTES: usize = 48 << 20;
 /// order. A proposal that is not applied by then may or may not be applied later. The callbacks may call any method of
 /// [`Consensus`](crate::Consensus).
 pub trait StateMachine {
-    /// Rebuilds the in-memory state of `shard` from its table, at start and after a snapshot has replaced the table.
+    /// Rebuilds the in-memory state of `shard` from its table, at start, after a snapshot has replaced the table, and
+    /// after the table was cleared because the shard has moved to another node.
     fn load_shard(&self, shard: ShardId);
 
     /// Applies one committed command. `command` shares the buffer of its whole log entry.
@@ -70,6 +71,10 @@ pub struct ConsensusOptions {
     pub max_uncommitted_bytes: u64,
     /// The size of one page of a snapshot transfer.
     pub snapshot_page_bytes: usize,
+    /// The limit on the rate of all snapshots that this node sends.
+    pub snapshot_bytes_per_second: u64,
+    /// The disk counts as full below this many available bytes, or below 1/16 of its size if that is less.
+    pub reserved_disk_bytes: u64,
 }
 
 impl Default for ConsensusOptions {
@@ -83,6 +88,8 @@ impl Default for ConsensusOptions {
             entry_cache_bytes: 32 << 20,
             max_uncommitted_bytes: 32 << 20,
             snapshot_page_bytes: 1 << 20,
+            snapshot_bytes_per_second: 64 << 20,
+            reserved_disk_bytes: 256 << 20,
         }
     }
 }
@@ -99,6 +106,10 @@ pub struct ConsensusStatus {
     pub sync_count: u64,
     pub checkpoint_count: u64,
     pub installed_snapshot_count: u64,
+    /// Identifies this process in a [`ReplicaMove`](pandofs_transport::ReplicaMove).
+    pub session: u64,
+    /// Whether the disk has less than its reserve, or has refused a write for lack of space.
+    pub is_disk_full: bool,
     /// The disk error that has stopped this node from taking part in any group.
     pub failure: Option<String>,
 }
@@ -110,8 +121,12 @@ pub struct GroupStatus {
     pub leader_index: Option<u16>,
     /// Whether this replica accepts proposals.
     pub is_leading: bool,
-    /// False while a replica with an empty or old disk catches up.
+    /// False while a replica with an empty or old disk catches up, and for the extra node of a move.
     pub is_voter: bool,
+    /// The generation of this replica's placement.
+    pub generation: u64,
+    /// On the leader, the node index of a learner that keeps up with the log.
+    pub ready_learner_index: Option<u16>,
     pub last_index: u64,
     pub commit_index: u64,
     pub applied_index: u64,

@@ -1,32 +1,42 @@
 //! The public handle, the turn, and the tasks that wait for time, disk and network.
 
 use std::cell::{Cell, RefCell};
+use std::io::{self, ErrorKind};
+use std::mem;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_engine::Database;
 use pandofs_runtime::disk::Disk;
-use pandofs_transport::{CallError, NodeId, Request, Role, Service, ShardId, ShardRouter, SiteId};
+use pandofs_transport::{CallError, NodeId, Request, Role, Service, ShardId, ShardRouter, SiteId, SiteMap};
 use tokio::sync::Notify;
 
 use crate::commands::unpack_commands;
 use crate::group::Event;
-use crate::message::{Call, decode_versioned, encode_versioned};
+use crate::message::{Call, Packet, decode_versioned, encode_versioned};
 use crate::node::Node;
 use crate::transfer::Transfer;
+use crate::wal::Written;
 use crate::{ConsensusError, ConsensusOptions, ConsensusStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine};
 
 /// A turn stops applying entries after this many bytes, so that a backlog does not stall the event loop.
 const APPLY_BYTES_PER_TURN: usize = 1 << 20;
 const GREETING_TIMEOUT_TICKS: u32 = 5;
+/// The interval between queries of the available space, and between attempts to write to a full disk.
+const DISK_SPACE_TICKS: u32 = 10;
+/// The reserve is at most one part in this many of the disk.
+const RESERVE_DIVISOR: u64 = 16;
 
 /// The replicas of one node.
 pub struct Consensus {
     router: Rc<ShardRouter>,
     site: SiteId,
     options: ConsensusOptions,
+    disk: Arc<dyn Disk>,
     node: RefCell<Node>,
+    next_page_time: Cell<Duration>,
     is_turn_scheduled: Cell<bool>,
     is_tick_due: Cell<bool>,
     turn_scheduled: Notify,
@@ -43,8 +53,12 @@ impl Consensus {
         database: Rc<Database>,
         options: ConsensusOptions,
     ) -> Result<Rc<Self>, ConsensusError> {
+        let recovered = Node::recover(&router, node, disk.clone(), database, options.clone())?;
+        router.membership.publish_map(node.site, recovered.map.clone());
         Ok(Rc::new(Self {
-            node: RefCell::new(Node::recover(&router, node, disk, database, options.clone())?),
+            node: RefCell::new(recovered),
+            disk,
+            next_page_time: Cell::default(),
             router,
             site: node.site,
             options,
@@ -65,7 +79,10 @@ impl Consensus {
         self.register_handler(Service::Raft, Self::handle_packet);
         self.register_handler(Service::RaftTransfer, Self::handle_call);
         self.router.runtime.spawn(self.clone().run_turns(state_machine));
+        self.router.membership.serve_map(self.site);
         self.router.runtime.spawn(self.clone().run_ticks());
+        self.router.runtime.spawn(self.clone().watch_map());
+        self.router.runtime.spawn(self.clone().watch_disk_space());
         self.schedule_turn();
     }
 
@@ -81,6 +98,21 @@ impl Consensus {
         node.unapplied_bytes += node.find_group(shard).ok_or(NotLeader { leader_index: None })?.propose(command)?;
         self.schedule_turn();
         Ok(())
+    }
+
+    /// Appends `map` to the log of the topology shard. If it is the first with its version to be committed, it becomes
+    /// the site's map. It must be derived from the committed map with the preceding version.
+    pub fn propose_map(&self, map: &SiteMap) -> Result<(), NotLeader> {
+        let mut node = self.node.borrow_mut();
+        node.find_group(ShardId::TOPOLOGY).ok_or(NotLeader { leader_index: None })?.propose_map(map)?;
+        self.schedule_turn();
+        Ok(())
+    }
+
+    /// Whether `shard`, which this node leads, has no quorum with free disk space. Proposals are still accepted: they
+    /// use up the reserve, and then wait for space.
+    pub fn is_out_of_space(&self, shard: ShardId) -> bool {
+        self.node.borrow_mut().find_group(shard).is_some_and(|group| group.is_out_of_space())
     }
 
     /// The read barrier: after it, the table of `shard` reflects every command that was committed before it.
@@ -119,9 +151,13 @@ impl Consensus {
         }
     }
 
-    /// The node that is believed to lead `shard`, if this node has a replica of it.
+    /// The node that is believed to lead `shard`. Without a replica of it, that is the preferred leader.
     pub fn get_leader_index(&self, shard: ShardId) -> Option<u16> {
-        self.node.borrow_mut().find_group(shard)?.get_leader_index()
+        let mut node = self.node.borrow_mut();
+        match node.find_group(shard) {
+            Some(group) => group.get_leader_index(),
+            None => Some(node.map.placements.get(shard.to_index())?.list_voters()[0]),
+        }
     }
 
     pub fn get_status(&self) -> ConsensusStatus {
@@ -154,7 +190,11 @@ impl Consensus {
     }
 
     fn handle_packet(&self, node_index: u16, payload: &[u8]) -> Option<Bytes> {
-        self.node.borrow_mut().handle_packet(node_index, decode_versioned(payload)?);
+        let packet: Packet = decode_versioned(payload)?;
+        if packet.map_version > self.node.borrow().map.version {
+            self.router.membership.request_map(NodeId { site: self.site, index: node_index });
+        }
+        self.node.borrow_mut().handle_packet(node_index, packet);
         Some(Bytes::new())
     }
 
@@ -175,8 +215,26 @@ impl Consensus {
         }
     }
 
+    async fn watch_map(self: Rc<Self>) {
+        let mut version = 0;
+        loop {
+            version = self.router.membership.wait_for_newer_map(self.site, version).await.version;
+            self.schedule_turn();
+        }
+    }
+
+    async fn watch_disk_space(self: Rc<Self>) {
+        while !self.has_failed() {
+            let disk = self.disk.clone();
+            if let Ok(usage) = self.router.runtime.run_blocking(move || disk.get_usage()).await {
+                let reserve = self.options.reserved_disk_bytes.min(usage.total_bytes / RESERVE_DIVISOR);
+                self.node.borrow_mut().disk_space.is_below_reserve = usage.available_bytes < reserve;
+            }
+            self.router.runtime.sleep(self.options.tick_interval * DISK_SPACE_TICKS).await;
+        }
+    }
+
     async fn run_turns(self: Rc<Self>, state_machine: Rc<dyn StateMachine>) {
-        let group_count = self.node.borrow().groups.len();
         loop {
             self.turn_scheduled.notified().await;
             self.router.runtime.yield_now().await;
@@ -185,12 +243,18 @@ impl Consensus {
             }
             self.is_turn_scheduled.set(false);
             self.flush_node(&mut self.node.borrow_mut(), self.is_tick_due.take());
+            let dropped_group_events = mem::take(&mut self.node.borrow_mut().dropped_group_events);
+            for (shard, event) in dropped_group_events {
+                self.dispatch_event(shard, event, &*state_machine);
+            }
+            let group_count = self.node.borrow().groups.len();
             let backlog_count = self.node.borrow().groups.iter().filter(|group| group.has_unapplied_entries()).count();
             for group_index in 0..group_count {
                 self.dispatch_events(group_index, APPLY_BYTES_PER_TURN / backlog_count.max(1), &*state_machine);
             }
             self.end_turn(&mut self.node.borrow_mut());
         }
+        let group_count = self.node.borrow().groups.len();
         for group_index in 0..group_count {
             let stopped = Some(&mut self.node.borrow_mut().groups[group_index])
                 .and_then(|group| group.stop().map(|_| group.shard));
@@ -201,6 +265,11 @@ impl Consensus {
     }
 
     fn flush_node(self: &Rc<Self>, node: &mut Node, is_tick: bool) {
+        let map = self.router.membership.get_map(self.site);
+        let is_map_new = map.version > node.map.version;
+        if is_map_new {
+            node.apply_map(map);
+        }
         if is_tick {
             node.handle_tick();
         }
@@ -209,22 +278,23 @@ impl Consensus {
             group.flush_output(&mut node.wal, &mut node.peers, &mut transfers);
         }
         if let Some(checkpoint) = node.start_checkpoint() {
-            self.spawn_task(checkpoint, |node, result| match result {
+            self.spawn_task(self.clone().await_checkpoint(checkpoint), |node, result| match result {
                 Ok(()) => node.complete_checkpoint(),
+                Err(error) if is_out_of_space(&error) => node.retry_checkpoint(),
                 Err(error) => record_failure(node, format!("cannot write a checkpoint: {error}")),
             });
         }
         if is_tick {
             node.trim_log();
         }
-        if let Some(write) = node.wal.start_write(is_tick) {
-            self.spawn_task(self.router.runtime.run_blocking(write), |node, result| match result {
+        if let Some(write) = node.wal.start_write(is_tick || is_map_new) {
+            self.spawn_task(self.clone().write_log(write), |node, result| match result {
                 Ok(written) => node.complete_write(written),
                 Err(error) => record_failure(node, format!("cannot write the log: {error}")),
             });
         }
         self.start_greetings(node);
-        node.peers.send_packets(node.wal.durable_position, is_tick, |index, packet| {
+        node.peers.send_packets(node.wal.durable_position, node.map.version, is_tick || is_map_new, |index, packet| {
             self.router.network.send_message(
                 NodeId { site: self.site, index },
                 Service::Raft,
@@ -237,22 +307,68 @@ impl Consensus {
         }
     }
 
+    /// Starts `write` at once, and repeats it for as long as the disk is full.
+    fn write_log<W>(self: Rc<Self>, write: W) -> impl Future<Output = io::Result<Written>> + use<W>
+    where
+        W: Fn() -> io::Result<Written> + Send + 'static,
+    {
+        let start_attempt =
+            |consensus: &Self, write: W| consensus.router.runtime.run_blocking(move || (write(), write));
+        let mut attempt = start_attempt(&self, write);
+        async move {
+            loop {
+                match attempt.await {
+                    (Err(error), write) if is_out_of_space(&error) => {
+                        if !mem::replace(&mut self.node.borrow_mut().disk_space.is_log_refused, true) {
+                            tracing::warn!("cannot write the log: {error}; retrying until there is space");
+                        }
+                        self.router.runtime.sleep(self.options.tick_interval * DISK_SPACE_TICKS).await;
+                        attempt = start_attempt(&self, write);
+                    }
+                    (result, _) => return result,
+                }
+            }
+        }
+    }
+
+    /// Delays the result of a checkpoint that the disk has refused, and with it the next attempt.
+    async fn await_checkpoint(self: Rc<Self>, checkpoint: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let result = checkpoint.await;
+        if let Some(error) = result.as_ref().err().filter(|error| is_out_of_space(error)) {
+            if !mem::replace(&mut self.node.borrow_mut().disk_space.is_checkpoint_refused, true) {
+                tracing::warn!("cannot write a checkpoint: {error}; retrying until there is space");
+            }
+            self.router.runtime.sleep(self.options.tick_interval * DISK_SPACE_TICKS).await;
+        }
+        result
+    }
+
     /// Calls the state machine for one group, up to the entry that exhausts `byte_count`.
     fn dispatch_events(&self, group_index: usize, byte_count: usize, state_machine: &dyn StateMachine) {
         let shard = self.node.borrow().groups[group_index].shard;
         let mut applied_bytes = 0;
         loop {
             let event = self.node.borrow_mut().groups[group_index].take_event(applied_bytes < byte_count);
-            match event {
-                Some(Event::Load) => state_machine.load_shard(shard),
-                Some(Event::StartLeading(term)) => state_machine.start_leading(shard, term),
-                Some(Event::StopLeading) => state_machine.stop_leading(shard),
-                Some(Event::Apply(data)) => {
-                    applied_bytes += data.len();
-                    unpack_commands(data).for_each(|command| state_machine.apply_entry(shard, command));
+            let Some(event) = event else { return };
+            match &event {
+                Event::Apply(data) => applied_bytes += data.len(),
+                Event::Load if shard == ShardId::TOPOLOGY => {
+                    let map = self.node.borrow().groups[group_index].load_map();
+                    map.into_iter().for_each(|map| self.router.membership.publish_map(self.site, map.into()));
                 }
-                None => return,
+                _ => {}
             }
+            self.dispatch_event(shard, event, state_machine);
+        }
+    }
+
+    fn dispatch_event(&self, shard: ShardId, event: Event, state_machine: &dyn StateMachine) {
+        match event {
+            Event::CommitMap(map) => self.router.membership.publish_map(self.site, map.into()),
+            Event::Load => state_machine.load_shard(shard),
+            Event::StartLeading(term) => state_machine.start_leading(shard, term),
+            Event::StopLeading => state_machine.stop_leading(shard),
+            Event::Apply(data) => unpack_commands(data).for_each(|command| state_machine.apply_entry(shard, command)),
         }
     }
 
@@ -295,13 +411,16 @@ impl Consensus {
 
     /// Reads entries from the disk for followers that lag behind the entries in memory.
     fn start_fetches(self: &Rc<Self>, node: &mut Node) {
-        for (group_index, group) in node.groups.iter_mut().enumerate().filter(|(_, group)| !group.is_fetching) {
+        for group in node.groups.iter_mut().filter(|group| !group.is_fetching) {
             let Some((first_index, segment)) = group.get_log().take_missing_entry() else { continue };
             group.is_fetching = true;
-            let read = self.router.runtime.run_blocking(node.wal.prepare_read(segment, group.shard));
+            let shard = group.shard;
+            let read = self.router.runtime.run_blocking(node.wal.prepare_read(segment, shard));
             self.spawn_task(read, move |node, records| {
                 let records = records.inspect_err(|error| tracing::warn!("cannot read log segment {segment}: {error}"));
-                node.groups[group_index].complete_fetch(first_index, records.unwrap_or_default());
+                if let Some(group) = node.find_group(shard) {
+                    group.complete_fetch(first_index, records.unwrap_or_default());
+                }
             });
         }
     }
@@ -313,7 +432,8 @@ impl Consensus {
                 .find_group(transfer.shard)
                 .is_some_and(|group| group.should_continue_transfer(&transfer))
         };
-        let is_complete = transfer.send_snapshot(&self.router, self.site, &self.options, should_continue).await;
+        let is_complete =
+            transfer.send_snapshot(&self.router, self.site, &self.options, &self.next_page_time, should_continue).await;
         if let Some(group) = self.node.borrow_mut().find_group(transfer.shard) {
             group.end_transfer(&transfer, is_complete);
         }
@@ -321,7 +441,11 @@ impl Consensus {
     }
 }
 
-/// A failed `fdatasync` leaves the file in an unknown state, so the node stops instead of retrying.
+fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// Any other disk error suggests a failing device, so the node stops instead of retrying.
 fn record_failure(node: &mut Node, failure: String) {
     tracing::error!("{failure}");
     node.failure.get_or_insert(failure);

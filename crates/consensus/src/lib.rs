@@ -1,7 +1,7 @@
 //! Many Raft groups on one shared write-ahead log.
 //!
-//! A node has one replica of each shard that [`Layout::get_replicas`](pandofs_transport::Layout::get_replicas) assigns
-//! to it. The state of a replica is exactly its table. Handlers and callers only change memory and schedule a *turn*,
+//! A node has one replica of each shard that the [`SiteMap`](pandofs_transport::SiteMap) assigns to it.
+//! The state of a replica is exactly its table. Handlers and callers only change memory and schedule a *turn*,
 //! which does the following for all groups together:
 //!
 //! 1. packs the proposals of each group into one entry;
@@ -14,7 +14,8 @@
 //! |---|---|
 //! | `consensus` | The public handle, and the tasks that wait for time, disk and network |
 //! | `node` | The synchronous state of all groups, back-pressure, checkpoints and trimming |
-//! | `group` | One replica: Raft, read barriers, handover, admission and snapshot installation |
+//! | `groups` | The creation and removal of replicas |
+//! | `group` | One replica: Raft, read barriers, handover, admission, replacement and snapshot installation |
 //! | `peers` | Sessions, and the detection of old disks |
 //! | `transfer` | The sender of a snapshot |
 //! | `wal` | The log on disk |
@@ -24,6 +25,7 @@ mod api;
 mod commands;
 mod consensus;
 mod group;
+mod groups;
 mod message;
 mod node;
 mod peers;

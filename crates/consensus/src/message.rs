@@ -67,12 +67,16 @@ pub struct Packet {
     pub receiver_session: u64,
     /// The sender's durable log position.
     pub position: u64,
+    /// The version of the sender's site map.
+    pub map_version: u64,
     pub messages: Vec<Message>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Message {
     pub shard: ShardId,
+    /// The generation of the sender's placement.
+    pub generation: u64,
     pub term: u64,
     pub body: Body,
 }
@@ -106,6 +110,7 @@ pub enum Body {
     },
     HeartbeatReply {
         can_lead: bool,
+        is_disk_full: bool,
     },
     VoteRequest {
         kind: VoteKind,
@@ -123,16 +128,37 @@ pub enum Body {
     BarrierReply {
         round: u64,
     },
-    LastEntryRequest,
+    LastEntryRequest {
+        commit_index: u64,
+    },
     LastEntryReply {
         last: EntryId,
+        is_complete: bool,
+    },
+    /// `entries` follow `previous`, which is not before the commit index of the request.
+    PredecessorReply {
+        last: EntryId,
+        previous: EntryId,
+        entries: Vec<Entry>,
     },
 }
 
 impl Message {
-    /// Whether the message asserts that the sender's term, vote or entries are durable.
+    /// Whether the message asserts that the sender's term, vote, entries or generation are durable.
     pub fn requires_durability(&self) -> bool {
-        matches!(self.body, Body::AppendAccepted { .. } | Body::VoteRequest { .. } | Body::VoteReply { .. })
+        matches!(
+            self.body,
+            Body::AppendAccepted { .. }
+                | Body::VoteRequest { .. }
+                | Body::VoteReply { .. }
+                | Body::LastEntryReply { .. }
+                | Body::PredecessorReply { .. }
+        )
+    }
+
+    /// Whether a learner can send the message.
+    pub fn is_acknowledgement(&self) -> bool {
+        matches!(self.body, Body::AppendAccepted { .. } | Body::AppendRejected { .. } | Body::HeartbeatReply { .. })
     }
 
     pub fn get_entry_bytes(&self) -> usize {
@@ -142,11 +168,11 @@ impl Message {
         }
     }
 
-    /// `replicated_index` and `can_lead` are the fields that heartbeats and their replies have in addition to Raft's.
-    pub fn from_raft(shard: ShardId, message: &eraftpb::Message, replicated_index: u64, can_lead: bool) -> Self {
+    /// The last three parameters are the fields that heartbeats and their replies have in addition to Raft's.
+    pub fn convert_body(message: &eraftpb::Message, replicated_index: u64, can_lead: bool, is_disk_full: bool) -> Body {
         let &eraftpb::Message { index, log_term, commit: commit_index, reject, .. } = message;
         let entry = EntryId { term: log_term, index };
-        let body = match message.msg_type {
+        match message.msg_type {
             MessageType::MsgAppend => {
                 let entries = message.entries.iter().map(Entry::from_raft).collect();
                 Body::Append { previous: entry, commit_index, entries }
@@ -156,7 +182,7 @@ impl Message {
             }
             MessageType::MsgAppendResponse => Body::AppendAccepted { index },
             MessageType::MsgHeartbeat => Body::Heartbeat { commit_index, replicated_index },
-            MessageType::MsgHeartbeatResponse => Body::HeartbeatReply { can_lead },
+            MessageType::MsgHeartbeatResponse => Body::HeartbeatReply { can_lead, is_disk_full },
             MessageType::MsgRequestPreVote => Body::VoteRequest { kind: VoteKind::PreVote, last: entry },
             MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => {
                 Body::VoteRequest { kind: VoteKind::Transfer, last: entry }
@@ -166,8 +192,7 @@ impl Message {
             MessageType::MsgRequestVoteResponse => Body::VoteReply { is_pre_vote: false, is_granted: !reject },
             MessageType::MsgTimeoutNow => Body::TimeoutNow,
             other => unreachable!("Raft emitted a message of type {other:?}"),
-        };
-        Self { shard, term: message.term, body }
+        }
     }
 
     /// `None` if the message is not part of Raft, or is malformed. Raft treats term 0 as a local message.

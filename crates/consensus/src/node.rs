@@ -1,15 +1,15 @@
 //! The state of all groups of a node. It is synchronous, and starts nothing by itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use pandofs_engine::Database;
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::probe;
-use pandofs_transport::{NodeId, ShardId, ShardRouter};
+use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteMap};
 
-use crate::group::{Group, GroupLog, load_applied_entry};
+use crate::group::{DiskState, Event, Group, GroupLog, load_applied_entry};
 use crate::message::{GreetingReply, NUMBER_LIMIT, Packet, SnapshotReply, SnapshotRequest};
 use crate::peers::{Peers, SessionChange};
 use crate::wal::{Wal, Written};
@@ -23,11 +23,31 @@ const CATCH_UP_FACTOR: u64 = 16;
 /// A node hands over its leaderships when a log write takes this long.
 const DISK_STALL_TICKS: usize = 30;
 
+/// The reasons for which the disk counts as full.
+#[derive(Default)]
+pub struct DiskSpace {
+    pub is_below_reserve: bool,
+    pub is_log_refused: bool,
+    pub is_checkpoint_refused: bool,
+}
+
+impl DiskSpace {
+    fn is_full(&self) -> bool {
+        self.is_below_reserve || self.is_log_refused || self.is_checkpoint_refused
+    }
+}
+
 pub struct Node {
     options: ConsensusOptions,
-    database: Rc<Database>,
+    pub database: Rc<Database>,
+    pub own_index: u16,
+    /// The map that the groups and the log reflect.
+    pub map: Rc<SiteMap>,
     /// In shard order.
     pub groups: Vec<Group>,
+    /// The tables to clear, each once a log position is durable.
+    pub dropped_tables: Vec<(ShardId, u64)>,
+    pub dropped_group_events: Vec<(ShardId, Event)>,
     pub wal: Wal,
     pub peers: Peers,
     /// The log position at the start of this process, until the disk turns out to be old.
@@ -36,7 +56,9 @@ pub struct Node {
     pub unapplied_bytes: u64,
     /// The ticks since the start of the log write that is in progress.
     write_ticks: usize,
+    pub disk_space: DiskSpace,
     is_checkpointing: bool,
+    pub needs_checkpoint: bool,
     /// `Wal::written_bytes` and the current segment at the start of the last checkpoint.
     checkpoint_written_bytes: u64,
     checkpoint_segment: u64,
@@ -53,39 +75,50 @@ impl Node {
         database: Rc<Database>,
         options: ConsensusOptions,
     ) -> Result<Self, ConsensusError> {
-        let get_replicas = |shard| router.layout.get_replicas(node.site, shard).map(|replica| replica.index);
         let mut recovered = BTreeMap::new();
         for shard in router.layout.list_shards() {
-            if let Some(rank) = get_replicas(shard).iter().position(|&index| index == node.index) {
-                let table = database.get_table(shard);
-                let applied = load_applied_entry(shard, &table)?;
-                recovered.insert(shard, (rank, (table, applied, GroupLog::default())));
-            }
+            let table = database.get_table(shard);
+            let applied = load_applied_entry(shard, &table)?;
+            recovered.insert(shard, (table, applied, GroupLog::default()));
         }
-        let mut wal = Wal::recover(disk, &options, |segment, record| {
-            if let Some((_, (_, applied, log))) = recovered.get_mut(&record.shard) {
+        let wal = Wal::recover(disk, &options, |segment, record| {
+            if let Some((_, applied, log)) = recovered.get_mut(&record.shard) {
                 log.replay_change(record.change, segment, applied.index);
             }
         })?;
-        let mut peer_indexes: BTreeSet<_> = recovered.keys().copied().flat_map(get_replicas).collect();
-        peer_indexes.remove(&node.index);
-        let recover_group = |(shard, (rank, state))| Group::recover(shard, get_replicas(shard), rank, state, &mut wal);
-        Ok(Self {
+        let map = Rc::new(wal.map.clone().unwrap_or_else(|| SiteMap::create_initial(&router.layout, node.site)));
+        let mut this = Self {
             options,
             database,
-            groups: recovered.into_iter().map(recover_group).collect::<Result<_, _>>()?,
-            peers: Peers::new(router.runtime.generate_random(), peer_indexes),
+            own_index: node.index,
+            map,
+            groups: Vec::new(),
+            dropped_tables: Vec::new(),
+            dropped_group_events: Vec::new(),
+            peers: Peers::new(router.runtime.generate_random()),
             recovered_position: Some(wal.durable_position),
             wal,
             unapplied_bytes: 0,
             write_ticks: 0,
+            disk_space: DiskSpace::default(),
             is_checkpointing: false,
+            needs_checkpoint: false,
             checkpoint_written_bytes: 0,
             checkpoint_segment: 0,
             checkpoint_count: 0,
             installed_snapshot_count: 0,
             failure: None,
-        })
+        };
+        for (shard, state) in recovered {
+            let placement = *this.map.get_placement(shard);
+            match placement.find_rank(node.index) {
+                Some(rank) => this.groups.push(Group::recover(shard, placement, rank, state, &mut this.wal)?),
+                None if state.1.index > 0 => this.clear_table(&state.0),
+                None => {}
+            }
+        }
+        this.create_groups();
+        Ok(this)
     }
 
     fn find_group_index(&self, shard: ShardId) -> Option<usize> {
@@ -103,6 +136,7 @@ impl Node {
     /// Whether the log and the checkpoints keep up with their input.
     fn is_disk_keeping_up(&self) -> bool {
         (self.database.get_dirty_bytes() as u64) < DIRTY_BYTES_FACTOR * self.options.checkpoint_dirty_bytes
+            && !self.disk_space.is_checkpoint_refused
             && self.wal.buffered_bytes < 2 * self.options.max_uncommitted_bytes
     }
 
@@ -126,7 +160,7 @@ impl Node {
                 && group.get_log().cache_bytes > self.options.entry_cache_bytes + self.options.max_uncommitted_bytes;
             probe!("consensus.append_dropped" if !is_disk_keeping_up && message.get_entry_bytes() > 0);
             if (is_disk_keeping_up && !is_overloaded) || message.get_entry_bytes() == 0 {
-                group.handle_message(node_index, message);
+                group.handle_message(node_index, self.peers.own_session, message);
             }
         }
     }
@@ -169,21 +203,28 @@ impl Node {
     pub fn handle_tick(&mut self) {
         self.peers.retry_greetings();
         self.write_ticks += usize::from(self.wal.is_writing);
-        self.groups.iter_mut().for_each(|group| group.handle_tick(self.write_ticks >= DISK_STALL_TICKS));
+        let disk_state = match self.write_ticks {
+            _ if self.disk_space.is_full() => DiskState::Full,
+            DISK_STALL_TICKS.. => DiskState::Stalled,
+            _ => DiskState::Healthy,
+        };
+        self.groups.iter_mut().for_each(|group| group.handle_tick(disk_state));
     }
 
     pub fn complete_write(&mut self, written: Written) {
         self.wal.complete_write(written);
-        self.write_ticks = 0;
+        (self.write_ticks, self.disk_space.is_log_refused) = (0, false);
         self.peers.release_messages(self.wal.durable_position);
         for group in &mut self.groups {
             group.handle_durable_position(self.wal.durable_position);
         }
+        self.clear_dropped_tables();
     }
 
     pub fn is_checkpoint_due(&self) -> bool {
         !self.is_checkpointing
-            && (self.database.get_dirty_bytes() as u64 >= self.options.checkpoint_dirty_bytes
+            && (self.needs_checkpoint
+                || self.database.get_dirty_bytes() as u64 >= self.options.checkpoint_dirty_bytes
                 || self.wal.written_bytes - self.checkpoint_written_bytes >= self.options.checkpoint_log_bytes
                 || self.groups.iter().any(|group| group.get_finishing_entry().is_some()))
     }
@@ -198,14 +239,19 @@ impl Node {
         for group in &mut self.groups {
             group.prepare_checkpoint(stale_segment, &mut self.wal);
         }
-        self.is_checkpointing = true;
+        (self.is_checkpointing, self.needs_checkpoint) = (true, false);
         (self.checkpoint_written_bytes, self.checkpoint_segment) =
             (self.wal.written_bytes, self.wal.get_current_segment());
         Some(self.database.write_checkpoint())
     }
 
+    /// The next checkpoint includes the changes of the one that the disk has refused.
+    pub fn retry_checkpoint(&mut self) {
+        (self.is_checkpointing, self.needs_checkpoint) = (false, true);
+    }
+
     pub fn complete_checkpoint(&mut self) {
-        self.is_checkpointing = false;
+        (self.is_checkpointing, self.disk_space.is_checkpoint_refused) = (false, false);
         self.checkpoint_count += 1;
         for group in &mut self.groups {
             self.installed_snapshot_count += u64::from(group.complete_checkpoint());
@@ -235,6 +281,8 @@ impl Node {
             sync_count: self.wal.sync_count,
             checkpoint_count: self.checkpoint_count,
             installed_snapshot_count: self.installed_snapshot_count,
+            session: self.peers.own_session,
+            is_disk_full: self.disk_space.is_full(),
             failure: self.failure.clone(),
         }
     }

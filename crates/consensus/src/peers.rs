@@ -1,4 +1,4 @@
-//! The nodes that share a group with this one.
+//! The nodes that share a group with this process, or have done so.
 //!
 //! **Sessions.** Each process has a random session number, and a packet is accepted only if it has the current numbers
 //! of both ends. A node learns a peer's number only from the reply to its own greeting, and has one greeting
@@ -67,9 +67,19 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(own_session: u64, node_indexes: impl IntoIterator<Item = u16>) -> Self {
-        let create_peer = |node_index| Peer { node_index, needs_greeting: true, ..Peer::default() };
-        Self { own_session, peers: node_indexes.into_iter().map(create_peer).collect() }
+    pub fn new(own_session: u64) -> Self {
+        Self { own_session, peers: Vec::new() }
+    }
+
+    pub fn add_peer(&mut self, node_index: u16) {
+        if self.find_peer(node_index).is_none() {
+            self.peers.push(Peer { node_index, needs_greeting: true, ..Peer::default() });
+        }
+    }
+
+    /// A peer may be dropped only if it is never added again, because a second first greeting would report an old disk.
+    pub fn retain_peers(&mut self, is_member: impl Fn(u16) -> bool) {
+        self.peers.retain(|peer| is_member(peer.node_index));
     }
 
     fn find_peer(&mut self, node_index: u16) -> Option<&mut Peer> {
@@ -108,7 +118,7 @@ impl Peers {
     }
 
     pub fn complete_greeting(&mut self, node_index: u16, session: Option<u64>) -> SessionChange {
-        let peer = self.find_peer(node_index).expect("only peers are greeted");
+        let Some(peer) = self.find_peer(node_index) else { return SessionChange::Unchanged };
         (peer.is_greeting, peer.was_consulted) = (false, true);
         if session.is_none() || session == peer.session {
             return SessionChange::Unchanged;
@@ -140,11 +150,22 @@ impl Peers {
     }
 
     /// Passes the queued messages to `send`. With `include_idle`, a peer without messages receives an empty packet.
-    pub fn send_packets(&mut self, position: u64, include_idle: bool, mut send: impl FnMut(u16, &Packet)) {
+    pub fn send_packets(
+        &mut self,
+        position: u64,
+        map_version: u64,
+        include_idle: bool,
+        mut send: impl FnMut(u16, &Packet),
+    ) {
         for peer in self.peers.iter_mut().filter(|peer| include_idle || !peer.outbox.is_empty()) {
             let Some(receiver_session) = peer.session else { continue };
-            let mut packet =
-                Packet { sender_session: self.own_session, receiver_session, position, messages: Vec::new() };
+            let mut packet = Packet {
+                sender_session: self.own_session,
+                receiver_session,
+                position,
+                map_version,
+                messages: Vec::new(),
+            };
             let mut entry_bytes = 0;
             for message in peer.outbox.drain(..) {
                 entry_bytes += message.get_entry_bytes();

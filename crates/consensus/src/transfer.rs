@@ -1,5 +1,6 @@
 //! The sender of a snapshot. It holds one page in memory, and repeats each step until the receiver accepts it.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use pandofs_engine::{ScanLimit, TableSnapshot};
@@ -24,12 +25,14 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// Returns whether the receiver has the snapshot's last entry.
+    /// Returns whether the receiver has the snapshot's last entry. All transfers of a node share `next_page_time`, which
+    /// limits their rate.
     pub async fn send_snapshot(
         &self,
         router: &ShardRouter,
         site: SiteId,
         options: &ConsensusOptions,
+        next_page_time: &Cell<Duration>,
         should_continue: impl Fn() -> bool,
     ) -> bool {
         let (node, transfer_id) = (NodeId { site, index: self.node_index }, router.runtime.generate_random());
@@ -48,6 +51,12 @@ impl Transfer {
                 break;
             };
             range = range.start_after(last_key);
+            let byte_count: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+            let page_duration = Duration::from_secs_f64(byte_count as f64 / options.snapshot_bytes_per_second as f64);
+            let now = router.runtime.get_monotonic_time();
+            let send_time = next_page_time.get().max(now);
+            next_page_time.set(send_time + page_duration);
+            router.runtime.sleep(send_time - now).await;
             reply = send_step(SnapshotStep::Page { page_index, rows }).await;
             page_index += 1;
         }

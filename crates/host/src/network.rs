@@ -104,9 +104,11 @@ impl HostNetwork {
     }
 
     fn create_unbound(cluster: &ClusterDirectory, identity: Identity) -> Result<Self, HostError> {
+        let map_cache = MapCache::default();
+        map_cache.set_listed_nodes(cluster.get_config().list_nodes().map(|(node, _)| node));
         Ok(Self {
             config: cluster.get_config().clone(),
-            map_cache: MapCache::default(),
+            map_cache,
             identity,
             handshaker: Rc::new(Handshaker::new(cluster, identity.get_role())?),
             dispatcher: Rc::default(),

@@ -54,6 +54,8 @@ pub enum Error {
     NotSupported,
     #[error("the shard has no inode numbers left")]
     InodesExhausted,
+    #[error("the metadata disks of the site are full; only deletions are accepted")]
+    MetadataDiskFull,
     #[error("the directory entries disagree with the records; run `pandofs fsck`")]
     Inconsistent,
     #[error("this site is retired or was restored from an old backup, and is read-only; see `pandofs status`")]
@@ -92,7 +94,7 @@ impl Error {
             Self::NoXattr => libc::ENODATA,
             Self::InvalidXattrName => libc::ERANGE,
             Self::XattrTooLarge => libc::E2BIG,
-            Self::XattrSpaceExhausted | Self::InodesExhausted => libc::ENOSPC,
+            Self::XattrSpaceExhausted | Self::InodesExhausted | Self::MetadataDiskFull => libc::ENOSPC,
             Self::NotSupported => libc::EOPNOTSUPP,
         }
     }

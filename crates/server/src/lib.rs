@@ -3,6 +3,7 @@
 //! A node has two planes, each with its own storage. [`start_metadata_plane`] and [`start_data_plane`] build them from
 //! injected interfaces, so `run_node` and `SimulatedCluster` run the same code.
 
+mod balancer;
 #[cfg(feature = "production")]
 mod data_directory;
 mod planes;
@@ -15,6 +16,7 @@ mod status;
 use std::io;
 use std::path::PathBuf;
 
+pub use balancer::BalancerOptions;
 pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;
 pub use pandofs_consensus::{ConsensusStatus, GroupStatus};

@@ -13,6 +13,7 @@ use pandofs_store::{Store, StoreOptions};
 use pandofs_transport::{Layout, NodeId, ShardRouter, SharedNetwork};
 
 use crate::ServerError;
+use crate::balancer::{BalancerOptions, start_balancer};
 use crate::status::register_status_service;
 
 /// The outside world of one plane. The planes may share `runtime` and `network`, but not `disk` or `engine`.
@@ -28,6 +29,7 @@ pub struct PlaneResources {
 #[derive(Clone, Debug, Default)]
 pub struct NodeOptions {
     pub consensus: ConsensusOptions,
+    pub balancer: BalancerOptions,
     pub store: StoreOptions,
     pub namespace: NamespaceOptions,
 }
@@ -41,6 +43,7 @@ pub fn start_metadata_plane(resources: PlaneResources, options: NodeOptions) -> 
     let store = Store::new(router.clone(), node.site, &database, consensus.clone(), options.store);
     let chunks = ChunkClient::new(runtime, network, layout, node.site, ChunkOptions::default());
     pandofs_namespace::start(&store, chunks.clone(), options.namespace);
+    start_balancer(router.clone(), node.site, consensus.clone(), options.balancer);
     register_status_service(&router, node, consensus.clone(), chunks, disk);
     Ok(consensus)
 }

@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use pandofs_cluster::ClusterDirectory;
@@ -26,7 +27,7 @@ const CHUNK_INDEX_CACHE_DIVISOR: usize = 8;
 pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<Infallible, ServerError> {
     let identity = NodeIdentity {
         cluster_id: cluster.load_cluster_id().map_err(HostError::from)?,
-        node_name: cluster.get_layout().get_node_name(node).into(),
+        node_name: cluster.get_node_name(node).into(),
         layout: cluster.get_layout().clone(),
     };
     let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
@@ -101,8 +102,11 @@ impl NodeHost<'_> {
     ) -> Result<Infallible, ServerError> {
         let mut options = NodeOptions::default();
         options.consensus.checkpoint_dirty_bytes = u64::from(self.cluster.get_config().tuning.write_buffer_mib) << 20;
+        let tuning = &self.cluster.get_config().tuning;
+        options.consensus.snapshot_bytes_per_second = u64::from(tuning.snapshot_mib_per_second) << 20;
+        options.balancer.dead_node_timeout = Duration::from_secs(tuning.dead_node_seconds.into());
         let consensus = start_metadata_plane(self.open_resources(runtime, Plane::Metadata).await?, options)?;
-        tracing::info!(node = self.cluster.get_layout().get_node_name(self.node), "node started");
+        tracing::info!(node = self.cluster.get_node_name(self.node), "node started");
         Err(match select(pin!(consensus.wait_for_failure()), data_plane_stop).await {
             Either::Left((failure, _)) => ServerError::Stopped(failure),
             Either::Right(_) => create_data_plane_error(),

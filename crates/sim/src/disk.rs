@@ -138,6 +138,11 @@ impl SimulatedDisk {
         lock(&self.0).capacity_bytes = capacity_bytes;
     }
 
+    /// Makes every change fail with an I/O error until [`Self::lose_power`].
+    pub fn fail_writes(&self) {
+        lock(&self.0).remaining_operation_count = Some(0);
+    }
+
     /// Inverts the byte at `offset` of the file `name`.
     pub fn corrupt_byte(&self, name: &str, offset: u64) -> io::Result<()> {
         lock(&self.0).find_file(name).map(|file| lock(&file).corrupt_byte(offset))

@@ -178,7 +178,7 @@ impl<'a> FaultInjector<'a> {
     /// Prefers the node that normally leads the topology shard.
     fn choose_node(&self, site: SiteId) -> NodeId {
         let mut nodes = Vec::from_iter(self.cluster.layout.list_nodes(site));
-        nodes.push(self.cluster.layout.get_replicas(site, ShardId::TOPOLOGY)[0]);
+        nodes.push(self.cluster.administrator.list_replicas(site, ShardId::TOPOLOGY)[0]);
         self.simulation.choose(&nodes)
     }
 

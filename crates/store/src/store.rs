@@ -190,6 +190,11 @@ impl Store {
         self.get_leader(shard).ok().map(|leader| leader.started_at)
     }
 
+    /// Whether the replicas of `shard`, which this node leads, have only their reserve of disk space left.
+    pub fn is_out_of_space(&self, shard: ShardId) -> bool {
+        self.consensus.is_out_of_space(shard)
+    }
+
     pub(crate) fn load_merge_state(&self) -> MergeState {
         load_or_default(&self.get_replica(ShardId::TOPOLOGY).borrow().table, MERGE_STATE_KEY)
     }

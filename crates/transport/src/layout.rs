@@ -1,4 +1,4 @@
-//! Sites, nodes and shards, and the nodes that hold each shard.
+//! Sites, their founding nodes, and shards.
 
 use std::fmt;
 
@@ -20,7 +20,7 @@ impl SiteId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {
     pub site: SiteId,
-    /// An index into [`SiteLayout::node_names`].
+    /// An index into [`SiteMap::nodes`](crate::SiteMap::nodes).
     pub index: u16,
 }
 
@@ -49,7 +49,7 @@ impl fmt::Display for ShardId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiteLayout {
     pub name: String,
-    /// At least [`REPLICA_COUNT`] names.
+    /// The nodes with which the site was created, at least [`REPLICA_COUNT`]. Its map lists the current ones.
     pub node_names: Vec<String>,
 }
 
@@ -101,11 +101,5 @@ impl Layout {
 
     pub fn find_node(&self, name: &str) -> Option<NodeId> {
         self.list_sites().flat_map(|site| self.list_nodes(site)).find(|&node| self.get_node_name(node) == name)
-    }
-
-    /// The nodes that hold `shard` at `site`. The first is the preferred leader.
-    pub fn get_replicas(&self, site: SiteId, shard: ShardId) -> [NodeId; REPLICA_COUNT] {
-        let node_count = self.get_node_count(site);
-        std::array::from_fn(|offset| NodeId { site, index: (shard.0 + offset as u16) % node_count })
     }
 }

@@ -29,8 +29,8 @@ const CHANGE_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct MapCache {
     maps: RefCell<BTreeMap<SiteId, Rc<SiteMap>>>,
-    /// Nodes that the cluster file lists in addition to those of the layout.
-    added_nodes: Vec<NodeId>,
+    /// The nodes of the cluster file, which may include some that are in no known map.
+    listed_nodes: RefCell<Vec<NodeId>>,
     /// The nodes that [`Membership::request_map`] is waiting for.
     fetching_nodes: RefCell<BTreeSet<NodeId>>,
     is_polling: Cell<bool>,
@@ -38,8 +38,8 @@ pub struct MapCache {
 }
 
 impl MapCache {
-    pub fn with_added_nodes(added_nodes: Vec<NodeId>) -> Self {
-        Self { added_nodes, ..Self::default() }
+    pub fn set_listed_nodes(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.listed_nodes.replace(nodes.into_iter().collect());
     }
 
     pub fn find_addresses(&self, node: NodeId) -> Option<NodeAddresses> {
@@ -165,8 +165,9 @@ impl Membership {
     /// The nodes that can be asked for the map of `site`.
     fn list_sources(&self, site: SiteId) -> Vec<NodeId> {
         let map = self.get_map(site);
-        let added_nodes = self.network.get_map_cache().added_nodes.iter().copied();
-        let unknown_nodes = added_nodes.filter(|node| node.site == site && map.find_node(node.index).is_none());
+        let listed_nodes = self.network.get_map_cache().listed_nodes.borrow();
+        let unknown_nodes =
+            listed_nodes.iter().copied().filter(|node| node.site == site && map.find_node(node.index).is_none());
         map.list_members().map(|index| NodeId { site, index }).chain(unknown_nodes).collect()
     }
 }

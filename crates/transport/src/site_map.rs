@@ -14,7 +14,7 @@ pub const MAX_NODE_COUNT: usize = 1024;
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Active,
-    /// Unreachable for longer than the site's timeout. It becomes active again when it answers.
+    /// Unreachable for longer than the site's timeout, or not started yet. It becomes active when it answers.
     Dead,
     /// Hands over its replicas and chunks, and receives no new ones.
     Draining,
@@ -113,6 +113,15 @@ impl Placement {
         self.list_nodes().position(|index| index == node_index)
     }
 
+    /// Gives the learner, whose process has `successor_session`, the rank that it is to take over.
+    pub fn promote_learner(&mut self, successor_session: u64) {
+        if let Some(ReplicaMove::Learning { rank, node_index }) = self.replica_move {
+            let successor = Replica { node_index, generation: self.get_generation() + 1 };
+            let predecessor = std::mem::replace(&mut self.replicas[usize::from(rank)], successor);
+            self.replica_move = Some(ReplicaMove::Promoting { rank, predecessor, successor_session });
+        }
+    }
+
     fn is_valid(&self, node_count: usize) -> bool {
         let is_valid_node = |(rank, index)| usize::from(index) < node_count && self.find_rank(index) == Some(rank);
         usize::from(self.leader_rank) < REPLICA_COUNT
@@ -183,6 +192,10 @@ impl SiteMap {
         self.placements.iter().filter(|placement| placement.find_rank(node_index).is_some()).count()
     }
 
+    pub fn count_moves(&self) -> usize {
+        self.placements.iter().filter(|placement| placement.replica_move.is_some()).count()
+    }
+
     /// Whether the site depends on the node for no shard and no chunk.
     pub fn is_vacant(&self, node_index: u16) -> bool {
         let mut chunk_sets = self.chunk_nodes.previous.iter().chain([&self.chunk_nodes.current]);
@@ -191,7 +204,7 @@ impl SiteMap {
 
     /// Whether no replica and no chunk is moving.
     pub fn is_settled(&self) -> bool {
-        self.chunk_nodes.previous.is_empty() && self.placements.iter().all(|placement| placement.replica_move.is_none())
+        self.chunk_nodes.previous.is_empty() && self.count_moves() == 0
     }
 
     /// Whether all indexes are in range, so that no use of a map from the network can panic.

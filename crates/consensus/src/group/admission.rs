@@ -1,41 +1,54 @@
-//! Admission of a replica whose disk is empty or old.
+//! Admission of a replica whose disk is empty or old, or that has taken over its rank from another node.
 //!
-//! Such a replica may have forgotten votes, terms and acknowledged entries. Everything that it can have forgotten
-//! involved one of its two peers, so it recovers in three states:
+//! Such a replica does not know the votes, terms and acknowledged entries of its rank. All of them involved one of its
+//! two peers, so it recovers in three states:
 //!
 //! 1. *Querying*: it ignores Raft, and asks **both** peers for their term and last entry. A peer answers only in a
-//!    session with this process, by which time it has reset its progress for this replica and rejects the packets of
-//!    earlier processes.
+//!    session with this process and in its generation, by which time it has reset its progress for this rank and
+//!    rejects the packets of earlier processes and holders.
 //! 2. *Catching up*: it adopts the higher term and treats its vote in that term as cast, so it cannot vote twice or
-//!    follow a deposed leader. It acknowledges the entries that it stores, but neither votes, campaigns nor confirms a
-//!    read barrier.
+//!    follow a deposed leader. It acknowledges the entries that it stores, but neither campaigns nor confirms a read
+//!    barrier. If neither peer had lost its own state, it votes for a candidate that has reached both answers.
 //! 3. *Voter*: its log is at least as up to date as both answers, so it has every entry that it helped to commit.
 //!
 //! Only the last state is durable. A new group needs no special case: both answers are empty logs. Therefore a new
 //! group starts only when all three replicas are up, and a group in which two replicas lost their disks elects no
 //! leader.
+//!
+//! The answer of the rank's predecessor, which has durably stopped, replaces both others, and includes the end of its
+//! log. So a planned move survives the loss of a peer. That answer is valid only for the rank's first admission, which
+//! the map ensures by naming the one process that may use it.
 
 use pandofs_runtime::probe;
-use pandofs_transport::REPLICA_COUNT;
+use pandofs_transport::{REPLICA_COUNT, ReplicaMove};
 use raft::INVALID_ID;
 
-use super::{Group, get_rank};
-use crate::message::{Body, EntryId};
+use super::{EXTRA_ID, Group, MAX_APPEND_BYTES, get_id, get_rank};
+use crate::message::{Body, Entry, EntryId};
+
+#[derive(Clone, Copy)]
+pub struct Answer {
+    pub term: u64,
+    pub last: EntryId,
+    /// Whether `last` covers everything that the sender's rank has acknowledged.
+    pub is_complete: bool,
+}
 
 pub enum Admission {
-    /// The term and last entry that each peer has reported, by rank.
+    /// The answer of each peer, by rank.
     Querying {
-        replies: [Option<(u64, EntryId)>; REPLICA_COUNT],
+        answers: [Option<Answer>; REPLICA_COUNT],
     },
     CatchingUp {
         target: EntryId,
+        is_complete: bool,
     },
     Voter,
 }
 
 impl Default for Admission {
     fn default() -> Self {
-        Self::Querying { replies: Default::default() }
+        Self::Querying { answers: Default::default() }
     }
 }
 
@@ -44,7 +57,15 @@ impl Group {
         matches!(self.admission, Admission::Voter)
     }
 
-    /// Starts the admission anew, because this node's disk has turned out to be old.
+    pub(super) fn can_vote_for(&self, candidate_last: EntryId) -> bool {
+        match self.admission {
+            Admission::Querying { .. } => false,
+            Admission::CatchingUp { target, is_complete } => is_complete && candidate_last >= target,
+            Admission::Voter => true,
+        }
+    }
+
+    /// Starts the admission anew, because this node's disk has turned out to be old, or its rank has changed hands.
     pub fn revoke_admission(&mut self) {
         self.admission = Admission::default();
         self.raft.become_follower(self.raft.term, INVALID_ID);
@@ -52,34 +73,100 @@ impl Group {
         self.outbox.clear();
     }
 
-    pub(super) fn query_peers(&mut self) {
-        if let Admission::Querying { replies } = self.admission {
-            for id in self.list_peer_ids().filter(|&id| replies[get_rank(id)].is_none()) {
-                self.send_message(id, self.raft.term, Body::LastEntryRequest);
-            }
+    /// Forgets the answers of an earlier generation.
+    pub(super) fn restart_queries(&mut self) {
+        if let Admission::Querying { answers } = &mut self.admission {
+            *answers = Default::default();
         }
     }
 
-    pub(super) fn answer_query(&mut self, from: u64) {
-        self.send_message(from, self.raft.term, Body::LastEntryReply { last: self.get_last_entry() });
+    fn is_successor(&self, id: u64) -> bool {
+        matches!(self.placement.replica_move, Some(ReplicaMove::Promoting { rank, .. }) if get_id(rank.into()) == id)
     }
 
-    pub(super) fn handle_query_reply(&mut self, from: u64, term: u64, last: EntryId) {
-        let Admission::Querying { replies } = &mut self.admission else { return };
-        replies[get_rank(from)] = Some((term, last));
-        let replies = replies.iter().flatten();
-        if replies.clone().count() < REPLICA_COUNT - 1 {
+    pub fn query_peers(&mut self) {
+        let Admission::Querying { answers } = self.admission else { return };
+        if self.raft.id == EXTRA_ID {
             return;
         }
-        let term = replies.clone().map(|(term, _)| *term).fold(self.raft.term, u64::max);
-        self.admission = Admission::CatchingUp { target: replies.map(|(_, last)| *last).fold(last, EntryId::max) };
-        self.raft.become_follower(term, INVALID_ID);
+        let predecessor_id = self.is_successor(self.raft.id).then_some(EXTRA_ID);
+        for id in self.list_peer_ids().filter(|&id| answers[get_rank(id)].is_none()).chain(predecessor_id) {
+            self.send_message(
+                id,
+                self.raft.term,
+                Body::LastEntryRequest { commit_index: self.raft.raft_log.committed },
+            );
+        }
+    }
+
+    pub(super) fn answer_query(&mut self, from: u64, commit_index: u64) {
+        let last = self.get_last_entry();
+        let body = match self.admission {
+            Admission::Voter if self.is_predecessor() && self.is_started && self.is_successor(from) => {
+                let (previous, entries) = self.get_log().read_suffix(commit_index, MAX_APPEND_BYTES);
+                Body::PredecessorReply { last, previous, entries }
+            }
+            _ if self.raft.id == EXTRA_ID => return,
+            Admission::Voter => Body::LastEntryReply { last, is_complete: true },
+            Admission::CatchingUp { target, is_complete } => {
+                Body::LastEntryReply { last: last.max(target), is_complete }
+            }
+            Admission::Querying { .. } if self.placement.get_generation() == 0 => {
+                Body::LastEntryReply { last, is_complete: false }
+            }
+            // A former learner could reach an incomplete target by itself, and then elect a leader that lacks entries.
+            Admission::Querying { .. } => return,
+        };
+        self.send_message(from, self.raft.term, body);
+    }
+
+    pub(super) fn handle_query_reply(&mut self, from: u64, answer: Answer) {
+        let Admission::Querying { answers } = &mut self.admission else { return };
+        let Some(slot) = answers.get_mut(get_rank(from)).filter(|_| self.raft.id != EXTRA_ID) else { return };
+        *slot = Some(answer);
+        let answers: Vec<_> = answers.iter().flatten().copied().collect();
+        if let [first, second] = answers[..] {
+            self.start_catching_up(Answer {
+                term: first.term.max(second.term),
+                last: first.last.max(second.last),
+                is_complete: first.is_complete && second.is_complete,
+            });
+        }
+    }
+
+    pub(super) fn handle_predecessor_reply(
+        &mut self,
+        own_session: u64,
+        answer: Answer,
+        previous: EntryId,
+        entries: Vec<Entry>,
+    ) {
+        let Some(ReplicaMove::Promoting { successor_session, .. }) = self.placement.replica_move else { return };
+        let is_querying = matches!(self.admission, Admission::Querying { .. });
+        if !is_querying || !self.is_successor(self.raft.id) || successor_session != own_session {
+            return;
+        }
+        self.start_catching_up(answer);
+        // This replica has promised nothing about its own entries, so a more up-to-date log may replace them.
+        let append = self.create_message(self.raft.term, Body::Append { previous, commit_index: 0, entries });
+        if let Some(append) = append.into_raft(EXTRA_ID)
+            && self.install.is_none()
+            && answer.last > self.get_last_entry()
+        {
+            self.raft.handle_append_entries(&append);
+            self.raft.msgs.clear();
+        }
+    }
+
+    fn start_catching_up(&mut self, Answer { term, last, is_complete }: Answer) {
+        self.admission = Admission::CatchingUp { target: last, is_complete };
+        self.raft.become_follower(term.max(self.raft.term), INVALID_ID);
         self.raft.vote = self.raft.id;
     }
 
     /// The promotion is recorded together with the entries that justify it, or after them.
     pub(super) fn promote_if_caught_up(&mut self) {
-        if matches!(self.admission, Admission::CatchingUp { target } if self.get_last_entry() >= target) {
+        if matches!(self.admission, Admission::CatchingUp { target, .. } if self.get_last_entry() >= target) {
             tracing::debug!("the replica of {} is a voter from index {}", self.shard, self.get_last_entry().index);
             probe!("consensus.voter_readmitted" if self.get_last_entry().index > 1);
             self.admission = Admission::Voter;

@@ -2,7 +2,7 @@
 
 use raft::ProgressState;
 
-use super::{Group, LEASE_TICKS, MAX_INFLIGHT_APPEND_COUNT, get_rank, get_replicated_keys};
+use super::{DiskState, EXTRA_ID, Group, LEASE_TICKS, MAX_INFLIGHT_APPEND_COUNT, get_rank, get_replicated_keys};
 use crate::transfer::Transfer;
 
 /// How long a follower must keep up before it can receive the leadership.
@@ -15,6 +15,7 @@ pub struct Follower {
     /// The ticks since the last heartbeat reply.
     silent_ticks: usize,
     can_lead: bool,
+    is_disk_full: bool,
     /// The leader's last index at the previous tick, and the consecutive ticks at which the follower had reached it.
     target_index: u64,
     stable_ticks: usize,
@@ -25,18 +26,39 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn handle_heartbeat_reply(&mut self, can_lead: bool) {
-        (self.silent_ticks, self.can_lead) = (0, can_lead);
+    pub fn handle_heartbeat_reply(&mut self, can_lead: bool, is_disk_full: bool) {
+        (self.silent_ticks, self.can_lead, self.is_disk_full) = (0, can_lead, is_disk_full);
     }
 }
 
 impl Group {
+    /// The peers that receive this replica's log if it leads.
+    fn list_follower_ids(&self) -> impl Iterator<Item = u64> + use<> {
+        self.list_peer_ids().chain(self.has_learner().then_some(EXTRA_ID))
+    }
+
+    pub(super) fn find_ready_learner(&self) -> Option<u16> {
+        self.find_node_index(EXTRA_ID)
+            .filter(|_| self.is_raft_leader() && self.has_learner() && self.is_ready_to_lead(EXTRA_ID))
+    }
+
+    /// Whether full disks leave this leader without a quorum that has space.
+    pub fn is_out_of_space(&self) -> bool {
+        let is_full = |id| self.followers[get_rank(id)].is_disk_full;
+        let usable_count = self.list_peer_ids().filter(|&id| !is_full(id) && self.is_reachable(id)).count();
+        if self.disk_state == DiskState::Full {
+            usable_count < 2
+        } else {
+            usable_count == 0 && self.list_peer_ids().any(is_full)
+        }
+    }
+
     pub(super) fn get_matched_index(&self, id: u64) -> u64 {
         self.raft.prs().get(id).map_or(0, |progress| progress.matched)
     }
 
     pub(super) fn tick_followers(&mut self) {
-        for id in self.list_peer_ids() {
+        for id in self.list_follower_ids() {
             let (matched_index, last_index) = (self.get_matched_index(id), self.raft.raft_log.last_index());
             let follower = &mut self.followers[get_rank(id)];
             let is_stable = follower.can_lead && follower.silent_ticks <= 1 && matched_index >= follower.target_index;
@@ -60,12 +82,12 @@ impl Group {
         if !self.is_raft_leader() {
             return self.replicated_index;
         }
-        self.list_peer_ids().map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
+        self.list_follower_ids().map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
     }
 
     /// The last index that no reachable follower of this replica needs.
     pub(super) fn get_reachable_replicated_index(&self) -> u64 {
-        let reachable = self.list_peer_ids().filter(|&id| self.is_raft_leader() && self.is_reachable(id));
+        let reachable = self.list_follower_ids().filter(|&id| self.is_raft_leader() && self.is_reachable(id));
         reachable.map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
     }
 
@@ -86,16 +108,14 @@ impl Group {
 
     pub(super) fn start_transfer(&mut self, id: u64) -> Option<Transfer> {
         let applied = self.applied;
-        if !self.is_raft_leader() {
-            return None;
-        }
+        let node_index = self.find_node_index(id).filter(|_| self.is_raft_leader())?;
         self.raft.mut_store().release_fetched_entries(u64::MAX);
         self.reset_follower(id).become_snapshot(applied.index);
         let follower = &mut self.followers[get_rank(id)];
         follower.snapshot_index = applied.index;
         Some(Transfer {
             shard: self.shard,
-            node_index: self.replicas[get_rank(id)],
+            node_index,
             term: self.raft.term,
             number: follower.transfer_number,
             applied,

@@ -1,4 +1,4 @@
-//! A term of leadership: proposals, barriers, and the handover to the preferred replica or away from a stalled disk.
+//! A term of leadership: proposals, barriers, and the handover to the preferred replica or away from a bad disk.
 //!
 //! To hand over, a leader refuses further proposals, applies those that it has accepted, tells a follower with the
 //! whole log to campaign, and steps down. It never resumes: once a proposal has been refused, all are refused until the
@@ -6,10 +6,12 @@
 
 use bytes::Bytes;
 use pandofs_runtime::probe;
+use pandofs_transport::SiteMap;
 use raft::eraftpb;
 
 use super::barrier::{Barrier, BarrierReceiver};
-use super::{Event, Group, PREFERRED_ID};
+use super::placement::encode_map_entry;
+use super::{DiskState, Event, Group};
 use crate::NotLeader;
 use crate::commands::CommandQueue;
 use crate::message::Body;
@@ -47,9 +49,11 @@ impl Group {
         self.is_leading() && self.leadership.as_ref().is_some_and(|leadership| leadership.handover.is_none())
     }
 
-    /// Whether this follower would start to lead without delay.
+    /// Whether this follower would start to lead without delay, if it had a rank.
     pub(super) fn can_lead(&self) -> bool {
-        self.can_campaign() && !self.has_backlog && !self.is_disk_stalled
+        (self.can_campaign() || self.is_learner() && self.install.is_none())
+            && !self.has_backlog
+            && self.disk_state == DiskState::Healthy
     }
 
     pub(super) fn update_leadership(&mut self) -> Option<Event> {
@@ -75,6 +79,23 @@ impl Group {
         let byte_count = leadership.proposals.push_command(command) as u64;
         leadership.unapplied_bytes += byte_count;
         Ok(byte_count)
+    }
+
+    pub fn propose_map(&mut self, map: &SiteMap) -> Result<(), NotLeader> {
+        let is_accepting = self.is_accepting_proposals();
+        let Some(leadership) = self.leadership.as_mut().filter(|_| is_accepting) else {
+            return Err(self.get_not_leader_error());
+        };
+        let data = encode_map_entry(map);
+        leadership.unapplied_bytes += data.len() as u64;
+        self.append_proposals(vec![data]);
+        Ok(())
+    }
+
+    fn append_proposals(&mut self, data: Vec<Bytes>) {
+        let mut entries: Vec<_> = data.into_iter().map(|data| eraftpb::Entry { data, ..Default::default() }).collect();
+        assert!(self.raft.append_entry(&mut entries), "Raft has no limit on uncommitted entries");
+        self.raft.bcast_append();
     }
 
     pub fn get_unapplied_bytes(&self) -> u64 {
@@ -108,10 +129,8 @@ impl Group {
         let Some(leadership) = self.get_leadership() else { return };
         let round = leadership.barrier.advance_round(applied_index, commit_index);
         if !leadership.proposals.is_empty() {
-            let create_entry = |data| eraftpb::Entry { data, ..Default::default() };
-            let mut entries: Vec<_> = leadership.proposals.pack_entries().into_iter().map(create_entry).collect();
-            assert!(self.raft.append_entry(&mut entries), "Raft has no limit on uncommitted entries");
-            self.raft.bcast_append();
+            let data = leadership.proposals.pack_entries();
+            self.append_proposals(data);
         }
         if let Some(round) = round {
             self.request_confirmation(round);
@@ -132,7 +151,8 @@ impl Group {
     }
 
     pub(super) fn tick_leadership(&mut self) {
-        let mut eligible = self.list_peer_ids().filter(|&id| id == PREFERRED_ID || self.is_disk_stalled);
+        let mut eligible =
+            self.list_peer_ids().filter(|&id| id == self.get_preferred_id() || self.disk_state != DiskState::Healthy);
         let target = eligible.find(|&id| self.is_ready_to_lead(id));
         let Some(leadership) = self.get_leadership() else { return };
         match &mut leadership.handover {

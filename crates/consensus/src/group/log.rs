@@ -7,10 +7,10 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use pandofs_transport::REPLICA_COUNT;
 use raft::eraftpb::{self, ConfState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
+use super::EXTRA_ID;
 use crate::message::{Entry, EntryId};
 use crate::wal::{LogChange, Record};
 
@@ -119,6 +119,18 @@ impl GroupLog {
         Some(Entry { term: self.find_run(index)?.term, data: data.clone() })
     }
 
+    /// The first entries after `index` that are in memory, up to the one that exceeds `byte_count`, and the entry before
+    /// them.
+    pub fn read_suffix(&self, index: u64, byte_count: u64) -> (EntryId, Vec<Entry>) {
+        let index = index.clamp(self.get_first_cached_index() - 1, self.last_index);
+        let mut total = 0;
+        let entries = (index + 1..).map_while(|index| self.get_entry(index)).take_while(|entry| {
+            total += get_entry_size(&entry.data);
+            total - get_entry_size(&entry.data) < byte_count
+        });
+        (EntryId { term: self.get_term(index).unwrap_or(0), index }, entries.collect())
+    }
+
     /// Replaces the entries from `first_index` on.
     pub fn append_entries(&mut self, first_index: u64, entries: &[Entry], segment: u64) {
         let kept_count = first_index.saturating_sub(self.get_first_cached_index()) as usize;
@@ -185,7 +197,7 @@ impl GroupLog {
 
 impl Storage for GroupLog {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let conf_state = ConfState { voters: (1..=REPLICA_COUNT as u64).collect(), ..Default::default() };
+        let conf_state = ConfState { voters: (1..EXTRA_ID).collect(), learners: vec![EXTRA_ID], ..Default::default() };
         Ok(RaftState { conf_state, ..Default::default() })
     }
 

@@ -1,6 +1,6 @@
 //! One replica of one shard.
 //!
-//! The Raft id of a replica is 1 plus its rank in `Layout::get_replicas`. The group drives `raft::Raft` directly
+//! The Raft id of a replica is 1 plus its rank in the shard's [`Placement`]. The group drives `raft::Raft` directly
 //! instead of through `RawNode`, which applies an entry only when it is durable locally, and delays every message of a
 //! follower until the end of the current write.
 
@@ -10,6 +10,7 @@ mod followers;
 mod install;
 mod leadership;
 mod log;
+mod placement;
 mod retention;
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::mem;
 
-use admission::Admission;
+use admission::{Admission, Answer};
 use bytes::Bytes;
 use followers::Follower;
 use install::Install;
@@ -25,7 +26,7 @@ use leadership::Leadership;
 pub use log::GroupLog;
 use pandofs_engine::Table;
 use pandofs_runtime::probe;
-use pandofs_transport::{REPLICA_COUNT, ShardId};
+use pandofs_transport::{Placement, REPLICA_COUNT, ShardId, SiteMap};
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 pub use retention::{get_replicated_keys, load_applied_entry};
@@ -36,17 +37,26 @@ use crate::transfer::Transfer;
 use crate::wal::{HardState, LogChange, Record, Wal};
 use crate::{ConsensusError, GroupStatus, NotLeader};
 
-const PREFERRED_ID: u64 = 1;
+/// The Raft id of the extra node of a move. Raft treats it as a learner, whether or not there is such a node.
+const EXTRA_ID: u64 = REPLICA_COUNT as u64 + 1;
 /// A follower refuses votes for this long after a message from its leader, and a leader steps down after one to two
 /// times this long without a message from a follower.
 const LEASE_TICKS: usize = 6;
 /// The election timeout of each replica. Two ticks lie between them, because the ticks of two nodes are not in phase.
-const ELECTION_TICKS: [usize; REPLICA_COUNT] = [7, 9, 11];
+const ELECTION_TICKS: [usize; REPLICA_COUNT + 1] = [7, 9, 11, 13];
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPEND_COUNT: usize = 64;
 
-/// A call of the state machine.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DiskState {
+    Healthy,
+    Stalled,
+    Full,
+}
+
+/// A call of the state machine, or the commit of a site map.
 pub enum Event {
+    CommitMap(Box<SiteMap>),
     Load,
     Apply(Bytes),
     StartLeading(u64),
@@ -55,8 +65,7 @@ pub enum Event {
 
 pub struct Group {
     pub shard: ShardId,
-    /// The node index of each replica, by rank.
-    replicas: [u16; REPLICA_COUNT],
+    placement: Placement,
     raft: Raft<GroupLog>,
     table: Table,
     applied: EntryId,
@@ -74,10 +83,10 @@ pub struct Group {
     /// False until both peers have had the opportunity to report that this node's disk is old.
     is_started: bool,
     has_seen_leader: bool,
-    is_disk_stalled: bool,
+    disk_state: DiskState,
     leadership: Option<Leadership>,
     /// By rank. Meaningful while Raft is the leader.
-    followers: [Follower; REPLICA_COUNT],
+    followers: [Follower; REPLICA_COUNT + 1],
     install: Option<Install>,
     /// The applied index in the last completed checkpoint, and in the one that is in progress.
     checkpointed_index: u64,
@@ -89,6 +98,10 @@ pub struct Group {
 
 fn get_rank(id: u64) -> usize {
     id as usize - 1
+}
+
+fn get_id(rank: usize) -> u64 {
+    rank as u64 + 1
 }
 
 fn create_raft(id: u64, log: GroupLog, state: HardState, applied_index: u64) -> Raft<GroupLog> {
@@ -119,7 +132,7 @@ impl Group {
     /// `log` is the result of the replay, and `applied` that of [`load_applied_entry`].
     pub fn recover(
         shard: ShardId,
-        replicas: [u16; REPLICA_COUNT],
+        placement: Placement,
         rank: usize,
         (table, applied, mut log): (Table, EntryId, GroupLog),
         wal: &mut Wal,
@@ -143,8 +156,8 @@ impl Group {
             !log.attach_table(applied) && !mem::replace(&mut log, GroupLog::new(applied)).is_empty();
         let mut group = Self {
             shard,
-            replicas,
-            raft: create_raft(rank as u64 + 1, log, state, applied.index),
+            placement,
+            raft: create_raft(get_id(rank), log, state, applied.index),
             table,
             applied,
             needs_load: true,
@@ -156,7 +169,7 @@ impl Group {
             admission: if state.is_voter { Admission::Voter } else { Admission::default() },
             is_started: false,
             has_seen_leader: false,
-            is_disk_stalled: false,
+            disk_state: DiskState::Healthy,
             leadership: None,
             followers: Default::default(),
             install: None,
@@ -182,13 +195,14 @@ impl Group {
         EntryId { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
     }
 
+    /// The other replicas that hold a rank.
     fn list_peer_ids(&self) -> impl Iterator<Item = u64> + use<> {
         let own_id = self.raft.id;
-        (1..=REPLICA_COUNT as u64).filter(move |&id| id != own_id)
+        (1..EXTRA_ID).filter(move |&id| id != own_id)
     }
 
     fn find_peer_id(&self, node_index: u16) -> Option<u64> {
-        self.list_peer_ids().find(|&id| self.replicas[get_rank(id)] == node_index)
+        self.placement.find_rank(node_index).map(get_id).filter(|&id| id != self.raft.id)
     }
 
     fn is_raft_leader(&self) -> bool {
@@ -197,15 +211,18 @@ impl Group {
 
     /// Whether the replica processes Raft messages and snapshots.
     fn is_participating(&self) -> bool {
-        self.is_started && !matches!(self.admission, Admission::Querying { .. })
+        match self.raft.id {
+            EXTRA_ID => self.has_learner(),
+            _ => self.is_started && !matches!(self.admission, Admission::Querying { .. }),
+        }
     }
 
     fn can_campaign(&self) -> bool {
-        self.is_started && self.is_voter() && self.install.is_none()
+        self.is_started && self.is_voter() && !self.is_predecessor() && self.install.is_none()
     }
 
     pub fn get_leader_index(&self) -> Option<u16> {
-        (self.raft.leader_id != INVALID_ID).then(|| self.replicas[get_rank(self.raft.leader_id)])
+        self.find_node_index(Some(self.raft.leader_id).filter(|&id| id != INVALID_ID)?)
     }
 
     fn get_not_leader_error(&self) -> NotLeader {
@@ -222,15 +239,21 @@ impl Group {
             term: self.raft.term,
             leader_index: self.get_leader_index(),
             is_leading: self.is_accepting_proposals(),
-            is_voter: self.is_voter(),
+            is_voter: self.is_voter() && !self.is_predecessor(),
+            generation: self.placement.get_generation(),
+            ready_learner_index: self.find_ready_learner(),
             last_index: self.raft.raft_log.last_index(),
             commit_index: self.raft.raft_log.committed,
             applied_index: self.applied.index,
         }
     }
 
+    fn create_message(&self, term: u64, body: Body) -> Message {
+        Message { shard: self.shard, generation: self.placement.get_generation(), term, body }
+    }
+
     fn send_message(&mut self, to: u64, term: u64, body: Body) {
-        self.outbox.push((to, Message { shard: self.shard, term, body }));
+        self.outbox.push((to, self.create_message(term, body)));
     }
 
     fn step_raft(&mut self, message: eraftpb::Message) {
@@ -241,7 +264,7 @@ impl Group {
     /// Lets the preferred replica of a group that has just started skip its election timeout. A pre-vote disturbs no
     /// existing leader.
     fn campaign_at_start(&mut self) {
-        if self.raft.id == PREFERRED_ID
+        if self.raft.id == self.get_preferred_id()
             && !self.has_seen_leader
             && self.can_campaign()
             && self.raft.state != StateRole::Candidate
@@ -251,14 +274,15 @@ impl Group {
     }
 
     pub fn start_if_ready(&mut self, peers: &Peers) {
-        if !self.is_started && self.list_peer_ids().all(|id| peers.was_consulted(self.replicas[get_rank(id)])) {
+        let was_consulted = |id| peers.was_consulted(self.placement.replicas[get_rank(id)].node_index);
+        if !self.is_started && self.list_peer_ids().all(was_consulted) {
             self.is_started = true;
             self.campaign_at_start();
         }
     }
 
-    pub fn handle_tick(&mut self, is_disk_stalled: bool) {
-        self.is_disk_stalled = is_disk_stalled;
+    pub fn handle_tick(&mut self, disk_state: DiskState) {
+        self.disk_state = disk_state;
         self.query_peers();
         if self.can_campaign() {
             self.raft.tick();
@@ -282,19 +306,27 @@ impl Group {
         self.query_peers();
     }
 
-    pub fn handle_message(&mut self, node_index: u16, message: Message) {
-        let Some(from) = self.find_peer_id(node_index).filter(|_| message.term < NUMBER_LIMIT) else { return };
+    pub fn handle_message(&mut self, node_index: u16, own_session: u64, message: Message) {
+        let is_valid = message.term < NUMBER_LIMIT && message.generation == self.placement.get_generation();
+        let Some(from) = self.find_peer_id(node_index).filter(|_| is_valid) else { return };
         let (term, log) = (message.term, &self.raft.raft_log);
         let (last_index, is_durable) = (log.last_index(), log.persisted == log.last_index());
         match message.body {
-            Body::LastEntryRequest => return self.answer_query(from),
-            Body::LastEntryReply { last } if last.is_valid() => return self.handle_query_reply(from, term, last),
+            Body::LastEntryRequest { commit_index } => return self.answer_query(from, commit_index),
+            Body::LastEntryReply { last, is_complete } if last.is_valid() => {
+                return self.handle_query_reply(from, Answer { term, last, is_complete });
+            }
+            Body::PredecessorReply { last, previous, entries } if from == EXTRA_ID && last.is_valid() => {
+                let answer = Answer { term, last, is_complete: true };
+                return self.handle_predecessor_reply(own_session, answer, previous, entries);
+            }
             _ if !self.is_participating() => return,
+            _ if from == EXTRA_ID && !(self.has_learner() && message.is_acknowledgement()) => return,
             Body::BarrierRequest { round } if self.is_voter() && term >= self.raft.term => {
                 return self.send_message(from, term, Body::BarrierReply { round });
             }
             Body::BarrierReply { round } => return self.handle_barrier_reply(term, round),
-            Body::VoteRequest { .. } if !self.is_voter() => return,
+            Body::VoteRequest { last, .. } if !self.can_vote_for(last) => return,
             Body::TimeoutNow if !self.can_campaign() => return,
             // Raft asserts that a new leader's log is durable, and that a follower has only the leader's entries.
             Body::VoteReply { is_pre_vote: false, is_granted: true } if !is_durable => return,
@@ -303,7 +335,9 @@ impl Group {
                 return;
             }
             Body::Heartbeat { replicated_index, .. } => self.replicated_index = replicated_index,
-            Body::HeartbeatReply { can_lead } => self.followers[get_rank(from)].handle_heartbeat_reply(can_lead),
+            Body::HeartbeatReply { can_lead, is_disk_full } => {
+                self.followers[get_rank(from)].handle_heartbeat_reply(can_lead, is_disk_full);
+            }
             _ => {}
         }
         let Some(mut message) = message.into_raft(from) else { return };
@@ -355,17 +389,22 @@ impl Group {
 
         let mut raft_messages = mem::take(&mut self.raft.msgs);
         for message in raft_messages.drain(..) {
-            if message.msg_type == MessageType::MsgSnapshot {
+            if message.to == EXTRA_ID && !self.has_learner() {
+                continue;
+            } else if message.msg_type == MessageType::MsgSnapshot {
                 transfers.extend(self.start_transfer(message.to));
             } else {
-                let converted = Message::from_raft(self.shard, &message, self.get_replicated_index(), self.can_lead());
-                self.outbox.push((message.to, converted));
+                let is_disk_full = self.disk_state == DiskState::Full;
+                let body = Message::convert_body(&message, self.get_replicated_index(), self.can_lead(), is_disk_full);
+                self.send_message(message.to, message.term, body);
             }
         }
         self.raft.msgs = raft_messages;
         for (to, message) in self.outbox.drain(..) {
             let position = if message.requires_durability() { self.recorded_position } else { 0 };
-            peers.queue_message(self.replicas[get_rank(to)], message, position, wal.durable_position);
+            if let Some(node_index) = self.placement.list_nodes().nth(get_rank(to)) {
+                peers.queue_message(node_index, message, position, wal.durable_position);
+            }
         }
     }
 
@@ -389,10 +428,10 @@ impl Group {
         if let Some(leadership) = &mut self.leadership {
             leadership.unapplied_bytes -= data.len() as u64;
         }
-        Some(Event::Apply(data))
+        Some(self.apply_map_entry(&data).map_or(Event::Apply(data), |map| Event::CommitMap(map.into())))
     }
 
-    /// Steps down, because the node has failed.
+    /// Steps down, because the node has failed or has lost the shard.
     pub fn stop(&mut self) -> Option<Event> {
         self.raft.become_follower(self.raft.term, INVALID_ID);
         self.update_leadership()

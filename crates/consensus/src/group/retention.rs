@@ -1,6 +1,6 @@
 //! Checkpoints of a group's table, and the entries that it keeps on disk and in memory.
 //!
-//! The row with the key `0xFF` holds a version byte and a [`TableState`]. It is written just before each checkpoint, so
+//! The row with the key `FF FF` holds a version byte and a [`TableState`]. It is written just before each checkpoint, so
 //! applying an entry costs no write of its own.
 
 use pandofs_engine::{KeyRange, Table};
@@ -13,10 +13,10 @@ use crate::ConsensusError;
 use crate::message::EntryId;
 use crate::wal::{Record, Wal};
 
-const STATE_KEY: &[u8] = &[0xFF];
+const STATE_KEY: &[u8] = &[0xFF, 0xFF];
 const STATE_VERSION: u8 = 1;
 
-/// The keys of the state machine.
+/// The keys of the state machine and of the site map.
 pub fn get_replicated_keys() -> KeyRange {
     KeyRange::new(&[][..], STATE_KEY)
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pandofs_engine::{Database, MemoryEngine};
 use pandofs_sim::{SimulatedDisk, Simulation};
+use pandofs_transport::{Layout, SiteId};
 
 use super::*;
 use crate::ConsensusOptions;
@@ -32,7 +33,8 @@ impl Replica {
         let applied = load_applied_entry(SHARD, &table).unwrap();
         let replay = |segment, record: Record| log.replay_change(record.change, segment, applied.index);
         let mut wal = Wal::recover(disk.to_shared(), &ConsensusOptions::default(), replay).unwrap();
-        let mut group = Group::recover(SHARD, [0, 1, 2], 0, (table, applied, log), &mut wal).unwrap();
+        let placement = SiteMap::create_initial(&Layout::create_uniform(&["site"], 3, 1), SiteId(0)).placements[0];
+        let mut group = Group::recover(SHARD, placement, 0, (table, applied, log), &mut wal).unwrap();
         group.is_started = true;
         Self { disk, engine, database, wal, group }
     }
@@ -45,9 +47,12 @@ impl Replica {
     fn receive_entries(&mut self, term: u64, previous: EntryId, entry_count: usize, commit_index: u64) {
         self.group.admission = Admission::Voter;
         let entries = vec![Entry { term, data: Bytes::new() }; entry_count];
-        self.group
-            .handle_message(1, Message { shard: SHARD, term, body: Body::Append { previous, commit_index, entries } });
-        self.group.flush_output(&mut self.wal, &mut Peers::new(0, []), &mut Vec::new());
+        self.group.handle_message(
+            1,
+            0,
+            Message { shard: SHARD, generation: 0, term, body: Body::Append { previous, commit_index, entries } },
+        );
+        self.group.flush_output(&mut self.wal, &mut Peers::new(0), &mut Vec::new());
         while let Some(event) = self.group.take_event(true) {
             if let Event::Apply(_) = event {
                 self.group.table.insert([self.group.applied.index as u8], []);
@@ -128,7 +133,7 @@ fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
         3 => Body::AppendAccepted { index },
         4 => Body::AppendRejected { index, hint: id },
         5 => Body::Heartbeat { commit_index: index, replicated_index: id.index },
-        6 => Body::HeartbeatReply { can_lead: generate_bool() },
+        6 => Body::HeartbeatReply { can_lead: generate_bool(), is_disk_full: false },
         7 => {
             let kinds = [VoteKind::PreVote, VoteKind::Election, VoteKind::Transfer];
             Body::VoteRequest { kind: kinds[simulation.generate_random_below(3) as usize], last: id }
@@ -137,7 +142,7 @@ fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
         10 => Body::TimeoutNow,
         11 => Body::BarrierRequest { round: index },
         12 => Body::BarrierReply { round: index },
-        _ => Body::LastEntryReply { last: id },
+        _ => Body::LastEntryReply { last: id, is_complete: generate_bool() },
     }
 }
 
@@ -151,7 +156,7 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
             let node_index = simulation.generate_random_below(4) as u16;
             let (term, last) = (generate_number(simulation, group.raft.term), group.get_last_entry());
             match simulation.generate_random_below(40) {
-                0 => group.handle_tick(false),
+                0 => group.handle_tick(DiskState::Healthy),
                 1 => _ = group.propose(Bytes::new()),
                 2 => {
                     let applied = generate_entry_id(simulation, last);
@@ -161,7 +166,7 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
                     group.handle_snapshot_request(node_index, request, true, &mut wal);
                 }
                 3..12 => {
-                    group.flush_output(&mut wal, &mut Peers::new(0, []), &mut Vec::new());
+                    group.flush_output(&mut wal, &mut Peers::new(0), &mut Vec::new());
                     while let Some(event) = group.take_event(true) {
                         leadership_count += u32::from(matches!(event, Event::StartLeading(_)));
                     }
@@ -170,7 +175,8 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
                 }
                 _ => group.handle_message(
                     node_index,
-                    Message { shard: SHARD, term, body: generate_body(simulation, term, last) },
+                    0,
+                    Message { shard: SHARD, generation: 0, term, body: generate_body(simulation, term, last) },
                 ),
             }
         }

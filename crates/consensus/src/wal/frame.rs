@@ -21,7 +21,7 @@ use std::io;
 use bytes::{Buf, BufMut};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::File;
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteMap};
 use serde::{Deserialize, Serialize};
 
 use crate::message::Entry;
@@ -41,6 +41,8 @@ pub struct Batch {
     pub position: u64,
     /// The highest log position that each peer has reported, by node index.
     pub peer_positions: BTreeMap<u16, u64>,
+    /// The site map, if it has changed or this is the first batch of a segment. Version 0 is not stored.
+    pub map: Option<SiteMap>,
     /// The first batch of a segment has a record for every group.
     pub records: Vec<Record>,
 }

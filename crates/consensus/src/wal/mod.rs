@@ -18,7 +18,7 @@ use std::sync::Arc;
 use frame::{Batch, FrameReader, encode_frame};
 pub use frame::{HardState, LogChange, Record};
 use pandofs_runtime::disk::{Disk, File};
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteMap};
 
 const FILE_PREFIX: &str = "log-";
 const EXTENSIONS_PER_SEGMENT: u64 = 32;
@@ -33,6 +33,7 @@ struct Segment {
     byte_count: u64,
 }
 
+#[derive(Clone)]
 struct SegmentFile {
     file: Arc<dyn File>,
     length: u64,
@@ -73,6 +74,8 @@ pub struct Wal {
     batch_segment: u64,
     /// The latest state of each group, for the first batch of a segment.
     states: BTreeMap<ShardId, HardState>,
+    /// The latest site map.
+    pub map: Option<SiteMap>,
     is_metadata_changed: bool,
     pub is_writing: bool,
     pub durable_position: u64,
@@ -93,6 +96,12 @@ impl Wal {
         self.batch.records.push(record);
         self.batch.position += 1;
         self.batch.position
+    }
+
+    /// Stores `map` atomically with the records of the next batch.
+    pub fn store_map(&mut self, map: &SiteMap) {
+        (self.map, self.batch.map) = (Some(map.clone()), Some(map.clone()));
+        self.is_metadata_changed = true;
     }
 
     /// The segment that receives the records that are appended now.
@@ -142,8 +151,9 @@ impl Wal {
     }
 
     /// The next write, if none is in progress and there are records. With `include_metadata`, changed positions or
-    /// trimming also cause a write. The caller passes its result to [`Self::complete_write`].
-    pub fn start_write(&mut self, include_metadata: bool) -> Option<impl FnOnce() -> io::Result<Written> + use<>> {
+    /// trimming also cause a write. The caller passes its result to [`Self::complete_write`]. It can be repeated after
+    /// an error, because it writes every byte again before it synchronizes.
+    pub fn start_write(&mut self, include_metadata: bool) -> Option<impl Fn() -> io::Result<Written> + use<>> {
         if self.is_writing || (self.batch.records.is_empty() && !(include_metadata && self.is_metadata_changed)) {
             return None;
         }
@@ -157,20 +167,20 @@ impl Wal {
         if offset + mem::take(&mut self.buffered_bytes) >= self.segment_bytes {
             self.batch_segment += 1;
         }
-        let records = mem::take(&mut self.batch.records);
-        let batch = Batch { records, ..self.batch.clone() };
+        let (map, records) = (self.batch.map.take(), mem::take(&mut self.batch.records));
+        let batch = Batch { map, records, ..self.batch.clone() };
         self.batch.sequence += 1;
         (self.is_writing, self.is_metadata_changed) = (true, false);
 
         let (disk, open_file) = (self.disk.clone(), self.open_file.take());
         let extension_bytes = self.segment_bytes / EXTENSIONS_PER_SEGMENT;
         Some(move || {
-            let mut file = open_file.map_or_else(|| SegmentFile::open(&*disk, file_number), Ok)?;
+            let mut file = open_file.clone().map_or_else(|| SegmentFile::open(&*disk, file_number), Ok)?;
             let byte_count = file.write_frame(encode_frame(segment, offset, &batch), offset, extension_bytes)?;
             if is_new_file {
                 disk.sync_directory()?;
             }
-            for file_number in excess_file_numbers {
+            for &file_number in &excess_file_numbers {
                 disk.remove_file(&format_file_name(file_number))?;
             }
             let Batch { position, first_segment, .. } = batch;
@@ -187,6 +197,7 @@ impl Wal {
         self.open_file = None;
         let records = self.states.iter().map(|(&shard, &state)| Record { shard, state, change: LogChange::None });
         self.batch.records.extend(records);
+        self.batch.map = self.map.clone();
         spare_file_number.is_none()
     }
 

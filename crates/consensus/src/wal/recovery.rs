@@ -65,9 +65,10 @@ impl Wal {
             next_file_number: file_numbers.iter().max().map_or(0, |file_number| file_number + 1),
             open_file: None,
             durable_position: batch.position,
-            batch: Batch { sequence: batch.sequence + 1, records: Vec::new(), ..batch },
+            batch: Batch { sequence: batch.sequence + 1, map: None, records: Vec::new(), ..batch },
             batch_segment: next_segment,
             states: BTreeMap::new(),
+            map: None,
             is_metadata_changed: false,
             is_writing: false,
             buffered_bytes: 0,
@@ -79,12 +80,13 @@ impl Wal {
             let missing = || ConsensusError::Damaged(format!("segment {segment} is missing"));
             let file_number = *live_files.get(&segment).ok_or_else(missing)?;
             let mut reader = FrameReader::read_segment(&*wal.disk.open_file(&format_file_name(file_number))?, segment)?;
-            for Batch { sequence, records, .. } in reader.by_ref() {
+            for Batch { sequence, map, records, .. } in reader.by_ref() {
                 if let Some(expected) = next_sequence.replace(sequence + 1).filter(|&expected| expected != sequence) {
                     return Err(ConsensusError::Damaged(format!(
                         "batch {expected}, before segment {segment}, is missing"
                     )));
                 }
+                wal.map = map.or(wal.map);
                 for record in records {
                     wal.states.insert(record.shard, record.state);
                     replay(segment, record);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pandofs_consensus::{Consensus, ConsensusError, ConsensusOptions, ConsensusStatus, GroupStatus};
 use pandofs_engine::{Database, MemoryEngine};
 use pandofs_sim::{Process, SimulatedDisk, Simulation};
-use pandofs_transport::{Layout, NodeId, ShardId, SiteId};
+use pandofs_transport::{Layout, Membership, NodeId, Placement, REPLICA_COUNT, ShardId, SiteId, SiteMap};
 
 use crate::machine::{History, Machine};
 
@@ -58,6 +58,7 @@ pub struct Cluster<'a> {
     options: ConsensusOptions,
     pub history: Rc<RefCell<History>>,
     pub storages: Vec<Storage>,
+    newest_map: RefCell<Rc<SiteMap>>,
     nodes: Vec<Option<(Process, Rc<Machine>)>>,
     /// The size of the commands that each node proposes to a random shard every `load_interval`; 0 for no load.
     pub load_bytes: Rc<Cell<usize>>,
@@ -66,9 +67,11 @@ pub struct Cluster<'a> {
 
 impl<'a> Cluster<'a> {
     pub fn new(simulation: &'a Simulation, node_count: u16, data_shard_count: u16, options: ConsensusOptions) -> Self {
+        let layout = Rc::new(Layout::create_uniform(&["site"], node_count, data_shard_count));
         Self {
             simulation,
-            layout: Rc::new(Layout::create_uniform(&["site"], node_count, data_shard_count)),
+            newest_map: RefCell::new(Rc::new(SiteMap::create_initial(&layout, SiteId(0)))),
+            layout,
             options,
             history: Rc::default(),
             storages: (0..node_count).map(|_| Storage::create_empty(simulation)).collect(),
@@ -156,6 +159,27 @@ impl<'a> Cluster<'a> {
         &self.nodes[index].as_ref().unwrap().1
     }
 
+    fn get_membership(&self, index: usize) -> Membership {
+        let process = self.get_process(index);
+        Membership::new(process.get_runtime(), process.get_network(), self.layout.clone())
+    }
+
+    /// The newest map that a running node has known.
+    pub fn get_map(&self) -> Rc<SiteMap> {
+        for index in (0..self.nodes.len()).filter(|&index| self.is_running(index)) {
+            let (map, newest) = (self.get_membership(index).get_map(SiteId(0)), &mut *self.newest_map.borrow_mut());
+            assert!(map.version != newest.version || map == *newest, "two maps have version {}", map.version);
+            if map.version > newest.version {
+                *newest = map;
+            }
+        }
+        self.newest_map.borrow().clone()
+    }
+
+    pub fn publish_map(&self, index: usize, map: Rc<SiteMap>) {
+        self.get_membership(index).publish_map(SiteId(0), map);
+    }
+
     pub fn get_status(&self, index: usize) -> ConsensusStatus {
         self.get_machine(index).consensus.get_status()
     }
@@ -189,14 +213,25 @@ impl<'a> Cluster<'a> {
         self.simulation.wait_until(from_millis(5000), is_applied).await;
     }
 
+    /// Whether the holder of `rank` is running, and votes in the generation of `placement`.
+    pub fn is_voter(&self, shard: ShardId, placement: &Placement, rank: usize) -> bool {
+        let (index, expected) = (placement.replicas[rank].node_index.into(), (shard, placement.get_generation(), true));
+        self.is_running(index)
+            && self
+                .get_status(index)
+                .groups
+                .iter()
+                .any(|group| (group.shard, group.generation, group.is_voter) == expected)
+    }
+
     pub fn are_all_voters(&self) -> bool {
-        let is_voter =
-            |index| self.is_running(index) && self.get_status(index).groups.iter().all(|group| group.is_voter);
-        (0..self.nodes.len()).all(is_voter)
+        let map = self.get_map();
+        let has_voters = |shard| (0..REPLICA_COUNT).all(|rank| self.is_voter(shard, map.get_placement(shard), rank));
+        self.layout.list_shards().all(has_voters)
     }
 
     fn has_converged(&self, shard: ShardId) -> bool {
-        let replicas = self.layout.get_replicas(SiteId(0), shard).map(|node| usize::from(node.index));
+        let replicas = self.get_map().get_placement(shard).list_voters().map(usize::from);
         let get_status = |index| self.get_status(index).groups.into_iter().find(|group| group.shard == shard).unwrap();
         let (leader, count) = (get_status(replicas[0]), self.history.borrow().get_command_count(shard));
         let is_current = |&index| {
@@ -213,9 +248,9 @@ impl<'a> Cluster<'a> {
             || self.are_all_voters() && self.layout.list_shards().all(|shard| self.has_converged(shard));
         self.simulation.wait_until(from_millis(60_000), has_converged).await;
         for shard in self.layout.list_shards() {
-            for node in self.layout.get_replicas(SiteId(0), shard) {
-                let commands = self.get_machine(node.index.into()).read_commands(shard);
-                assert!(commands == self.history.borrow().commands[&shard], "{shard} differs on node {}", node.index);
+            for index in self.get_map().get_placement(shard).list_voters() {
+                let commands = self.get_machine(index.into()).read_commands(shard);
+                assert!(commands == self.history.borrow().commands[&shard], "{shard} differs on node {index}");
             }
         }
     }

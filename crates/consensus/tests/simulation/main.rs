@@ -2,6 +2,7 @@
 
 mod cluster;
 mod machine;
+mod moves;
 mod random_faults;
 mod recovery;
 mod replication;

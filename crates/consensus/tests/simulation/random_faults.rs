@@ -1,9 +1,10 @@
-//! Random faults under load. `Machine` checks the invariants at every callback and barrier.
+//! Random faults and moves of replicas under load. `Machine` checks the invariants at every callback and barrier.
 //!
 //! `PANDOFS_SEEDS=FIRST..END` selects other seeds.
 
 use pandofs_consensus::ConsensusOptions;
 use pandofs_sim::{LinkConditions, Simulation};
+use pandofs_transport::{Placement, ShardId};
 
 use crate::cluster::{Cluster, create_tiny_options, from_millis, get_node_id};
 
@@ -11,6 +12,7 @@ use crate::cluster::{Cluster, create_tiny_options, from_millis, get_node_id};
 struct Outcome {
     command_count: usize,
     snapshot_count: u64,
+    move_count: u64,
     trace_digest: u64,
 }
 
@@ -35,6 +37,9 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
         // A site tolerates the loss of one disk at a time. The delay makes the promotions to voter durable.
         8 | 9 if cluster.are_all_voters() => {
             simulation.sleep(from_millis(300)).await;
+            if !cluster.are_all_voters() {
+                return;
+            }
             cluster.wipe_node(index);
             cluster.start_node(index);
         }
@@ -49,7 +54,7 @@ fn run_seed(seed: u64) -> Outcome {
             retained_log_bytes: 8 << (10 + 2 * simulation.generate_random_below(4)),
             ..create_tiny_options()
         };
-        let mut cluster = Cluster::new(simulation, if seed % 4 == 3 { 5 } else { 3 }, 3, options);
+        let mut cluster = Cluster::new(simulation, [3, 4, 3, 5][seed as usize % 4], 3, options);
         cluster.load_bytes.set(200);
         cluster.load_interval.set(from_millis(10));
         cluster.start_stopped_nodes();
@@ -64,6 +69,10 @@ fn run_seed(seed: u64) -> Outcome {
             let maximum_millis = [20, 300, 2000][simulation.generate_random_below(3) as usize];
             simulation.sleep(from_millis(simulation.generate_random_below(maximum_millis))).await;
             inject_fault(&mut cluster).await;
+            for _ in 0..3 {
+                simulation.sleep(from_millis(simulation.generate_random_below(maximum_millis / 4))).await;
+                cluster.advance_random_move(ShardId(simulation.generate_random_below(4) as u16));
+            }
         }
         simulation.heal_network();
         simulation.set_lan_conditions(LinkConditions::LAN);
@@ -73,6 +82,7 @@ fn run_seed(seed: u64) -> Outcome {
         Outcome {
             command_count: cluster.history.borrow().commands.values().map(Vec::len).sum(),
             snapshot_count: (0..3).map(|index| cluster.get_status(index).installed_snapshot_count).sum(),
+            move_count: cluster.get_map().placements.iter().map(Placement::get_generation).sum(),
             trace_digest: simulation.get_trace_digest(),
         }
     })
@@ -80,17 +90,18 @@ fn run_seed(seed: u64) -> Outcome {
 
 #[test]
 fn replicas_apply_one_history_under_random_faults() {
-    let seeds = std::env::var("PANDOFS_SEEDS").unwrap_or("0..60".into());
+    let seeds = std::env::var("PANDOFS_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").expect("PANDOFS_SEEDS has the form FIRST..END");
-    let (mut command_count, mut snapshot_count) = (0, 0);
+    let (mut command_count, mut snapshot_count, mut move_count) = (0, 0, 0);
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         let outcome = run_seed(seed);
         command_count += outcome.command_count;
         snapshot_count += outcome.snapshot_count;
+        move_count += outcome.move_count;
     }
-    println!("{command_count} commands, {snapshot_count} snapshots in the last processes");
-    assert!(command_count > 0 && snapshot_count > 0);
+    println!("{command_count} commands, {move_count} moves, {snapshot_count} snapshots in the last processes");
+    assert!(command_count > 0 && snapshot_count > 0 && move_count > 0);
 }
 
 #[test]

@@ -247,15 +247,37 @@ fn a_group_without_a_quorum_does_not_prevent_trimming() {
 fn a_disk_error_stops_the_node() {
     Simulation::run(1, async |simulation| {
         let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
-        cluster.storages[0].disk.set_capacity(0);
+        cluster.storages[0].disk.fail_writes();
         assert!(cluster.get_machine(0).propose_command(SHARD, 1 << 20));
         assert!(cluster.get_machine(0).consensus.wait_for_failure().await.contains("cannot write the log"));
         cluster.commit_command(1, 100).await;
         assert!(!cluster.get_group_status(0).is_leading);
-        cluster.kill_node(0);
-        cluster.storages[0].disk.set_capacity(u64::MAX);
+        cluster.cut_power(0);
         cluster.start_node(0);
         cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn full_disks_stall_the_group_until_there_is_space() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, create_tiny_options()).await;
+        let set_full = |is_full| {
+            for storage in &cluster.storages {
+                storage.disk.set_capacity(if is_full { 0 } else { u64::MAX });
+                storage.engine.set_full(is_full);
+            }
+        };
+        set_full(true);
+        cluster.run_load(1000, from_millis(5000)).await;
+        let command_count = cluster.get_command_count();
+        assert!(cluster.get_machine(0).consensus.is_out_of_space(SHARD));
+        set_full(false);
+        cluster.run_load(1000, from_millis(5000)).await;
+        cluster.check_convergence().await;
+        assert!(
+            cluster.get_command_count() > command_count && !cluster.get_machine(0).consensus.is_out_of_space(SHARD)
+        );
     });
 }
 

@@ -89,6 +89,10 @@ impl NamespaceService {
 impl Mutation<'_, '_> {
     fn run_call(&mut self, call: &Call) -> CallResult<Reply> {
         self.check_route(call)?;
+        let is_deletion = matches!(call, Call::Unlink { .. } | Call::RemoveDirectory { .. });
+        if !is_deletion && self.service.store.is_out_of_space(self.shard) {
+            return Err(Error::MetadataDiskFull.into());
+        }
         let locate = |parent: &Inode, name: &Bytes| Location::new(*parent, name.clone());
         match call {
             Call::Create(create) => self.create_file(create).map(Reply::File),

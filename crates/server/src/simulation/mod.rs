@@ -1,5 +1,7 @@
 //! A whole cluster on the deterministic simulator.
 
+mod membership;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -11,7 +13,7 @@ use pandofs_consensus::ConsensusError;
 use pandofs_engine::MemoryEngine;
 use pandofs_sim::{Process, SimulatedDisk, Simulation};
 use pandofs_store::progress::wait_for_replication;
-use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId};
+use pandofs_transport::{Layout, NodeId, NodeState, ShardId, ShardRouter, SiteId};
 
 use crate::{
     NodeOptions, NodeStatus, PlaneResources, ServerError, get_node_status, start_data_plane, start_metadata_plane,
@@ -69,19 +71,25 @@ impl SimulatedCluster {
         let administrator = simulation.start_administrator().create_router(layout.clone());
         let cluster =
             Self { simulation: simulation.clone(), layout, administrator, options, nodes: RefCell::default() };
-        cluster.list_nodes().into_iter().for_each(|node| cluster.wipe_and_restart_node(node));
+        let nodes = cluster.layout.list_sites().flat_map(|site| cluster.layout.list_nodes(site));
+        nodes.for_each(|node| cluster.wipe_and_restart_node(node));
         cluster.wait_for_voters().await;
         cluster.wait_for_leaders().await;
         Rc::new(cluster)
     }
 
+    /// The nodes that have been started and are not removed.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        self.layout.list_sites().flat_map(|site| self.layout.list_nodes(site)).collect()
+        let is_member =
+            |node: &NodeId| self.get_map(node.site).nodes[usize::from(node.index)].state != NodeState::Removed;
+        self.nodes.borrow().keys().copied().filter(is_member).collect()
     }
 
     /// The router of a new client process at `site`.
     pub fn create_client_router(&self, site: SiteId, is_root_trusted: bool) -> Rc<ShardRouter> {
-        self.simulation.start_client(site, is_root_trusted).create_router(self.layout.clone())
+        let process = self.simulation.start_client(site, is_root_trusted);
+        self.load_cluster_file(&process);
+        process.create_router(self.layout.clone())
     }
 
     /// The most recently started process of `node`.
@@ -114,6 +122,7 @@ impl SimulatedCluster {
     /// As in production, the process exits if its disk fails or it cannot start because its disk is full.
     pub fn restart_node_with_storage(&self, node: NodeId, storage: NodeStorage) {
         let process = self.simulation.start_node(node);
+        self.load_cluster_file(&process);
         let create_resources = |disk: &SimulatedDisk, engine: &Arc<MemoryEngine>| PlaneResources {
             node,
             layout: self.layout.clone(),
@@ -145,7 +154,7 @@ impl SimulatedCluster {
             let group = status.consensus.groups.into_iter().find(|group| group.shard == shard && group.is_leading)?;
             Some((group.term, node))
         };
-        let terms = join_all(self.layout.get_replicas(site, shard).map(get_term)).await;
+        let terms = join_all(self.administrator.list_replicas(site, shard).map(get_term)).await;
         terms.into_iter().flatten().max().map(|(_, node)| node)
     }
 

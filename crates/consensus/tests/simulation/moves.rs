@@ -1,0 +1,166 @@
+//! The replacement of replicas. `Machine` checks the invariants at every callback and barrier.
+
+use std::rc::Rc;
+
+use pandofs_sim::Simulation;
+use pandofs_transport::{Placement, ReplicaMove, ShardId, SiteMap};
+
+use crate::cluster::{Cluster, SHARD, create_tiny_options, from_millis, get_node_id};
+
+impl Cluster<'_> {
+    /// Proposes a change of the newest map on every node, of which only the topology leader accepts it.
+    fn propose_placement(&self, shard: ShardId, change: impl FnOnce(&mut Placement)) {
+        let mut map = SiteMap::clone(&self.get_map());
+        map.version += 1;
+        change(&mut map.placements[shard.to_index()]);
+        for index in (0..self.storages.len()).filter(|&index| self.is_running(index)) {
+            let _ = self.get_machine(index).consensus.propose_map(&map);
+        }
+    }
+
+    async fn commit_placement(&self, change: impl FnOnce(&mut Placement)) {
+        let version = self.get_map().version;
+        self.propose_placement(SHARD, change);
+        self.simulation.wait_until(from_millis(1000), || self.get_map().version > version).await;
+    }
+
+    /// Takes the next step of a move of `shard`, or starts a random one. Unlike the balancer, it promotes a learner
+    /// that has not caught up, and replaces the leader. It only avoids the loss of two replicas' state at one time.
+    pub fn advance_random_move(&self, shard: ShardId) {
+        let generate = |limit: usize| self.simulation.generate_random_below(limit as u64);
+        let (node_index, rank) = (generate(self.storages.len()) as u16, generate(3) as u8);
+        self.propose_placement(shard, |placement| match placement.replica_move {
+            None if placement.find_rank(node_index).is_none() => {
+                placement.replica_move = Some(ReplicaMove::Learning { rank, node_index });
+            }
+            None => placement.leader_rank = rank,
+            Some(ReplicaMove::Learning { .. }) if generate(8) == 0 => placement.replica_move = None,
+            Some(learning @ ReplicaMove::Learning { node_index, .. }) => {
+                let is_safe = |rank| rank == learning.get_rank() || self.is_voter(shard, placement, rank);
+                if self.is_running(node_index.into()) && (0..3).all(is_safe) {
+                    placement.promote_learner(self.get_status(node_index.into()).session);
+                }
+            }
+            Some(promoting) => {
+                placement.replica_move.take_if(|_| {
+                    self.is_voter(shard, &self.get_map().placements[shard.to_index()], promoting.get_rank())
+                });
+            }
+        });
+    }
+
+    /// Makes node 3 a learner for rank 2 of [`SHARD`], and waits until it keeps up.
+    async fn add_learner(&self) {
+        let learning = ReplicaMove::Learning { rank: 2, node_index: 3 };
+        self.commit_placement(|placement| placement.replica_move = Some(learning)).await;
+        let is_ready = || self.get_group_status(0).ready_learner_index == Some(3);
+        self.simulation.wait_until(from_millis(10_000), is_ready).await;
+    }
+
+    async fn complete_move(&self) {
+        self.commit_placement(|placement| placement.promote_learner(self.get_status(3).session)).await;
+        self.simulation.wait_until(from_millis(5000), || self.are_all_voters()).await;
+        self.commit_placement(|placement| placement.replica_move = None).await;
+    }
+
+    fn has_replica(&self, index: usize) -> bool {
+        self.get_status(index).groups.iter().any(|group| group.shard == SHARD)
+    }
+}
+
+/// Four nodes, of which 0, 1 and 2 hold [`SHARD`], with more log than they retain.
+async fn start_cluster(simulation: &Simulation) -> Cluster<'_> {
+    let mut cluster = Cluster::new(simulation, 4, 1, create_tiny_options());
+    cluster.start_stopped_nodes();
+    cluster.check_convergence().await;
+    cluster.run_load(1000, from_millis(3000)).await;
+    cluster
+}
+
+#[test]
+fn a_move_under_load_keeps_the_leader_and_drops_the_old_table() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_cluster(simulation).await;
+        let term = cluster.get_group_status(0).term;
+        cluster.load_bytes.set(200);
+        cluster.add_learner().await;
+        cluster.complete_move().await;
+        cluster.load_bytes.set(0);
+        cluster.check_convergence().await;
+        assert_eq!((cluster.get_group_status(0).term, cluster.get_status(3).installed_snapshot_count), (term, 1));
+        simulation.sleep(from_millis(500)).await;
+        assert!(!cluster.has_replica(2) && cluster.get_machine(2).read_commands(SHARD).is_empty());
+    });
+}
+
+#[test]
+fn a_replaced_node_that_returns_forms_no_quorum() {
+    for is_wiped in [false, true] {
+        Simulation::run(2, async |simulation| {
+            let mut cluster = start_cluster(simulation).await;
+            cluster.kill_node(2);
+            cluster.add_learner().await;
+            cluster.commit_placement(|placement| placement.promote_learner(0)).await;
+            simulation
+                .wait_until(from_millis(5000), || cluster.is_voter(SHARD, cluster.get_map().get_placement(SHARD), 2))
+                .await;
+            cluster.commit_placement(|placement| placement.replica_move = None).await;
+            cluster.commit_command(0, 8).await;
+            simulation.sleep(from_millis(500)).await;
+
+            [1, 3].into_iter().for_each(|index| cluster.kill_node(index));
+            if is_wiped {
+                cluster.wipe_node(2);
+            }
+            cluster.start_node(2);
+            let command_count = cluster.get_command_count();
+            cluster.run_load(8, from_millis(5000)).await;
+            assert_eq!(cluster.get_command_count(), command_count);
+            assert!(!cluster.has_replica(2) && cluster.get_machine(2).read_commands(SHARD).is_empty());
+            cluster.start_stopped_nodes();
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+#[test]
+fn a_promotion_survives_the_loss_of_the_leader() {
+    Simulation::run(3, async |simulation| {
+        let mut cluster = start_cluster(simulation).await;
+        cluster.add_learner().await;
+        // Only the leader and the outgoing node have the last entries.
+        [1, 3].into_iter().for_each(|index| simulation.isolate_node(get_node_id(index)));
+        cluster.commit_command(0, 8).await;
+        cluster.commit_placement(|placement| placement.promote_learner(cluster.get_status(3).session)).await;
+        let map: Rc<SiteMap> = cluster.get_map();
+        cluster.kill_node(0);
+        cluster.publish_map(2, map);
+        simulation.heal_network();
+
+        let command_count = cluster.get_command_count();
+        cluster.load_bytes.set(8);
+        simulation.wait_until(from_millis(10_000), || cluster.get_command_count() > command_count).await;
+    });
+}
+
+#[test]
+fn a_wiped_successor_does_not_rely_on_its_predecessor() {
+    Simulation::run(4, async |simulation| {
+        let mut cluster = start_cluster(simulation).await;
+        cluster.add_learner().await;
+        cluster.commit_placement(|placement| placement.promote_learner(cluster.get_status(3).session)).await;
+        simulation.wait_until(from_millis(5000), || cluster.are_all_voters()).await;
+        // Only the leader and the successor have the last entry.
+        simulation.isolate_node(get_node_id(1));
+        cluster.commit_command(0, 8).await;
+        cluster.kill_node(0);
+        cluster.wipe_node(3);
+        cluster.start_node(3);
+        simulation.heal_network();
+
+        simulation.sleep(from_millis(10_000)).await;
+        assert!([1, 3].into_iter().all(|index| !cluster.get_group_status(index).is_leading));
+        cluster.start_node(0);
+        cluster.check_convergence().await;
+    });
+}

@@ -1,0 +1,205 @@
+//! The next site map, as a pure function of the committed one and the status of each node.
+//!
+//! A wrong or stale observation can delay a move, or cost availability, but no safety property depends on one.
+
+use std::cmp::Reverse;
+
+use pandofs_consensus::{ConsensusStatus, GroupStatus};
+use pandofs_transport::{NodeState, Placement, REPLICA_COUNT, ReplicaMove, ShardId, SiteMap};
+
+pub struct Observation {
+    /// `None` if the node did not answer in this round.
+    pub status: Option<ConsensusStatus>,
+    pub has_timed_out: bool,
+}
+
+struct Planner<'a> {
+    map: SiteMap,
+    /// By node index.
+    observations: &'a [Observation],
+}
+
+/// The result has the version of `map`.
+pub fn plan_map(map: &SiteMap, observations: &[Observation], max_move_count: usize) -> SiteMap {
+    let mut planner = Planner { map: map.clone(), observations };
+    planner.update_node_states();
+    planner.update_chunk_nodes();
+    for shard in planner.list_shards() {
+        planner.map.placements[shard.to_index()] = planner.advance_move(shard);
+    }
+    while planner.map.count_moves() < max_move_count && planner.start_move() {}
+    planner.spread_leaders();
+    planner.map
+}
+
+impl Planner<'_> {
+    fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.map.placements.len() as u16).map(ShardId)
+    }
+
+    fn get_state(&self, node_index: u16) -> NodeState {
+        self.map.nodes[usize::from(node_index)].state
+    }
+
+    fn find_status(&self, node_index: u16) -> Option<&ConsensusStatus> {
+        self.observations[usize::from(node_index)].status.as_ref()
+    }
+
+    /// The node's replica of `shard`, if it has adopted the current generation.
+    fn find_group(&self, node_index: u16, shard: ShardId) -> Option<&GroupStatus> {
+        let generation = self.map.get_placement(shard).get_generation();
+        self.find_status(node_index)?.groups.iter().find(|group| (group.shard, group.generation) == (shard, generation))
+    }
+
+    fn is_voter(&self, node_index: u16, shard: ShardId) -> bool {
+        self.find_group(node_index, shard).is_some_and(|group| group.is_voter)
+    }
+
+    /// The nodes that hold the ranks of `shard` other than `rank`.
+    fn list_other_nodes(&self, shard: ShardId, rank: usize) -> impl Iterator<Item = u16> + use<> {
+        let replicas = self.map.get_placement(shard).replicas;
+        (0..REPLICA_COUNT).filter(move |&other| other != rank).map(move |other| replicas[other].node_index)
+    }
+
+    fn are_others_voters(&self, shard: ShardId, rank: usize) -> bool {
+        self.list_other_nodes(shard, rank).all(|index| self.is_voter(index, shard))
+    }
+
+    fn can_receive(&self, node_index: u16) -> bool {
+        self.get_state(node_index) == NodeState::Active
+            && self.find_status(node_index).is_some_and(|status| !status.is_disk_full)
+    }
+
+    fn update_node_states(&mut self) {
+        for (node, observation) in self.map.nodes.iter_mut().zip(self.observations) {
+            if node.state == NodeState::Active && observation.has_timed_out {
+                node.state = NodeState::Dead;
+            } else if node.state == NodeState::Dead && observation.status.is_some() {
+                node.state = NodeState::Active;
+                self.map.chunk_nodes.epoch += 1;
+            }
+        }
+    }
+
+    fn update_chunk_nodes(&mut self) {
+        let (mut nodes, inactive): (Vec<_>, Vec<_>) =
+            self.map.list_members().partition(|&index| self.get_state(index) == NodeState::Active);
+        let chunk_nodes = &mut self.map.chunk_nodes;
+        let retained = inactive.into_iter().filter(|index| chunk_nodes.current.contains(index));
+        nodes.extend(retained.take(REPLICA_COUNT.saturating_sub(nodes.len())));
+        nodes.sort_unstable();
+        if nodes != chunk_nodes.current {
+            chunk_nodes.previous.retain(|previous| *previous != nodes);
+            chunk_nodes.previous.insert(0, std::mem::replace(&mut chunk_nodes.current, nodes));
+            chunk_nodes.epoch += 1;
+        }
+        let mut nodes = self.map.nodes.iter().zip(self.observations);
+        if nodes.all(|(node, observation)| {
+            let is_live = matches!(node.state, NodeState::Active | NodeState::Draining) && !observation.has_timed_out;
+            !is_live || node.chunk_epoch == chunk_nodes.epoch
+        }) {
+            chunk_nodes.previous.clear();
+        }
+    }
+
+    fn advance_move(&self, shard: ShardId) -> Placement {
+        let mut placement = *self.map.get_placement(shard);
+        let Some(replica_move) = placement.replica_move else { return placement };
+        let rank = replica_move.get_rank();
+        let holder_index = placement.replicas[rank].node_index;
+        let is_lost = |index: u16| {
+            self.get_state(index) == NodeState::Dead || self.observations[usize::from(index)].has_timed_out
+        };
+        match replica_move {
+            ReplicaMove::Learning { node_index, .. } => {
+                // The leader must not be the outgoing node, whose replacement would cost an election.
+                let is_ready = self.list_other_nodes(shard, rank).any(|index| {
+                    self.find_group(index, shard).is_some_and(|group| group.ready_learner_index == Some(node_index))
+                });
+                if self.get_state(node_index) != NodeState::Active || self.list_other_nodes(shard, rank).any(is_lost) {
+                    placement.replica_move = None;
+                } else if let Some(status) = self.find_status(node_index)
+                    && is_ready
+                    && self.are_others_voters(shard, rank)
+                {
+                    placement.promote_learner(status.session);
+                }
+            }
+            ReplicaMove::Promoting { .. } => {
+                if self.is_voter(holder_index, shard) || (is_lost(holder_index) && self.are_others_voters(shard, rank))
+                {
+                    placement.replica_move = None;
+                }
+            }
+        }
+        placement
+    }
+
+    /// The replicas of each node once the current moves have ended.
+    fn count_planned_replicas(&self) -> Vec<usize> {
+        let mut counts = vec![0; self.map.nodes.len()];
+        for placement in &self.map.placements {
+            let mut nodes = placement.replicas.map(|replica| replica.node_index);
+            if let Some(ReplicaMove::Learning { rank, node_index }) = placement.replica_move {
+                nodes[usize::from(rank)] = node_index;
+            }
+            nodes.into_iter().for_each(|index| counts[usize::from(index)] += 1);
+        }
+        counts
+    }
+
+    /// Starts the most urgent move: off a dead node, off a draining one, or off the fullest. Returns false if none helps.
+    fn start_move(&mut self) -> bool {
+        let counts = self.count_planned_replicas();
+        let get_count = |index: u16| counts[usize::from(index)];
+        let mut candidates = Vec::new();
+        for shard in self.list_shards() {
+            let placement = self.map.get_placement(shard);
+            let targets = self
+                .map
+                .list_members()
+                .filter(|&index| self.can_receive(index) && placement.find_rank(index).is_none());
+            let Some(target) = targets.min_by_key(|&index| get_count(index)) else { continue };
+            let ranks = (0..REPLICA_COUNT)
+                .filter(|&rank| placement.replica_move.is_none() && self.are_others_voters(shard, rank));
+            for rank in ranks {
+                let source = placement.replicas[rank].node_index;
+                let state = self.get_state(source);
+                if state != NodeState::Active
+                    || (get_count(source) > get_count(target) + 1 && self.is_voter(source, shard))
+                {
+                    let urgency = (state == NodeState::Dead, state == NodeState::Draining, get_count(source));
+                    candidates.push((urgency, Reverse(get_count(target)), shard, rank, target));
+                }
+            }
+        }
+        let Some((_, _, shard, rank, node_index)) = candidates.into_iter().max() else { return false };
+        self.map.placements[shard.to_index()].replica_move =
+            Some(ReplicaMove::Learning { rank: rank as u8, node_index });
+        true
+    }
+
+    /// Moves each leadership off a node that is not active or is being replaced, or to one that has two fewer.
+    fn spread_leaders(&mut self) {
+        let mut counts = vec![0; self.map.nodes.len()];
+        self.map.placements.iter().for_each(|placement| counts[usize::from(placement.list_voters()[0])] += 1);
+        for shard in self.list_shards() {
+            let placement = *self.map.get_placement(shard);
+            let get_node = |rank: usize| placement.replicas[rank].node_index;
+            let get_count = |rank| counts[usize::from(get_node(rank))];
+            let is_moving = |rank| placement.replica_move.is_some_and(|replica_move| replica_move.get_rank() == rank);
+            let is_inactive = |rank| self.get_state(get_node(rank)) != NodeState::Active;
+            let candidates =
+                (0..REPLICA_COUNT).filter(|&rank| !is_moving(rank) && self.is_voter(get_node(rank), shard));
+            let Some(best) = candidates.min_by_key(|&rank| (is_inactive(rank), get_count(rank))) else { continue };
+            let current = usize::from(placement.leader_rank);
+            if is_moving(current)
+                || (is_inactive(best), get_count(best) + 1) < (is_inactive(current), get_count(current))
+            {
+                counts[usize::from(get_node(current))] -= 1;
+                counts[usize::from(get_node(best))] += 1;
+                self.map.placements[shard.to_index()].leader_rank = best as u8;
+            }
+        }
+    }
+}

@@ -56,7 +56,11 @@ impl Client {
                 if !state.is_dirty() || state.is_unlinked.get() || state.check_not_fenced().is_err() {
                     return state.has_commit_timer.set(false);
                 }
-                if let Err(error) = client.commit_edits(&state).await {
+                let mut unresolved = state.version_lock.lock().await;
+                // The holder of the lock may have been a failed `close`, whose edits are discarded.
+                if state.writer_count.get() > 0
+                    && let Err(error) = client.commit_locked(&state, &mut unresolved).await
+                {
                     tracing::warn!(inode = ?state.get_inode(), %error, "a periodic commit failed");
                 }
             }

@@ -44,6 +44,8 @@ to a chunk that was garbage in it: a slow writer, a duplicate, or a remote versi
 
 ## Failures and wrong guesses
 
+- **The collector first read pages like any client**, which stores a page that has not arrived yet. On full disks that
+  fails, so the round that would have made room could never end. It now reads such a page without storing it.
 - **Announcing a start made healthy peers suspect.** A peer that started a moment later failed the call, so other nodes
   coordinated its chunks at first, and the incremental shipping test made 139 calls where it allows 120. The
   announcement now bypasses the health checks.
@@ -61,7 +63,9 @@ to a chunk that was garbage in it: a slow writer, a duplicate, or a remote versi
   its bound from the length of the path: 12 calls for each of at most 10 chunks, in a tree of more than 1,300.
 
 Six planted bugs were used to check the tests: no `fsync` of a record, of the directory, or during recovery; a quorum of
-one; no hole after a truncation; and one replica counted as shipped. The last one survived, and got its own test.
+one; no hole after a truncation; and one replica counted as shipped. The last one survived, and got its own test. Four more checked the
+collector: no stamp on a duplicate, a sweep after a restart, marks that outlive their epoch, and no checkpoint before a
+segment is removed. Again the last one survived, and got its own test.
 
 ## Measurements
 

@@ -242,19 +242,13 @@ impl ChunkClient {
     }
 
     async fn load_blocks(self: Rc<Self>, (chunk, range): BlockRange) -> Result<Bytes, ChunkError> {
-        let data = self.read_uncached(chunk, range.clone()).await?;
-        let weight = data.len() + chunk.get_proof_length() + CACHE_ENTRY_OVERHEAD_BYTES;
-        self.block_cache.borrow_mut().insert((chunk, range), data.clone(), weight);
-        Ok(data)
-    }
-
-    /// Reads the aligned `range`, and has the chunk fetched if its replicas lack it.
-    pub(crate) async fn read_uncached(&self, chunk: ChunkId, range: Range<usize>) -> Result<Bytes, ChunkError> {
         let deadline = self.runtime.get_monotonic_time() + self.options.read_timeout;
         let mut retry_delay = Duration::ZERO;
         loop {
             let permit = self.read_budget.acquire_many(range.len().max(BLOCK_BYTES) as u32).await;
             if let Some(data) = self.replicas.read_local(chunk, range.clone()).await {
+                let weight = data.len() + chunk.get_proof_length() + CACHE_ENTRY_OVERHEAD_BYTES;
+                self.block_cache.borrow_mut().insert((chunk, range), data.clone(), weight);
                 return Ok(data);
             }
             drop(permit);

@@ -84,7 +84,6 @@ impl MarkSet {
 }
 
 pub struct Collector {
-    client: Rc<ChunkClient>,
     replicas: Rc<Replicas>,
     mark_capacity: usize,
 }
@@ -92,9 +91,9 @@ pub struct Collector {
 impl Collector {
     /// `client` must have a node's certificate. The references are scanned once per `mark_capacity` live chunks, each of
     /// which takes up to 16 bytes of memory.
-    pub fn new(client: Rc<ChunkClient>, mark_capacity: usize) -> Self {
+    pub fn new(client: &ChunkClient, mark_capacity: usize) -> Self {
         let replicas = client.replicas.create_for_service(Service::ChunkPeer);
-        Self { client, replicas, mark_capacity: mark_capacity.max(1) }
+        Self { replicas, mark_capacity: mark_capacity.max(1) }
     }
 
     pub async fn poll_nodes(&self) -> NodePoll {
@@ -122,7 +121,7 @@ impl Collector {
         epoch: u64,
         references: &mut R,
     ) -> Result<bool, R::Error> {
-        self.client.runtime.sleep(LEASE_DELAY).await;
+        self.replicas.runtime.sleep(LEASE_DELAY).await;
         let leased = self.list_leased_chunks(poll).await?;
         let (mut next_start, mut has_deferred, mut nodes) = (Some(0), false, poll.0.clone());
         while let Some(start) = next_start {
@@ -146,7 +145,12 @@ impl Collector {
         if height == 0 {
             return Ok(Vec::new());
         }
-        Ok(list_subtrees(&decode_page(&self.client.read_uncached(chunk, chunk.get_full_range()).await?, height)?))
+        // A page that has not arrived is read without being stored: the disks can be full.
+        let page = match self.replicas.read_local(chunk, chunk.get_full_range()).await {
+            Some(page) => page,
+            None => self.replicas.read_from_any_node(chunk).await?,
+        };
+        Ok(list_subtrees(&decode_page(&page, height)?))
     }
 
     async fn list_leased_chunks(&self, poll: &NodePoll) -> Result<BTreeSet<Fingerprint>, ChunkError> {
@@ -160,7 +164,8 @@ impl Collector {
         let mut leased = BTreeSet::new();
         while let Some(subtree) = pending.pop_first().filter(|_| leased.len() < MAX_LEASED_CHUNK_COUNT) {
             leased.insert(subtree.chunk.get_fingerprint());
-            let children = self.client.runtime.run_with_timeout(LEASED_PAGE_TIMEOUT, self.list_children(subtree)).await;
+            let children =
+                self.replicas.runtime.run_with_timeout(LEASED_PAGE_TIMEOUT, self.list_children(subtree)).await;
             pending.extend(children.into_iter().flatten().flatten());
         }
         Ok(leased)

@@ -11,7 +11,9 @@ use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode, Topology}
 use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashSet, LocalBoxFuture};
-use pandofs_store::{Application, AttachmentUnavailable, JobKind, JobWorker, StableTimestamps, Store, Write};
+use pandofs_store::{
+    Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, StableTimestamps, Store, Write,
+};
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::NamespaceOptions;
@@ -20,7 +22,8 @@ use crate::collection::leases::Leases;
 use crate::collection::retention::list_replacements;
 use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
-use crate::rows::{Header, RowKey, combine_delta, decode_stored, ranges};
+use crate::rows::{Header, RowKey, combine_delta, decode_stored, list_row_manifests, ranges};
+use crate::stream::attach_manifest;
 
 /// A longer placement stack is pruned when its record is written.
 const MAX_UNPRUNED_PLACEMENTS: usize = 8;
@@ -238,6 +241,15 @@ impl Application for NamespaceApplication {
         match kind {
             JobKind::Merge => Box::new(MergeWorker::new(self.state.clone(), shard)),
             JobKind::Maintenance => Box::new(MaintenanceWorker { state: self.state.clone(), shard }),
+        }
+    }
+
+    fn list_attachments(&self, key: &[u8], value: &[u8]) -> Vec<Attachment> {
+        match RowKey::decode(key) {
+            Some(RowKey::File(_) | RowKey::Version { .. }) => {
+                list_row_manifests(key, value).into_iter().map(attach_manifest).collect()
+            }
+            _ => Vec::new(),
         }
     }
 

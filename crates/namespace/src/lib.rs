@@ -9,10 +9,12 @@
 //! | What each replica keeps in memory | `application` |
 //! | Requests | `service`, `permissions`, `xattrs`, `file`, `file_locks` |
 //! | Calls that read, and calls that write | `query`, `mutation` |
+//! | Freeing the chunks that no row refers to | `content_collector` |
 //! | Site-wide jobs | `merge`, `maintenance`, `split`, `collection` |
 
 mod application;
 mod collection;
+mod content_collector;
 mod file;
 mod file_locks;
 mod locks;
@@ -29,28 +31,33 @@ mod writes;
 mod xattrs;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use pandofs_chunks::ChunkClient;
 use pandofs_store::Store;
 
 use crate::application::{NamespaceApplication, NodeState};
+use crate::content_collector::ContentCollector;
 use crate::service::NamespaceService;
 
 #[derive(Clone, Debug)]
 pub struct NamespaceOptions {
     /// A directory is split across shards when it has more entries than this.
     pub split_threshold: u64,
+    /// The least pause between two rounds of the collection of file data.
+    pub content_collection_interval: Duration,
 }
 
 impl Default for NamespaceOptions {
     fn default() -> Self {
-        Self { split_threshold: 4000 }
+        Self { split_threshold: 4000, content_collection_interval: Duration::from_secs(10) }
     }
 }
 
 /// Starts `store` with the namespace as its application, and serves `Service::Namespace`. `chunks` fetches the content
 /// that other sites write.
 pub fn start(store: &Rc<Store>, chunks: Rc<ChunkClient>, options: NamespaceOptions) {
+    ContentCollector::start(store.clone(), &chunks, options.content_collection_interval);
     let state = Rc::new(NodeState::new(store, options));
     store.start(Rc::new(NamespaceApplication { state: state.clone(), chunks }));
     NamespaceService::register(store.clone(), state);

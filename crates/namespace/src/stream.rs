@@ -2,7 +2,6 @@
 //!
 //! An operation is published on the shard that holds its record, and a manifest that refers to chunks is attached.
 
-use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{Change, FileChange, FileKind, Operation};
 use pandofs_protocol::ShardMap;
@@ -24,9 +23,11 @@ pub(crate) fn create_attachment(operation: &Operation) -> Option<Attachment> {
     if matches!(operation.change, Change::File(FileChange::Create { kind, .. }) if kind != FileKind::Regular) {
         return None;
     }
-    let descriptor: &Bytes = &operation.get_content()?.data;
-    let manifest = Manifest::decode(descriptor.clone()).ok().filter(Manifest::has_chunks)?;
-    Some(Attachment { descriptor: descriptor.clone(), byte_count: manifest.get_allocated_bytes() })
+    Manifest::decode(operation.get_content()?.data.clone()).ok().filter(Manifest::has_chunks).map(attach_manifest)
+}
+
+pub(crate) fn attach_manifest(manifest: Manifest) -> Attachment {
+    Attachment { descriptor: manifest.to_bytes(), byte_count: manifest.get_allocated_bytes() }
 }
 
 /// An operation cannot be skipped, so one that this build cannot read stops merging until the node is upgraded.

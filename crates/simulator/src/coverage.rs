@@ -22,6 +22,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("crdt.file_revived", 200),
     ("crdt.name_clash_lost", 200),
     ("crdt.pop_undone", 200),
+    ("namespace.chunks_collected", 200),
     ("namespace.directory_purged", 200),
     ("namespace.directory_split", 200),
     ("namespace.file_purged", 200),

@@ -58,35 +58,45 @@ impl Store {
         }
         let mut scanned = log.attachments.complete.get();
         // `fetches` are running for the first elements of `pending`.
-        let (mut pending, mut fetches) = (VecDeque::<(u64, Bytes)>::new(), FuturesOrdered::new());
+        let (mut pending, mut fetches) = (VecDeque::<(u64, Bytes, Bytes)>::new(), FuturesOrdered::new());
         loop {
             while pending.len() < MAX_FETCHES_IN_FLIGHT && scanned < leader.streams.get_usable(origin) {
                 let segment =
                     read_segment(&leader.table, origin, scanned, leader.streams.get_usable(origin), SCAN_BYTES);
                 scanned = segment.through;
                 pending.extend(
-                    segment.items.into_iter().filter_map(|item| Some((item.timestamp, item.attachment?.descriptor))),
+                    segment
+                        .items
+                        .into_iter()
+                        .filter_map(|item| Some((item.timestamp, item.payload, item.attachment?.descriptor))),
                 );
-                log.attachments.raise_complete(pending.front().map_or(scanned, |&(timestamp, _)| timestamp - 1));
+                log.attachments.raise_complete(pending.front().map_or(scanned, |&(timestamp, ..)| timestamp - 1));
                 leader.runtime.yield_now().await;
             }
-            for (timestamp, descriptor) in pending.iter().take(MAX_FETCHES_IN_FLIGHT).skip(fetches.len()) {
-                fetches.push_back(self.fetch_attachment(&leader, origin, *timestamp, descriptor.clone()));
+            for item in pending.iter().take(MAX_FETCHES_IN_FLIGHT).skip(fetches.len()) {
+                fetches.push_back(self.fetch_attachment(&leader, origin, item.clone()));
             }
             if fetches.is_empty() {
                 log.changed.notified().await;
             } else if let Either::Left(_) = select(fetches.next(), pin!(log.changed.notified())).await {
                 pending.pop_front();
-                log.attachments.raise_complete(pending.front().map_or(scanned, |&(timestamp, _)| timestamp - 1));
+                log.attachments.raise_complete(pending.front().map_or(scanned, |&(timestamp, ..)| timestamp - 1));
             }
         }
     }
 
-    async fn fetch_attachment(&self, leader: &Leader, origin: SiteId, timestamp: u64, descriptor: Bytes) {
+    async fn fetch_attachment(
+        &self,
+        leader: &Leader,
+        origin: SiteId,
+        (timestamp, payload, descriptor): (u64, Bytes, Bytes),
+    ) {
         let is_needed =
             || leader.streams.directive.borrow().retirements.get_final_cut(origin).is_none_or(|cut| timestamp <= cut);
         while is_needed() && self.get_application().fetch_attachment(origin, descriptor.clone()).await.is_err() {
-            let replacements = self.get_application().list_replacements(&leader.table, origin, timestamp);
+            let replacements = self
+                .list_imported_replacements(&leader.table, timestamp, &payload)
+                .or_else(|| self.get_application().list_replacements(&leader.table, origin, timestamp));
             if let Some(replacements) = replacements.filter(|replacements| !replacements.contains(&descriptor)) {
                 let fetch = |replacement| self.get_application().fetch_attachment(origin, replacement);
                 if try_join_all(replacements.into_iter().map(fetch)).await.is_ok() {

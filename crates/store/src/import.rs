@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use pandofs_engine::{KeyRange, ScanLimit};
+use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,7 @@ use crate::{Application, Row, SiteSnapshot, SnapshotError, Store, StoreError};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_PAGE_NUMBER: u64 = u32::MAX as u64;
 const CLEAR_PAGE: ScanLimit = ScanLimit::with_row_count(4096);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +110,7 @@ impl Replica {
                 let mut items = Vec::new();
                 for (key, value) in rows {
                     for attachment in application.list_attachments(&key, &value).into_iter().map(Some) {
-                        Item { timestamp: page, is_merge_record: false, payload: Bytes::new(), attachment }
+                        Item { timestamp: page, is_merge_record: false, payload: key.clone(), attachment }
                             .encode(&mut items);
                     }
                     self.table.put(key, value);
@@ -140,6 +141,20 @@ impl Replica {
 }
 
 impl Store {
+    /// If the item at `timestamp` stands for an imported row, whose key is its `payload`: the data that the row needs
+    /// now. The timestamp of such an item is a page number, which is below that of any transaction.
+    pub(crate) fn list_imported_replacements(
+        &self,
+        table: &Table,
+        timestamp: u64,
+        payload: &[u8],
+    ) -> Option<Vec<Bytes>> {
+        (self.options.is_added_site && timestamp <= MAX_PAGE_NUMBER).then(|| {
+            let attachments = table.get(payload).map(|value| self.get_application().list_attachments(payload, &value));
+            attachments.into_iter().flatten().map(|attachment| attachment.descriptor).collect()
+        })
+    }
+
     pub(crate) async fn serve_import(
         &self,
         leader: &Leader,

@@ -62,7 +62,7 @@ impl Files {
         let process = cluster.simulation.start_node(NodeId { site: HOME, index: 99 });
         let (runtime, network, layout) = (process.get_runtime(), process.get_network(), cluster.layout.clone());
         let collector =
-            Collector::new(ChunkClient::new(runtime, network, layout, HOME, Default::default()), MARK_CAPACITY);
+            Collector::new(&ChunkClient::new(runtime, network, layout, HOME, Default::default()), MARK_CAPACITY);
         let (mut poll, epoch) = (collector.poll_nodes().await, self.epoch.get() + 1);
         collector.announce_epoch(&mut poll, epoch).await;
         self.epoch.set(epoch);
@@ -234,6 +234,24 @@ fn a_swept_subtree_is_shipped_again() {
         simulation.partition_sites(&[&[HOME], &[SITES[1]]]);
         cluster.get_process(get_home_node(0)).kill();
         cluster.assert_content(HOME, &manifest, &content).await;
+    });
+}
+
+#[test]
+fn a_version_that_does_not_fit_the_disks_does_not_stop_the_round() {
+    Simulation::run(7, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 2, 3).await, Files::default());
+        cluster.write_file(MIB, ChunkOptions::default()).await;
+        simulation.sleep(COMPACTION_TIME).await;
+        cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_disk(node).set_capacity(1100 << 10));
+        let content = cluster.generate_bytes(3000);
+        let manifest = cluster.start_client(SITES[1], create_tiny_options()).write_content(&content).await.unwrap();
+        let client = cluster.start_client(HOME, ChunkOptions::default());
+        assert_eq!(client.ensure_content_local(&manifest, SITES[1]).await, Err(ChunkError::NoSpace));
+        files.versions.borrow_mut().insert(0, (manifest.clone(), content));
+        files.run_round(&cluster).await.unwrap();
+        simulation.sleep(COMPACTION_TIME).await;
+        client.ensure_content_local(&manifest, SITES[1]).await.unwrap();
     });
 }
 

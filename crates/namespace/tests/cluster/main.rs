@@ -22,7 +22,10 @@ const DATA_SHARD_COUNT: u16 = 4;
 
 async fn start_cluster(simulation: &Simulation, site_count: usize, split_threshold: u64) -> Rc<SimulatedCluster> {
     let layout = Layout::create_uniform(&SITE_NAMES[..site_count], 3, DATA_SHARD_COUNT);
-    let options = NodeOptions { namespace: NamespaceOptions { split_threshold }, ..NodeOptions::default() };
+    let options = NodeOptions {
+        namespace: NamespaceOptions { split_threshold, ..NamespaceOptions::default() },
+        ..NodeOptions::default()
+    };
     SimulatedCluster::start(simulation, layout, options).await
 }
 

@@ -4,6 +4,7 @@
 
 mod benchmarks;
 mod commands;
+mod disk_space;
 mod faults;
 mod harness;
 mod locks;

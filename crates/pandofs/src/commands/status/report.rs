@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, join3};
 use futures_util::lock::Mutex;
 use pandofs_client::{Client, Credentials};
-use pandofs_server::get_node_status;
+use pandofs_server::{ChunkStatus, get_node_status};
 use pandofs_store::progress::{Lag, SitePosition, get_site_progress};
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteId};
@@ -65,6 +65,7 @@ pub struct LagReport {
 pub struct NodeReport {
     pub name: String,
     pub state: NodeState,
+    pub data: Option<ChunkStatus>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -160,11 +161,13 @@ async fn collect_node_reports(router: &ShardRouter, site: SiteId) -> Vec<NodeRep
 }
 
 async fn collect_node_report(router: &ShardRouter, node: NodeId) -> NodeReport {
-    let state = match get_node_status(router, node, QUERY_TIMEOUT).await.map(|status| status.consensus) {
+    let status = get_node_status(router, node, QUERY_TIMEOUT).await;
+    let data = status.as_ref().ok().and_then(|status| status.chunks);
+    let state = match status.map(|status| status.consensus) {
         Err(_) => NodeState::Unreachable,
         Ok(consensus) if consensus.failure.is_some() => NodeState::Failed,
         Ok(consensus) if consensus.groups.iter().all(|group| group.is_voter) => NodeState::Up,
         Ok(_) => NodeState::CatchingUp,
     };
-    NodeReport { name: router.layout.get_node_name(node).into(), state }
+    NodeReport { name: router.layout.get_node_name(node).into(), state, data }
 }

@@ -1,6 +1,7 @@
 //! The status of a cluster for a reader: the verdict, the lag, each site, then each problem.
 
 use indicatif::HumanBytes;
+use pandofs_server::ChunkStatus;
 
 use super::report::{ClusterReport, LagReport, NodeState, SiteReport, Verdict};
 use crate::output::format_table;
@@ -11,7 +12,10 @@ pub fn format_report(report: &ClusterReport) -> String {
         let rows = report.sites.iter().flat_map(|site| site.lag.iter().map(|lag| format_lag(&site.name, lag)));
         sections.push(format_table(["FROM", "TO", "METADATA LAG", "DATA LAG", "DATA PENDING"], rows));
     }
-    sections.push(format_table(["SITE", "NODES UP", "TOMBSTONES"], report.sites.iter().map(format_site)));
+    sections.push(format_table(
+        ["SITE", "NODES UP", "TOMBSTONES", "DATA RETAINED", "RECLAIMABLE"],
+        report.sites.iter().map(format_site),
+    ));
     let problems: Vec<String> = report.sites.iter().flat_map(list_problems).collect();
     if !problems.is_empty() {
         sections.push(problems.join("\n"));
@@ -47,17 +51,29 @@ fn format_lag(origin_name: &str, lag: &LagReport) -> [String; 5] {
     ]
 }
 
-fn format_site(site: &SiteReport) -> [String; 3] {
+fn format_site(site: &SiteReport) -> [String; 5] {
     let up_count = site.nodes.iter().filter(|node| node.state == NodeState::Up).count();
-    [site.name.clone(), format!("{up_count} of {}", site.nodes.len()), format_if_known(site.tombstone_count)]
+    let sum_bytes = |get_bytes: fn(ChunkStatus) -> u64| {
+        format_if_known(site.nodes.iter().map(|node| node.data.map(get_bytes)).sum::<Option<u64>>().map(HumanBytes))
+    };
+    [
+        site.name.clone(),
+        format!("{up_count} of {}", site.nodes.len()),
+        format_if_known(site.tombstone_count),
+        sum_bytes(|data| data.stored_bytes),
+        sum_bytes(|data| data.reclaimable_bytes),
+    ]
 }
 
 fn list_problems(site: &SiteReport) -> Vec<String> {
     let list_nodes =
         |state| site.nodes.iter().filter(|node| node.state == state).map(|node| node.name.clone()).collect();
+    let list_data_nodes = |is_affected: fn(ChunkStatus) -> bool| {
+        site.nodes.iter().filter(|node| node.data.is_some_and(is_affected)).map(|node| node.name.clone()).collect()
+    };
     let retained_count = format_if_known(site.tombstone_count);
     let blocked_collection = format!("{retained_count} tombstones and the pending data are retained for");
-    let problems: [(&str, Vec<String>); 7] = [
+    let problems: [(&str, Vec<String>); 9] = [
         (
             "no leader, so calls fail and replication stops",
             site.unavailable_shards.iter().map(ToString::to_string).collect(),
@@ -65,6 +81,8 @@ fn list_problems(site: &SiteReport) -> Vec<String> {
         ("no answer", list_nodes(NodeState::Unreachable)),
         ("stopped by a disk error", list_nodes(NodeState::Failed)),
         ("catching up", list_nodes(NodeState::CatchingUp)),
+        ("disk full, so file data is refused", list_data_nodes(|data| data.is_full)),
+        ("copying file data to other nodes", list_data_nodes(|data| !data.is_balanced)),
         ("no direct link", site.silent_sites.clone().unwrap_or_default()),
         (&blocked_collection, site.blocking_sites.clone().unwrap_or_default()),
         ("refused as restored from a backup, and read-only", site.restored_sites.clone().unwrap_or_default()),
@@ -90,6 +108,7 @@ mod tests {
     use super::*;
 
     fn create_site(name: &str, to: &str, seconds: Option<f64>) -> SiteReport {
+        let data = seconds.map(|_| ChunkStatus { stored_bytes: 4096, is_balanced: true, ..ChunkStatus::default() });
         let data_bytes = seconds.map(|_| 2048);
         SiteReport {
             name: name.into(),
@@ -100,7 +119,7 @@ mod tests {
             silent_sites: Some(Vec::new()),
             blocking_sites: Some(Vec::new()),
             restored_sites: Some(Vec::new()),
-            nodes: vec![NodeReport { name: format!("{name}-0"), state: NodeState::Up }],
+            nodes: vec![NodeReport { name: format!("{name}-0"), state: NodeState::Up, data }],
         }
     }
 
@@ -125,9 +144,9 @@ FROM    TO      METADATA LAG  DATA LAG  DATA PENDING
 austin  munich  1.5 s         1.5 s     2.00 KiB
 munich  austin  unknown       unknown   unknown
 
-SITE    NODES UP  TOMBSTONES
-austin  1 of 1    7
-munich  0 of 1    unknown
+SITE    NODES UP  TOMBSTONES  DATA RETAINED  RECLAIMABLE
+austin  1 of 1    7           4.00 KiB       0 B
+munich  0 of 1    unknown     unknown        unknown
 
 austin: no direct link: munich
 austin: 7 tombstones and the pending data are retained for: munich

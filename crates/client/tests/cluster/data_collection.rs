@@ -1,0 +1,164 @@
+//! The collection of file data, against open files, other sites and faults.
+
+use std::time::Duration;
+
+use futures_util::future::{Either, join_all, select};
+use pandofs_chunks::ChunkError;
+use pandofs_client::{Client, Credentials, Error, Inode, OpenOptions};
+use pandofs_runtime::disk::Disk;
+use pandofs_transport::{NodeId, SiteId};
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, rename_path, run_test};
+
+const MIB: usize = 1 << 20;
+/// Several rounds, and the purge of a tombstone.
+const COLLECTION_TIME: Duration = Duration::from_secs(70);
+
+impl Fixture {
+    fn generate_bytes(&self, length: usize) -> Vec<u8> {
+        let generate_word = |_| self.cluster.simulation.generate_random_below(u64::MAX).to_be_bytes();
+        (0..length / 8).flat_map(generate_word).collect()
+    }
+
+    /// The whole MiB on the chunk disk of each node of `site`, after several rounds.
+    async fn measure_collected_mib(&self, site: SiteId) -> Vec<u64> {
+        self.cluster.simulation.sleep(COLLECTION_TIME).await;
+        let usages =
+            self.cluster.layout.list_nodes(site).map(|node| self.cluster.get_storage(node).chunk_disk.get_usage());
+        usages.map(Result::unwrap).map(|usage| (usage.total_bytes - usage.available_bytes) >> 20).collect()
+    }
+}
+
+#[test]
+fn overwritten_and_deleted_data_is_freed_once_it_is_closed() {
+    run_test(1, async |fixture| {
+        let (austin, contents) = (fixture.create_client(AUSTIN), [4, 2].map(|mib| fixture.generate_bytes(mib * MIB)));
+        austin.write_file(b"f", &contents[0]).await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        let reader = open_path(&fixture.create_client(MUNICH), "f", OpenOptions::READ).await;
+        austin.write_file(b"f", &contents[1]).await.unwrap();
+        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [2; 3]);
+        assert!(read_whole_file(&reader).await == contents[0]);
+
+        drop(reader);
+        assert_eq!(fixture.measure_collected_mib(MUNICH).await, [2; 3]);
+        assert!(fixture.read_converged_files("").await[0].1 == contents[1]);
+        austin.remove_file(Inode::ROOT, b"f").await.unwrap();
+        for site in [AUSTIN, MUNICH] {
+            assert_eq!(fixture.measure_collected_mib(site).await, [0; 3]);
+        }
+    });
+}
+
+#[test]
+fn a_cut_off_site_skips_freed_versions_and_finds_the_data_that_it_revives() {
+    run_test(2, async |fixture| {
+        let (austin, munich) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+        let contents = [0; 4].map(|_| fixture.generate_bytes(MIB));
+        for (name, content) in [(b"a", &contents[0]), (b"b", &contents[1])] {
+            austin.write_file(name, content).await.unwrap();
+        }
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+        for content in [&fixture.generate_bytes(8 * MIB), &contents[2]] {
+            austin.write_file(b"a", content).await.unwrap();
+        }
+        austin.write_file(b"b", &contents[3]).await.unwrap();
+        austin.remove_file(Inode::ROOT, b"b").await.unwrap();
+        assert!(fixture.measure_collected_mib(AUSTIN).await.iter().all(|&mib| mib <= 3));
+
+        let file = open_path(&munich, "a", OpenOptions::WRITE).await;
+        file.append(b"tail").await.unwrap();
+        file.close().await.unwrap();
+        rename_path(&munich, "b", "c").await;
+        fixture.cluster.simulation.heal_network();
+        fixture.cluster.wait_for_replication().await;
+        fixture.measure_collected_mib(AUSTIN).await;
+        let mut actual = Vec::from_iter(fixture.read_converged_files("").await.into_iter().map(|file| file.1));
+        let mut expected = [[&contents[0][..], b"tail"].concat(), contents[2].clone(), contents[3].clone()];
+        actual.sort();
+        expected.sort();
+        assert!(actual == expected);
+    });
+}
+
+#[test]
+fn a_paused_writer_gets_an_error_and_leaves_the_file_intact() {
+    run_test(3, async |fixture| {
+        let simulation = &fixture.cluster.simulation;
+        let process = simulation.start_client(AUSTIN, true);
+        let client = Client::new(process.create_router(fixture.cluster.layout.clone()), AUSTIN, Credentials::ROOT);
+        client.write_file(b"f", b"old").await.unwrap();
+        let (file, content) = (open_path(&client, "f", OpenOptions::WRITE).await, fixture.generate_bytes(2 * MIB));
+        file.write_at(0, &content).await.unwrap();
+        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [2; 3]);
+        file.sync().await.unwrap();
+
+        file.append(&fixture.generate_bytes(3 * MIB)).await.unwrap();
+        simulation.sleep(Duration::from_secs(5)).await;
+        process.pause();
+        simulation.sleep(Duration::from_secs(120)).await;
+        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [2; 3]);
+        process.resume();
+        assert_eq!(file.close().await, Err(Error::Content(ChunkError::Unavailable)));
+        assert!(fixture.read_converged_files("").await[0].1 == content);
+    });
+}
+
+#[test]
+fn deleting_a_file_makes_room_on_full_disks() {
+    run_test(4, async |fixture| {
+        for node in fixture.cluster.list_nodes() {
+            fixture.cluster.get_storage(node).chunk_disk.set_capacity(16 << 20);
+        }
+        let (client, contents) = (fixture.create_client(AUSTIN), [0; 2].map(|_| fixture.generate_bytes(10 * MIB)));
+        client.write_file(b"a", &contents[0]).await.unwrap();
+        assert_eq!(client.write_file(b"b", &contents[1]).await.map(drop), Err(Error::Content(ChunkError::NoSpace)));
+        client.remove_file(Inode::ROOT, b"a").await.unwrap();
+        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [0; 3]);
+        client.write_file(b"b", &contents[1]).await.unwrap();
+        assert!(fixture.read_converged_files("").await[0].1 == contents[1]);
+    });
+}
+
+#[test]
+fn saved_files_survive_rounds_that_race_with_duplicates_crashes_and_partitions() {
+    for seed in 0..3 {
+        run_test(seed, async |fixture| {
+            let (cluster, simulation) = (&fixture.cluster, &fixture.cluster.simulation);
+            let choose = |count: usize| simulation.generate_random_below(count as u64) as usize;
+            let sleep_below = |millis| simulation.sleep(Duration::from_millis(choose(millis) as u64));
+            let contents = [0; 12].map(|_| fixture.generate_bytes(20_000));
+            let run_writer = async |number: u16| {
+                let (client, name) = (fixture.create_client(SiteId(number % 2)), format!("f{number}"));
+                let mut content = &contents[0];
+                for _ in 0..15 {
+                    content = &contents[choose(contents.len())];
+                    while client.write_file(name.as_bytes(), content).await.is_err() {}
+                    sleep_below(20_000).await;
+                    let reader = fixture.create_client(client.get_site());
+                    assert!(reader.read_file(name.as_bytes()).await.unwrap() == content, "seed {seed}");
+                }
+                (name, content.clone().into())
+            };
+            let inject_faults = Box::pin(async {
+                loop {
+                    let node = NodeId { site: SiteId(choose(2) as u16), index: choose(3) as u16 };
+                    cluster.kill_node_with_power_loss(node);
+                    cluster.restart_node(node);
+                    simulation.cut_link(AUSTIN, MUNICH);
+                    sleep_below(40_000).await;
+                    simulation.heal_network();
+                    sleep_below(20_000).await;
+                }
+            });
+            let Either::Left((expected, _)) = select(join_all((0..4).map(run_writer)), inject_faults).await;
+            simulation.heal_network();
+            cluster.wait_for_replication().await;
+            // Each site must hold all the data by itself.
+            simulation.cut_link(AUSTIN, MUNICH);
+            simulation.sleep(COLLECTION_TIME).await;
+            assert!(fixture.read_converged_files("").await == expected, "seed {seed}");
+        });
+    }
+}

@@ -19,12 +19,13 @@ use clap::{Args, Parser};
 
 use check::CheckOptions;
 use cluster::{Cluster, run_command};
-use event::{Event, EventWriter, MILLISECOND, Microseconds, SECOND, get_time};
+use event::{Event, EventWriter, MILLISECOND, Microseconds, SECOND, SiteFsck, get_time, sleep_until};
 use parallel::run_both;
 use record::Mount;
 
 /// How long `run` waits for identical trees. It exceeds the promised 30 s, to tell slow from divergent.
 const CONVERGENCE_TIMEOUT: Microseconds = 120 * SECOND;
+const EQUAL_DIGEST_TIMEOUT: Microseconds = 20 * SECOND;
 
 /// Records what clients send and receive on PandoFS mounts under faults, and checks it against the promises
 #[derive(Parser)]
@@ -186,8 +187,23 @@ fn record_local_cluster(cluster: &Cluster, recording: &Recording, load: &Load) -
         || run_both(|| run_command(&mut recorder), || cluster.record_samples(&sample_writer, end)),
         || faults::inject_faults(cluster, &fault_writer, load.seed, end),
     );
+    wait_for_equal_digests(cluster, &sample_writer)?;
     record::read_back_trees(&mounts, &recording.output_directory, get_time() + CONVERGENCE_TIMEOUT)?;
     result.and(sample_writer.write_event(&Event::Fsck(cluster.take_sample("fsck")?)))
+}
+
+/// Delays the read-back until it is likely to succeed: a large tree allows only one walk to start within the limit.
+fn wait_for_equal_digests(cluster: &Cluster, writer: &EventWriter) -> Result<()> {
+    let deadline = get_time() + EQUAL_DIGEST_TIMEOUT;
+    loop {
+        let sample = cluster.take_sample::<SiteFsck>("fsck")?;
+        let is_equal = sample.sites.iter().all(|site| site.tree_digest == sample.sites[0].tree_digest);
+        writer.write_event(&Event::Fsck(sample))?;
+        if is_equal || get_time() >= deadline {
+            return Ok(());
+        }
+        sleep_until(get_time() + SECOND / 2);
+    }
 }
 
 fn check_directory(history_directory: &Path, options: &CheckOptions) -> Result<()> {

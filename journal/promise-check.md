@@ -1,0 +1,53 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulator and the crate tests were written with the implementation, and the simulator has no kernel. The promises
+needed a check that knows only the design's promises, the user docs and the command line, and that uses real mounts.
+`crates/history` was written without reading any other crate's source.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Linearizability | A search such as Porcupine's; exact rules for special workloads | Exact rules. Single-writer registers, unique appended records and a counter in a file name reveal their own order, so no search is needed, even with many unknown outcomes. The search was not tried. |
+| Which edits were concurrent? | Reconstruct version vectors; make every edit an append | Appends. Every acknowledged record must then be in some version, whatever was concurrent. |
+| Did a delete see an edit? | Unknowable from outside in general | Count only edits that started after the `unlink` had returned. The WAN delay makes these common. |
+| Validity of a changing tree | One walk; two equal walks | Two equal walks, with a new name for every move. One walk can miss a directory that moves. |
+| Who runs `status` and `dev`? | The recorder; another process | Another process. A child closes inherited descriptors, and each `close` would commit a half-written file. |
+
+## Runs
+
+One 32-core machine, at a load average of 65 to 100 from other builds. Two mounts per site.
+
+| Run | Sites | Seconds | Step, ms | Node faults | Double renames | Reads that contradict the lag | Pauses with a write over 2 s | Longest write in other one-node faults |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 5 | 100 | 200 | 23 | 36 | 0 | 2 of 2 | 1.03 s |
+| 2, with 1% loss and one recorder per mount | 3 | 200 | 30 | 31 | 169 | 38 | 5 of 5 | 1.28 s |
+| 3 | 5 | 330 | 60 | 87 | 299 | 31 | 8 of 14 | 1.29 s |
+| 4, after the fixes | 5 | 210 | 60 | 55 | 0 | 0 | 2 of 9 | 1.49 s |
+
+No run lost a write or a version, broke causal order, showed an invalid tree or failed to converge. The slowest refusal
+took 12.2 s.
+
+## Findings
+
+- **Two equal renames both succeeded**, in 36 of 220 races and without any fault. The likely cause is in the kernel: it
+  looks up the source, the other mount's rename commits, it finds the same inode at the destination, and returns 0
+  without calling the file system. The mount now fails the second one.
+- **The reported lag was too small**, by at least 50 ms in run 2. It showed when replication stopped, because only then
+  does a write stay missing for long enough to be read as missing. Run 4 found no case after the fix.
+- **A paused node delayed writes by just over 2 s**, where a killed one cost about 1 s. After the router's fix the
+  median is 0.97 s. Two saves of an appended file still took 3.2 and 3.6 s in run 4. Both files
+  had just reached 4 KiB, which suggests the path for file data.
+
+## Rules that were wrong
+
+Each of these reported a violation that was none.
+
+| First rule | Why it was wrong | Present rule |
+|---|---|---|
+| The ID in a suffix is the entry's own inode number | A conflict copy carries its file's number. The design allowed either reading. | Exactly that number, in base 36 |
+| One `read` returns the whole file | A read that had waited 20.7 s for data returned only its first page, which POSIX allows. | Read on after a page boundary. An early end of file is still a violation. |
+| Every system call returns within 15 s | The limit is promised for writes. Reads of data behind a partition waited up to 21.8 s. | `read` is exempt, and its times are reported. |
+| Any `fsck` violation means an invalid tree | `unreachable` is its documented answer for a site without a quorum. | That kind is no case. |

@@ -43,6 +43,14 @@ Through a mount, no path stays valid while other sites move its ancestors. A des
 The first version let 2,048 calls queue for 16 blocking threads. Probes waited in the same queue, so under overload the
 visibility figure included it. A thread now keeps 12 calls in flight.
 
+The first version also read the probes of one origin one after another. They are made 20 times a second, so once a read
+took longer than 50 ms the reader fell behind, and its own queue counted as visibility time: 43 s in one run, after
+replication had caught up. It now reads up to 64 at once while reads succeed.
+
+The mount workload found that `rename(2)` fails with `ESTALE` on a directory that another site has moved, if the mount
+has seen it at its old place and has not looked it up since. A `stat` of the new path first avoids it, so the workload
+now makes one, and no longer exercises that case.
+
 ## fsck
 
 `fsck` shares the row types and routing functions with the nodes, and no merge rule. It resolves each file record as it

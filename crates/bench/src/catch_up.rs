@@ -4,34 +4,19 @@ use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use futures_util::future::join;
 
-use pandofs_dev::{DevCluster, UsageError};
-
 use crate::driver::{CallSource, Group, Measurements, PhaseStatistics, Worker};
+use crate::isolation::Isolation;
 use crate::metadata::{MetadataCalls, Mix, SharedState};
 use crate::outcome::Failure;
 use crate::{Load, TreeSize, WorkloadResults};
 
 const BASELINE_DURATION: Duration = Duration::from_secs(10);
 
-/// Heals the network when dropped, so that a failed run leaves no partition.
-struct HealGuard<'a>(&'a DevCluster);
-
-impl Drop for HealGuard<'_> {
-    fn drop(&mut self) {
-        drop(self.0.heal_network());
-    }
-}
-
 pub fn run_workload(group: &Arc<Group>, backlog: u64, rate: u64, size: TreeSize) -> Result<Measurements> {
-    let dev_cluster =
-        DevCluster::open(group.cluster.get_path()).context("catch-up must be able to partition the cluster")?;
-
-    let [connected_sites @ .., isolated_site] = &group.sites[..] else { unreachable!("a cluster has a site") };
-    ensure!(!connected_sites.is_empty(), UsageError("catch-up needs a cluster of two sites or more".into()));
-    let _guard = HealGuard(&dev_cluster);
+    let isolation = Isolation::new(group)?;
     let (shared, converge_time) = (SharedState::new(group), OnceLock::new());
     let (outputs, mut measurements) = group.run_workers(async |worker| {
         let calls = MetadataCalls::set_up(&worker, &shared, Mix::CATCH_UP, size).await?;
@@ -39,17 +24,17 @@ pub fn run_workload(group: &Arc<Group>, backlog: u64, rate: u64, size: TreeSize)
         let baseline = worker.run_open_loop(&calls, Load { rate, duration: BASELINE_DURATION }, || false).await?;
         let partition = async || {
             worker.sync_cluster().await?;
-            dev_cluster.partition_sites(&[vec![worker.get_layout().get_site_name(*isolated_site)]])
+            isolation.isolate_site()
         };
         worker.run_once(partition).await?;
         queue_backlog(&worker, &calls, backlog).await?;
-        worker.run_once(async || worker.sync_sites(connected_sites).await).await?;
+        worker.run_once(async || worker.sync_sites(isolation.connected_sites).await).await?;
 
         let converge = async {
             if worker.is_coordinator() {
                 let start = Instant::now();
                 let result = async {
-                    dev_cluster.heal_network()?;
+                    isolation.cluster.heal_network()?;
                     worker.sync_cluster().await
                 }
                 .await;

@@ -3,7 +3,6 @@
 //! It has no rate, so each stream is a closed loop. A write counts once its file is closed, and so is durable.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -12,12 +11,11 @@ use futures_util::future::join_all;
 use pandofs_client::{Inode, OpenOptions};
 
 use pandofs_dev::DevCluster;
-use pandofs_transport::SiteId;
 
 use crate::WorkloadResults;
 use crate::access::Location;
 use crate::content::{check_content, generate_content};
-use crate::driver::{Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Recipient, Worker};
+use crate::driver::{Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Worker};
 use crate::outcome::{Failure, Success};
 
 const CALL_SIZE: usize = 64 << 10;
@@ -127,11 +125,6 @@ impl<'a> Phase<'a> {
         check_content(&handle.read_at(file.call_count * CALL_SIZE as u64, 1).await?, &[])?;
         Ok(handle.close().await?)
     }
-}
-
-/// The probes of this workload carry no objects.
-impl Recipient<()> for Worker {
-    fn receive_object(self: &Rc<Self>, _origin: SiteId, (): ()) {}
 }
 
 /// Every site stores what all sites write. All replicas of a local cluster share one disk.

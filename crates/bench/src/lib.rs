@@ -12,9 +12,11 @@ mod catch_up;
 mod content;
 mod cpu;
 mod data;
+mod deletes;
 mod distribution;
 mod driver;
 mod eda;
+mod isolation;
 mod metadata;
 mod outcome;
 mod report;
@@ -26,9 +28,10 @@ use anyhow::Result;
 use pandofs_cluster::ClusterDirectory;
 use pandofs_host::{Identity, run_with_router};
 
+pub use crate::deletes::{DeleteResults, LatencyComparison, ResourceSample};
 use crate::driver::Group;
 pub use crate::report::{CallCounts, Report, WorkloadResults};
-pub use crate::settings::{Load, Settings, TreeSize, Workload};
+pub use crate::settings::{DeleteParameters, Load, Settings, TreeSize, Workload};
 
 /// Fails if the workload cannot be set up. Wrong answers and a failed final check are part of the report.
 pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<Report> {
@@ -40,6 +43,7 @@ pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<
         }
         Workload::CatchUp { backlog, rate, size } => catch_up::run_workload(&group, backlog, rate, size),
         Workload::Data { duration, bytes_per_site } => data::run_workload(&group, duration, bytes_per_site),
+        Workload::Deletes(parameters) => deletes::run_workload(&group, parameters),
     }?;
     group.start_step("Running fsck", None);
     let fsck =

@@ -3,8 +3,8 @@
 use pandofs_check::ClusterReport;
 use serde::Serialize;
 
-use crate::Settings;
 use crate::driver::Measurements;
+use crate::{DeleteResults, Settings};
 
 /// Latencies cover successful calls. A figure is `None` if there is no sample for it.
 #[derive(Clone, Debug, Serialize)]
@@ -51,6 +51,7 @@ pub enum WorkloadResults {
         write_mb_per_second_per_site: f64,
         read_mb_per_second_per_site: f64,
     },
+    Deletes(Box<DeleteResults>),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]

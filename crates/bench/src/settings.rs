@@ -47,6 +47,16 @@ pub enum Workload {
         duration: Duration,
         bytes_per_site: Option<u64>,
     },
+    Deletes(DeleteParameters),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DeleteParameters {
+    /// Over all sites.
+    pub file_count: u64,
+    pub files_per_directory: u64,
+    /// Applies to each kind of call that is timed.
+    pub sample_load: Load,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +80,7 @@ impl Settings {
                 let rate_per_thread = if self.uses_mounts { MOUNT_RATE_PER_THREAD } else { RATE_PER_THREAD };
                 (load.rate.div_ceil(rate_per_thread) as usize).clamp(1, self.clients_per_site)
             }
-            Workload::CatchUp { .. } | Workload::Data { .. } => CLOSED_LOOP_THREAD_COUNT,
+            Workload::CatchUp { .. } | Workload::Data { .. } | Workload::Deletes(_) => CLOSED_LOOP_THREAD_COUNT,
         })
     }
 

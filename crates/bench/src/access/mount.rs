@@ -94,10 +94,11 @@ impl Mount {
         self.run_in_directory(location, move |parent, name| Ok(unlinkat(parent, name, flags)?)).await
     }
 
-    /// The kernel checks a directory move for cycles against the parents that it last saw, so that needs new walks.
+    /// A directory move first looks up both ends, as `mv` does, because the kernel remembers the parent of a directory
+    /// in its cache. It checks for cycles against that, and `rename` fails with `ESTALE` if another site has changed it.
     pub async fn rename_entry(&self, source: Location, target: Location, is_directory: bool) -> Result<(), Error> {
         if is_directory {
-            self.walk_to_directory(source.directory).await?;
+            self.refresh_entry(&source).await?;
             self.walk_to_directory(target.directory).await?;
         }
         let source_parent = self.open_directory(source.directory).await?;
@@ -159,6 +160,18 @@ impl Mount {
             call()
         };
         self.client.get_runtime().run_blocking(run).await
+    }
+
+    /// A lookup that finds a directory under a new parent fails with `ESTALE` while the mount runs another rename.
+    async fn refresh_entry(&self, location: &Location) -> Result<(), Error> {
+        for _ in 0..MAX_WALK_COUNT {
+            self.walk_to_directory(location.directory).await?;
+            match self.lookup(location.clone()).await {
+                Err(Error::Namespace(NamespaceError::StaleInode)) => {}
+                result => return result.map(drop),
+            }
+        }
+        Err(Error::Unavailable { shard: ShardId::TOPOLOGY })
     }
 
     async fn open_directory(&self, directory: Inode) -> Result<Descriptor, Error> {

@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use pandofs_client::Inode;
 use pandofs_transport::SiteId;
 use rand::seq::IteratorRandom;
@@ -28,6 +29,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LAGGING_PROBE_COUNT: usize = 64;
 /// A peer with this many unread probes gets no more probes.
 const MAX_PROBE_COUNT: usize = 8192;
+const MAX_READ_WINDOW: usize = 64;
 const MAX_OUTBOX_LENGTH: usize = 16_384;
 
 /// One queue per index, which any thread can use.
@@ -48,6 +50,11 @@ pub trait Recipient<T>: 'static {
     fn receive_object(self: &Rc<Self>, origin: SiteId, object: T);
 }
 
+/// For probes that carry no objects.
+impl Recipient<()> for Worker {
+    fn receive_object(self: &Rc<Self>, _origin: SiteId, (): ()) {}
+}
+
 struct Probe {
     inode: Inode,
     location: Location,
@@ -65,6 +72,8 @@ pub struct Delivery<T> {
 /// One worker's end of the exchange.
 pub struct Exchange<T> {
     worker: Rc<Worker>,
+    /// The sites that probe each other.
+    sites: Vec<SiteId>,
     directory: Inode,
     probe_size: usize,
     /// Indexed by receiving worker, then by origin site.
@@ -91,14 +100,26 @@ impl<T: 'static> Exchange<T> {
         directory: Inode,
         probe_size: usize,
     ) -> Rc<Self> {
-        let sites = worker.get_layout().list_sites();
+        Self::with_sites(worker, deliveries, directory, probe_size, &worker.group.sites)
+    }
+
+    /// Like [`Self::new`], but only `sites` take part.
+    pub fn with_sites(
+        worker: &Rc<Worker>,
+        deliveries: &Arc<Mailboxes<Delivery<T>>>,
+        directory: Inode,
+        probe_size: usize,
+        sites: &[SiteId],
+    ) -> Rc<Self> {
+        let all_sites = worker.get_layout().list_sites();
         Rc::new(Self {
             worker: worker.clone(),
+            sites: sites.to_vec(),
             directory,
             probe_size,
             deliveries: deliveries.clone(),
-            outboxes: sites.clone().map(|_| RefCell::default()).collect(),
-            is_lagging: sites.map(|_| Cell::new(false)).collect(),
+            outboxes: all_sites.clone().map(|_| RefCell::default()).collect(),
+            is_lagging: all_sites.map(|_| Cell::new(false)).collect(),
             is_measuring: Cell::new(false),
             is_sending: Cell::new(true),
             is_synced: Cell::new(false),
@@ -124,11 +145,26 @@ impl<T: 'static> Exchange<T> {
         self.outboxes[destination.to_index()].borrow_mut().push(object);
     }
 
+    /// Waits until this worker has read the measured probes that were created before the call.
+    pub async fn wait_for_probes(&self) {
+        let now = Instant::now();
+        let is_older = |delivery: &Delivery<T>| delivery.probe.measured_from.is_some_and(|start| start < now);
+        let is_read = |origin| !self.lock_deliveries(self.worker.index, origin).front().is_some_and(is_older);
+        self.wait_until(|| {
+            self.list_other_sites().all(is_read) || now.elapsed() > self.worker.group.settings.sync_timeout
+        })
+        .await;
+    }
+
+    pub async fn stop_sending(&self) {
+        self.is_sending.set(false);
+        self.wait_until(|| self.has_stopped_sending.get()).await;
+    }
+
     /// Stops the probes on all workers, syncs, and reads the remaining probes. Returns whether the sync succeeded.
     pub async fn finish(&self) -> Result<bool> {
         let worker = &self.worker;
-        self.is_sending.set(false);
-        self.wait_until(|| self.has_stopped_sending.get()).await;
+        self.stop_sending().await;
         let sync = async || {
             worker.sync_cluster().await.unwrap_or_else(|error| worker.group.fail_final_sync(&error));
             Ok(())
@@ -149,7 +185,7 @@ impl<T: 'static> Exchange<T> {
     }
 
     fn list_other_sites(&self) -> impl Iterator<Item = SiteId> {
-        self.worker.group.sites.iter().copied().filter(|&site| site != self.worker.site)
+        self.sites.iter().copied().filter(|&site| site != self.worker.site)
     }
 
     fn lock_deliveries(&self, worker_index: usize, origin: SiteId) -> MutexGuard<'_, VecDeque<Delivery<T>>> {
@@ -178,7 +214,7 @@ impl<T: 'static> Exchange<T> {
                 destinations.push((site, self.outboxes[site.to_index()].borrow().len()));
             }
         }
-        let is_measured = self.is_measuring.get() && destinations.len() + 1 == self.worker.group.sites.len();
+        let is_measured = self.is_measuring.get() && destinations.len() + 1 == self.sites.len();
         let (measured_from, id) = (is_measured.then(Instant::now), self.worker.allocate_name_id());
         let content_seed = self.worker.group.settings.seed ^ id;
         let location = Location { directory: self.directory, name: format!("{id:x}") };
@@ -194,28 +230,36 @@ impl<T: 'static> Exchange<T> {
         Ok(())
     }
 
-    /// The probes of one origin become visible in order, so only the oldest is polled.
+    /// The probes of one origin become visible in order, so only the oldest is polled. While reads succeed, their number
+    /// doubles, so that working through a burst of probes adds little to their visibility time.
     async fn receive_probes(self: Rc<Self>, origin: SiteId, recipient: Rc<impl Recipient<T>>) {
-        let worker = &self.worker;
+        let (worker, mut window) = (&self.worker, 1);
         loop {
-            let probe = self.lock_deliveries(worker.index, origin).front().map(|delivery| delivery.probe.clone());
-            let result = match &probe {
-                Some(probe) => self.read_probe(probe).await,
-                None => Err(Failure::Skipped),
-            };
-            match result {
-                Ok(()) => {
-                    let delivery = self.lock_deliveries(worker.index, origin).pop_front();
-                    for object in delivery.into_iter().flat_map(|delivery| delivery.objects) {
-                        recipient.receive_object(origin, object);
+            let probes = Vec::from_iter(
+                self.lock_deliveries(worker.index, origin).iter().take(window).map(|each| each.probe.clone()),
+            );
+            let mut read_count = 0;
+            for result in join_all(probes.iter().map(|probe| self.read_probe(probe))).await {
+                if result.as_ref().is_err_and(|failure| !matches!(failure, Failure::Wrong(_))) && !self.is_synced.get()
+                {
+                    break;
+                }
+                let delivery = self.lock_deliveries(worker.index, origin).pop_front().expect("only this task pops");
+                read_count += 1;
+                match result {
+                    Ok(()) => {
+                        self.record_read(&delivery.probe);
+                        delivery.objects.into_iter().for_each(|object| recipient.receive_object(origin, object));
+                    }
+                    Err(failure) => {
+                        let origin_name = worker.get_layout().get_site_name(origin);
+                        worker.report_failure(&failure.add_context(|| format!("read of a probe from {origin_name}")));
                     }
                 }
-                Err(failure) if matches!(failure, Failure::Wrong(_)) || probe.is_some() && self.is_synced.get() => {
-                    let origin_name = worker.get_layout().get_site_name(origin);
-                    worker.report_failure(&failure.add_context(|| format!("read of a probe from {origin_name}")));
-                    self.lock_deliveries(worker.index, origin).pop_front();
-                }
-                Err(_) => worker.runtime.sleep(POLL_INTERVAL).await,
+            }
+            window = (2 * read_count).clamp(1, MAX_READ_WINDOW);
+            if read_count == 0 {
+                worker.runtime.sleep(POLL_INTERVAL).await;
             }
         }
     }
@@ -230,12 +274,14 @@ impl<T: 'static> Exchange<T> {
             Ok(content) if content.is_empty() && !is_due => return Err(Failure::Skipped),
             result => result?,
         };
-        check_content(&content, &generate_content(probe.content_seed, self.probe_size))?;
+        check_content(&content, &generate_content(probe.content_seed, self.probe_size))
+    }
+
+    fn record_read(&self, probe: &Probe) {
         if let (1, Some(start)) = (probe.unread_count.fetch_sub(1, Ordering::Relaxed), probe.measured_from) {
             self.worker
                 .group
                 .update_measurements(|measurements| measurements.visibility.record_latency(start.elapsed()));
         }
-        Ok(())
     }
 }

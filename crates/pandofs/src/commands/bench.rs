@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, ValueEnum};
-use pandofs_bench::{Load, Report, Settings, TreeSize, Workload, run_benchmark};
+use pandofs_bench::{
+    DeleteParameters, DeleteResults, Load, Report, Settings, TreeSize, Workload, WorkloadResults, run_benchmark,
+};
 
 use serde_json::Value;
 
@@ -57,6 +59,23 @@ pub enum BenchCommand {
         rate: u64,
         #[command(flatten)]
         size: TreeArguments,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Delete many files while one site of a local cluster is cut off, then heal and wait for the cleanup
+    Deletes {
+        /// The number of files to create and delete, over all sites
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10 * MAX_OBJECT_COUNT))]
+        count: u64,
+        /// The number of those files in each directory
+        #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(100..))]
+        files_per_directory: u64,
+        /// Calls per second at each site while latency is measured
+        #[arg(long, value_name = "N", default_value_t = 500, value_parser = clap::value_parser!(u64).range(1..=MAX_RATE))]
+        rate: u64,
+        /// The length of each of the 18 latency measurements
+        #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = parse_duration)]
+        sample_duration: Duration,
         #[command(flatten)]
         common: CommonArguments,
     },
@@ -180,6 +199,10 @@ impl BenchCommand {
             Self::CatchUp { backlog, rate, size, common } => {
                 (Workload::CatchUp { backlog, rate, size: size.into() }, common)
             }
+            Self::Deletes { count, files_per_directory, rate, sample_duration, common } => {
+                let sample_load = Load { rate, duration: sample_duration };
+                (Workload::Deletes(DeleteParameters { file_count: count, files_per_directory, sample_load }), common)
+            }
             Self::Data { duration, max_mib, common } => {
                 (Workload::Data { duration, bytes_per_site: max_mib.map(|mib| mib << 20) }, common)
             }
@@ -205,5 +228,25 @@ fn format_report(report: &Report) -> Result<String> {
             other => rows.push([name, other.to_string()]),
         }
     }
-    Ok(format_table(["FIGURE", "VALUE"], rows))
+    let mut tables = vec![format_table(["FIGURE", "VALUE"], rows)];
+    if let WorkloadResults::Deletes(results) = &report.results {
+        tables.extend(format_delete_tables(results));
+    }
+    Ok(tables.join("\n\n"))
+}
+
+fn format_delete_tables(results: &DeleteResults) -> [String; 2] {
+    let latencies = results.latencies.iter().map(|row| {
+        let values = [row.before_ms, row.blocked_ms, row.after_ms, row.ratio_to_before, row.ratio_to_after];
+        let [before, blocked, after, to_before, to_after] =
+            values.map(|value| value.map_or_else(|| "-".into(), |value| format!("{value:.2}")));
+        [row.call.clone(), before, blocked, after, to_before, to_after]
+    });
+    let resources = results.resources.iter().map(|row| {
+        [row.stage.clone(), row.seconds.to_string(), row.max_node_rss_mib.to_string(), row.disk_mib.to_string()]
+    });
+    [
+        format_table(["CALL", "BEFORE MS", "BLOCKED MS", "AFTER MS", "RATIO TO BEFORE", "RATIO TO AFTER"], latencies),
+        format_table(["STAGE", "SECONDS", "MAX NODE RSS MIB", "DISK MIB"], resources),
+    ]
 }

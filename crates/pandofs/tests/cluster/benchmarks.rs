@@ -85,3 +85,13 @@ fn a_lost_file_fails_the_verification() {
     });
     assert_eq!(serde_json::from_str::<Value>(&output).unwrap()["verified"], false);
 }
+
+#[test]
+fn tombstones_are_kept_during_a_partition_and_collected_after_it() {
+    let cluster = TestCluster::start("--sites 3 --shards 3 --mounts 0 --wan none");
+    let options = "--files-per-directory 500 --rate 50 --sample-duration 0.3 --seed 1";
+    let report = cluster.query_json(&format!("bench deletes --count 2000 {options}"));
+    assert_verified(&report, &["deletes_per_second", "converge_seconds", "cleanup_seconds"]);
+    assert!(report["blocked_tombstone_count"].as_u64().unwrap() >= 2000, "{report}");
+    assert!(report["latencies"].as_array().unwrap().iter().all(|row| row["ratio_to_after"].is_f64()), "{report}");
+}

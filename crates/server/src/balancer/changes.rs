@@ -26,8 +26,8 @@ pub fn apply_change(map: &SiteMap, change: &MapChange, caller_index: Option<u16>
                     node.name
                 ));
             }
-            // A dead node is being emptied already, and must not be waited for.
-            if node.state == NodeState::Active {
+            // A node that stayed in state `Dead` would become active again when it returns.
+            if node.state != NodeState::Removed {
                 node.state = NodeState::Draining;
             }
         }

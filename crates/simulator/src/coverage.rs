@@ -32,6 +32,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.stable_cycle_pinned", 20_000),
     ("simulator.call_unavailable", 5000),
     ("simulator.edit_survived_unlink", 200),
+    ("simulator.node_replaced", 200),
     ("simulator.outcome_unknown", 10_000),
     ("simulator.remote_step_observed", 200),
     ("simulator.snapshot_read_during_faults", 200),

@@ -1,8 +1,8 @@
 //! Random faults and repairs.
 //!
 //! Any number of nodes may crash, pause or be cut off at once. Only the loss of durable data is limited, to what three
-//! replicas are documented to survive: one node of each site loses its disks, and a node returns with old disks only
-//! while it can reach its peers.
+//! replicas are documented to survive: one node of each site loses its disks, a node returns with old disks only while
+//! it can reach its peers, and neither happens in a site with spare nodes, where a replica may be moving.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use pandofs_runtime::disk::Disk;
 use pandofs_server::{NodeStorage, SimulatedCluster};
 use pandofs_sim::{Endpoint, LinkConditions, Simulation};
-use pandofs_transport::{NodeId, ShardId, SiteId};
+use pandofs_transport::{NodeId, REPLICA_COUNT, ShardId, SiteId};
 
 use crate::random::Random;
 use crate::recorder::Recorder;
@@ -127,7 +127,7 @@ impl<'a> FaultInjector<'a> {
             Fault::CrashNode => cluster.kill_node(node),
             Fault::CutNodePower => cluster.kill_node_with_power_loss(node),
             Fault::CutSitePower => {
-                cluster.layout.list_nodes(site).for_each(|node| cluster.kill_node_with_power_loss(node));
+                self.list_nodes(site).for_each(|node| cluster.kill_node_with_power_loss(node));
                 self.repair_nodes(site);
             }
             Fault::RebootNode => {
@@ -136,7 +136,7 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::PauseNode => cluster.get_process(node).pause(),
             Fault::IsolateNode => simulation.isolate_node(node),
-            Fault::CutNodeFromPeers => cluster.layout.list_nodes(site).for_each(|peer| simulation.cut_link(node, peer)),
+            Fault::CutNodeFromPeers => self.list_nodes(site).for_each(|peer| simulation.cut_link(node, peer)),
             Fault::BlockNodeLink if simulation.generate_bool(20) => simulation.block_link(node, Endpoint::Any),
             Fault::BlockNodeLink => simulation.block_link(node, self.choose_node(site)),
             Fault::IsolateSite => {
@@ -159,6 +159,7 @@ impl<'a> FaultInjector<'a> {
                 let usage = disk.get_usage().expect("a simulated disk reports its usage");
                 disk.set_capacity(usage.total_bytes - usage.available_bytes);
             }
+            Fault::WipeDisks | Fault::RollBackDisks if self.list_nodes(site).count() > REPLICA_COUNT => {}
             Fault::WipeDisks => cluster.wipe_and_restart_node(self.backups[&site].0),
             Fault::RollBackDisks => self.roll_back_disks(site).await,
         }
@@ -175,9 +176,13 @@ impl<'a> FaultInjector<'a> {
         self.simulation.sleep(GREETING_TIME).await;
     }
 
-    /// Prefers the node that normally leads the topology shard.
+    fn list_nodes(&self, site: SiteId) -> impl Iterator<Item = NodeId> + use<> {
+        self.cluster.list_nodes().into_iter().filter(move |node| node.site == site)
+    }
+
+    /// Prefers the node that initially leads the topology shard.
     fn choose_node(&self, site: SiteId) -> NodeId {
-        let mut nodes = Vec::from_iter(self.cluster.layout.list_nodes(site));
+        let mut nodes = Vec::from_iter(self.list_nodes(site));
         nodes.push(self.cluster.administrator.list_replicas(site, ShardId::TOPOLOGY)[0]);
         self.simulation.choose(&nodes)
     }
@@ -225,7 +230,7 @@ impl<'a> FaultInjector<'a> {
 
     fn repair_nodes(&self, site: SiteId) {
         tracing::info!("{:?}: repairing the nodes of {site:?}", self.simulation.get_time());
-        self.cluster.layout.list_nodes(site).for_each(|node| self.repair_node(node));
+        self.list_nodes(site).for_each(|node| self.repair_node(node));
     }
 
     fn repair_all(&mut self) {

@@ -3,7 +3,7 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | What a seed selects | `scenario`, `random` |
-//! | What happens in a run | `workload`, `faults` |
+//! | What happens in a run | `workload`, `faults`, `membership` |
 //! | What is checked at every commit | `recorder`, `replay` |
 //! | What is checked after the faults | `convergence`, `workload` |
 //! | What many runs have reached | `coverage`, `summary` |
@@ -11,6 +11,7 @@
 mod convergence;
 mod coverage;
 mod faults;
+mod membership;
 mod random;
 mod recorder;
 mod replay;
@@ -22,7 +23,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use coverage::PROBES;
-use futures_util::future::{join, join3};
+use futures_util::future::{OptionFuture, join, join4};
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
 use pandofs_server::SimulatedCluster;
 use pandofs_sim::Simulation;
@@ -30,6 +31,7 @@ pub use summary::Summary;
 
 use crate::convergence::{wait_for_collection, wait_for_convergence};
 use crate::faults::FaultInjector;
+use crate::membership::{finish_replacement, start_replacement};
 use crate::recorder::Recorder;
 use crate::scenario::Scenario;
 use crate::workload::Workloads;
@@ -70,11 +72,15 @@ pub fn run_seed(seed: u64) -> Outcome {
             FaultInjector::new(&cluster, &scenario, &recorder).inject_faults(end_time).await;
             simulation.get_time()
         };
-        let (heal_time, ..) =
-            join3(faults, workloads.run(&recorder, end_time), recorder.sample_snapshots(&cluster, end_time)).await;
+        let replacement = scenario.replacing_site.map(|site| start_replacement(&cluster, site, end_time));
+        let (calls, snapshots) = (workloads.run(&recorder, end_time), recorder.sample_snapshots(&cluster, end_time));
+        let (heal_time, drained_node, ..) = join4(faults, OptionFuture::from(replacement), calls, snapshots).await;
         let digest = wait_for_convergence(&cluster, heal_time).await;
         let convergence_time = simulation.get_time() - heal_time;
 
+        if let Some(node) = drained_node {
+            finish_replacement(&cluster, node).await;
+        }
         if scenario.ends_with_power_loss {
             cluster.list_nodes().into_iter().for_each(|node| cluster.kill_node_with_power_loss(node));
             cluster.list_nodes().into_iter().for_each(|node| cluster.restart_node(node));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pandofs_server::NodeOptions;
 use pandofs_sim::{LinkConditions, Simulation};
-use pandofs_transport::Layout;
+use pandofs_transport::{Layout, SiteId};
 
 use crate::random::Random;
 
@@ -23,6 +23,8 @@ pub struct Scenario {
     /// The longest time between two faults or repairs.
     pub fault_interval: Duration,
     pub client_count_per_site: usize,
+    /// The site, if any, that adds a node and drains another.
+    pub replacing_site: Option<SiteId>,
     /// Whether all nodes lose power after the sites have converged.
     pub ends_with_power_loss: bool,
     /// Whether the run continues until no tombstone is left.
@@ -47,6 +49,7 @@ impl Scenario {
             fault_duration,
             fault_interval: fault_duration / random.choose(&[3, 6, 12, 24]),
             client_count_per_site: random.choose(if site_count > 3 { &[1, 2] } else { &[2, 2, 3] }),
+            replacing_site: random.generate_bool(20).then(|| SiteId(random.generate_index(site_count) as u16)),
             ends_with_power_loss: random.generate_bool(20),
             waits_for_collection: random.generate_bool(25),
         }
@@ -56,7 +59,7 @@ impl Scenario {
 /// Each size is either its default, or small enough that a run of a few hundred calls exceeds it.
 fn generate_options(random: &Simulation) -> NodeOptions {
     let mut options = NodeOptions::default();
-    let NodeOptions { consensus, store, namespace, .. } = &mut options;
+    let NodeOptions { consensus, balancer, store, namespace, .. } = &mut options;
     // A new segment is filled with zeros, which at the default size would take most of the run's time.
     consensus.segment_bytes = random.choose(&[2 << 10, 8 << 10, 32 << 10]);
     if random.generate_bool(75) {
@@ -67,6 +70,7 @@ fn generate_options(random: &Simulation) -> NodeOptions {
     consensus.entry_cache_bytes = random.choose(&[1 << 10, consensus.entry_cache_bytes]);
     consensus.max_uncommitted_bytes = random.choose(&[8 << 10, consensus.max_uncommitted_bytes]);
     consensus.snapshot_page_bytes = random.choose(&[512, 4 << 10, consensus.snapshot_page_bytes]);
+    balancer.dead_node_timeout = random.choose(&[Duration::from_secs(1), balancer.dead_node_timeout]);
     store.merge_interval = Duration::from_millis(random.choose(&[20, 50, 100, 100]));
     store.attachment_delay = random.choose(&[Duration::ZERO, store.attachment_delay]);
     store.stream_batch_bytes = random.choose(&[1, 512, store.stream_batch_bytes]);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all, join4};
 pub use ledger::Ledgers;
-use pandofs_client::{Client, Credentials, Error, Inode, OpenOptions};
+use pandofs_client::{Client, Credentials, Error, Inode, NamespaceError, OpenOptions};
 use pandofs_runtime::probe;
 use pandofs_server::SimulatedCluster;
 use pandofs_sim::Simulation;
@@ -128,6 +128,7 @@ impl Effect {
         match result {
             Ok(_) => Self::Applied,
             Err(Error::Unavailable { .. } | Error::Content(_) | Error::Contended) => Self::NotApplied,
+            Err(Error::Namespace(NamespaceError::MetadataDiskFull)) => Self::NotApplied,
             Err(Error::OutcomeUnknown { .. }) => Self::Unknown,
             Err(error) => panic!("a call that had to succeed has failed: {error}"),
         }

@@ -1,0 +1,48 @@
+# Deterministic simulation
+
+## Problem
+
+The promises are about every state of every site, but the shards of a site apply a transaction at different instants,
+and a client sees only a few states. The target was 100,000 seeds in about ten minutes on 32 cores, which leaves 0.2
+CPU seconds for each.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Checking every commit | Running `fsck` on the live tables sees half-applied transactions. Snapshots alone see about one state a second. | Record what the replicas apply, replay it in timestamp order, and require each real snapshot to equal the replay. |
+| Causal order and atomicity | A general history checker has to search. | Single-writer ledgers whose states are all distinct, so a site's files name a position and the check is a comparison of vectors. |
+| Keeping probes out of production | `cargo build --release` unifies a feature across the workspace. | `cfg!(debug_assertions)`, and a `simulation` profile. It also turns on the engine's check that an inserted key is absent, which is what noticed the first bug below. |
+| Planted bugs | A feature has the same problem, and clutters the code. A patch for each bug needs a build for each. | One patch, applied to a copy, with an environment variable that selects the bug. It has to be refreshed when the lines around a bug change. |
+| Parallelism | Threads: the layers of a node refer to each other, so a simulated node is never freed. | Child processes that run ten seeds each. |
+
+The first profile already met the target, at 0.19 s a seed with mimalloc, short runs and small log segments. It was flat:
+allocation 13%, `memcmp` and `memmove` 9%, zstd contexts 3%. Nothing in the production code was changed for speed.
+
+## Bugs found
+
+| Bug | Frequency | Cause and fix |
+|---|---|---|
+| A merge was applied twice | 9 of the first 1,000 seeds | A new topology leader recognizes a prepared job by its job lock, which only a step took. A merge without directory operations had no step on the topology shard, so the leader read the old merged vector and merged again. Every job now takes the lock. |
+| The edits of a failed `close` were saved later | 1 of 600 | The check of an open file's location held the file's state across its call, so the next `open` joined that state. It now holds a weak reference. |
+| The same, by another path | 1 of 200 | The periodic commit waited for the version lock behind the `close`. It now does nothing if no writer is left. |
+| A drain was acknowledged and then forgotten | 1 of about 1,000 | Draining a node in state `Dead` changed nothing, so the node became active when it returned. It is now marked as draining. |
+
+## Wrong guesses in the checks
+
+- A listing of a split directory is not always one snapshot. After a leader change it continues on a new one, so a
+  concurrent rename can hide both names. That is the documented rule and what POSIX allows; such a listing now gets the
+  weaker check.
+- The first ledger check made a writer depend on everything that any client of its site had seen. Under clock skew, two
+  calls of different clients on different shards can get timestamps against their real-time order, so another site can
+  show the later one alone. Causal order covers what a client has itself read or written, and the check now says so.
+- A writer whose conflict copy disappears, and who opened it by inode, saves it as `recovered-INODE` in the root. The
+  check of appends reported those lines as lost.
+- The planted bug that skips the leadership check of reads seemed to be caught after 115 seeds. The log showed that the
+  failure was the periodic commit above. With that fixed, the listing check caught it. The first fault mix had missed it
+  in 1,000 seeds, because isolating a node also cut off its clients.
+
+## Not done
+
+Corrupted bytes, client crashes, retiring and adding sites, and the loss of disks on two nodes of a site one after the
+other are not among the faults. Listings are the only reads that are checked for linearizability.

@@ -71,9 +71,7 @@ distributed disk delays did not expose.
 
 ## Not done
 
-- Membership is fixed by the layout.
-- A full disk stops the node, which recovers only by a restart.
-- Snapshot transfers have no rate limit, and read their pages on the event loop.
+- Snapshot transfers read their pages on the event loop.
 - Idle groups still exchange heartbeats, in one packet per peer and tick plus its reply.
 - A group has no limit on entries in flight below 64 appends. A lower one would trade latency for fewer packets; it
   was not tried.

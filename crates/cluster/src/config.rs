@@ -29,7 +29,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use pandofs_transport::{Layout, NodeId, Plane, SiteId, SiteLayout};
+use pandofs_transport::{Layout, MapChange, NodeAddresses, NodeId, Plane, SiteId, SiteLayout};
 use serde::{Deserialize, Serialize};
 
 pub const FORMAT_VERSION: u32 = 1;
@@ -93,6 +93,14 @@ pub struct NodeConfig {
     pub data_address: String,
     /// Relative to the cluster directory unless it is absolute. The default is `data/NAME`.
     pub data_directory: Option<PathBuf>,
+}
+
+impl NodeConfig {
+    /// The request that registers this node with its site.
+    pub fn create_addition(&self, node_index: u16) -> MapChange {
+        let addresses = NodeAddresses { metadata: self.address.clone(), data: self.data_address.clone() };
+        MapChange::AddNode { node_index, name: self.name.clone(), addresses }
+    }
 }
 
 impl ClusterConfig {

@@ -7,12 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 use pandofs_cluster::ClusterDirectory;
-use pandofs_transport::SiteId;
+use pandofs_host::{Identity, run_with_router};
+use pandofs_transport::{NodeId, NodeState, SiteId};
 
 use crate::launch::Launcher;
 use crate::mount::unmount;
 use crate::process::{Process, stop_processes};
-use crate::readiness::wait_for_nodes;
+use crate::readiness::{STARTUP_TIMEOUT, wait_for_nodes};
+use crate::settings::MAX_ADDED_NODE_COUNT;
 use crate::state::{ClusterSummary, State, get_data_directory, get_mount_point, lock_directory};
 use crate::wan::{Request, send_request};
 use crate::{SITE_NAMES, UsageError};
@@ -93,6 +95,37 @@ impl DevCluster {
             }
         }
         state.save(&self.directory)
+    }
+
+    /// Adds a node to a site, and runs it with `executable`. Returns its name once it is active.
+    pub fn add_node(&self, site_name: &str, executable: &Path) -> Result<String> {
+        let _lock = lock_directory(&self.directory)?;
+        let (mut state, site) = (State::load(&self.directory)?, self.find_site(site_name)?);
+        ensure!(state.emulator.as_ref().is_some_and(Process::is_running), self.describe_stopped_cluster());
+        let node = NodeId { site, index: state.list_nodes(site).count() as u16 };
+        let max_index = state.settings.node_count + MAX_ADDED_NODE_COUNT;
+        ensure!(node.index < max_index, "a local cluster can add at most {MAX_ADDED_NODE_COUNT} nodes to a site");
+
+        let mut launcher = Launcher { directory: &self.directory, executable, state: &mut state };
+        let (mut cluster, config) = (ClusterDirectory::load(&self.directory)?, launcher.create_node_config(node));
+        let has_expected_index = cluster.append_node(site, &config)? == node;
+        ensure!(has_expected_index, "the cluster file has a node of {site_name} that `pandofs dev` did not add");
+        run_with_router(&cluster, Identity::Administrator, async |router| {
+            router.change_map(site, &config.create_addition(node.index), STARTUP_TIMEOUT).await
+        })??;
+        launcher.state.added_nodes.push(node);
+        wait_for_nodes(&cluster, &launcher.spawn_nodes(&[node])?, |_| true)?;
+        run_with_router(&cluster, Identity::Administrator, async |router| {
+            let wait_until_active = async {
+                let mut map = router.membership.get_map(site);
+                while map.find_node(node.index).is_none_or(|record| record.state != NodeState::Active) {
+                    map = router.membership.wait_for_newer_map(site, map.version).await;
+                }
+            };
+            router.runtime.run_with_timeout(STARTUP_TIMEOUT, wait_until_active).await
+        })?
+        .with_context(|| format!("node {} did not become active", config.name))?;
+        Ok(config.name)
     }
 
     /// Stops all processes and unmounts. The data is kept.

@@ -17,7 +17,9 @@ use crate::ports::to_loopback_address;
 use crate::process::{Process, Startup};
 use crate::readiness::{STARTUP_TIMEOUT, wait_for_leaders, wait_for_nodes};
 use crate::settings::{Settings, SettingsRequest};
-use crate::state::{ClusterSummary, STATE_FILE_NAME, State, get_log_path, get_mount_point, lock_directory};
+use crate::state::{
+    ClusterSummary, STATE_FILE_NAME, State, format_node_name, get_log_path, get_mount_point, lock_directory,
+};
 use crate::wan::{Request, send_request};
 
 /// What a new cluster creates, apart from its logs and its lock.
@@ -84,7 +86,7 @@ impl Launcher<'_> {
         }
         let cluster = self.write_cluster_file()?;
         let layout = cluster.get_layout();
-        let nodes: Vec<_> = layout.list_sites().flat_map(|site| layout.list_nodes(site)).collect();
+        let nodes: Vec<_> = layout.list_sites().flat_map(|site| self.state.list_nodes(site)).collect();
         let startups = self.spawn_nodes(&nodes)?;
         // Until every replica votes, the cluster does not tolerate the loss of a node.
         wait_for_nodes(&cluster, &startups, |status| status.consensus.groups.iter().all(|group| group.is_voter))?;
@@ -111,22 +113,32 @@ impl Launcher<'_> {
             return Ok(ClusterDirectory::initialize(self.directory, &config)?);
         }
         let mut cluster = ClusterDirectory::load(self.directory)?;
-        cluster.replace_config(&ClusterConfig { sites, ..cluster.get_config().clone() })?;
+        let mut config = ClusterConfig { sites, ..cluster.get_config().clone() };
+        for node_config in config.added_nodes.values_mut().flatten() {
+            if let Some(&node) = self.state.added_nodes.iter().find(|&&node| format_node_name(node) == node_config.name)
+            {
+                *node_config = self.create_node_config(node);
+            }
+        }
+        cluster.replace_config(&config)?;
         Ok(cluster)
     }
 
     fn create_site_config(&self, site: SiteId) -> SiteConfig {
         let layout = self.state.settings.to_layout();
-        let create_node_config = |node| NodeConfig {
-            name: layout.get_node_name(node).into(),
-            address: to_loopback_address(self.get_port(node, Plane::Metadata)).to_string(),
-            data_address: to_loopback_address(self.get_port(node, Plane::Data)).to_string(),
-            data_directory: None,
-        };
         SiteConfig {
             name: layout.get_site_name(site).into(),
             gateway: Some(to_loopback_address(self.state.ports[site.to_index()]).to_string()),
-            nodes: layout.list_nodes(site).map(create_node_config).collect(),
+            nodes: layout.list_nodes(site).map(|node| self.create_node_config(node)).collect(),
+        }
+    }
+
+    pub fn create_node_config(&self, node: NodeId) -> NodeConfig {
+        NodeConfig {
+            name: format_node_name(node),
+            address: to_loopback_address(self.get_port(node, Plane::Metadata)).to_string(),
+            data_address: to_loopback_address(self.get_port(node, Plane::Data)).to_string(),
+            data_directory: None,
         }
     }
 
@@ -136,9 +148,9 @@ impl Launcher<'_> {
 
     /// Starts those of `nodes` that are not running.
     pub fn spawn_nodes(&mut self, nodes: &[NodeId]) -> Result<Vec<(NodeId, Startup)>> {
-        let (layout, mut startups) = (self.state.settings.to_layout(), Vec::new());
+        let mut startups = Vec::new();
         let result = nodes.iter().try_for_each(|&node| {
-            let name = layout.get_node_name(node);
+            let name = &format_node_name(node);
             if !self.state.nodes.get(name).is_some_and(Process::is_running) {
                 startups.push((node, self.spawn_node(name)?));
             }

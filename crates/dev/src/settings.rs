@@ -10,6 +10,9 @@ use crate::UsageError;
 
 pub const SITE_NAMES: [&str; 5] = ["austin", "munich", "bengaluru", "hsinchu", "sydney"];
 
+/// The nodes that can be added to each site. Their ports are reserved in advance.
+pub const MAX_ADDED_NODE_COUNT: u16 = 8;
+
 /// Indexed in the order of [`SITE_NAMES`].
 const ROUND_TRIP_MILLISECONDS: [[u64; 5]; 5] = [
     [0, 120, 250, 160, 180],
@@ -76,16 +79,17 @@ impl Settings {
         Layout::create_uniform(&SITE_NAMES[..self.site_count.into()], self.node_count, self.data_shard_count)
     }
 
-    /// The list of ports holds the gateway of each site, then the two planes of each node.
+    /// The list of ports holds the gateway of each site, then the two planes of each present or future node.
     pub fn get_port_count(&self) -> usize {
-        usize::from(self.site_count) * (1 + 2 * usize::from(self.node_count))
+        usize::from(self.site_count) * (1 + 2 * usize::from(self.node_count + MAX_ADDED_NODE_COUNT))
     }
 
-    /// The index in the list of ports, or `None` if there is no such node.
+    /// The index in the list of ports, or `None` if there can be no such node.
     pub fn find_port_index(&self, node: NodeId, plane: Plane) -> Option<usize> {
-        let node_number = node.site.to_index() * usize::from(self.node_count) + usize::from(node.index);
+        let max_node_count = self.node_count + MAX_ADDED_NODE_COUNT;
+        let node_number = node.site.to_index() * usize::from(max_node_count) + usize::from(node.index);
         let index = usize::from(self.site_count) + 2 * node_number + usize::from(plane == Plane::Data);
-        (node.site.0 < self.site_count && node.index < self.node_count).then_some(index)
+        (node.site.0 < self.site_count && node.index < max_node_count).then_some(index)
     }
 }
 

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pandofs_transport::SiteId;
+use pandofs_transport::{NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::UsageError;
@@ -24,6 +24,8 @@ pub struct State {
     pub settings: Settings,
     /// In the order of [`Settings::find_port_index`]. Empty until the emulator has first run.
     pub ports: Vec<u16>,
+    /// The nodes from `dev node add`, in order.
+    pub added_nodes: Vec<NodeId>,
     pub emulator: Option<Process>,
     /// The last process of each node, by node name.
     pub nodes: BTreeMap<String, Process>,
@@ -60,7 +62,15 @@ pub struct NodeSummary {
 impl State {
     pub fn new(settings: Settings) -> Self {
         let (nodes, mounts) = Default::default();
-        Self { format_version: FORMAT_VERSION, settings, ports: Vec::new(), emulator: None, nodes, mounts }
+        Self {
+            format_version: FORMAT_VERSION,
+            settings,
+            ports: Vec::new(),
+            added_nodes: Vec::new(),
+            emulator: None,
+            nodes,
+            mounts,
+        }
     }
 
     pub fn load(directory: &Path) -> Result<Self> {
@@ -86,6 +96,12 @@ impl State {
         write_json(&directory.join(SUMMARY_FILE_NAME), &self.to_summary(directory))
     }
 
+    /// The founding and added nodes of `site`.
+    pub fn list_nodes(&self, site: SiteId) -> impl Iterator<Item = NodeId> + use<> {
+        let added_count = self.added_nodes.iter().filter(|node| node.site == site).count() as u16;
+        (0..self.settings.node_count + added_count).map(move |index| NodeId { site, index })
+    }
+
     pub fn list_mount_names(&self, site: SiteId) -> impl Iterator<Item = String> + use<> {
         (0..self.settings.mount_count).map(move |index| format!("{}-{index}", SITE_NAMES[site.to_index()]))
     }
@@ -100,10 +116,14 @@ impl State {
         let sites = layout.list_sites().zip(layout.sites).map(|(site, site_layout)| SiteSummary {
             name: site_layout.name,
             mounts: self.list_mount_names(site).map(|name| get_mount_point(directory, &name)).collect(),
-            nodes: site_layout.node_names.into_iter().map(summarize_node).collect(),
+            nodes: self.list_nodes(site).map(format_node_name).map(summarize_node).collect(),
         });
         ClusterSummary { sites: sites.collect() }
     }
+}
+
+pub fn format_node_name(node: NodeId) -> String {
+    format!("{}-{}", SITE_NAMES[node.site.to_index()], node.index)
 }
 
 pub fn get_data_directory(directory: &Path, node_name: &str) -> PathBuf {

@@ -21,7 +21,8 @@ pub struct Follower {
     stable_ticks: usize,
     /// The index of the last snapshot for this follower, which needs the entries after it.
     snapshot_index: u64,
-    /// Increases whenever a snapshot transfer starts or becomes obsolete.
+    /// Increases whenever a snapshot transfer starts or becomes obsolete. It is unique among the followers, because
+    /// a node changes its rank when it is promoted.
     transfer_number: u64,
 }
 
@@ -97,8 +98,8 @@ impl Group {
 
     /// Forgets what the follower `id` has acknowledged, and ends its snapshot transfer.
     pub(super) fn reset_follower(&mut self, id: u64) -> &mut raft::Progress {
-        let follower = &mut self.followers[get_rank(id)];
-        *follower = Follower { transfer_number: follower.transfer_number + 1, ..Follower::default() };
+        let transfer_number = 1 + self.followers.iter().map(|follower| follower.transfer_number).fold(0, u64::max);
+        self.followers[get_rank(id)] = Follower { transfer_number, ..Follower::default() };
         let next_index = self.raft.raft_log.last_index() + 1;
         let progress = self.raft.mut_prs().get_mut(id).expect("each replica has a progress");
         let recent_active = progress.recent_active;

@@ -50,16 +50,17 @@ Examples:
         #[arg(value_name = "DIR")]
         directory: PathBuf,
     },
-    /// Kill, start, pause, resume or wipe one node
+    /// Kill, start, pause, resume, wipe or add one node
     #[command(after_help = "\
 Examples:
   pandofs dev node kill /tmp/demo austin-1
-  pandofs dev node start /tmp/demo austin-1")]
+  pandofs dev node start /tmp/demo austin-1
+  pandofs dev node add /tmp/demo austin")]
     Node {
         action: Action,
         #[arg(value_name = "DIR")]
         directory: PathBuf,
-        /// A node name, such as austin-0
+        /// A node name, such as austin-0; for `add`, a site name
         node: String,
     },
     /// Run the WAN emulator; `dev up` starts it
@@ -126,6 +127,8 @@ pub enum Action {
     Resume,
     /// Empty the data directory of a stopped node
     Wipe,
+    /// Add a node to a site, and start it
+    Add,
 }
 
 impl DevCommand {
@@ -150,6 +153,7 @@ impl DevCommand {
                     Action::Pause => NodeAction::Pause,
                     Action::Resume => NodeAction::Resume,
                     Action::Wipe => NodeAction::Wipe,
+                    Action::Add => return print_line(DevCluster::open(&directory)?.add_node(&node, &executable)?),
                 };
                 DevCluster::open(&directory)?.control_node(&node, action)
             }

@@ -6,6 +6,7 @@ mod dev;
 mod fsck;
 mod init;
 mod mount;
+mod node;
 mod retire;
 mod server;
 mod site;
@@ -27,6 +28,8 @@ pub enum Command {
     #[command(subcommand)]
     Conflicts(conflicts::ConflictsCommand),
     #[command(subcommand)]
+    Node(node::NodeCommand),
+    #[command(subcommand)]
     Site(site::SiteCommand),
     Fsck(fsck::FsckCommand),
     #[command(subcommand)]
@@ -43,6 +46,7 @@ impl Command {
             Self::Sync(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Conflicts(command) => command.run(),
+            Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Fsck(command) => command.run(),
             Self::Bench(command) => command.run(),

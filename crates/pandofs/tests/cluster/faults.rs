@@ -98,6 +98,40 @@ fn killing_one_node_per_site_under_load_loses_no_acknowledged_write() {
 }
 
 #[test]
+fn nodes_are_added_and_removed_under_load_without_a_failed_call() {
+    let cluster = TestCluster::start("--sites 2 --wan none --shards 3");
+    let mounts = cluster.list_mounts();
+    let (saved_counts, is_stopped) = ([0, 0].map(AtomicUsize::new), &AtomicBool::new(false));
+    cluster.assert_failure("node drain --cluster DIR austin-0", 1, "add a node first");
+    thread::scope(|scope| {
+        let _guard = StopGuard(is_stopped);
+        for (index, (mount, count)) in mounts.iter().zip(&saved_counts).enumerate() {
+            scope.spawn(move || run_writer(mount, index, count, is_stopped));
+        }
+        for name in ["austin-3", "austin-4"] {
+            assert_eq!(cluster.run_command("dev node add DIR austin").trim(), name);
+        }
+        cluster.run_command("node drain --cluster DIR austin-0");
+        for name in ["austin-0", "austin-1"] {
+            cluster.run_command(&format!("node remove --cluster DIR {name}"));
+            cluster.run_command(&format!("dev node kill DIR {name}"));
+        }
+    });
+
+    // The mounts have never read the addresses of the only nodes that remain.
+    cluster.run_command("dev node kill DIR austin-2");
+    fs::write(mounts[0].join("last"), generate_content(1)).unwrap();
+    let tree = cluster.assert_converged();
+    assert_eq!(
+        tree.values().filter(|entry| entry.content.is_some()).count(),
+        1 + saved_counts.map(AtomicUsize::into_inner).iter().sum::<usize>()
+    );
+    let nodes = &cluster.query_json("status")["sites"][0]["nodes"];
+    assert_eq!([&nodes[2]["name"], &nodes[2]["state"], &nodes[2]["membership"]], ["austin-4", "up", "active"]);
+    assert_eq!(nodes[2]["replica_count"], 4);
+}
+
+#[test]
 fn writes_are_refused_with_two_of_three_nodes_down() {
     let cluster = TestCluster::start("--sites 2 --wan none");
     let mounts = cluster.list_mounts();

@@ -10,7 +10,7 @@ use pandofs_client::{Client, Credentials};
 use pandofs_server::{ChunkStatus, get_node_status};
 use pandofs_store::progress::{Lag, SitePosition, get_site_progress};
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
-use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteId};
+use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteId, SiteMap};
 use serde::Serialize;
 
 /// Long enough to pass over one paused replica. A report takes about three times this time at most.
@@ -66,6 +66,9 @@ pub struct NodeReport {
     pub name: String,
     pub state: NodeState,
     pub data: Option<ChunkStatus>,
+    /// The state in the site's map.
+    pub membership: pandofs_transport::NodeState,
+    pub replica_count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -74,6 +77,7 @@ pub enum NodeState {
     Up,
     /// It started with an empty or old disk, and does not vote yet.
     CatchingUp,
+    DiskFull,
     /// A disk error has stopped it.
     Failed,
     Unreachable,
@@ -147,9 +151,9 @@ async fn collect_site_report(router: &Rc<ShardRouter>, site: SiteId, active_site
 
 /// The queries start one after the other: a thousand simultaneous TLS handshakes would all exceed their timeout.
 async fn collect_node_reports(router: &ShardRouter, site: SiteId) -> Vec<NodeReport> {
-    let start_lock = &Mutex::new(());
+    let (start_lock, map) = (&Mutex::new(()), &router.membership.refresh_map(site).await);
     let query_node = |node| async move {
-        let (guard, mut query) = (start_lock.lock().await, pin!(collect_node_report(router, node)));
+        let (guard, mut query) = (start_lock.lock().await, pin!(collect_node_report(router, map, node)));
         let early_result = router.runtime.run_with_timeout(NODE_QUERY_INTERVAL, &mut query).await;
         drop(guard);
         match early_result {
@@ -157,17 +161,30 @@ async fn collect_node_reports(router: &ShardRouter, site: SiteId) -> Vec<NodeRep
             Err(_) => query.await,
         }
     };
-    join_all(router.layout.list_nodes(site).map(query_node)).await
+    join_all(map.list_members().map(|index| query_node(NodeId { site, index }))).await
 }
 
-async fn collect_node_report(router: &ShardRouter, node: NodeId) -> NodeReport {
+async fn collect_node_report(router: &ShardRouter, map: &SiteMap, node: NodeId) -> NodeReport {
+    let has_rank = |shard| {
+        map.placements
+            .get(ShardId::to_index(shard))
+            .is_some_and(|placement| placement.list_voters().contains(&node.index))
+    };
     let status = get_node_status(router, node, QUERY_TIMEOUT).await;
     let data = status.as_ref().ok().and_then(|status| status.chunks);
     let state = match status.map(|status| status.consensus) {
         Err(_) => NodeState::Unreachable,
         Ok(consensus) if consensus.failure.is_some() => NodeState::Failed,
-        Ok(consensus) if consensus.groups.iter().all(|group| group.is_voter) => NodeState::Up,
+        Ok(consensus) if consensus.is_disk_full => NodeState::DiskFull,
+        Ok(consensus) if consensus.groups.iter().all(|group| group.is_voter || !has_rank(group.shard)) => NodeState::Up,
         Ok(_) => NodeState::CatchingUp,
     };
-    NodeReport { name: router.layout.get_node_name(node).into(), state, data }
+    let record = &map.nodes[usize::from(node.index)];
+    NodeReport {
+        name: record.name.clone(),
+        state,
+        data,
+        membership: record.state,
+        replica_count: map.count_replicas(node.index),
+    }
 }

@@ -2,6 +2,7 @@
 
 use indicatif::HumanBytes;
 use pandofs_server::ChunkStatus;
+use pandofs_transport::NodeState as Membership;
 
 use super::report::{ClusterReport, LagReport, NodeState, SiteReport, Verdict};
 use crate::output::format_table;
@@ -71,15 +72,22 @@ fn list_problems(site: &SiteReport) -> Vec<String> {
     let list_data_nodes = |is_affected: fn(ChunkStatus) -> bool| {
         site.nodes.iter().filter(|node| node.data.is_some_and(is_affected)).map(|node| node.name.clone()).collect()
     };
+    let list_members = |membership| {
+        let nodes = site.nodes.iter().filter(|node| node.membership == membership);
+        nodes.map(|node| format!("{} ({} replicas)", node.name, node.replica_count)).collect()
+    };
     let retained_count = format_if_known(site.tombstone_count);
     let blocked_collection = format!("{retained_count} tombstones and the pending data are retained for");
-    let problems: [(&str, Vec<String>); 9] = [
+    let problems: [(&str, Vec<String>); 12] = [
         (
             "no leader, so calls fail and replication stops",
             site.unavailable_shards.iter().map(ToString::to_string).collect(),
         ),
         ("no answer", list_nodes(NodeState::Unreachable)),
         ("stopped by a disk error", list_nodes(NodeState::Failed)),
+        ("metadata disk full", list_nodes(NodeState::DiskFull)),
+        ("dead or not started", list_members(Membership::Dead)),
+        ("draining", list_members(Membership::Draining)),
         ("catching up", list_nodes(NodeState::CatchingUp)),
         ("disk full, so file data is refused", list_data_nodes(|data| data.is_full)),
         ("copying file data to other nodes", list_data_nodes(|data| !data.is_balanced)),
@@ -119,7 +127,13 @@ mod tests {
             silent_sites: Some(Vec::new()),
             blocking_sites: Some(Vec::new()),
             restored_sites: Some(Vec::new()),
-            nodes: vec![NodeReport { name: format!("{name}-0"), state: NodeState::Up, data }],
+            nodes: vec![NodeReport {
+                name: format!("{name}-0"),
+                state: NodeState::Up,
+                data,
+                membership: Membership::Active,
+                replica_count: 13,
+            }],
         }
     }
 

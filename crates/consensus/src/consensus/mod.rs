@@ -1,7 +1,8 @@
 //! The public handle, the turn, and the tasks that wait for time, disk and network.
 
+mod disk_space;
+
 use std::cell::{Cell, RefCell};
-use std::io::{self, ErrorKind};
 use std::mem;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,21 +14,17 @@ use pandofs_runtime::disk::Disk;
 use pandofs_transport::{CallError, NodeId, Request, Role, Service, ShardId, ShardRouter, SiteId, SiteMap};
 use tokio::sync::Notify;
 
+use self::disk_space::is_out_of_space;
 use crate::commands::unpack_commands;
 use crate::group::Event;
 use crate::message::{Call, Packet, decode_versioned, encode_versioned};
 use crate::node::Node;
 use crate::transfer::Transfer;
-use crate::wal::Written;
 use crate::{ConsensusError, ConsensusOptions, ConsensusStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine};
 
 /// A turn stops applying entries after this many bytes, so that a backlog does not stall the event loop.
 const APPLY_BYTES_PER_TURN: usize = 1 << 20;
 const GREETING_TIMEOUT_TICKS: u32 = 5;
-/// The interval between queries of the available space, and between attempts to write to a full disk.
-const DISK_SPACE_TICKS: u32 = 10;
-/// The reserve is at most one part in this many of the disk.
-const RESERVE_DIVISOR: u64 = 16;
 
 /// The replicas of one node.
 pub struct Consensus {
@@ -223,17 +220,6 @@ impl Consensus {
         }
     }
 
-    async fn watch_disk_space(self: Rc<Self>) {
-        while !self.has_failed() {
-            let disk = self.disk.clone();
-            if let Ok(usage) = self.router.runtime.run_blocking(move || disk.get_usage()).await {
-                let reserve = self.options.reserved_disk_bytes.min(usage.total_bytes / RESERVE_DIVISOR);
-                self.node.borrow_mut().disk_space.is_below_reserve = usage.available_bytes < reserve;
-            }
-            self.router.runtime.sleep(self.options.tick_interval * DISK_SPACE_TICKS).await;
-        }
-    }
-
     async fn run_turns(self: Rc<Self>, state_machine: Rc<dyn StateMachine>) {
         loop {
             self.turn_scheduled.notified().await;
@@ -305,42 +291,6 @@ impl Consensus {
         for transfer in transfers {
             self.router.runtime.spawn(self.clone().run_transfer(transfer));
         }
-    }
-
-    /// Starts `write` at once, and repeats it for as long as the disk is full.
-    fn write_log<W>(self: Rc<Self>, write: W) -> impl Future<Output = io::Result<Written>> + use<W>
-    where
-        W: Fn() -> io::Result<Written> + Send + 'static,
-    {
-        let start_attempt =
-            |consensus: &Self, write: W| consensus.router.runtime.run_blocking(move || (write(), write));
-        let mut attempt = start_attempt(&self, write);
-        async move {
-            loop {
-                match attempt.await {
-                    (Err(error), write) if is_out_of_space(&error) => {
-                        if !mem::replace(&mut self.node.borrow_mut().disk_space.is_log_refused, true) {
-                            tracing::warn!("cannot write the log: {error}; retrying until there is space");
-                        }
-                        self.router.runtime.sleep(self.options.tick_interval * DISK_SPACE_TICKS).await;
-                        attempt = start_attempt(&self, write);
-                    }
-                    (result, _) => return result,
-                }
-            }
-        }
-    }
-
-    /// Delays the result of a checkpoint that the disk has refused, and with it the next attempt.
-    async fn await_checkpoint(self: Rc<Self>, checkpoint: impl Future<Output = io::Result<()>>) -> io::Result<()> {
-        let result = checkpoint.await;
-        if let Some(error) = result.as_ref().err().filter(|error| is_out_of_space(error)) {
-            if !mem::replace(&mut self.node.borrow_mut().disk_space.is_checkpoint_refused, true) {
-                tracing::warn!("cannot write a checkpoint: {error}; retrying until there is space");
-            }
-            self.router.runtime.sleep(self.options.tick_interval * DISK_SPACE_TICKS).await;
-        }
-        result
     }
 
     /// Calls the state machine for one group, up to the entry that exhausts `byte_count`.
@@ -441,11 +391,7 @@ impl Consensus {
     }
 }
 
-fn is_out_of_space(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-}
-
-/// Any other disk error suggests a failing device, so the node stops instead of retrying.
+/// A disk error other than a lack of space suggests a failing device, so the node stops instead of retrying.
 fn record_failure(node: &mut Node, failure: String) {
     tracing::error!("{failure}");
     node.failure.get_or_insert(failure);

@@ -1,0 +1,141 @@
+//! `pandofs node`.
+
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use pandofs_cluster::{ClusterDirectory, NodeConfig};
+use pandofs_host::{Identity, run_with_router};
+use pandofs_transport::{MapChange, NodeId, ShardRouter, SiteMap};
+
+use crate::arguments::{ClusterArgument, parse_seconds};
+use crate::output::print_line;
+
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Add nodes to a site, or take them out of it, while it serves calls
+#[derive(Subcommand)]
+pub enum NodeCommand {
+    Add(AddCommand),
+    /// Move all replicas and file data off a node, and wait until it holds nothing
+    #[command(after_help = "Example:\n  pandofs node drain --cluster /etc/pandofs austin-1")]
+    Drain(DrainArguments),
+    /// Drain a node, running or dead, and then remove it for good
+    #[command(after_help = "Example:\n  pandofs node remove --cluster /etc/pandofs austin-1")]
+    Remove(DrainArguments),
+}
+
+/// Append a node to the cluster file, issue its certificate, and register it with its site
+///
+/// The node receives its share of the site once `pandofs server` runs it. The command can be repeated.
+#[derive(Args)]
+#[command(after_help = "\
+Example:
+  pandofs node add --cluster /etc/pandofs --site austin austin-3 --address 10.0.0.13:7100 --data-address 10.0.0.13:7101")]
+pub struct AddCommand {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// The site that the node joins
+    #[arg(long)]
+    site: String,
+    /// A name that the cluster has never used
+    name: String,
+    /// Where the node listens for metadata
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// Where the node listens for file data
+    #[arg(long, value_name = "HOST:PORT")]
+    data_address: String,
+    /// Absolute, or relative to the node's cluster directory [default: data/NAME]
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct DrainArguments {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// The name of the node in the cluster file
+    name: String,
+    /// Fail after this long; the site continues to drain the node
+    #[arg(long, value_name = "SECONDS", default_value = "3600", value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+impl NodeCommand {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Add(command) => command.run(),
+            Self::Drain(arguments) => {
+                arguments.drain_node()?;
+                print_line(format_args!("Drained {}. `pandofs node remove` removes it.", arguments.name))
+            }
+            Self::Remove(arguments) => {
+                let (cluster, node) = arguments.drain_node()?;
+                change_map(&cluster, node, &MapChange::RemoveNode { node_index: node.index })?;
+                print_line(format_args!(
+                    "Removed {}. Stop its process, and delete its data and its key.",
+                    arguments.name
+                ))
+            }
+        }
+    }
+}
+
+fn change_map(cluster: &ClusterDirectory, node: NodeId, change: &MapChange) -> Result<Rc<SiteMap>> {
+    let send_change = async |router: Rc<ShardRouter>| router.change_map(node.site, change, CHANGE_TIMEOUT).await;
+    Ok(run_with_router(cluster, Identity::Administrator, send_change)??)
+}
+
+/// Fails if the site has registered a node that the cluster file lacks, because an index could then name the wrong node.
+fn check_cluster_file(cluster: &ClusterDirectory, site_name: &str) -> Result<()> {
+    let site = cluster.find_site(site_name)?;
+    let map =
+        run_with_router(cluster, Identity::Administrator, async |router| router.membership.refresh_map(site).await)?;
+    for (index, record) in (0..).zip(&map.nodes) {
+        let is_listed =
+            cluster.get_config().find_node(NodeId { site, index }).is_some_and(|node| node.name == record.name);
+        ensure!(is_listed, "the cluster file lacks node {}; use the copy to which that node was added", record.name);
+    }
+    Ok(())
+}
+
+impl AddCommand {
+    fn run(self) -> Result<()> {
+        let Self { cluster, site, name, address, data_address, data_directory } = self;
+        let mut cluster = cluster.load()?;
+        check_cluster_file(&cluster, &site)?;
+        let config = NodeConfig { name: name.clone(), address, data_address, data_directory };
+        let node =
+            cluster.append_node(cluster.find_site(&site)?, &config).with_context(|| format!("cannot add {name}"))?;
+        change_map(&cluster, node, &config.create_addition(node.index))
+            .with_context(|| format!("{name} is in the cluster file, but is not registered; repeat the command"))?;
+        print_line(format_args!(
+            "Added {name}. Copy cluster.toml, authority.pem and node-{name}.* to its machine, and run `pandofs server`."
+        ))
+    }
+}
+
+impl DrainArguments {
+    fn drain_node(&self) -> Result<(ClusterDirectory, NodeId)> {
+        let cluster = self.cluster.load()?;
+        let node = cluster.find_node(&self.name)?;
+        check_cluster_file(&cluster, cluster.get_layout().get_site_name(node.site))?;
+        let mut map = change_map(&cluster, node, &MapChange::DrainNode { node_index: node.index })?;
+        let result = run_with_router(&cluster, Identity::Administrator, async |router| {
+            let wait_until_vacant = async {
+                while !map.is_vacant(node.index) {
+                    map = router.membership.wait_for_newer_map(node.site, map.version).await;
+                }
+            };
+            router.runtime.run_with_timeout(self.timeout, wait_until_vacant).await
+        })?;
+        result.with_context(|| {
+            let replica_count = map.count_replicas(node.index);
+            format!("{} still holds file data or {replica_count} replicas after {:?}", self.name, self.timeout)
+        })?;
+        Ok((cluster, node))
+    }
+}

@@ -1,0 +1,46 @@
+# Membership within a site
+
+## Problem
+
+Replicas were a fixed function of a fixed node list. Nodes must now come and go under load, and the admission of empty and
+old disks must stay correct. That rule needs to know a replica's two peers, which an empty disk cannot learn from its own log.
+
+## Decisions
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Where a group's members are decided | In the site map, an entry of the topology shard. A group has three fixed ranks, and a new holder of a rank is admitted like an empty disk | Raft's configuration entries: the members would be stored twice, in the log and for routing, and an empty disk would need a second protocol to find out whom to ask |
+| Fencing | Each message carries the placement's generation, and a node answers an admission query only once that generation is durable | Telling the old node to stop: it may be dead, and return later |
+| Copying | As a learner, while the old replica still votes | Admitting an empty node: the shard would have two copies for the whole transfer |
+| A peer dies during the promotion | The old holder's answer and log suffix replace the answers of both peers | Both peers only: one failure during a planned move would stop the shard for good |
+| Learning the map | Each process polls one node per site and second, and follows redirects and the versions in Raft packets | Asking the topology leader: finding it needs the map |
+| Added nodes in the cluster file | A separate, append-only table | Extending the layout: its hash is part of the handshake, so every process would need a restart |
+| A new node's first state | Dead, until it answers | Active: two nodes that are registered but not started would fail chunk writes |
+| Full disk | Repeat the same log write until it succeeds, and refuse calls earlier, at a reserve | Stopping: a restart needs space too |
+
+The old holder's answer is stale once its successor has acknowledged anything. If the successor then lost its disk and asked
+again, a committed entry could be lost. So the map names the one process, by its session, that may use the answer.
+
+A replica that is catching up now votes for a candidate that has reached its target, if both answers came from replicas that
+had lost nothing. Before, losing a second disk while the first replica caught up left a group without a leader.
+
+## Testing
+
+The consensus simulation moves replicas at random between its faults, also to learners that have not caught up and away from
+the leader. `PANDOFS_SEEDS=1000..2400 cargo test -p pandofs-consensus replicas_apply` passes, with 7,175 moves. On whole
+simulated clusters, 147 seeds replaced a node while nodes lost power, and no call failed.
+
+Seed 165 found a livelock. The snapshot transfer to a learner outlived its promotion, because transfers were numbered per
+rank, and its number matched one of the new rank. The two transfers then restarted each other forever.
+
+## Not done
+
+- A replica does not vote between its promotion and its admission, normally a few round trips.
+- The balancer counts replicas and leaders, and ignores their size and load.
+- A drain cannot be cancelled, and the certificate of a removed node stays valid.
+- A process keeps only its own site's map on disk. After a restart it needs one running node of each other site in its
+  cluster file.
+- If the three founding holders of a shard all start with empty disks, and reach each other before any node with a newer map,
+  they form an empty group until they learn that map.
+- Two replicas that catch up at once still elect no leader if one of them was answered by a replica without state.
+- The balancer's timers restart with each topology leader, which delays a rebuild.

@@ -92,7 +92,9 @@ impl Connection {
         };
         for _ in 0..MAX_REDIRECT_COUNT {
             if call.request.call.is_mutation() {
-                let acquire_slot = || self.slots.acquire_slot(shard, self.router.clock.generate_timestamp());
+                // This host's wall time stays out of the clock, which carries only timestamps of nodes.
+                let get_time = || runtime.get_wall_time().max(self.router.clock.get_highest_timestamp());
+                let acquire_slot = || self.slots.acquire_slot(shard, get_time());
                 call.request.request_id = Some(call.slot.get_or_insert_with(acquire_slot).request_id);
             }
             match self.send_to_shard(call, shard, start + timeout).await? {

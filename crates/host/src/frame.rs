@@ -115,6 +115,22 @@ mod tests {
     }
 
     #[test]
+    fn a_changed_byte_gives_frames_or_an_error() {
+        let mut encoded = BytesMut::new();
+        let request = Frame::Request { call: CallId::new(1), service: Service::Namespace, payload: "request".into() };
+        for frame in [request, Frame::Ping, Frame::Reply { call: CallId::MAX, reply: Ok("reply".into()) }] {
+            let payload = frame.encode_header(&mut encoded);
+            encoded.put(payload);
+        }
+        for (index, value) in (0..encoded.len()).flat_map(|index| (0..=u8::MAX).map(move |value| (index, value))) {
+            let mut input = encoded.clone();
+            input[index] = value;
+            while let Ok(Some(_)) = Frame::decode(&mut input) {}
+            assert!(input.capacity() <= HEADER_BYTES + MAX_MESSAGE_BYTES + encoded.len());
+        }
+    }
+
+    #[test]
     fn invalid_headers_are_errors() {
         for (length, kind, detail) in
             [(u32::MAX, KIND_REQUEST, 0), (0, 9, 0), (0, KIND_REQUEST, 99), (0, KIND_REPLY, 0)]

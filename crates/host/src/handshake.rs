@@ -17,7 +17,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -107,7 +107,7 @@ async fn write_greeting(stream: &mut Stream, body: &impl Serialize) -> io::Resul
     stream.flush().await
 }
 
-async fn read_greeting<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+async fn read_greeting<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
     let version = stream.read_u16().await?;
     if version != PROTOCOL_VERSION {
         let message = format!("the peer uses protocol version {version}; expected {PROTOCOL_VERSION}");
@@ -120,4 +120,24 @@ async fn read_greeting<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T
 
 fn get_server_name(role: Role) -> ServerName<'static> {
     get_certificate_name(role).try_into().expect("certificate names are DNS names")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_changed_byte_gives_an_error_or_another_greeting() {
+        let greeting = (Role::Client { is_root_trusted: false }, [7; 32]);
+        let body = encode(&greeting);
+        let encoded = [&PROTOCOL_VERSION.to_be_bytes(), &(body.len() as u16).to_be_bytes(), &*body].concat();
+        for (index, value) in (0..encoded.len()).flat_map(|index| (0..=u8::MAX).map(move |value| (index, value))) {
+            let mut changed = encoded.clone();
+            changed[index] = value;
+            let result = read_greeting::<(Role, LayoutHash)>(&mut &changed[..]).now_or_never().unwrap();
+            assert_eq!(result.ok() == Some(greeting), changed == encoded);
+        }
+    }
 }

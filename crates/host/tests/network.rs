@@ -14,7 +14,7 @@ use pandofs_host::{GatewayPreamble, HostNetwork, Identity, run_on_runtime};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{CallError, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Request, Role, Service, SiteId};
 use support::TestCluster;
-use tokio::io::{AsyncReadExt, copy_bidirectional};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -162,6 +162,28 @@ fn handshake_refuses_wrong_certificates_layouts_and_nodes() {
         cluster.directory.replace_config(&config).unwrap();
         let network = HostNetwork::new(&cluster.directory, CLIENT).unwrap();
         assert_eq!(call_node(&network, NEIGHBOR, Service::Namespace).await, Err(CallError::NotSent));
+    });
+}
+
+#[test]
+fn unauthenticated_bytes_end_only_their_connection() {
+    run_test(async |cluster| {
+        let _server = cluster.start_echo_node(LOCAL, Service::Namespace).await;
+        let address = cluster.directory.get_config().find_address(LOCAL, Plane::Metadata).unwrap();
+        let _idle_socket = TcpStream::connect(address).await.unwrap();
+        for seed in 0..300u16 {
+            let mut bytes = vec![0; usize::from(seed) + 4];
+            blake3::Hasher::new().update(&seed.to_be_bytes()).finalize_xof().fill(&mut bytes);
+            // The headers of a TLS handshake record and of a ClientHello, so that the random body is parsed.
+            let headers = [&[22, 3, 1][..], &(seed + 8).to_be_bytes(), &[1, 0], &(seed + 4).to_be_bytes()].concat();
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            socket.write_all(&[&headers[..usize::from(seed % 2) * headers.len()], &bytes].concat()).await.unwrap();
+            // The node may already have reset the connection.
+            let _ = socket.shutdown().await;
+            let _ = socket.read_to_end(&mut Vec::new()).await;
+        }
+        let network = HostNetwork::new(&cluster.directory, CLIENT).unwrap();
+        assert_eq!(call_node(&network, LOCAL, Service::Namespace).await, Ok("request".into()));
     });
 }
 

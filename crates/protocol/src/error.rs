@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::PROTOCOL_VERSION;
-use crate::limits::{MAX_LINK_COUNT, MAX_LOCKS_PER_FILE, MAX_LOCKS_PER_HOLDER, MAX_XATTR_TOTAL_BYTES};
+use crate::limits::{
+    MAX_DIRECTORY_DEPTH, MAX_LINK_COUNT, MAX_LOCKS_PER_FILE, MAX_LOCKS_PER_HOLDER, MAX_XATTR_TOTAL_BYTES,
+};
 
 /// The call had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -69,6 +71,8 @@ pub enum Error {
     TooManyLocks,
     #[error("the client has lost its locks on the file, and the writes made under them; open the file again")]
     LocksLost,
+    #[error("the directory would be more than {MAX_DIRECTORY_DEPTH} levels below the root")]
+    TooDeep,
 }
 
 impl Error {
@@ -82,7 +86,7 @@ impl Error {
             Self::NotEmpty => libc::ENOTEMPTY,
             Self::AccessDenied => libc::EACCES,
             Self::NotPermitted => libc::EPERM,
-            Self::NameTooLong => libc::ENAMETOOLONG,
+            Self::NameTooLong | Self::TooDeep => libc::ENAMETOOLONG,
             Self::InvalidName | Self::MoveIntoDescendant | Self::InvalidArgument => libc::EINVAL,
             Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard | Self::Inconsistent => libc::EIO,
             Self::OutdatedChunks { .. } => libc::EIO,

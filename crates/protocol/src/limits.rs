@@ -4,6 +4,9 @@ use crate::Error;
 
 pub const MAX_NAME_BYTES: usize = pandofs_crdt::MAX_NAME_LENGTH;
 pub const MAX_SYMLINK_BYTES: usize = 4095;
+/// The depth at which a directory can be created or placed, which is the most that `PATH_MAX` can name. Moving an
+/// ancestor can take a directory deeper.
+pub const MAX_DIRECTORY_DEPTH: usize = 2048;
 pub const MAX_LINK_COUNT: u32 = 1024;
 pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
 pub const MAX_GROUP_COUNT: usize = 65_536;

@@ -46,10 +46,7 @@ impl Store {
         request: RequestId,
         mut body: impl FnMut(&mut Transaction) -> Result<T, Interrupt>,
     ) -> Result<T, StoreError> {
-        // A request raises the receiver's clock to that of its sender.
-        if request.shard.0 > self.router.layout.data_shard_count
-            || request.started_at > self.router.clock.get_highest_timestamp()
-        {
+        if request.shard.0 > self.router.layout.data_shard_count {
             return Err(StoreError::InvalidRequest);
         }
         let leader = self.get_leader(shard)?;

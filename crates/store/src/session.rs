@@ -33,7 +33,7 @@ pub struct RequestId {
     pub sequence: u64,
     /// Where the outcome is recorded: the shard to which the first attempt is sent.
     pub shard: ShardId,
-    /// A timestamp that the sender's clock generated before the first attempt.
+    /// The sender's time before the first attempt. It can be ahead of the nodes' clocks.
     pub started_at: u64,
 }
 
@@ -59,7 +59,8 @@ impl RequestId {
     }
 
     pub(crate) fn record_reply(&self, transaction: &mut Transaction, reply: Bytes) {
-        let value = encode(&Session { sequence: self.sequence, timestamp: transaction.timestamp, reply });
+        let value =
+            encode(&Session { sequence: self.sequence, timestamp: transaction.timestamp.max(self.started_at), reply });
         transaction.write(self.shard, Write::Put { key: encode_session_key(self.client, self.slot), value });
     }
 }

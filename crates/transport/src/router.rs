@@ -14,11 +14,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::failover::Probes;
 use crate::{
-    CallError, Caller, Layout, Membership, NodeId, REPLICA_COUNT, Request, Service, ShardId, SharedNetwork, SiteId,
+    CallError, Caller, Layout, Membership, NodeId, REPLICA_COUNT, Request, Role, Service, ShardId, SharedNetwork,
+    SiteId,
 };
 
 /// A timestamp from this value on (the year 2262) is rejected, so that no sender can overflow a clock.
 const TIMESTAMP_LIMIT: u64 = 1 << 63;
+/// How far a client's timestamp may raise a node's clock above its wall time, in nanoseconds.
+const MAX_CLIENT_LEAD: u64 = 10_000_000_000;
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 
 /// A message body with its shard and the sender's highest timestamp.
@@ -209,6 +212,15 @@ pub fn register_shard_service<Q, R, F>(
             Ok(envelope) if envelope.shard.0 <= last_shard && envelope.timestamp < TIMESTAMP_LIMIT => envelope,
             _ => return responder(Err(CallError::Rejected)),
         };
+        // An honest client has its timestamp from a node, so this one will learn it from its peers. Serving the request
+        // at a lower timestamp instead would break the client's causal order.
+        if matches!(caller.role, Role::Client { .. })
+            && timestamp > clock.get_highest_timestamp()
+            && timestamp > runtime.get_wall_time() + MAX_CLIENT_LEAD
+        {
+            let body: Result<R, _> = Err(RouteError::NotLeader { leader_index: None });
+            return responder(Ok(encode(&Envelope { shard, timestamp: clock.get_highest_timestamp(), body })));
+        }
         clock.observe_timestamp(timestamp);
         let (reply, clock) = (handle(ShardRequest { caller, shard, body }), clock.clone());
         runtime.spawn(async move {

@@ -1,7 +1,7 @@
 //! Calls that add, remove and move names. Their checks are in the order of Linux, which decides the error.
 
 use pandofs_crdt::{Call, Claim, DirectoryState, Entry, EntrySource, FileKind, Inode, Location, Ownership, Plan};
-use pandofs_protocol::limits::MAX_LINK_COUNT;
+use pandofs_protocol::limits::{MAX_DIRECTORY_DEPTH, MAX_LINK_COUNT};
 use pandofs_protocol::{AccessMask, Attributes, Error, NameHash, RemovedLink, Rename, is_directory_inode};
 use pandofs_store::LockMode;
 use pandofs_transport::ShardId;
@@ -49,6 +49,7 @@ impl Mutation<'_, '_> {
         let slot = self.look_up_slot(&location)?;
         own_lock?;
         slot.check_insertable(self.user)?;
+        self.check_depth(location.parent)?;
         let ownership = self.user.create_ownership(slot.directory, FileKind::Directory, mode);
         let plan = self.execute_call(&Call::MakeDirectory { location, inode, ownership })?;
         let mut header = Header { state: DirectoryState::Live, ..Header::default() };
@@ -100,6 +101,7 @@ impl Mutation<'_, '_> {
         }
         if moved.is_directory() && source.parent != target.parent {
             self.user.check_access(moved_ownership, FileKind::Directory, AccessMask::WRITE)?;
+            self.check_depth(target.parent)?;
         }
         let plan = self.execute_call(&Call::RenameEntry { source, target })?;
         Ok(replaced.map(|replaced| describe_removal(&plan, replaced.inode)))
@@ -120,6 +122,12 @@ impl Mutation<'_, '_> {
             None if claim.is_directory() => Err(Error::IsDirectory.into()),
             _ => Ok(()),
         }
+    }
+
+    /// Checks that `parent` can take a subdirectory. The limit is approximate under concurrent moves, so it needs no lock.
+    fn check_depth(&self, parent: Inode) -> Result<(), Error> {
+        let is_at_limit = self.state.topology.borrow().list_ancestors(parent).nth(MAX_DIRECTORY_DEPTH - 1).is_some();
+        if is_at_limit { Err(Error::TooDeep) } else { Ok(()) }
     }
 
     fn lock_ownership(&mut self, claim: &Claim) -> CallResult<Ownership> {

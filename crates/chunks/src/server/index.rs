@@ -27,7 +27,7 @@ use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{NodeId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify};
 
 use super::segment::{Position, get_record_bytes};
 use crate::chunk::{ChunkId, Fingerprint};
@@ -107,6 +107,8 @@ pub struct Index {
     database: Rc<Database>,
     table: Table,
     changed: Notify,
+    /// The timer and compaction both start checkpoints, which must not overlap.
+    checkpoint_lock: Mutex<()>,
 }
 
 impl Index {
@@ -121,7 +123,7 @@ impl Index {
                 )));
             }
         }
-        Ok(Self { database, table, changed: Notify::new() })
+        Ok(Self { database, table, changed: Notify::new(), checkpoint_lock: Mutex::default() })
     }
 
     /// The position after the last indexed record.
@@ -250,6 +252,7 @@ impl Index {
 
     /// After a failure the rows stay in memory, and the next checkpoint includes them.
     pub async fn write_checkpoint(&self) -> io::Result<()> {
+        let _guard = self.checkpoint_lock.lock().await;
         self.database.write_checkpoint().await.inspect_err(|error| {
             tracing::warn!("cannot write a checkpoint of the chunk index: {error}");
             self.changed.notify_one();

@@ -30,7 +30,9 @@ use crate::{Store, StoreError};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Failed attempts cycle through these: the short one finds a new leader soon, and the long one gets through a link whose
+/// queues have stretched the round trip.
+const PROBE_TIMEOUTS: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(1), Duration::from_secs(4)];
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An idle sender checks this often that a receiver that has not merged everything still knows its position.
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
@@ -138,14 +140,16 @@ impl Store {
 
     async fn send_log(self: Rc<Self>, leader: Rc<Leader>, origin: SiteId, peer: SiteId) {
         // The first probe of the site's own log finds a restored site before it has written anything.
-        let mut is_probe_due = origin == self.site;
+        let (mut is_probe_due, mut failure_count) = (origin == self.site, 0);
         loop {
             while !is_probe_due && !leader.streams.is_due(origin, peer) {
                 leader.streams.get_log(origin).changed.notified().await;
             }
-            if self.send_batches(&leader, origin, peer).await.is_ok() {
-                is_probe_due = false;
+            let probe_timeout = PROBE_TIMEOUTS[failure_count % PROBE_TIMEOUTS.len()];
+            if self.send_batches(&leader, origin, peer, probe_timeout).await.is_ok() {
+                (is_probe_due, failure_count) = (false, 0);
             } else {
+                failure_count += 1;
                 is_probe_due &= leader.streams.directive.borrow().retirements.get(peer).is_none();
                 leader.runtime.sleep_with_jitter(RETRY_DELAY).await;
             }
@@ -153,11 +157,17 @@ impl Store {
     }
 
     /// Returns the position of `peer`, if the stream can continue there.
-    async fn probe_receiver(&self, leader: &Leader, origin: SiteId, peer: SiteId) -> Result<u64, StoreError> {
+    async fn probe_receiver(
+        &self,
+        leader: &Leader,
+        origin: SiteId,
+        peer: SiteId,
+        timeout: Duration,
+    ) -> Result<u64, StoreError> {
         let get_last_trimmed = || self.get_replica(leader.shard).borrow().state.last_trimmed_items.get(origin);
         let (last_trimmed, probe) = (get_last_trimmed(), PeerRequest::Probe(origin));
         let position: StreamPosition =
-            self.router.call_leader(peer, leader.shard, Service::Stream, &probe, PROBE_TIMEOUT).await?;
+            self.router.call_leader(peer, leader.shard, Service::Stream, &probe, timeout).await?;
         if origin != self.site {
             return if position.through < get_last_trimmed() { Err(StoreError::Aborted) } else { Ok(position.through) };
         }
@@ -178,8 +188,14 @@ impl Store {
     }
 
     /// Asks for the position of `peer` and sends from there, until the stream is idle or has a gap.
-    async fn send_batches(&self, leader: &Leader, origin: SiteId, peer: SiteId) -> Result<(), StoreError> {
-        let mut sent = self.probe_receiver(leader, origin, peer).await?;
+    async fn send_batches(
+        &self,
+        leader: &Leader,
+        origin: SiteId,
+        peer: SiteId,
+        probe_timeout: Duration,
+    ) -> Result<(), StoreError> {
+        let mut sent = self.probe_receiver(leader, origin, peer, probe_timeout).await?;
         let (log, mut in_flight) = (leader.streams.get_log(origin), VecDeque::new());
         // The window opens with each acknowledgement, so that a slow link is not given more than it can carry in time.
         let mut window = 4;

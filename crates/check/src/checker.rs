@@ -1,9 +1,9 @@
 //! Decodes rows, checks each one by itself, and then runs the checks that need all of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pandofs_crdt::{DirectoryRecord, Entry as StoredEntry, FileKind, FileRecord, Inode, Location, Version};
-use pandofs_namespace::rows::{Header, RowKey};
+use pandofs_namespace::rows::{Header, LoggedMove, RowKey};
 use pandofs_protocol::ShardMap;
 use pandofs_protocol::limits::validate_name;
 use pandofs_runtime::codec::{DecodeError, decode, encode};
@@ -27,12 +27,19 @@ pub struct SiteChecker {
     /// The records whose other versions are in `version_rows`, with their shard and whether they are tombstones.
     partial_records: Vec<(ShardId, Inode, FileRecord, bool)>,
     version_rows: BTreeMap<Inode, Vec<Version>>,
+    move_logs: BTreeMap<ShardId, MoveLog>,
     violations: Violations,
+}
+
+#[derive(Default)]
+struct MoveLog {
+    move_count: u64,
+    slots: BTreeSet<u64>,
 }
 
 impl SiteChecker {
     pub fn new(layout: &Layout) -> Self {
-        let (tables, file_claims, partial_records, version_rows, violations) = Default::default();
+        let (tables, file_claims, partial_records, version_rows, move_logs, violations) = Default::default();
         Self {
             layout: layout.clone(),
             shards: ShardMap::new(layout),
@@ -40,6 +47,7 @@ impl SiteChecker {
             file_claims,
             partial_records,
             version_rows,
+            move_logs,
             violations,
         }
     }
@@ -64,6 +72,7 @@ impl SiteChecker {
 
     pub fn finish(mut self, site: SiteId) -> SiteReport {
         self.add_partial_records();
+        self.check_move_logs();
         let Self { layout, shards, mut tables, file_claims: mut claims, mut violations, .. } = self;
         tables.entries.sort_unstable_by(|left, right| left.get_location().cmp(&right.get_location()));
         tables.files.sort_unstable_by_key(|file| file.inode);
@@ -82,6 +91,14 @@ impl SiteChecker {
         }
     }
 
+    fn check_move_logs(&mut self) {
+        for (shard, MoveLog { move_count, slots }) in &self.move_logs {
+            if !slots.iter().copied().eq(0..LoggedMove::SLOT_COUNT.min(*move_count)) {
+                report!(self.violations, WrongDerivedState, "{shard} logged {move_count} moves, but has other slots");
+            }
+        }
+    }
+
     fn decode_value(&mut self, shard: ShardId, row_key: RowKey, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let tables = &mut self.tables;
         match row_key {
@@ -94,6 +111,11 @@ impl SiteChecker {
             }
             RowKey::Version { inode, .. } => self.version_rows.entry(inode).or_default().push(decode(value)?),
             RowKey::Retained { .. } | RowKey::Incomplete { .. } | RowKey::SplitRequest(_) => {}
+            RowKey::LoggedMove { slot } => {
+                self.move_logs.entry(shard).or_default().slots.insert(slot);
+                decode::<LoggedMove>(value)?;
+            }
+            RowKey::LoggedMoveCount => self.move_logs.entry(shard).or_default().move_count = decode(value)?,
             RowKey::Entry(location) => self.add_entry(shard, StoredEntry::decode_value(location, value)?, value),
             RowKey::Header(inode) => tables.headers.entry(inode).or_default().push((shard, decode(value)?)),
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),

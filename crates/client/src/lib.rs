@@ -20,6 +20,7 @@ mod attributes;
 mod cache;
 mod client;
 mod commit;
+mod conflicts;
 mod connection;
 mod entries;
 mod error;
@@ -37,13 +38,14 @@ mod site;
 mod slots;
 
 pub use client::Client;
+pub use conflicts::Conflict;
 pub use error::Error;
 pub use file::{File, OpenOptions};
 pub use listing::Listing;
 pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
 pub use pandofs_chunks::ChunkError;
 pub use pandofs_protocol::{
-    AccessMask, AttributeChanges, Attributes, Conflict, ConflictKind, Credentials, DirectoryEntry,
-    Error as NamespaceError, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, NameHash, PathComponent,
-    Rename, Statistics, TimeUpdate, XattrMode, limits,
+    AccessMask, AttributeChanges, Attributes, ConflictKind, Credentials, DirectoryEntry, Error as NamespaceError,
+    FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, NameHash, PathComponent, Rename, Statistics, TimeUpdate,
+    XattrMode, limits,
 };

@@ -1,25 +1,13 @@
 //! Calls about the whole site.
 
-use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pandofs_protocol::Call;
 use pandofs_runtime::disk::DiskUsage;
 
 use crate::error::expect_reply;
-use crate::{Client, Conflict, Error, Statistics};
+use crate::{Client, Error, Statistics};
 
 impl Client {
-    /// Needs a trusted root.
-    pub async fn list_conflicts(&self) -> Result<Vec<Conflict>, Error> {
-        let (mut conflicts, mut next_cursor) = (Vec::new(), Some(Bytes::new()));
-        while let Some(cursor) = next_cursor {
-            let page = expect_reply!(self.send_call(Call::ListConflicts { cursor }).await?, Conflicts)?;
-            conflicts.extend(page.conflicts);
-            next_cursor = page.next_cursor;
-        }
-        Ok(conflicts)
-    }
-
     /// The sum over all shards, which are not read at one instant.
     pub async fn get_statistics(&self) -> Result<Statistics, Error> {
         let calls = self.get_router().layout.list_shards().map(|shard| self.send_call(Call::GetStatistics { shard }));

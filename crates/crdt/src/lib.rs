@@ -14,6 +14,7 @@
 mod attributes;
 mod claim;
 mod directory;
+mod discarded;
 mod entries;
 mod file;
 mod identifiers;
@@ -27,10 +28,13 @@ mod topology;
 pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime, Ownership, Register, Stamp};
 pub use claim::{Claim, ClaimChange, FileKind, diff_claims};
 pub use directory::{DirectoryChange, DirectoryRecord, DirectoryState, Placement, PlacementTimestamp};
+pub use discarded::DiscardedMove;
 pub use entries::{Entry, EntryChange, EntrySource, assign_names, update_entries};
 pub use file::{Content, FileRecord, Link, Tombstone, Version};
 pub use identifiers::{Inode, LinkId, Location, Name, Timestamp};
-pub use names::{MAX_NAME_LENGTH, NameGroup, format_conflict_name, get_stem, hash_name, is_plain_name};
+pub use names::{
+    MAX_NAME_LENGTH, NameGroup, format_conflict_name, get_stem, hash_name, is_plain_name, remove_conflict_suffix,
+};
 pub use operation::{Change, CopySource, FileChange, Operation, PinTarget};
 pub use planner::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View, plan_call};
 pub use topology::{StateChange, Topology, TopologyChanges, UndoneMove};

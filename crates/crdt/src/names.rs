@@ -63,6 +63,12 @@ pub fn format_conflict_name(name: &[u8], site_name: &str, inode: Inode, ordinal:
     [shorten_name(name, MAX_NAME_LENGTH - suffix.len()), &suffix].concat().into()
 }
 
+/// The part of `name` before its last conflict suffix, if it has one and that part is not empty.
+pub fn remove_conflict_suffix(name: &[u8]) -> Option<&[u8]> {
+    let index = name.windows(MARKER.len()).rposition(|window| window == MARKER)?;
+    Some(&name[..index]).filter(|rest| !matches!(*rest, b"" | b"." | b".."))
+}
+
 /// Cuts `name` to at most `max_length` bytes, at a character boundary if it is UTF-8.
 fn shorten_name(name: &[u8], max_length: usize) -> &[u8] {
     let length = str::from_utf8(name).map_or(max_length.min(name.len()), |text| text.floor_char_boundary(max_length));

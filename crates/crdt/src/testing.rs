@@ -91,7 +91,7 @@ fn parse_steps(line: &str) -> Result<Vec<Step>, String> {
     commands.split(';').map(|command| Ok(Step { site_index, command: parse_command(command)? })).collect()
 }
 
-fn parse_command(text: &str) -> Result<Command, String> {
+pub fn parse_command(text: &str) -> Result<Command, String> {
     Ok(match text.split_whitespace().collect::<Vec<_>>()[..] {
         ["mkdir", path] => Command::MakeDirectory { path: path.into() },
         ["create", path, content] => Command::Create { path: path.into(), content: content.into() },

@@ -84,6 +84,20 @@ impl Adapter {
         });
     }
 
+    /// An interrupt drops `serve`, which may therefore wait for any time.
+    pub fn serve_cancellable_request<R: Reply>(
+        &self,
+        caller: Caller,
+        reply: R,
+        serve: impl AsyncFnOnce(Context) -> Result<R::Value, Failure> + Send + 'static,
+    ) {
+        self.queue_task(caller, async move |context, signals| {
+            reply.send_result(
+                run_until(serve(context), signals.wait_for_signal(false)).await.unwrap_or(Err(INTERRUPTED)),
+            );
+        });
+    }
+
     pub fn serve_listing(&self, caller: Caller, mut reply: ReplyDirectory, handle: FileHandle, offset: u64) {
         self.queue_task(caller, async move |context, signals| {
             let work = context.read_directory(handle, offset, &mut reply);

@@ -3,9 +3,11 @@
 //! An offset names the position after an entry: 1 after `.`, 2 after `..`, and then 2 plus the listing's cursor. It
 //! depends on no state of the handle, so `seekdir` works, also after deletes and splits.
 
+use std::cell::RefCell;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
+use bytes::Bytes;
 use fuser::{FileHandle, FileType, FopenFlags, INodeNo, ReplyDirectory};
 use pandofs_client::{AccessMask, Inode, Listing, NameHash};
 use tokio::sync::Mutex;
@@ -18,14 +20,20 @@ use crate::reply::Registration;
 const FIRST_ENTRY_OFFSET: u64 = 2;
 
 pub(crate) struct OpenDirectory {
-    inode: Inode,
+    pub inode: Inode,
     listing: Mutex<Listing>,
+    /// The rest of the reply to the last control command.
+    pub unread_reply: RefCell<Bytes>,
 }
 
 impl Context {
     pub async fn open_directory(self, inode: Inode) -> Result<Registration, Failure> {
         self.client.check_access(inode, AccessMask::READ).await?;
-        let directory = OpenDirectory { inode, listing: Mutex::new(self.client.open_listing(inode)) };
+        let directory = OpenDirectory {
+            inode,
+            listing: Mutex::new(self.client.open_listing(inode)),
+            unread_reply: RefCell::default(),
+        };
         Ok(Box::new(move || (self.mount.directories.insert(directory), FopenFlags::empty())))
     }
 

@@ -423,15 +423,21 @@ impl Filesystem for Adapter {
 
     fn ioctl(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
-        _: FileHandle,
-        _: IoctlFlags,
-        _: u32,
-        _: &[u8],
+        handle: FileHandle,
+        flags: IoctlFlags,
+        number: u32,
+        input: &[u8],
         _: u32,
         reply: ReplyIoctl,
     ) {
-        reply.error(Errno::ENOTTY);
+        if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) {
+            return reply.error(Errno::ENOTTY);
+        }
+        let input = input.to_vec();
+        self.serve_cancellable_request(Caller::with_groups(request), reply, async move |context| {
+            context.serve_ioctl(handle, number, &input).await
+        });
     }
 }

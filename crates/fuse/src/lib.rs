@@ -6,6 +6,7 @@
 
 mod adapter;
 mod context;
+mod control;
 mod convert;
 mod credentials;
 mod directories;
@@ -18,4 +19,5 @@ mod lookup;
 mod mount;
 mod reply;
 
+pub use control::{MountControl, ReplicationError, SubtreeConflicts};
 pub use mount::serve_mount;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{
     Errno, FileHandle, FopenFlags, Generation, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyEmpty, ReplyEntry,
-    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use pandofs_client::limits::MAX_NAME_BYTES;
 use pandofs_client::{Attributes, FileLock, Statistics};
@@ -48,6 +48,7 @@ macro_rules! implement_reply {
 
 implement_reply!(ReplyEmpty, |reply, (): ()| reply.ok());
 implement_reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
+implement_reply!(ReplyIoctl, |reply, output: Bytes| reply.ioctl(output.len() as i32, &output));
 implement_reply!(ReplyWrite, |reply, byte_count: u32| reply.written(byte_count));
 implement_reply!(ReplyAttr, |reply, attributes: Attributes| reply.attr(&CACHE_TTL, &to_file_attr(&attributes)));
 

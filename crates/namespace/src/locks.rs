@@ -7,6 +7,7 @@
 //! | header | a partition's header | changes of its entries and times | changes of state and ownership, splits |
 //! | directory | a directory's record | it is an ancestor of a destination | it changes |
 //! | topology | all directory records | with each directory lock | merges, and calls that involve a cycle |
+//! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
 
 use pandofs_crdt::Inode;
 use pandofs_protocol::NameHash;
@@ -16,6 +17,8 @@ pub(crate) const TOPOLOGY_LOCK: LockId = compose_lock(1, Inode::ROOT, 0);
 
 /// Never held: `Counts` changes only by deltas, and its readers accept a value that lags.
 pub(crate) const COUNTS_LOCK: LockId = compose_lock(0, Inode::ROOT, 0);
+
+pub(crate) const MOVE_LOG_LOCK: LockId = compose_lock(6, Inode::ROOT, 0);
 
 pub(crate) fn get_directory_lock(inode: Inode) -> LockId {
     compose_lock(2, inode, 0)

@@ -107,7 +107,9 @@ impl NamespaceService {
                 validate_location(source_parent, source_name)?;
                 validate_location(target_parent, target_name)?;
             }
-            Call::ListDirectory(ListDirectory { directory, .. }) | Call::GetPath { directory } => {
+            Call::ListDirectory(ListDirectory { directory, .. })
+            | Call::GetPath { directory }
+            | Call::ListConflicts { directory, .. } => {
                 validate_directory(directory)?;
             }
             Call::SetLocks(request) => validate_locks(&request.locks)?,

@@ -1,6 +1,6 @@
 //! Arguments that several commands share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -18,8 +18,12 @@ pub struct ClusterArgument {
 
 impl ClusterArgument {
     pub fn load(&self) -> Result<ClusterDirectory> {
-        ClusterDirectory::load(&self.path).context("--cluster does not name a valid cluster directory")
+        load_cluster(&self.path)
     }
+}
+
+pub fn load_cluster(path: &Path) -> Result<ClusterDirectory> {
+    ClusterDirectory::load(path).context("--cluster does not name a valid cluster directory")
 }
 
 pub fn parse_seconds(text: &str) -> Result<Duration, String> {

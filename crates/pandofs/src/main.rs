@@ -2,6 +2,7 @@
 
 mod arguments;
 mod commands;
+mod mounted_path;
 mod output;
 
 use std::io::{self, IsTerminal};

@@ -76,8 +76,8 @@ pub enum Call {
     ListDirectory(ListDirectory),
     /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path.
     GetPath { directory: Inode },
-    /// `Conflicts`. The first cursor is empty. Needs a trusted root.
-    ListConflicts { cursor: Bytes },
+    /// `Conflicts`: those in the subtree of `directory` that the user may see. The first cursor is empty.
+    ListConflicts { directory: Inode, cursor: Bytes },
     /// `Location`. Unless the file is deleted already, its record is not purged for [`crate::limits::HANDLE_LEASE_TIME`],
     /// as long as the shard keeps its leader.
     LocateFile { inode: Inode },

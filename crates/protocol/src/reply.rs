@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Content, Error, FileKind, FileLock, FileTime, Inode, LockOutcome, NameHash};
+use crate::{Attributes, Content, Error, FileKind, FileLock, FileTime, Inode, LockOutcome, NameHash, VersionId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
@@ -133,13 +133,14 @@ pub struct PathComponent {
     pub name: Bytes,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ConflictKind {
     NameClash,
     ConcurrentWrite,
     Revived,
     MoveUndone,
+    RenameLost,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -148,6 +149,13 @@ pub struct Conflict {
     /// Relative to the root, without a leading slash.
     pub path: Bytes,
     pub inode: Inode,
+    pub parent: Inode,
+    /// The timestamp of the placement or version that lost. `None` for a revived object.
+    pub timestamp: Option<VersionId>,
+    /// The path that the object would have without the conflict, if it differs and the user may see it.
+    pub intended_path: Option<Bytes>,
+    /// Present for a move from the site's log. If it is that of a file, the file may no longer be at `path`.
+    pub expires_at: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

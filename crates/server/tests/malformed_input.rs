@@ -122,7 +122,7 @@ async fn run_workload(client: &Client) -> Result<(), pandofs_client::Error> {
     client.remove_file(directory, b"g").await?;
     client.list_directory(directory).await?;
     client.get_path(directory).await?;
-    client.list_conflicts().await?;
+    client.list_conflicts(Inode::ROOT).await?;
     client.get_statistics().await?;
     client.get_disk_usage().await?;
     get_site_progress(client.get_router(), AUSTIN, TIMEOUT).await;

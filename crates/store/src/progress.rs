@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use pandofs_engine::ScanLimit;
-use pandofs_transport::{RouteError, Service, ShardId, ShardRouter, SiteId};
+use pandofs_transport::{Layout, RouteError, Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::leader::Leader;
@@ -64,6 +64,19 @@ pub enum SyncError {
     Unavailable { site: SiteId, shard: ShardId },
     #[error("site {} does not yet hold all writes of site {}", site.0, origin.0)]
     Behind { site: SiteId, origin: SiteId },
+}
+
+impl SyncError {
+    /// The error with the names of its sites.
+    pub fn describe_cause(self, layout: &Layout) -> String {
+        let get_name = |site| layout.get_site_name(site);
+        match self {
+            Self::Unavailable { site, shard } => format!("{shard} of {} has no reachable leader", get_name(site)),
+            Self::Behind { site, origin } => {
+                format!("{} does not yet hold all writes of {}", get_name(site), get_name(origin))
+            }
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,9 @@
 //! The client against simulated clusters that run the production node code.
 
+mod conflicts;
 mod data_collection;
 mod faults;
+mod field_cases;
 mod fixture;
 mod locks;
 mod namespace;
@@ -9,3 +11,4 @@ mod open_files;
 mod purged_files;
 mod remote_changes;
 mod site_loss;
+mod sites;

@@ -90,7 +90,7 @@ async fn destroy_site_under_load(simulation: &Simulation) -> Vec<LostFile> {
         let safe_count = save_times.borrow().iter().filter(|&&time| time < safe_time).count();
         assert!(safe_count > 0 && version + 1 >= safe_count, "file {index} has version {version} of {safe_count}");
     }
-    assert_eq!(clients[1].list_conflicts().await.unwrap(), []);
+    assert_eq!(clients[1].list_conflicts(Inode::ROOT).await.unwrap(), []);
     let report = check_cluster(&cluster.administrator).await;
     assert!(report.sites.len() == 2 && report.is_clean() && report.are_digests_equal());
 

@@ -7,6 +7,7 @@ mod nodes;
 mod pop_log;
 mod update;
 
+use std::collections::BTreeSet;
 use std::iter;
 
 use pandofs_runtime::{HashMap, codec};
@@ -16,7 +17,8 @@ use self::nodes::{Node, NodeMap};
 use self::pop_log::PopLog;
 use self::update::Update;
 use crate::{
-    Claim, ClaimChange, DirectoryRecord, DirectoryState, FileKind, Inode, LinkId, Location, Placement, Timestamp,
+    Claim, ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, FileKind, Inode, LinkId, Location, Placement,
+    Timestamp,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,10 +66,33 @@ impl Topology {
 
     /// The effects that [`set_records`](Self::set_records) would have. Leaves the topology unchanged.
     pub fn evaluate_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges {
+        self.inspect_records(records, |_, changes| changes)
+    }
+
+    /// Like [`evaluate_records`](Self::evaluate_records). Also returns the moves that the batch discards, and possibly
+    /// earlier ones of the directories that it changes.
+    pub fn evaluate_merge(&mut self, records: &[(Inode, DirectoryRecord)]) -> (TopologyChanges, Vec<DiscardedMove>) {
+        self.inspect_records(records, |topology, changes| {
+            let changed = changes.claims.iter().map(|change| change.get_claim().inode);
+            let popped =
+                changed.chain(records.iter().map(|(inode, _)| *inode)).filter(|&inode| topology.is_popped(inode));
+            let contested = records.iter().filter(|(_, record)| record.tokens.len() > 1).map(|(inode, _)| *inode);
+            let inodes = BTreeSet::from_iter(popped.chain(contested));
+            (changes, inodes.into_iter().flat_map(|inode| topology.list_discarded_moves(inode)).collect())
+        })
+    }
+
+    /// Runs `inspect` with `records` set, and then restores the previous ones.
+    fn inspect_records<T>(
+        &mut self,
+        records: &[(Inode, DirectoryRecord)],
+        inspect: impl FnOnce(&Self, TopologyChanges) -> T,
+    ) -> T {
         let previous: Vec<_> = records.iter().map(|(inode, _)| (*inode, self.get_record(*inode))).collect();
         let changes = self.set_records(records);
+        let result = inspect(self, changes);
         Update::new(self, false).apply_records(previous.iter().map(|(inode, record)| (*inode, record.as_ref())));
-        changes
+        result
     }
 
     pub fn get_record(&self, inode: Inode) -> Option<DirectoryRecord> {
@@ -162,7 +187,7 @@ impl Topology {
         }
     }
 
-    fn get_pop_count(&self, inode: Inode) -> usize {
+    pub(crate) fn get_pop_count(&self, inode: Inode) -> usize {
         self.pop_counts.get(&inode).copied().unwrap_or(0)
     }
 }

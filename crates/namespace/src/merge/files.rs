@@ -7,6 +7,7 @@ use pandofs_crdt::{Change, FileChange, FileRecord, Operation, PinTarget, diff_cl
 use pandofs_store::{JobAborted, JobStep, LockMode};
 
 use super::message::Outbox;
+use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::collection::retention::Retention;
 use crate::file::load_record;
@@ -30,6 +31,7 @@ pub(super) async fn apply_operations(
     // The sort is stable, so the changes of each record stay in causal order.
     changes.sort_by_key(|(inode, ..)| *inode);
     let (mut counts, mut claim_changes) = (Counts::default(), Vec::new());
+    let mut discarded_moves = Vec::new();
     for record_changes in changes.chunk_by(|left, right| left.0 == right.0) {
         let (inode, _, first_change) = record_changes[0];
         step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
@@ -50,6 +52,9 @@ pub(super) async fn apply_operations(
             retention.observe_operation(step, &record, operation);
             record.apply_change(operation.stamp, change);
         }
+        if record_changes.iter().any(|(.., change)| matches!(change, FileChange::Link { .. })) {
+            discarded_moves.extend(record.list_discarded_moves(inode));
+        }
         state.prune_xattrs(outbox.shard, &mut record);
         let timestamp = step.get_timestamp();
         for copy in write_file(inode, summary, &record, timestamp, &mut counts, &mut |write| step.write(write)) {
@@ -59,5 +64,5 @@ pub(super) async fn apply_operations(
         claim_changes.drain(..).for_each(|change| outbox.add_claim_change(change));
     }
     write_counts(counts, &mut |write| step.write(write));
-    Ok(())
+    append_moves(step, discarded_moves).await
 }

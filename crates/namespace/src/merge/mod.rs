@@ -13,6 +13,7 @@
 mod entries;
 mod files;
 mod message;
+mod move_log;
 mod topology;
 
 use std::rc::Rc;

@@ -5,6 +5,7 @@ use pandofs_runtime::HashMap;
 use pandofs_store::{JobAborted, JobStep, LockMode};
 
 use super::message::{Outbox, take_messages};
+use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::locks::TOPOLOGY_LOCK;
 use crate::rows::{Counts, HeaderDelta};
@@ -50,7 +51,8 @@ pub(super) async fn apply_operations(
         }
     }
     let records: Vec<_> = records.into_iter().collect();
-    let changes = state.topology.borrow_mut().evaluate_records(&records);
+    let (changes, discarded_moves) = state.topology.borrow_mut().evaluate_merge(&records);
+    append_moves(step, discarded_moves).await?;
     for (inode, mut record) in records {
         step.yield_if_due().await?;
         state.prepare_directory(inode, &mut record, step.get_timestamp());

@@ -1,143 +1,200 @@
-//! Paths and the list of conflicts, served by the topology leader.
+//! The list of conflicts, served by the topology leader.
 //!
-//! The topology has each directory's parent and literal name. The visible name differs only for a directory that has a
-//! `Conflict` row, so the cost is in proportion to the conflicts and not to the tree. The result is not one snapshot.
+//! It comes from the `Conflict` rows, the popped placements in the topology, and the logs of discarded moves, so its
+//! cost is in proportion to the site's conflicts and not to the tree. The result is not one snapshot.
+//!
+//! A user gets only the paths whose last name they could find by listing its parent.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use pandofs_crdt::{Entry, Location, Name, Topology};
-use pandofs_protocol::{Conflict, ConflictKind, ConflictPage, Error, Inode, PathComponent};
+use pandofs_crdt::{DiscardedMove, Entry, FileKind, Location, Ownership};
+use pandofs_engine::KeyRange;
+use pandofs_protocol::{AccessMask, Conflict, ConflictKind, ConflictPage, Error, Inode, is_directory_inode};
 use pandofs_runtime::HashMap;
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_store::StoreError;
+use pandofs_store::{Row, StoreError};
 use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
 
 use super::QueryResult;
+use super::directory_paths::PathResolver;
 use super::peer::{PeerRequest, RowPage};
-use crate::locks::TOPOLOGY_LOCK;
 use crate::permissions::User;
-use crate::rows::{decode_entry_row, ranges};
+use crate::rows::{Header, LoggedMove, RowKey, decode_entry_row, decode_stored, ranges};
 use crate::service::NamespaceService;
 
-/// A data shard, and the first key of its file conflicts that has not been returned.
-type Cursor = (ShardId, Bytes);
+/// A page ends with the scan that reaches this number of rows.
+const MIN_PAGE_ROW_COUNT: usize = 1024;
+const MAX_CONCURRENT_HEADER_READS: usize = 256;
 
-struct PathResolver<'a> {
-    topology: &'a Topology,
-    generated_names: HashMap<Inode, Name>,
+#[derive(Default, Serialize, Deserialize)]
+struct Cursor {
+    /// An index into [`NamespaceService::list_sources`].
+    source_index: usize,
+    start: Bytes,
+}
+
+/// A conflict whose permissions have not been checked.
+struct Candidate {
+    conflict: Conflict,
+    /// From the parent up to the root.
+    ancestors: Vec<Inode>,
+    destination_ancestors: Vec<Inode>,
+}
+
+impl Candidate {
+    /// Whether the object is in the subtree of `directory`, or was meant to be there or in its place.
+    fn is_in_subtree(&self, directory: Inode, directory_path: Option<&Bytes>) -> bool {
+        self.conflict.inode == directory
+            || directory_path.is_some() && self.conflict.intended_path.as_ref() == directory_path
+            || self.ancestors.iter().chain(&self.destination_ancestors).any(|&each| each == directory)
+    }
 }
 
 impl PathResolver<'_> {
-    fn list_components(&self, mut directory: Inode) -> Option<Vec<PathComponent>> {
-        let mut components = Vec::new();
-        while directory != Inode::ROOT {
-            let Location { parent, name } = self.get_location(directory)?;
-            let name = self.generated_names.get(&directory).cloned().unwrap_or(name);
-            components.push(PathComponent { inode: directory, name });
-            directory = parent;
+    fn list_ancestors(&self, location: &Location) -> Vec<Inode> {
+        self.topology.list_ancestors(location.parent).chain([Inode::ROOT]).collect()
+    }
+
+    fn create_candidate(&self, kind: ConflictKind, inode: Inode, location: &Location) -> Option<Candidate> {
+        let (path, parent) = (self.format_path(location)?, location.parent);
+        let conflict = Conflict { kind, path, inode, parent, timestamp: None, intended_path: None, expires_at: None };
+        Some(Candidate { conflict, ancestors: self.list_ancestors(location), destination_ancestors: Vec::new() })
+    }
+
+    fn describe_entry(&self, entry: &Entry) -> impl Iterator<Item = Candidate> + use<> {
+        let (claim, location) = (&entry.claim, entry.get_location());
+        let kind = if claim.copy_of.is_some() { ConflictKind::ConcurrentWrite } else { ConflictKind::NameClash };
+        let renamed = self.create_candidate(kind, claim.inode, &location).filter(|_| entry.has_generated_name());
+        let renamed = renamed.map(|mut candidate| {
+            candidate.conflict.timestamp = Some(claim.timestamp);
+            candidate.conflict.intended_path = self.format_path(&claim.location);
+            candidate.destination_ancestors = candidate.ancestors.clone();
+            candidate
+        });
+        let revived = claim.is_revived.then(|| self.create_candidate(ConflictKind::Revived, claim.inode, &location));
+        renamed.into_iter().chain(revived.flatten())
+    }
+
+    /// `None` for a directory that has been moved or deleted since.
+    fn describe_move(&self, discarded: &DiscardedMove, expires_at: Option<u64>) -> Option<Candidate> {
+        let DiscardedMove { inode, timestamp, ref destination, ref outcome, is_popped } = *discarded;
+        let location = if is_directory_inode(inode) {
+            self.topology.get_claim(inode).filter(|claim| claim.location == *outcome)?;
+            self.get_location(inode)?
+        } else {
+            outcome.clone()
+        };
+        let kind = if is_popped { ConflictKind::MoveUndone } else { ConflictKind::RenameLost };
+        let Candidate { conflict, ancestors, .. } = self.create_candidate(kind, inode, &location)?;
+        let intended_path = self.format_path(destination);
+        let conflict = Conflict { timestamp: Some(timestamp), intended_path, expires_at, ..conflict };
+        Some(Candidate { conflict, ancestors, destination_ancestors: self.list_ancestors(destination) })
+    }
+
+    fn describe_popped_moves(&self) -> impl Iterator<Item = Candidate> {
+        let inodes = self.topology.list_undone_moves().into_iter().map(|undone| undone.inode);
+        let moves = inodes.flat_map(|inode| self.topology.list_discarded_moves(inode));
+        moves.filter(|each| each.is_popped).filter_map(|each| self.describe_move(&each, None))
+    }
+
+    fn describe_row(&self, row: &Row, now: u64, candidates: &mut Vec<Candidate>) {
+        let Some(RowKey::LoggedMove { .. }) = RowKey::decode(&row.0) else {
+            return candidates.extend(self.describe_entry(&decode_entry_row(row)));
+        };
+        let LoggedMove { expires_at, discarded } = decode_stored(&row.1);
+        let is_still_popped =
+            discarded.is_popped && self.topology.list_discarded_moves(discarded.inode).contains(&discarded);
+        if now < expires_at && !is_still_popped {
+            candidates.extend(self.describe_move(&discarded, Some(expires_at)));
         }
-        components.reverse();
-        Some(components)
-    }
-
-    fn get_location(&self, directory: Inode) -> Option<Location> {
-        self.topology.get_claim(directory).map(|claim| claim.location).or_else(|| {
-            let (parent, record) = (self.topology.get_parent(directory)?, self.topology.get_record(directory)?);
-            record.placements.into_iter().map(|placement| placement.location).rfind(|each| each.parent == parent)
-        })
-    }
-
-    fn format_path(&self, directory: Inode, name: Option<&Name>) -> Option<Bytes> {
-        let components = self.list_components(directory)?;
-        let names: Vec<&[u8]> = components.iter().map(|each| &each.name).chain(name).map(|name| &name[..]).collect();
-        Some(names.join(&b'/').into())
-    }
-
-    fn describe_entry(&self, entry: &Entry, conflicts: &mut Vec<Conflict>) {
-        let Some(path) = self.format_path(entry.claim.location.parent, Some(&entry.name)) else { return };
-        let mut add = |kind| conflicts.push(Conflict { kind, path: path.clone(), inode: entry.claim.inode });
-        if entry.claim.copy_of.is_some() {
-            add(ConflictKind::ConcurrentWrite);
-        } else if entry.has_generated_name() {
-            add(ConflictKind::NameClash);
-        }
-        if entry.claim.is_revived {
-            add(ConflictKind::Revived);
-        }
-    }
-
-    fn list_undone_moves(&self) -> impl Iterator<Item = Conflict> {
-        let mut inodes: Vec<_> = self.topology.list_undone_moves().into_iter().map(|undone| undone.inode).collect();
-        inodes.sort_unstable();
-        inodes.dedup();
-        let visible = inodes.into_iter().filter(|&inode| self.topology.get_claim(inode).is_some());
-        visible.filter_map(|inode| {
-            Some(Conflict { kind: ConflictKind::MoveUndone, path: self.format_path(inode, None)?, inode })
-        })
     }
 }
 
 impl NamespaceService {
-    pub(super) async fn get_path(&self, directory: Inode) -> QueryResult<Vec<PathComponent>> {
-        let components = self.resolve_paths(|resolver, _| resolver.list_components(directory)).await?;
-        Ok(components.ok_or(Error::StaleInode)?)
-    }
-
-    /// The first page has the conflicts of directories, and each later one those of some files of one shard.
-    pub(super) async fn list_conflicts(&self, user: &User, cursor: &[u8]) -> QueryResult<ConflictPage> {
-        if !user.is_root() {
-            return Err(Error::NotPermitted.into());
-        }
-        let (file_entries, next_cursor) = match cursor {
-            [] => (Vec::new(), Some((ShardId(1), Bytes::new()))),
-            _ => self.read_file_conflicts(decode(cursor).map_err(|_| Error::InvalidArgument)?).await?,
-        };
-        let conflicts = self.resolve_paths(|resolver, directory_entries| {
-            let mut conflicts = Vec::new();
-            if cursor.is_empty() {
-                conflicts.extend(resolver.list_undone_moves());
-                directory_entries.iter().for_each(|entry| resolver.describe_entry(entry, &mut conflicts));
-            }
-            file_entries.iter().for_each(|entry| resolver.describe_entry(entry, &mut conflicts));
-            conflicts
-        });
-        Ok(ConflictPage { conflicts: conflicts.await?, next_cursor: next_cursor.as_ref().map(encode) })
-    }
-
-    /// Skips the shards that have no conflicts.
-    async fn read_file_conflicts(
+    /// The conflicts of `directory` and of everything below it.
+    pub(super) async fn list_conflicts(
         &self,
-        (first_shard, mut start): Cursor,
-    ) -> Result<(Vec<Entry>, Option<Cursor>), StoreError> {
-        for shard in (first_shard.0..=self.state.shards.get_data_shard_count()).map(ShardId) {
-            let mut range = ranges::get_conflict_range(false);
-            range.start = range.start.max(std::mem::take(&mut start));
-            let RowPage { rows, rest } = self.call_peer(shard, &PeerRequest::ScanRows(range)).await?;
-            if !rows.is_empty() {
-                let cursor = rest.map_or((ShardId(shard.0 + 1), Bytes::new()), |rest| (shard, rest.start));
-                return Ok((rows.iter().map(decode_entry_row).collect(), Some(cursor)));
+        user: &User,
+        directory: Inode,
+        cursor: &[u8],
+    ) -> QueryResult<ConflictPage> {
+        let is_first_page = cursor.is_empty();
+        let cursor =
+            if is_first_page { Cursor::default() } else { decode(cursor).map_err(|_| Error::InvalidArgument)? };
+        let (rows, next_cursor) = self.read_conflict_rows(cursor).await?;
+        let now = self.store.router.clock.generate_timestamp();
+        let candidates = self.resolve_paths(|resolver| {
+            let mut candidates = Vec::new();
+            if is_first_page {
+                candidates.extend(resolver.describe_popped_moves());
             }
-        }
-        Ok((Vec::new(), None))
+            rows.iter().for_each(|row| resolver.describe_row(row, now, &mut candidates));
+            (candidates, resolver.get_location(directory).and_then(|location| resolver.format_path(&location)))
+        });
+        let (mut candidates, directory_path) = candidates.await?;
+        let is_selected = |candidate: &Candidate| candidate.is_in_subtree(directory, directory_path.as_ref());
+        candidates.retain(is_selected);
+        self.apply_permissions(user, &mut candidates).await?;
+        // A destination that the user may not see must not select its move.
+        let conflicts = candidates.into_iter().filter(is_selected).map(|each| each.conflict).collect();
+        Ok(ConflictPage { conflicts, next_cursor: next_cursor.as_ref().map(encode) })
     }
 
-    async fn read_directory_conflicts(&self, shard: ShardId) -> Result<Vec<Entry>, StoreError> {
-        let (mut entries, mut next_range) = (Vec::new(), Some(ranges::get_conflict_range(true)));
-        while let Some(range) = next_range {
+    fn list_sources(&self) -> impl Iterator<Item = (ShardId, KeyRange)> {
+        let shards = self.store.router.layout.list_shards();
+        let conflicts = shards.clone().skip(1).map(|shard| (shard, ranges::get_all_conflicts_range()));
+        conflicts.chain(shards.map(|shard| (shard, ranges::get_move_log_range())))
+    }
+
+    async fn read_conflict_rows(&self, mut cursor: Cursor) -> Result<(Vec<Row>, Option<Cursor>), StoreError> {
+        let mut page_rows = Vec::new();
+        while let Some((shard, mut range)) = self.list_sources().nth(cursor.source_index) {
+            if page_rows.len() >= MIN_PAGE_ROW_COUNT {
+                return Ok((page_rows, Some(cursor)));
+            }
+            range.start = range.start.max(cursor.start);
             let RowPage { rows, rest } = self.call_peer(shard, &PeerRequest::ScanRows(range)).await?;
-            entries.extend(rows.iter().map(decode_entry_row));
-            next_range = rest;
+            page_rows.extend(rows);
+            cursor = match rest {
+                Some(rest) => Cursor { start: rest.start, ..cursor },
+                None => Cursor { source_index: cursor.source_index + 1, start: Bytes::new() },
+            };
         }
-        Ok(entries)
+        Ok((page_rows, None))
     }
 
-    /// Passes to `resolve` the current topology and the conflicting entries of all directories.
-    async fn resolve_paths<T>(&self, resolve: impl Fn(&PathResolver, &[Entry]) -> T) -> Result<T, StoreError> {
-        let shards = self.store.router.layout.list_shards().skip(1);
-        let entries = try_join_all(shards.map(|shard| self.read_directory_conflicts(shard))).await?.concat();
-        let renamed = entries.iter().filter(|entry| entry.has_generated_name());
-        let generated_names = renamed.map(|entry| (entry.claim.inode, entry.name.clone())).collect();
-        self.store.read(ShardId::TOPOLOGY, |view| view.wait_for_deltas(TOPOLOGY_LOCK)).await?;
-        Ok(resolve(&PathResolver { topology: &self.state.topology.borrow(), generated_names }, &entries))
+    /// Removes the candidates and the destinations that `user` may not see.
+    async fn apply_permissions(&self, user: &User, candidates: &mut Vec<Candidate>) -> Result<(), StoreError> {
+        if user.is_root() {
+            return Ok(());
+        }
+        let directories = candidates.iter().flat_map(|each| each.ancestors.iter().chain(&each.destination_ancestors));
+        let ownerships = self.read_ownerships(directories.copied().collect()).await?;
+        let is_granted = |inode, mask| user.check_access(ownerships[&inode], FileKind::Directory, mask).is_ok();
+        let is_visible = |ancestors: &[Inode]| {
+            ancestors.first().is_some_and(|&parent| is_granted(parent, AccessMask::READ))
+                && ancestors.iter().all(|&inode| is_granted(inode, AccessMask::EXECUTE))
+        };
+        candidates.retain(|each| is_visible(&each.ancestors));
+        for candidate in candidates.iter_mut().filter(|each| !is_visible(&each.destination_ancestors)) {
+            candidate.conflict.intended_path = None;
+            candidate.destination_ancestors.clear();
+        }
+        Ok(())
+    }
+
+    async fn read_ownerships(&self, directories: BTreeSet<Inode>) -> Result<HashMap<Inode, Ownership>, StoreError> {
+        let read_ownership = async |&inode: &Inode| {
+            let (home, request) = (self.state.shards.get_home_shard(inode), PeerRequest::ReadHeader(inode));
+            self.call_peer::<Header>(home, &request).await.map(|header| (inode, header.get_ownership()))
+        };
+        let mut ownerships = HashMap::default();
+        for batch in Vec::from_iter(directories).chunks(MAX_CONCURRENT_HEADER_READS) {
+            ownerships.extend(try_join_all(batch.iter().map(read_ownership)).await?);
+        }
+        Ok(ownerships)
     }
 }

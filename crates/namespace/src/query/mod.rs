@@ -1,6 +1,7 @@
 //! Calls that change nothing. They take no locks, and most read one shard.
 
 mod conflicts;
+mod directory_paths;
 mod file_locks;
 mod listing;
 mod peer;
@@ -31,7 +32,9 @@ impl NamespaceService {
             }
             Call::ListDirectory(request) => Box::pin(self.list_directory(shard, user, request)).await.map(Reply::Page),
             Call::GetPath { directory } => Box::pin(self.get_path(*directory)).await.map(Reply::Path),
-            Call::ListConflicts { cursor } => Box::pin(self.list_conflicts(user, cursor)).await.map(Reply::Conflicts),
+            Call::ListConflicts { directory, cursor } => {
+                Box::pin(self.list_conflicts(user, *directory, cursor)).await.map(Reply::Conflicts)
+            }
             Call::ListRetainedVersions { cursor, .. } => {
                 Box::pin(self.list_retained_versions(shard, user, cursor)).await.map(Reply::RetainedVersions)
             }

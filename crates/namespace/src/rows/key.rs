@@ -18,7 +18,9 @@ const EXPIRY: u8 = 10;
 const RETAINED: u8 = 11;
 const INCOMPLETE: u8 = 12;
 const SPLIT_REQUEST: u8 = 13;
-const LAST_TAG: u8 = SPLIT_REQUEST;
+const MOVE_LOG: u8 = 14;
+const MOVE_COUNT: u8 = 15;
+const LAST_TAG: u8 = MOVE_COUNT;
 /// The first tag of the store's own rows.
 const RESERVED: u8 = 0xF0;
 
@@ -47,6 +49,8 @@ pub enum RowKey {
     Retained { inode: Inode, timestamp: Timestamp },
     Incomplete { timestamp: Timestamp, inode: Inode },
     SplitRequest(Inode),
+    LoggedMove { slot: u64 },
+    LoggedMoveCount,
 }
 
 impl RowKey {
@@ -75,6 +79,8 @@ impl RowKey {
             ]
             .concat(),
             Self::SplitRequest(inode) => encode_prefix(&[SPLIT_REQUEST], *inode, &[], 0),
+            Self::LoggedMove { slot } => [&[MOVE_LOG][..], &slot.to_be_bytes()].concat(),
+            Self::LoggedMoveCount => vec![MOVE_COUNT],
             Self::Counts => return Bytes::from_static(&[COUNTS]),
         }
         .into()
@@ -86,6 +92,8 @@ impl RowKey {
         let decode_inode = |rest: &[u8]| Some(Inode(u64::from_be_bytes(rest.try_into().ok()?)));
         match tag {
             COUNTS => return key.is_empty().then_some(Self::Counts),
+            MOVE_COUNT => return key.is_empty().then_some(Self::LoggedMoveCount),
+            MOVE_LOG => return Some(Self::LoggedMove { slot: u64::from_be_bytes(key.try_into().ok()?) }),
             EXPIRY => return Some(Self::Expiry { changed_at: key.try_get_u64().ok()?, inode: decode_inode(key)? }),
             INCOMPLETE => {
                 let (timestamp, inode) = key.get(2..)?.split_at_checked(TIMESTAMP_BYTES)?;
@@ -172,8 +180,16 @@ pub(crate) mod ranges {
         prefix
     }
 
-    pub fn get_conflict_range(is_directory: bool) -> KeyRange {
-        KeyRange::with_prefix([CONFLICT, u8::from(!is_directory)])
+    pub fn get_directory_conflicts_range() -> KeyRange {
+        KeyRange::with_prefix([CONFLICT, 0])
+    }
+
+    pub fn get_all_conflicts_range() -> KeyRange {
+        KeyRange::with_prefix([CONFLICT])
+    }
+
+    pub fn get_move_log_range() -> KeyRange {
+        KeyRange::with_prefix([MOVE_LOG])
     }
 
     pub fn get_split_range() -> KeyRange {
@@ -239,6 +255,8 @@ mod tests {
             RowKey::Entry(location),
             RowKey::Counts,
             RowKey::SplitRequest(inode),
+            RowKey::LoggedMove { slot: 3 },
+            RowKey::LoggedMoveCount,
             RowKey::Version { inode, timestamp },
             RowKey::Expiry { changed_at: 9, inode },
             RowKey::Retained { inode, timestamp },

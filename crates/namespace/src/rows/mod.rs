@@ -20,6 +20,8 @@
 //! | `Retained` | `0B` inode timestamp | [`RetainedVersion`] | the inode's home |
 //! | `Incomplete` | `0C` origin timestamp inode of an incomplete `Retained` row | empty | the inode's home |
 //! | `SplitRequest` | `0D` directory that has grown too large | empty | the directory's home |
+//! | `LoggedMove` | `0E` slot | [`LoggedMove`] (see `merge::move_log`) | the moved record's |
+//! | `LoggedMoveCount` | `0F` | the number of moves ever logged | every shard |
 //!
 //! `File`, `Tombstone`, `Version`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
 //! and can differ between sites in its partitioning. The root's header is absent until it first changes.
@@ -36,12 +38,26 @@ pub use key::RowKey;
 pub use key::ranges::list_manifest_ranges;
 pub(crate) use key::{ranges, read_entry_hash};
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{DirectoryState, Entry, FileKind, FileRecord, Inode, Location, NameGroup, StateChange, Version};
+use pandofs_crdt::{
+    DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Inode, Location, NameGroup, StateChange, Version,
+};
 use pandofs_protocol::RetainedVersion;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct LoggedMove {
+    /// The timestamp from which the move is no longer reported.
+    pub expires_at: u64,
+    pub discarded: DiscardedMove,
+}
+
+impl LoggedMove {
+    /// The capacity of a shard's log.
+    pub const SLOT_COUNT: u64 = 16_384;
+}
 
 /// The number of file records on a data shard, or of directory records on the topology shard. Also its own delta.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -85,7 +85,6 @@ fn nodes_check_permissions() {
         assert_eq!(other.rename((ROOT, "d"), (ROOT, "e")).await, Err(Error::NotPermitted));
         assert_eq!(other.create_file(directory, "x", "").await, Err(Error::AccessDenied));
         assert_eq!(squashed.create_file(directory, "x", "").await, Err(Error::AccessDenied));
-        assert_eq!(squashed.call(Call::ListConflicts { cursor: Bytes::new() }).await, Err(Error::NotPermitted));
 
         owner.set_mode(directory, 0o2770).await.unwrap();
         assert_eq!(other.list_directory(directory).await, Err(Error::AccessDenied));

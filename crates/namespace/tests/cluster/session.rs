@@ -205,11 +205,12 @@ impl Session {
         self.list_rest(create_listing(directory)).await
     }
 
+    /// Omits the logged moves, which depend on the order of merges.
     pub async fn list_conflicts(&self) -> Vec<Conflict> {
         let (mut conflicts, mut next_cursor) = (Vec::new(), Some(Bytes::new()));
         while let Some(cursor) = next_cursor {
-            let page = call_for!(self, Conflicts, Call::ListConflicts { cursor }).unwrap();
-            conflicts.extend(page.conflicts);
+            let page = call_for!(self, Conflicts, Call::ListConflicts { directory: Inode::ROOT, cursor }).unwrap();
+            conflicts.extend(page.conflicts.into_iter().filter(|conflict| conflict.expires_at.is_none()));
             next_cursor = page.next_cursor;
         }
         conflicts.sort();

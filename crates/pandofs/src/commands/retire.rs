@@ -8,9 +8,9 @@ use clap::Args;
 use indicatif::HumanBytes;
 use pandofs_client::{LostFile, RecoveryError, recover_lost_files};
 use pandofs_host::{Identity, run_with_router};
+use pandofs_store::progress::SyncError;
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites, retire_sites};
 
-use super::sync::describe_sync_error;
 use crate::arguments::{ClusterArgument, parse_seconds};
 use crate::output::{escape_path, print_line};
 
@@ -35,7 +35,7 @@ impl RetireCommand {
     pub fn run(self) -> Result<()> {
         let cluster = self.cluster.load()?;
         let sites = self.sites.iter().map(|name| cluster.find_site(name)).collect::<Result<Vec<_>, _>>()?;
-        let describe_error = |error| anyhow!(describe_sync_error(cluster.get_layout(), error));
+        let describe_error = |error: SyncError| anyhow!(error.describe_cause(cluster.get_layout()));
         let file_count = Cell::new(0u64);
         let report = |file: LostFile| {
             file_count.update(|count| count + 1);

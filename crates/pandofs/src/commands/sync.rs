@@ -1,22 +1,36 @@
 //! `pandofs sync`.
 
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use clap::Args;
+use anyhow::{Context, Result, anyhow};
+use clap::{ArgGroup, Args};
+use pandofs_dev::UsageError;
+use pandofs_fuse::ReplicationError;
 use pandofs_host::{Identity, run_with_router};
-use pandofs_store::progress::{SyncError, wait_for_replication};
+use pandofs_store::progress::wait_for_replication;
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
-use pandofs_transport::Layout;
 
-use crate::arguments::{ClusterArgument, parse_seconds};
+use crate::arguments::{load_cluster, parse_seconds};
+use crate::mounted_path::MountedPath;
 
-/// Wait until everything saved so far, data included, is durable and visible at every site
+/// Wait until everything saved so far, data included, is durable and visible at other sites
 #[derive(Args)]
-#[command(after_help = "Example:\n  pandofs sync --cluster /etc/pandofs --timeout 300")]
+#[command(group(ArgGroup::new("source").required(true)), after_help = "\
+Examples:
+  pandofs sync results/run-7 --to munich && ssh farm.munich start-analysis
+  pandofs sync --cluster /etc/pandofs --timeout 300")]
 pub struct SyncCommand {
-    #[command(flatten)]
-    cluster: ClusterArgument,
+    /// A file or directory on a mount: wait for all that its site has saved. A file is saved first, as by fsync
+    #[arg(group = "source")]
+    path: Option<PathBuf>,
+    /// Wait for all that any site has saved, with the administrator's credentials in this directory
+    #[arg(long, value_name = "DIR", group = "source")]
+    cluster: Option<PathBuf>,
+    /// Wait only for these sites, separated by commas [default: every site]
+    #[arg(long = "to", value_name = "SITE", value_delimiter = ',')]
+    site_names: Vec<String>,
     /// Exit with status 1 after this time
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     timeout: Duration,
@@ -24,24 +38,38 @@ pub struct SyncCommand {
 
 impl SyncCommand {
     pub fn run(self) -> Result<()> {
-        let cluster = self.cluster.load()?;
+        match (&self.path, &self.cluster) {
+            (Some(path), _) => self.sync_mount(path),
+            (_, Some(cluster_path)) => self.sync_cluster(cluster_path),
+            (None, None) => unreachable!("the group `source` is required"),
+        }
+    }
+
+    fn sync_mount(&self, path: &Path) -> Result<()> {
+        let mounted = MountedPath::open(&path.canonicalize().unwrap_or_else(|_| path.into()))?;
+        if mounted.path.is_file() {
+            File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot save {path:?}"))?;
+        }
+        let result = mounted.ask_mount(|mount| mount.wait_for_replication(self.site_names.clone(), self.timeout))?;
+        result.map_err(|error| match error {
+            ReplicationError::TimedOut(cause) => self.create_timeout_error(&cause),
+            ReplicationError::UnknownSite { .. } => UsageError(error.to_string()).into(),
+        })
+    }
+
+    fn sync_cluster(&self, cluster_path: &Path) -> Result<()> {
+        let cluster = load_cluster(cluster_path)?;
+        let targets = self.site_names.iter().map(|name| cluster.find_site(name)).collect::<Result<Vec<_>, _>>()?;
         let result = run_with_router(&cluster, Identity::Administrator, async |router| {
             let deadline = router.runtime.get_monotonic_time() + self.timeout;
             let sites = list_active_sites(&router, SITE_QUERY_TIMEOUT.min(self.timeout / 2)).await;
             let timeout = deadline.saturating_sub(router.runtime.get_monotonic_time());
-            wait_for_replication(&router, &sites, &sites, timeout).await
+            wait_for_replication(&router, &sites, if targets.is_empty() { &sites } else { &targets }, timeout).await
         })?;
-        let describe_error = |error| describe_sync_error(cluster.get_layout(), error);
-        result.map_err(|error| anyhow!("timed out after {:?}: {}", self.timeout, describe_error(error)))
+        result.map_err(|error| self.create_timeout_error(&error.describe_cause(cluster.get_layout())))
     }
-}
 
-pub fn describe_sync_error(layout: &Layout, error: SyncError) -> String {
-    let get_name = |site| layout.get_site_name(site);
-    match error {
-        SyncError::Unavailable { site, shard } => format!("{shard} of {} has no reachable leader", get_name(site)),
-        SyncError::Behind { site, origin } => {
-            format!("{} does not yet hold all writes of {}", get_name(site), get_name(origin))
-        }
+    fn create_timeout_error(&self, cause: &str) -> anyhow::Error {
+        anyhow!("timed out after {:?}: {cause}", self.timeout)
     }
 }

@@ -3,14 +3,16 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use pandofs_cluster::ClusterDirectory;
 
-use crate::harness::{TestCluster, assert_same_tree, generate_bytes, read_tree, wait_until};
+use crate::harness::{TestCluster, assert_same_tree, create_shell, generate_bytes, read_tree, wait_until};
 
 const WRITERS_PER_SITE: usize = 2;
 /// The promised bound on a write without a quorum.
@@ -135,17 +137,31 @@ fn nodes_are_added_and_removed_under_load_without_a_failed_call() {
 fn writes_are_refused_with_two_of_three_nodes_down() {
     let cluster = TestCluster::start("--sites 2 --wan none");
     let mounts = cluster.list_mounts();
-    let mut open_file = File::create(mounts[0].join("open")).unwrap();
+    save_file(&mounts[0].join("existing"), b"unharmed").unwrap();
+    // Inline content needs only the metadata quorum, and larger content first needs that of the chunk servers.
+    let open_files =
+        [0, 1].map(|index| (File::create(mounts[0].join(index.to_string())).unwrap(), generate_content(index)));
+    let mut shell = create_shell(&cluster.get_directory(), "read line; echo x > mounts/austin-0/existing");
+    let mut shell = shell.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     cluster.run_command("dev node kill DIR austin-1");
     cluster.run_command("dev node pause DIR austin-2");
 
+    // The writes follow the last child process: its `exec` closes the inherited descriptors, which saves their data.
     let start = Instant::now();
+    shell.stdin.take().unwrap().write_all(b"\n").unwrap();
     thread::scope(|scope| {
         scope.spawn(|| fs::create_dir(mounts[0].join("refused")).unwrap_err());
-        scope.spawn(|| open_file.write_all(&generate_content(1)).and_then(|()| open_file.sync_all()).unwrap_err());
+        for (file, content) in &open_files {
+            scope.spawn(move || {
+                file.write_all_at(content, 0).expect("the write is buffered");
+                file.sync_all().unwrap_err();
+            });
+        }
     });
+    assert!(!shell.wait().unwrap().success());
     assert!(start.elapsed() <= REFUSAL_TIMEOUT, "the writes were refused after {:?}", start.elapsed());
-    drop(open_file);
+    // The data is still unsaved, so `close` must fail too.
+    thread::scope(|scope| open_files.map(|(file, _)| drop(scope.spawn(|| nix::unistd::close(file).unwrap_err()))));
 
     save_file(&mounts[1].join("other-site"), b"accepted").unwrap();
     let status = cluster.query_json("status");
@@ -158,6 +174,7 @@ fn writes_are_refused_with_two_of_three_nodes_down() {
     cluster.run_command("dev node resume DIR austin-2");
     save_file(&mounts[0].join("accepted"), &generate_content(1)).unwrap();
     let tree = cluster.assert_converged();
+    assert_eq!(tree[Path::new("existing")].content.as_deref(), Some(&b"unharmed"[..]));
     assert!(tree.contains_key(Path::new("accepted")) && tree.contains_key(Path::new("other-site")));
 }
 

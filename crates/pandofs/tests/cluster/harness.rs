@@ -48,6 +48,30 @@ pub fn assert_outcome(directory: &Path, command_line: &str, expected_status: i32
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// A shell that stops at the first failure, finds `pandofs`, and has no configuration for git or make.
+pub fn create_shell(directory: &Path, script: &str) -> Command {
+    let binary_directory = Path::new(env!("CARGO_BIN_EXE_pandofs")).parent().unwrap();
+    let path = format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap());
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", script]).current_dir(directory).env_clear().env("PATH", path).env("GIT_CONFIG_NOSYSTEM", "1");
+    shell.envs(["GIT_AUTHOR_NAME", "GIT_COMMITTER_NAME", "EMAIL"].map(|name| (name, "test")));
+    shell
+}
+
+/// Requires success, and returns standard output.
+#[track_caller]
+pub fn read_output(mut command: Command) -> String {
+    let output = command.output().unwrap();
+    let [text, error] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{:?}: {}\n{text}{error}", command.get_args(), output.status);
+    text.into()
+}
+
+#[track_caller]
+pub fn run_script(directory: &Path, script: &str) -> String {
+    read_output(create_shell(directory, script))
+}
+
 impl TestCluster {
     /// Waits until no other test has a cluster. `options` are those of `dev up`.
     pub fn start(options: &str) -> Self {

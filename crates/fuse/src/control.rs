@@ -1,0 +1,144 @@
+//! Commands that a user sends to a mount, which runs them with that user's credentials and its own certificate.
+//!
+//! A command is an `ioctl` on an open directory, for which the kernel holds no lock, so it blocks no other call. The
+//! reply stays with the handle, and further `ioctl`s read it in parts. A change of the encoding takes new `ioctl`
+//! numbers, which a mount of another version refuses with `ENOTTY`.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle};
+use pandofs_client::{Conflict, Inode};
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_store::progress::{SyncError, get_site_position, wait_for_replication};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::errno::Failure;
+
+/// An `ioctl` number has 14 bits for the size of its argument.
+const BUFFER_BYTES: usize = 16_000;
+/// Takes a 16-bit little-endian length and a [`Command`] of that length.
+const RUN_COMMAND: u32 = nix::request_code_write!(0xF5, 1, BUFFER_BYTES) as u32;
+/// Gives the next part of the reply, and returns its length. The length is 0 at the end.
+const READ_REPLY: u32 = nix::request_code_read!(0xF5, 2, BUFFER_BYTES) as u32;
+const MIN_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_SYNC_TIMEOUT: Duration = Duration::from_secs(1_000_000_000);
+
+#[derive(Serialize, Deserialize)]
+enum Command {
+    ListConflicts,
+    WaitForReplication { site_names: Vec<String>, timeout: Duration },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SubtreeConflicts {
+    /// The path of the subtree's directory, relative to the root.
+    pub directory_path: Bytes,
+    pub conflicts: Vec<Conflict>,
+}
+
+#[derive(Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum ReplicationError {
+    #[error("there is no active site named {name:?}; expected one of: {}", active_names.join(", "))]
+    UnknownSite { name: String, active_names: Vec<String> },
+    #[error("{0}")]
+    TimedOut(String),
+}
+
+/// Sends commands to the mount that holds an open directory.
+pub struct MountControl(pub File);
+
+impl MountControl {
+    /// The conflicts in the subtree of the directory.
+    pub fn list_conflicts(&self) -> io::Result<SubtreeConflicts> {
+        self.run_command(&Command::ListConflicts)
+    }
+
+    /// Waits until all that the mount's site has saved is durable and visible at `site_names`, or if that is empty, at
+    /// every site.
+    pub fn wait_for_replication(
+        &self,
+        site_names: Vec<String>,
+        timeout: Duration,
+    ) -> io::Result<Result<(), ReplicationError>> {
+        self.run_command(&Command::WaitForReplication { site_names, timeout })
+    }
+
+    fn run_command<T: DeserializeOwned>(&self, command: &Command) -> io::Result<T> {
+        let (command, mut buffer) = (encode(command), [0; BUFFER_BYTES]);
+        let request = [&(command.len() as u16).to_le_bytes(), &command[..]].concat();
+        buffer.get_mut(..request.len()).ok_or(nix::Error::E2BIG)?.copy_from_slice(&request);
+        self.send_ioctl(RUN_COMMAND, &mut buffer)?;
+        let mut reply = Vec::new();
+        while let length @ 1.. = self.send_ioctl(READ_REPLY, &mut buffer)? {
+            reply.extend(buffer.iter().take(length));
+        }
+        decode(&reply).map_err(|error| io::Error::other(format!("cannot decode the reply of the mount: {error}")))
+    }
+
+    fn send_ioctl(&self, number: u32, buffer: &mut [u8; BUFFER_BYTES]) -> io::Result<usize> {
+        // SAFETY: both numbers state an argument of `BUFFER_BYTES`, and the kernel accesses no other memory.
+        #[allow(unsafe_code)]
+        let result = unsafe { libc::ioctl(self.0.as_raw_fd(), number as _, buffer.as_mut_ptr()) };
+        usize::try_from(result).map_err(|_| io::Error::last_os_error())
+    }
+}
+
+impl Context {
+    /// Returns the output of the `ioctl`.
+    pub async fn serve_ioctl(&self, handle: FileHandle, number: u32, input: &[u8]) -> Result<Bytes, Failure> {
+        let directory = self.mount.directories.get(handle)?;
+        match number {
+            RUN_COMMAND => {
+                let reply = match decode_command(input).ok_or(Errno::EINVAL)? {
+                    Command::ListConflicts => encode(&self.list_conflicts(directory.inode).await?),
+                    Command::WaitForReplication { site_names, timeout } => {
+                        encode(&self.wait_for_replication(&site_names, timeout.min(MAX_SYNC_TIMEOUT)).await)
+                    }
+                };
+                directory.unread_reply.replace(reply);
+                Ok(Bytes::new())
+            }
+            READ_REPLY => {
+                let mut reply = directory.unread_reply.borrow_mut();
+                let length = reply.len().min(BUFFER_BYTES);
+                Ok(reply.split_to(length))
+            }
+            _ => Err(Errno::ENOTTY.into()),
+        }
+    }
+
+    async fn list_conflicts(&self, directory: Inode) -> Result<SubtreeConflicts, Failure> {
+        let components = self.client.get_path(directory).await?;
+        let directory_path = Vec::from_iter(components.iter().map(|each| &each.name[..])).join(&b'/').into();
+        Ok(SubtreeConflicts { directory_path, conflicts: self.client.list_conflicts(directory).await? })
+    }
+
+    async fn wait_for_replication(&self, site_names: &[String], timeout: Duration) -> Result<(), ReplicationError> {
+        let (router, origin) = (self.client.get_router(), self.client.get_site());
+        let (layout, start) = (&router.layout, router.runtime.get_monotonic_time());
+        let describe_error = |error: SyncError| ReplicationError::TimedOut(error.describe_cause(layout));
+        let position =
+            get_site_position(router, origin, timeout.max(MIN_QUERY_TIMEOUT)).await.map_err(describe_error)?;
+        let mut targets = Vec::from_iter(layout.list_sites());
+        targets.retain(|&site| position.retirements.get_final_cut(site).is_none());
+        let active_names = Vec::from_iter(targets.iter().map(|&site| layout.get_site_name(site).to_owned()));
+        if let Some(name) = site_names.iter().find(|name| !active_names.contains(name)) {
+            return Err(ReplicationError::UnknownSite { name: name.clone(), active_names });
+        }
+        targets
+            .retain(|&site| site_names.is_empty() || site_names.iter().any(|name| name == layout.get_site_name(site)));
+        let timeout = timeout.saturating_sub(router.runtime.get_monotonic_time() - start).max(MIN_QUERY_TIMEOUT);
+        wait_for_replication(router, &[origin], &targets, timeout).await.map_err(describe_error)
+    }
+}
+
+fn decode_command(input: &[u8]) -> Option<Command> {
+    let (length, rest) = input.split_first_chunk()?;
+    decode(rest.get(..u16::from_le_bytes(*length).into())?).ok()
+}

@@ -1,0 +1,29 @@
+//! A ring of the latest discarded moves on each shard. It keeps them reportable after collection has removed them from
+//! their records. It holds what this site's merges saw, so it can differ between sites, and can hold a move twice.
+
+use pandofs_crdt::DiscardedMove;
+use pandofs_runtime::codec::encode;
+use pandofs_store::{JobAborted, JobStep, LockMode, Write};
+
+use crate::locks::MOVE_LOG_LOCK;
+use crate::rows::{LoggedMove, RowKey, decode_stored};
+
+const RETENTION_NANOSECONDS: u64 = 7 * 24 * 3600 * 1_000_000_000;
+
+/// A merge calls this at most once on a shard, because it does not read its own writes.
+pub(super) async fn append_moves(step: &mut JobStep, moves: Vec<DiscardedMove>) -> Result<(), JobAborted> {
+    if moves.is_empty() {
+        return Ok(());
+    }
+    step.lock(MOVE_LOG_LOCK, LockMode::Exclusive).await?;
+    let count_key = RowKey::LoggedMoveCount.encode();
+    let mut move_count: u64 = step.get_table().get(&count_key).map_or(0, |value| decode_stored(&value));
+    let expires_at = step.get_timestamp().saturating_add(RETENTION_NANOSECONDS);
+    for discarded in moves {
+        let key = RowKey::LoggedMove { slot: move_count % LoggedMove::SLOT_COUNT }.encode();
+        step.write(Write::Put { key, value: encode(&LoggedMove { expires_at, discarded }) });
+        move_count += 1;
+    }
+    step.write(Write::Put { key: count_key, value: encode(&move_count) });
+    Ok(())
+}

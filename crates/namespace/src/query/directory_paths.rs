@@ -1,0 +1,74 @@
+//! The visible paths of directories, served by the topology leader.
+//!
+//! The topology has each directory's parent and literal name. The visible name differs only for a directory that has a
+//! `Conflict` row, so the cost is in proportion to the conflicts and not to the tree. The result is not one snapshot.
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use pandofs_crdt::{Entry, Location, Name, Topology};
+use pandofs_protocol::{Error, Inode, PathComponent};
+use pandofs_runtime::HashMap;
+use pandofs_store::StoreError;
+use pandofs_transport::ShardId;
+
+use super::QueryResult;
+use super::peer::{PeerRequest, RowPage};
+use crate::locks::TOPOLOGY_LOCK;
+use crate::rows::{decode_entry_row, ranges};
+use crate::service::NamespaceService;
+
+pub(super) struct PathResolver<'a> {
+    pub topology: &'a Topology,
+    generated_names: HashMap<Inode, Name>,
+}
+
+impl PathResolver<'_> {
+    fn list_components(&self, mut directory: Inode) -> Option<Vec<PathComponent>> {
+        let mut components = Vec::new();
+        while directory != Inode::ROOT {
+            let Location { parent, name } = self.get_location(directory)?;
+            components.push(PathComponent { inode: directory, name });
+            directory = parent;
+        }
+        components.reverse();
+        Some(components)
+    }
+
+    /// The visible location, or for a deleted directory the last one.
+    pub fn get_location(&self, directory: Inode) -> Option<Location> {
+        let Location { parent, name } = self.topology.get_placement(directory)?.location;
+        Some(Location::new(parent, self.generated_names.get(&directory).cloned().unwrap_or(name)))
+    }
+
+    pub fn format_path(&self, location: &Location) -> Option<Bytes> {
+        let components = self.list_components(location.parent)?;
+        let names = components.iter().map(|each| &each.name).chain([&location.name]);
+        Some(Vec::from_iter(names.map(|name| &name[..])).join(&b'/').into())
+    }
+}
+
+impl NamespaceService {
+    pub(super) async fn get_path(&self, directory: Inode) -> QueryResult<Vec<PathComponent>> {
+        let components = self.resolve_paths(|resolver| resolver.list_components(directory)).await?;
+        Ok(components.ok_or(Error::StaleInode)?)
+    }
+
+    pub(super) async fn resolve_paths<T>(&self, resolve: impl FnOnce(&PathResolver) -> T) -> Result<T, StoreError> {
+        let shards = self.store.router.layout.list_shards().skip(1);
+        let entries = try_join_all(shards.map(|shard| self.read_directory_conflicts(shard))).await?;
+        let renamed = entries.into_iter().flatten().filter(Entry::has_generated_name);
+        let generated_names = renamed.map(|entry| (entry.claim.inode, entry.name)).collect();
+        self.store.read(ShardId::TOPOLOGY, |view| view.wait_for_deltas(TOPOLOGY_LOCK)).await?;
+        Ok(resolve(&PathResolver { topology: &self.state.topology.borrow(), generated_names }))
+    }
+
+    async fn read_directory_conflicts(&self, shard: ShardId) -> Result<Vec<Entry>, StoreError> {
+        let (mut entries, mut next_range) = (Vec::new(), Some(ranges::get_directory_conflicts_range()));
+        while let Some(range) = next_range {
+            let RowPage { rows, rest } = self.call_peer(shard, &PeerRequest::ScanRows(range)).await?;
+            entries.extend(rows.iter().map(decode_entry_row));
+            next_range = rest;
+        }
+        Ok(entries)
+    }
+}

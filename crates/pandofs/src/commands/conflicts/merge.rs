@@ -1,0 +1,149 @@
+//! Merges one directory into another. It deletes only empty directories, and files of which an identical one stays.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata};
+use std::io::{self, BufRead, BufReader};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use pandofs_crdt::{Inode, format_conflict_name};
+use rustix::fs::{CWD, RenameFlags, lgetxattr, llistxattr, renameat_with};
+
+use crate::mounted_path::to_path;
+use crate::output::{escape_path, print_line};
+
+const COMPARISON_BUFFER_BYTES: usize = 1 << 20;
+/// The kernel's limit on the value of an extended attribute, and on the list of their names.
+const MAX_XATTR_BYTES: usize = 1 << 16;
+
+pub struct Merger<'a> {
+    /// For the suffix of a differing file.
+    pub site_name: &'a str,
+    pub failure_count: usize,
+}
+
+impl Merger<'_> {
+    /// A failure is printed and counted, so that it does not stop the other entries.
+    pub fn merge_path(&mut self, source: &Path, target: &Path) {
+        if let Err(error) = self.merge_entry(source, target) {
+            eprintln!("pandofs: cannot merge {source:?} into {target:?}: {error:#}");
+            self.failure_count += 1;
+        }
+    }
+
+    fn merge_entry(&mut self, source: &Path, target: &Path) -> Result<()> {
+        match rename_exclusively(source, target) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            result => return Ok(result?),
+        }
+        let (source_metadata, target_metadata) = (source.symlink_metadata()?, target.symlink_metadata()?);
+        if source_metadata.is_dir() && target_metadata.is_dir() {
+            ensure!(
+                !widens_access(&source_metadata, &target_metadata),
+                "the second directory is open to more users; first give both the same owner, group and mode"
+            );
+            self.merge_directory(source, target)
+        } else if are_identical(source, &source_metadata, target, &target_metadata)? {
+            let get_state = |each: &Metadata| (each.ino(), each.size(), each.ctime(), each.ctime_nsec());
+            for (path, metadata) in [(source, &source_metadata), (target, &target_metadata)] {
+                ensure!(get_state(&path.symlink_metadata()?) == get_state(metadata), "{path:?} is being changed");
+            }
+            Ok(fs::remove_file(source)?)
+        } else if source.parent() == target.parent() {
+            report_action("differs", source, None)
+        } else {
+            self.move_with_suffix(source, Inode(source_metadata.ino()), target)
+        }
+    }
+
+    fn merge_directory(&mut self, source: &Path, target: &Path) -> Result<()> {
+        let earlier_failure_count = self.failure_count;
+        for entry in fs::read_dir(source)? {
+            let name = entry?.file_name();
+            self.merge_path(&source.join(&name), &target.join(&name));
+        }
+        if self.failure_count > earlier_failure_count {
+            return Ok(());
+        }
+        let target_xattrs = read_xattrs(target)?;
+        ensure!(
+            read_xattrs(source)?.iter().all(|(name, value)| target_xattrs.get(name) == Some(value)),
+            "the first directory is now empty, but has extended attributes that the second lacks"
+        );
+        fs::remove_dir(source)?;
+        report_action("merged", source, Some(target))
+    }
+
+    fn move_with_suffix(&self, source: &Path, inode: Inode, target: &Path) -> Result<()> {
+        let name = target.file_name().unwrap_or_default().as_bytes();
+        for ordinal in 1..u32::MAX {
+            let new_path = target.with_file_name(to_path(&format_conflict_name(name, self.site_name, inode, ordinal)));
+            match rename_exclusively(source, &new_path) {
+                Ok(()) => return report_action("differs", &new_path, None),
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        bail!("every conflict suffix is taken")
+    }
+}
+
+pub fn rename_exclusively(source: &Path, target: &Path) -> io::Result<()> {
+    Ok(renameat_with(CWD, source, CWD, target, RenameFlags::NOREPLACE)?)
+}
+
+pub fn report_action(action: &str, path: &Path, target: Option<&Path>) -> Result<()> {
+    let escape = |path: &Path| escape_path(path.as_os_str().as_bytes());
+    let target = target.map(|target| format!(" -> {}", escape(target))).unwrap_or_default();
+    print_line(format_args!("{action:8}{}{target}", escape(path)))
+}
+
+/// Whether a user who may not list or search the directory `source` may do so in `target`.
+fn widens_access(source: &Metadata, target: &Metadata) -> bool {
+    let get_bits = |metadata: &Metadata, shift: u32| metadata.mode() >> shift & 0o5;
+    let (group_bits, other_bits) = (get_bits(source, 3), get_bits(source, 0));
+    let (allowed_group_bits, allowed_other_bits) = match source.gid() == target.gid() {
+        true => (group_bits, other_bits),
+        false => (group_bits & other_bits, group_bits & other_bits),
+    };
+    let adds_owner = source.uid() != target.uid() && group_bits | other_bits != 0o5;
+    adds_owner || get_bits(target, 3) & !allowed_group_bits != 0 || get_bits(target, 0) & !allowed_other_bits != 0
+}
+
+/// Compares the type, mode, bytes and extended attributes, but not the owner or the times.
+fn are_identical(first: &Path, first_metadata: &Metadata, second: &Path, second_metadata: &Metadata) -> Result<bool> {
+    let get_summary = |metadata: &Metadata| (metadata.mode(), metadata.size(), metadata.rdev());
+    Ok(if get_summary(first_metadata) != get_summary(second_metadata) {
+        false
+    } else if first_metadata.is_file() {
+        read_xattrs(first)? == read_xattrs(second)? && have_equal_bytes(first, second)?
+    } else {
+        !first_metadata.is_symlink() || first.read_link()?.as_os_str() == second.read_link()?.as_os_str()
+    })
+}
+
+fn have_equal_bytes(first: &Path, second: &Path) -> io::Result<bool> {
+    let open_reader = |path| File::open(path).map(|file| BufReader::with_capacity(COMPARISON_BUFFER_BYTES, file));
+    let (mut first, mut second) = (open_reader(first)?, open_reader(second)?);
+    loop {
+        let (first_bytes, second_bytes) = (first.fill_buf()?, second.fill_buf()?);
+        let length = first_bytes.len().min(second_bytes.len());
+        if length == 0 || first_bytes[..length] != second_bytes[..length] {
+            return Ok(first_bytes.is_empty() && second_bytes.is_empty());
+        }
+        first.consume(length);
+        second.consume(length);
+    }
+}
+
+fn read_xattrs(path: &Path) -> io::Result<BTreeMap<Vec<u8>, Vec<u8>>> {
+    let (mut names, mut value) = (vec![0; MAX_XATTR_BYTES], vec![0; MAX_XATTR_BYTES]);
+    let names_length = llistxattr(path, &mut names[..])?;
+    let read_xattr = |name: &[u8]| {
+        let length = lgetxattr(path, name, &mut value[..])?;
+        Ok((name.to_vec(), value[..length].to_vec()))
+    };
+    names[..names_length].split(|&byte| byte == 0).filter(|name| !name.is_empty()).map(read_xattr).collect()
+}

@@ -1,0 +1,150 @@
+//! `pandofs conflicts resolve`.
+//!
+//! Resolution is ordinary renames and unlinks through the mount, so nodes check the user's permissions and other sites
+//! merge it like any change. Every intermediate state holds all content, and an interrupted run can be repeated.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{ArgGroup, Args, ValueEnum};
+use pandofs_client::ConflictKind;
+use pandofs_crdt::remove_conflict_suffix;
+use pandofs_dev::UsageError;
+
+use super::merge::{Merger, rename_exclusively, report_action};
+use crate::mounted_path::{LocalConflict, MountedPath, to_path};
+
+/// Stands for the site in a new suffix if the conflict is no longer listed.
+const UNKNOWN_SITE_NAME: &str = "merged";
+
+/// Resolve a name clash or a concurrent write
+///
+/// Only `--keep this` and `--keep other` discard content, and never a directory that has entries.
+#[derive(Args)]
+#[command(group(ArgGroup::new("action").required(true)), after_help = "\
+Examples:
+  pandofs conflicts resolve top.v.conflict-munich-1k3 --keep this
+  pandofs conflicts resolve top.v.conflict-munich-1k3 --keep both --as top_munich.v
+  pandofs conflicts resolve results.conflict-sydney-9z --merge
+  pandofs conflicts resolve .git/objects --merge --all")]
+pub struct ResolveCommand {
+    /// A path on a mount whose name has a conflict suffix
+    path: PathBuf,
+    /// Which of the two competing objects to keep
+    #[arg(long, group = "action")]
+    keep: Option<Choice>,
+    /// The new path of PATH for `--keep both` [default: the plain name and `.kept`]
+    #[arg(long = "as", value_name = "NEW_PATH", conflicts_with = "merge")]
+    new_path: Option<PathBuf>,
+    /// Merge PATH into the holder of the plain name, recursively. Identical files become one; differing ones both stay
+    #[arg(long, group = "action")]
+    merge: bool,
+    /// PATH is any directory: merge every listed conflict in it and below it
+    #[arg(long, conflicts_with = "keep")]
+    all: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Choice {
+    /// PATH takes the plain name, and what held that name is deleted
+    This,
+    /// PATH is deleted
+    Other,
+    /// PATH gets a name without a suffix
+    Both,
+}
+
+/// An object with a conflict suffix.
+struct Loser {
+    path: PathBuf,
+    plain_path: PathBuf,
+    site_name: String,
+}
+
+impl ResolveCommand {
+    pub fn run(self) -> Result<()> {
+        ensure!(
+            self.new_path.is_none() || self.keep == Some(Choice::Both),
+            UsageError("--as needs --keep both".into())
+        );
+        let mounted = MountedPath::open(&self.path)?;
+        let mut losers = Vec::from_iter(mounted.list_conflicts()?.into_iter().filter_map(Loser::from_conflict));
+        if self.all {
+            losers.retain(|loser| loser.path.starts_with(&mounted.path));
+        } else {
+            let listed = losers.into_iter().find(|loser| loser.path == mounted.path);
+            losers = vec![listed.map_or_else(|| Loser::from_name(mounted.path), Ok)?];
+        }
+        match self.keep {
+            Some(choice) => losers[0].keep_choice(choice, self.new_path),
+            None => merge_losers(losers),
+        }
+    }
+}
+
+fn merge_losers(mut losers: Vec<Loser>) -> Result<()> {
+    // Descendants come first, because merging a directory changes their paths.
+    losers.sort_by(|first, second| second.path.cmp(&first.path));
+    let mut failure_count = 0;
+    for Loser { path, plain_path, site_name } in &losers {
+        let mut merger = Merger { site_name, failure_count: 0 };
+        merger.merge_path(path, plain_path);
+        failure_count += merger.failure_count;
+    }
+    ensure!(failure_count == 0, "{failure_count} entries could not be merged, and are unchanged");
+    Ok(())
+}
+
+impl Loser {
+    fn from_conflict(LocalConflict { conflict, local_path }: LocalConflict) -> Option<Self> {
+        let has_suffix = matches!(conflict.kind, ConflictKind::NameClash | ConflictKind::ConcurrentWrite);
+        let plain_path = local_path.with_file_name(to_path(&conflict.intended_path?).file_name()?);
+        has_suffix.then_some(Self { path: local_path, plain_path, site_name: conflict.site_name? })
+    }
+
+    /// A call that touches a conflict makes the suffix part of the object's own name, after which it is not listed.
+    fn from_name(path: PathBuf) -> Result<Self> {
+        let Some(plain_name) = path.file_name().and_then(|name| remove_conflict_suffix(name.as_bytes())) else {
+            bail!(UsageError(format!("PATH {path:?} has no conflict suffix; see `pandofs conflicts list`")));
+        };
+        Ok(Self { plain_path: path.with_file_name(to_path(plain_name)), site_name: UNKNOWN_SITE_NAME.into(), path })
+    }
+
+    fn keep_choice(&self, choice: Choice, new_path: Option<PathBuf>) -> Result<()> {
+        let Self { path, plain_path, .. } = self;
+        match choice {
+            Choice::This => {
+                replace_entry(path, plain_path).with_context(|| format!("cannot replace {plain_path:?}"))?;
+                report_action("moved", path, Some(plain_path))
+            }
+            Choice::Other => {
+                plain_path.symlink_metadata().with_context(|| format!("cannot keep {plain_path:?}"))?;
+                remove_entry(path).with_context(|| format!("cannot delete {path:?}"))?;
+                report_action("deleted", path, None)
+            }
+            Choice::Both => {
+                let new_path = new_path.unwrap_or_else(|| plain_path.with_added_extension("kept"));
+                rename_exclusively(path, &new_path)
+                    .with_context(|| format!("cannot move {path:?} to {new_path:?}; choose another path with --as"))?;
+                report_action("moved", path, Some(&new_path))
+            }
+        }
+    }
+}
+
+fn remove_entry(path: &Path) -> io::Result<()> {
+    if path.symlink_metadata()?.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) }
+}
+
+/// Atomic, unless only one of the two is a directory.
+fn replace_entry(source: &Path, target: &Path) -> io::Result<()> {
+    match fs::rename(source, target) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::IsADirectory | io::ErrorKind::NotADirectory) => {
+            remove_entry(target)?;
+            rename_exclusively(source, target)
+        }
+        result => result,
+    }
+}

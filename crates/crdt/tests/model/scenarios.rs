@@ -94,3 +94,23 @@ fn masking_removes_ids_and_ordinals() {
         "a-1.conflict-p/b-c.conflict-q.conflict-r"
     );
 }
+
+/// Converts a row of the table of races to the notation of `tests/scenarios.txt`.
+fn convert_row(row: &str) -> String {
+    let cells = Vec::from_iter(row.split('|').map(|cell| cell.trim().replace('`', "").replace("<br>", "\n")));
+    let [_, rule, before, racing_calls, result, _] = &cells[..] else { panic!("{row:?} does not have four cells") };
+    let merge = if before.is_empty() { "" } else { "merge" };
+    format!("{rule}\n{before}\n{merge}\n{racing_calls}\nexpect: {result}\n")
+}
+
+#[test]
+fn every_race_in_the_manual_is_a_scenario() {
+    let lines = include_str!("../../../../docs/semantics.md").lines().skip_while(|line| !line.starts_with("| Rule |"));
+    let text = String::from_iter(lines.skip(2).take_while(|line| line.starts_with('|')).map(convert_row));
+    let (examples, scenarios) = (pandofs_crdt::testing::parse_scenarios(&text).unwrap(), load_scenarios());
+    assert!(!examples.is_empty());
+    for example in examples {
+        let is_tested = scenarios.iter().any(|each| each.phases == example.phases && each.expected == example.expected);
+        assert!(is_tested, "tests/scenarios.txt lacks the example of {:?}", example.title);
+    }
+}

@@ -17,7 +17,8 @@ CPU seconds for each.
 | Parallelism | Threads: the layers of a node refer to each other, so a simulated node is never freed. | Child processes that run ten seeds each. |
 
 The first profile already met the target, at 0.19 s a seed with mimalloc, short runs and small log segments. It was flat:
-allocation 13%, `memcmp` and `memmove` 9%, zstd contexts 3%. Nothing in the production code was changed for speed.
+allocation 13%, `memcmp` and `memmove` 9%, zstd contexts 3%. Nothing in the production code was changed for speed. With collection and
+membership changes a seed costs more; docs/testing.md has the current figure.
 
 ## Bugs found
 
@@ -27,6 +28,7 @@ allocation 13%, `memcmp` and `memmove` 9%, zstd contexts 3%. Nothing in the prod
 | The edits of a failed `close` were saved later | 1 of 600 | The check of an open file's location held the file's state across its call, so the next `open` joined that state. It now holds a weak reference. |
 | The same, by another path | 1 of 200 | The periodic commit waited for the version lock behind the `close`. It now does nothing if no writer is left. |
 | A drain was acknowledged and then forgotten | 1 of about 1,000 | Draining a node in state `Dead` changed nothing, so the node became active when it returned. It is now marked as draining. |
+| A node stopped on a failed assertion | 2 of 1,500 | Compaction started a checkpoint of the chunk index during the periodic one. They now share a lock. |
 
 ## Wrong guesses in the checks
 
@@ -38,6 +40,8 @@ allocation 13%, `memcmp` and `memmove` 9%, zstd contexts 3%. Nothing in the prod
   show the later one alone. Causal order covers what a client has itself read or written, and the check now says so.
 - A writer whose conflict copy disappears, and who opened it by inode, saves it as `recovered-INODE` in the root. The
   check of appends reported those lines as lost.
+- A run can end while a purge is applied on only some shards, which the replay reported as an invalid tree. It now stops
+  at the final snapshot.
 - The planted bug that skips the leadership check of reads seemed to be caught after 115 seeds. The log showed that the
   failure was the periodic commit above. With that fixed, the listing check caught it. The first fault mix had missed it
   in 1,000 seeds, because isolating a node also cut off its clients.

@@ -30,8 +30,11 @@ struct SiteState {
 
 /// Returns the number of states that it has checked.
 pub fn check_history(layout: &Layout, history: SiteHistory, ledgers: &Ledgers) -> u64 {
-    let SiteHistory { site, transactions, mut snapshots } = history;
+    let SiteHistory { site, mut transactions, mut snapshots } = history;
     snapshots.sort_by_key(|(timestamp, _)| *timestamp);
+    // Collection continues after the final snapshot, and the run can end when only some shards have applied a job.
+    let (final_timestamp, _) = snapshots.last().expect("each site has a final snapshot");
+    transactions.retain(|(timestamp, _), _| timestamp <= final_timestamp);
     let (mut snapshots, state_count) = (snapshots.into_iter().peekable(), transactions.len() as u64);
     let (mut state, mut positions) = (SiteState { site, ..SiteState::default() }, ledgers.create_positions());
     for ((timestamp, _), parts) in transactions {

@@ -42,9 +42,10 @@ membership changes a seed costs more; docs/testing.md has the current figure.
   check of appends reported those lines as lost.
 - A run can end while a purge is applied on only some shards, which the replay reported as an invalid tree. It now stops
   at the final snapshot.
-- The planted bug that skips the leadership check of reads seemed to be caught after 115 seeds. The log showed that the
-  failure was the periodic commit above. With that fixed, the listing check caught it. The first fault mix had missed it
-  in 1,000 seeds, because isolating a node also cut off its clients.
+- A planted bug that skips the leadership check of reads seemed to be caught twice, after 115 and 282 seeds. Both
+  failures were other bugs from the table above. The listing check did catch it once, after 45 seeds, but at a later
+  commit not in 1,500, so it is not in the patch. A stale read needs a deposed leader, a client that still asks it, and
+  a write through the new leader, all within about half a second.
 
 ## Not done
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all, try_join_all};
 use pandofs_engine::KeyRange;
+use pandofs_store::import::list_unimported_sites;
 use pandofs_store::retirement::list_active_sites;
 use pandofs_store::{Row, SiteSnapshot, SnapshotError};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
@@ -21,10 +22,16 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Keys from this byte on belong to the store and to consensus.
 const FIRST_RESERVED_TAG: u8 = 0xF0;
 
-/// Checks all sites that are not retired, in parallel. Their snapshots are not taken at one instant.
+/// Checks all sites that are neither retired nor awaiting their import, in parallel. Their snapshots are not taken at
+/// one instant.
 pub async fn check_cluster(router: &Rc<ShardRouter>) -> ClusterReport {
     let sites = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
-    ClusterReport { sites: join_all(sites.into_iter().map(|site| check_site(router, site))).await }
+    let unimported_sites = list_unimported_sites(router, &sites, SITE_QUERY_TIMEOUT).await;
+    let sites = sites.into_iter().filter(|site| !unimported_sites.contains(site));
+    ClusterReport {
+        sites: join_all(sites.map(|site| check_site(router, site))).await,
+        unimported_sites: unimported_sites.iter().map(|&site| router.layout.get_site_name(site).into()).collect(),
+    }
 }
 
 /// A site of which no whole snapshot can be read gets an `Unreachable` violation.

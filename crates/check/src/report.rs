@@ -10,6 +10,8 @@ const MAX_LISTED_VIOLATIONS_PER_KIND: u64 = 100;
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterReport {
     pub sites: Vec<SiteReport>,
+    /// The names of the added sites that await their import, and so were not checked.
+    pub unimported_sites: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -13,6 +13,7 @@
 //! [[sites]]
 //! name = "austin"
 //! gateway = "10.0.0.1:7000"           # optional
+//! added = true                        # only for a site that `pandofs site add` has appended
 //!
 //! [[sites.nodes]]                     # at least three per site
 //! name = "austin-0"
@@ -80,6 +81,9 @@ pub struct SiteConfig {
     pub name: String,
     /// `HOST:PORT` of a relay for the connections from this site to other sites.
     pub gateway: Option<String>,
+    /// Whether the site was appended to a running cluster, and so starts from a snapshot of a peer.
+    #[serde(default, rename = "added", skip_serializing_if = "std::ops::Not::not")]
+    pub is_added: bool,
     pub nodes: Vec<NodeConfig>,
 }
 
@@ -125,6 +129,7 @@ impl ClusterConfig {
         let convert_site = |site: &SiteConfig| SiteLayout {
             name: site.name.clone(),
             node_names: site.nodes.iter().map(|node| node.name.clone()).collect(),
+            is_added: site.is_added,
         };
         Layout { sites: self.sites.iter().map(convert_site).collect(), data_shard_count: self.data_shard_count }
     }

@@ -4,6 +4,7 @@
 //! `client`, `client-root-trusted` and each `node-NODE`. A machine needs only `cluster.toml`, `authority.pem` and the
 //! pair of its own role.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -14,7 +15,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::certificates::{Authority, PemPair};
-use crate::{ClusterConfig, ClusterError, Credentials, NodeConfig};
+use crate::{ClusterConfig, ClusterError, Credentials, NodeConfig, SiteConfig};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 const CERTIFICATE_DIRECTORY_NAME: &str = "certificates";
@@ -74,6 +75,33 @@ impl ClusterDirectory {
         let changed = Self::new(&self.path, parse_config(&cluster_file, &text)?);
         let added = changed.find_node(&node.name)?;
         changed.issue_certificates([Role::Node(added)])?;
+        changed.write_cluster_file(&text)?;
+        *self = changed;
+        Ok(added)
+    }
+
+    /// Calls [`Self::append_site`] with the keys of a site that `site_file` holds.
+    pub fn append_site_from_file(&mut self, site_file: &Path) -> Result<SiteId, ClusterError> {
+        let text = fs::read_to_string(site_file).map_err(attach_path(site_file))?;
+        let site = SiteConfig::parse(&text).map_err(|cause| ClusterError::Config { path: site_file.into(), cause })?;
+        self.append_site(site)
+    }
+
+    /// Appends `site` to the cluster file as an added site, after issuing the certificates of its nodes. Does nothing if
+    /// the file has an equal site already.
+    pub fn append_site(&mut self, site: SiteConfig) -> Result<SiteId, ClusterError> {
+        let site = SiteConfig { is_added: true, ..site };
+        if self.config.sites.contains(&site) {
+            return self.find_site(&site.name);
+        }
+        let cluster_file = self.path.join(CLUSTER_FILE_NAME);
+        let existing_text = fs::read_to_string(&cluster_file).map_err(attach_path(&cluster_file))?;
+        let table = toml::to_string(&BTreeMap::from([("sites", [&site])])).map_err(io::Error::other);
+        let text = format!("{existing_text}\n{}", table.map_err(attach_path(&cluster_file))?);
+        let config = ClusterConfig::parse(&text).map_err(|error| ClusterError::InvalidSite(error.message))?;
+        let changed = Self::new(&self.path, config);
+        let added = changed.find_site(&site.name)?;
+        changed.issue_certificates(changed.layout.list_nodes(added).map(Role::Node))?;
         changed.write_cluster_file(&text)?;
         *self = changed;
         Ok(added)

@@ -24,6 +24,8 @@ pub enum ClusterError {
     AlreadyInitialized { path: PathBuf },
     #[error("the names and order of sites and nodes and data_shard_count cannot change after initialisation")]
     LayoutChanged,
+    #[error("cannot append the site to the cluster file: {0}")]
+    InvalidSite(String),
     #[error("the cluster has no {kind} named {name:?}; expected one of: {}", expected.join(", "))]
     UnknownName { kind: &'static str, name: String, expected: Vec<String> },
     #[error("cannot generate a certificate: {0}")]

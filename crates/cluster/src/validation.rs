@@ -31,6 +31,10 @@ impl ConfigError {
     fn new(text: &str, offset: usize, message: String) -> Self {
         Self { line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(), message }
     }
+
+    fn from_toml(text: &str, error: &toml::de::Error) -> Self {
+        Self::new(text, error.span().map_or(0, |span| span.start), error.message().into())
+    }
 }
 
 /// An invalid value, and the dotted path of keys and array indexes that leads to it.
@@ -47,9 +51,7 @@ struct VersionHeader {
 impl ClusterConfig {
     /// Parses and validates the text of a cluster file.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let convert_error = |error: toml::de::Error| {
-            ConfigError::new(text, error.span().map_or(0, |span| span.start), error.message().into())
-        };
+        let convert_error = |error| ConfigError::from_toml(text, &error);
         let locate =
             |Violation { path, message }| ConfigError::new(text, find_offset(text, &path).unwrap_or(0), message);
         // A newer format may have unknown keys, so its version is checked before them.
@@ -61,6 +63,13 @@ impl ClusterConfig {
         let config = toml::from_str(text).map_err(convert_error)?;
         Validator::default().check_cluster(&config).map_err(locate)?;
         Ok(config)
+    }
+}
+
+impl SiteConfig {
+    /// Parses a file that holds the keys of one site. [`ClusterConfig::parse`] validates them.
+    pub(crate) fn parse(text: &str) -> Result<Self, ConfigError> {
+        toml::from_str(text).map_err(|error| ConfigError::from_toml(text, &error))
     }
 }
 
@@ -122,6 +131,12 @@ impl Validator {
             .iter()
             .enumerate()
             .try_for_each(|(index, site)| self.check_site(&format!("sites.{index}"), site))?;
+        check(!config.sites[0].is_added, "sites.0.added", || "the first site cannot have added = true".into())?;
+        for (index, (previous, site)) in (1..).zip(config.sites.iter().zip(&config.sites[1..])) {
+            check(site.is_added || !previous.is_added, &format!("sites.{index}.name"), || {
+                format!("site {:?} follows an added site, so it needs added = true", site.name)
+            })?;
+        }
         for (site_name, nodes) in &config.added_nodes {
             let path = &format!("added_nodes.{site_name}");
             let site = config.sites.iter().find(|site| site.name == *site_name);

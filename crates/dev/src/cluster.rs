@@ -10,6 +10,7 @@ use pandofs_cluster::ClusterDirectory;
 use pandofs_host::{Identity, run_with_router};
 use pandofs_transport::{NodeId, NodeState, SiteId};
 
+use crate::UsageError;
 use crate::launch::Launcher;
 use crate::mount::unmount;
 use crate::process::{Process, stop_processes};
@@ -17,15 +18,14 @@ use crate::readiness::{STARTUP_TIMEOUT, wait_for_nodes};
 use crate::settings::MAX_ADDED_NODE_COUNT;
 use crate::state::{ClusterSummary, State, get_data_directory, get_mount_point, lock_directory};
 use crate::wan::{Request, send_request};
-use crate::{SITE_NAMES, UsageError};
 
 /// How long a process may take to exit after SIGTERM.
 const GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 pub struct DevCluster {
     /// Absolute, and without symbolic links.
-    directory: PathBuf,
-    site_count: usize,
+    pub(crate) directory: PathBuf,
+    site_names: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,8 +43,8 @@ pub enum NodeAction<'a> {
 impl DevCluster {
     /// Fails with a [`UsageError`] unless `dev up` created `directory`.
     pub fn open(directory: &Path) -> Result<Self> {
-        let site_count = State::load(directory)?.settings.site_count.into();
-        Ok(Self { directory: directory.canonicalize()?, site_count })
+        let site_names = State::load(directory)?.settings.to_layout().sites.into_iter().map(|site| site.name).collect();
+        Ok(Self { directory: directory.canonicalize()?, site_names })
     }
 
     pub fn load_summary(&self) -> Result<ClusterSummary> {
@@ -135,8 +135,8 @@ impl DevCluster {
     }
 
     fn find_site(&self, name: &str) -> Result<SiteId, UsageError> {
-        let names = &SITE_NAMES[..self.site_count];
-        let index = names.iter().position(|&site_name| site_name == name).ok_or_else(|| {
+        let names = &self.site_names;
+        let index = names.iter().position(|site_name| site_name == name).ok_or_else(|| {
             UsageError(format!("the cluster has no site named {name:?}; expected one of: {}", names.join(", ")))
         })?;
         Ok(SiteId(index as u16))

@@ -11,15 +11,14 @@ use pandofs_cluster::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory, NodeCo
 use pandofs_transport::{NodeId, Plane, SiteId};
 
 use crate::UsageError;
+use crate::added_sites::import_added_sites;
 use crate::cluster::stop_cluster;
 use crate::mount::{MountProcess, unmount};
 use crate::ports::to_loopback_address;
 use crate::process::{Process, Startup};
 use crate::readiness::{STARTUP_TIMEOUT, wait_for_leaders, wait_for_nodes};
 use crate::settings::{Settings, SettingsRequest};
-use crate::state::{
-    ClusterSummary, STATE_FILE_NAME, State, format_node_name, get_log_path, get_mount_point, lock_directory,
-};
+use crate::state::{ClusterSummary, STATE_FILE_NAME, State, get_log_path, get_mount_point, lock_directory};
 use crate::wan::{Request, send_request};
 
 /// What a new cluster creates, apart from its logs and its lock.
@@ -90,6 +89,7 @@ impl Launcher<'_> {
         let startups = self.spawn_nodes(&nodes)?;
         // Until every replica votes, the cluster does not tolerate the loss of a node.
         wait_for_nodes(&cluster, &startups, |status| status.consensus.groups.iter().all(|group| group.is_voter))?;
+        import_added_sites(&cluster)?;
         wait_for_leaders(&cluster)?;
         self.start_mounts(&cluster)
     }
@@ -115,7 +115,11 @@ impl Launcher<'_> {
         let mut cluster = ClusterDirectory::load(self.directory)?;
         let mut config = ClusterConfig { sites, ..cluster.get_config().clone() };
         for node_config in config.added_nodes.values_mut().flatten() {
-            if let Some(&node) = self.state.added_nodes.iter().find(|&&node| format_node_name(node) == node_config.name)
+            if let Some(&node) = self
+                .state
+                .added_nodes
+                .iter()
+                .find(|&&node| self.state.settings.format_node_name(node) == node_config.name)
             {
                 *node_config = self.create_node_config(node);
             }
@@ -129,13 +133,14 @@ impl Launcher<'_> {
         SiteConfig {
             name: layout.get_site_name(site).into(),
             gateway: Some(to_loopback_address(self.state.ports[site.to_index()]).to_string()),
+            is_added: layout.is_added_site(site),
             nodes: layout.list_nodes(site).map(|node| self.create_node_config(node)).collect(),
         }
     }
 
     pub fn create_node_config(&self, node: NodeId) -> NodeConfig {
         NodeConfig {
-            name: format_node_name(node),
+            name: self.state.settings.format_node_name(node),
             address: to_loopback_address(self.get_port(node, Plane::Metadata)).to_string(),
             data_address: to_loopback_address(self.get_port(node, Plane::Data)).to_string(),
             data_directory: None,
@@ -150,7 +155,7 @@ impl Launcher<'_> {
     pub fn spawn_nodes(&mut self, nodes: &[NodeId]) -> Result<Vec<(NodeId, Startup)>> {
         let mut startups = Vec::new();
         let result = nodes.iter().try_for_each(|&node| {
-            let name = &format_node_name(node);
+            let name = &self.state.settings.format_node_name(node);
             if !self.state.nodes.get(name).is_some_and(Process::is_running) {
                 startups.push((node, self.spawn_node(name)?));
             }

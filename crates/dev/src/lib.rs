@@ -20,6 +20,7 @@
 //! # }
 //! ```
 
+mod added_sites;
 mod cluster;
 mod launch;
 mod mount;

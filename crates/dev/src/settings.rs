@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pandofs_cluster::DEFAULT_DATA_SHARD_COUNT;
-use pandofs_transport::{Layout, NodeId, Plane, SiteId};
+use pandofs_transport::{Layout, NodeId, Plane, SiteId, SiteLayout};
 use serde::{Deserialize, Serialize};
 
 use crate::UsageError;
@@ -13,7 +13,7 @@ pub const SITE_NAMES: [&str; 5] = ["austin", "munich", "bengaluru", "hsinchu", "
 /// The nodes that can be added to each site. Their ports are reserved in advance.
 pub const MAX_ADDED_NODE_COUNT: u16 = 8;
 
-/// Indexed in the order of [`SITE_NAMES`].
+/// Indexed in the order of [`SITE_NAMES`]. The sixth site has the location of the first, and so on.
 const ROUND_TRIP_MILLISECONDS: [[u64; 5]; 5] = [
     [0, 120, 250, 160, 180],
     [120, 0, 130, 210, 250],
@@ -34,7 +34,10 @@ pub struct Conditions {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
+    /// Of the founding sites.
     pub site_count: u16,
+    #[serde(default)]
+    pub added_site_names: Vec<String>,
     /// Per site, as is `mount_count`.
     pub node_count: u16,
     pub mount_count: u16,
@@ -57,7 +60,8 @@ pub struct SettingsRequest {
 
 impl Conditions {
     pub fn get_round_trip_time(&self, source: SiteId, destination: SiteId) -> Duration {
-        let milliseconds = ROUND_TRIP_MILLISECONDS[source.to_index()][destination.to_index()];
+        let [row, column] = [source, destination].map(|site| site.to_index() % SITE_NAMES.len());
+        let milliseconds = ROUND_TRIP_MILLISECONDS[row][column];
         Duration::from_millis(if self.has_delay { milliseconds } else { 0 })
     }
 }
@@ -66,6 +70,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             site_count: SITE_NAMES.len() as u16,
+            added_site_names: Vec::new(),
             node_count: 3,
             mount_count: 1,
             data_shard_count: DEFAULT_DATA_SHARD_COUNT,
@@ -76,20 +81,40 @@ impl Default for Settings {
 
 impl Settings {
     pub fn to_layout(&self) -> Layout {
-        Layout::create_uniform(&SITE_NAMES[..self.site_count.into()], self.node_count, self.data_shard_count)
+        let founding_names = &SITE_NAMES[..self.site_count.into()];
+        let mut layout = Layout::create_uniform(founding_names, self.node_count, self.data_shard_count);
+        let create_site = |name| SiteLayout { is_added: true, ..SiteLayout::create_uniform(name, self.node_count) };
+        layout.sites.extend(self.added_site_names.iter().map(String::as_str).map(create_site));
+        layout
+    }
+
+    pub fn get_site_name(&self, site: SiteId) -> &str {
+        match site.0.checked_sub(self.site_count) {
+            Some(index) => &self.added_site_names[usize::from(index)],
+            None => SITE_NAMES[site.to_index()],
+        }
+    }
+
+    pub fn format_node_name(&self, node: NodeId) -> String {
+        format!("{}-{}", self.get_site_name(node.site), node.index)
+    }
+
+    /// Of the founding and the added sites.
+    pub fn get_total_site_count(&self) -> usize {
+        usize::from(self.site_count) + self.added_site_names.len()
     }
 
     /// The list of ports holds the gateway of each site, then the two planes of each present or future node.
     pub fn get_port_count(&self) -> usize {
-        usize::from(self.site_count) * (1 + 2 * usize::from(self.node_count + MAX_ADDED_NODE_COUNT))
+        self.get_total_site_count() * (1 + 2 * usize::from(self.node_count + MAX_ADDED_NODE_COUNT))
     }
 
     /// The index in the list of ports, or `None` if there can be no such node.
     pub fn find_port_index(&self, node: NodeId, plane: Plane) -> Option<usize> {
         let max_node_count = self.node_count + MAX_ADDED_NODE_COUNT;
         let node_number = node.site.to_index() * usize::from(max_node_count) + usize::from(node.index);
-        let index = usize::from(self.site_count) + 2 * node_number + usize::from(plane == Plane::Data);
-        (node.site.0 < self.site_count && node.index < max_node_count).then_some(index)
+        let index = self.get_total_site_count() + 2 * node_number + usize::from(plane == Plane::Data);
+        (node.site.to_index() < self.get_total_site_count() && node.index < max_node_count).then_some(index)
     }
 }
 
@@ -98,6 +123,7 @@ impl SettingsRequest {
         let to_limit = |megabits| (megabits > 0).then_some(megabits);
         Settings {
             site_count: self.site_count.unwrap_or(base.site_count),
+            added_site_names: base.added_site_names.clone(),
             node_count: self.node_count.unwrap_or(base.node_count),
             mount_count: self.mount_count.unwrap_or(base.mount_count),
             data_shard_count: self.data_shard_count.unwrap_or(base.data_shard_count),

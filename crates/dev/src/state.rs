@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::UsageError;
 use crate::process::Process;
-use crate::settings::{SITE_NAMES, Settings};
+use crate::settings::Settings;
 
 pub const STATE_FILE_NAME: &str = "dev.json";
 const LOCK_FILE_NAME: &str = "dev.lock";
@@ -103,7 +103,8 @@ impl State {
     }
 
     pub fn list_mount_names(&self, site: SiteId) -> impl Iterator<Item = String> + use<> {
-        (0..self.settings.mount_count).map(move |index| format!("{}-{index}", SITE_NAMES[site.to_index()]))
+        let site_name = self.settings.get_site_name(site).to_string();
+        (0..self.settings.mount_count).map(move |index| format!("{site_name}-{index}"))
     }
 
     pub fn to_summary(&self, directory: &Path) -> ClusterSummary {
@@ -116,14 +117,10 @@ impl State {
         let sites = layout.list_sites().zip(layout.sites).map(|(site, site_layout)| SiteSummary {
             name: site_layout.name,
             mounts: self.list_mount_names(site).map(|name| get_mount_point(directory, &name)).collect(),
-            nodes: self.list_nodes(site).map(format_node_name).map(summarize_node).collect(),
+            nodes: self.list_nodes(site).map(|node| self.settings.format_node_name(node)).map(summarize_node).collect(),
         });
         ClusterSummary { sites: sites.collect() }
     }
-}
-
-pub fn format_node_name(node: NodeId) -> String {
-    format!("{}-{}", SITE_NAMES[node.site.to_index()], node.index)
 }
 
 pub fn get_data_directory(directory: &Path, node_name: &str) -> PathBuf {

@@ -1,15 +1,18 @@
 //! Connection setup: mutual TLS 1.3, then a greeting in each direction.
 //!
 //! A greeting is the protocol version and the body length, both big-endian `u16`, and a body. The dialer's body is its
-//! role, which its certificate must name, and a hash of its layout. The acceptor's body is the reason for a refusal, if
+//! role, which its certificate must name, and hashes of its layout. The acceptor's body is the reason for a refusal, if
 //! any. The dialer sends no request before it is accepted, so a failed handshake implies that nothing was executed.
+//!
+//! The layouts may differ in their last added sites, so that processes can be restarted one at a time when a site is
+//! added. A node of a site that the acceptor does not know is refused.
 
 use std::io;
 use std::sync::Arc;
 
 use pandofs_cluster::{ClusterDirectory, get_certificate_name};
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_transport::{NodeId, Role};
+use pandofs_transport::{Layout, NodeId, Role};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::ServerName;
@@ -28,11 +31,12 @@ use crate::frame::create_protocol_error;
 const PROTOCOL_VERSION: u16 = 1;
 
 pub(crate) type Stream = TlsStream<TcpStream>;
-type LayoutHash = [u8; 32];
+type LayoutHash = [u8; 16];
 
 pub(crate) struct Handshaker {
     role: Role,
-    layout_hash: LayoutHash,
+    layout_hashes: Vec<LayoutHash>,
+    site_count: usize,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -62,15 +66,21 @@ impl Handshaker {
             .map_err(HostError::Credentials)?;
         server.send_tls13_tickets = 0;
 
-        let layout_hash = blake3::hash(&encode(cluster.get_layout())).into();
-        Ok(Self { role, layout_hash, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        let (layout_hashes, site_count) = (hash_layout(cluster.get_layout()), cluster.get_layout().sites.len());
+        Ok(Self {
+            role,
+            layout_hashes,
+            site_count,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        })
     }
 
     /// Fails unless the other end of `socket` is `node`.
     pub async fn connect_stream(&self, socket: TcpStream, node: NodeId) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
         let mut stream = self.connector.connect(get_server_name(Role::Node(node)), socket).await?.into();
-        write_greeting(&mut stream, &(self.role, self.layout_hash)).await?;
+        write_greeting(&mut stream, &(self.role, &self.layout_hashes)).await?;
         match read_greeting::<Option<String>>(&mut stream).await? {
             None => Ok(stream),
             Some(reason) => Err(create_protocol_error(format!("the node refused the connection: {reason:?}"))),
@@ -87,18 +97,29 @@ impl Handshaker {
     }
 
     async fn authenticate_dialer(&self, stream: &mut Stream) -> io::Result<Role> {
-        let (role, layout_hash) = read_greeting::<(Role, LayoutHash)>(stream).await?;
+        let (role, layout_hashes) = read_greeting::<(Role, Vec<LayoutHash>)>(stream).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate =
             certificate.ok_or(rustls::Error::NoCertificatesPresented).and_then(ParsedCertificate::try_from);
         certificate
             .and_then(|certificate| verify_server_name(&certificate, &get_server_name(role)))
             .map_err(|error| create_protocol_error(format!("the certificate does not grant {role:?}: {error}")))?;
-        if layout_hash != self.layout_hash {
+        if layout_hashes.is_empty() || layout_hashes.iter().zip(&self.layout_hashes).any(|(theirs, own)| theirs != own)
+        {
             return Err(create_protocol_error("the cluster files differ in sites, nodes or data_shard_count".into()));
+        }
+        if matches!(role, Role::Node(node) if node.site.to_index() >= self.site_count) {
+            return Err(create_protocol_error(format!("the acceptor's cluster file lacks the site of {role:?}")));
         }
         Ok(role)
     }
+}
+
+/// One hash of the founding sites and `data_shard_count`, then one of each added site.
+fn hash_layout(layout: &Layout) -> Vec<LayoutHash> {
+    let (added_sites, founding_sites): (Vec<_>, Vec<_>) = layout.sites.iter().partition(|site| site.is_added);
+    let parts = [encode(&(founding_sites, layout.data_shard_count))].into_iter().chain(added_sites.iter().map(encode));
+    parts.map(|part| *blake3::hash(&part).as_bytes().first_chunk().expect("a hash has 32 bytes")).collect()
 }
 
 async fn write_greeting(stream: &mut Stream, body: &impl Serialize) -> io::Result<()> {
@@ -130,14 +151,14 @@ mod tests {
 
     #[test]
     fn a_changed_byte_gives_an_error_or_another_greeting() {
-        let greeting = (Role::Client { is_root_trusted: false }, [7; 32]);
+        let greeting = (Role::Client { is_root_trusted: false }, vec![[7; 16]]);
         let body = encode(&greeting);
         let encoded = [&PROTOCOL_VERSION.to_be_bytes(), &(body.len() as u16).to_be_bytes(), &*body].concat();
         for (index, value) in (0..encoded.len()).flat_map(|index| (0..=u8::MAX).map(move |value| (index, value))) {
             let mut changed = encoded.clone();
             changed[index] = value;
-            let result = read_greeting::<(Role, LayoutHash)>(&mut &changed[..]).now_or_never().unwrap();
-            assert_eq!(result.ok() == Some(greeting), changed == encoded);
+            let result = read_greeting::<(Role, Vec<LayoutHash>)>(&mut &changed[..]).now_or_never().unwrap();
+            assert_eq!(result.ok().as_ref() == Some(&greeting), changed == encoded);
         }
     }
 }

@@ -20,10 +20,10 @@ use crate::NamespaceOptions;
 use crate::collection::directory_index::DirectoryIndex;
 use crate::collection::leases::Leases;
 use crate::collection::retention::list_replacements;
+use crate::import;
 use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
-use crate::rows::{Header, RowKey, combine_delta, decode_stored, list_row_manifests, ranges};
-use crate::stream::attach_manifest;
+use crate::rows::{Header, RowKey, combine_delta, decode_stored, ranges};
 
 /// A longer placement stack is pruned when its record is written.
 const MAX_UNPRUNED_PLACEMENTS: usize = 8;
@@ -244,13 +244,16 @@ impl Application for NamespaceApplication {
         }
     }
 
+    fn is_site_local(&self, key: &[u8]) -> bool {
+        import::is_site_local(key)
+    }
+
     fn list_attachments(&self, key: &[u8], value: &[u8]) -> Vec<Attachment> {
-        match RowKey::decode(key) {
-            Some(RowKey::File(_) | RowKey::Version { .. }) => {
-                list_row_manifests(key, value).into_iter().map(attach_manifest).collect()
-            }
-            _ => Vec::new(),
-        }
+        import::list_attachments(key, value)
+    }
+
+    fn list_row_replacements(&self, table: &Table, key: &[u8]) -> Option<Vec<Bytes>> {
+        import::list_row_replacements(table, key)
     }
 
     fn list_replacements(&self, table: &Table, origin: SiteId, timestamp: u64) -> Option<Vec<Bytes>> {

@@ -11,12 +11,14 @@
 //! | Calls that read, and calls that write | `query`, `mutation` |
 //! | Freeing the chunks that no row refers to | `content_collector` |
 //! | Site-wide jobs | `merge`, `maintenance`, `split`, `collection` |
+//! | Starting an added site | `import` |
 
 mod application;
 mod collection;
 mod content_collector;
 mod file;
 mod file_locks;
+mod import;
 mod locks;
 mod maintenance;
 mod merge;

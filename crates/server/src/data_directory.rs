@@ -3,7 +3,7 @@
 //! | Entry | Contents |
 //! |---|---|
 //! | `lock` | Empty; locked by the running process |
-//! | `identity.toml` | `format_version`, `cluster_id`, `node_name` and the `layout` at the first start |
+//! | `identity.toml` | `format_version`, `cluster_id`, `node_name` and the `layout` at the last start |
 //! | `log/`, `metadata/` | The Raft log and the engine of the metadata plane |
 //! | `chunks/`, `chunk-index/` | The segments and the engine of the data plane |
 //!
@@ -60,10 +60,10 @@ impl DataDirectory {
 
         let identity_path = path.join(IDENTITY_FILE_NAME);
         match fs::read_to_string(&identity_path) {
-            Ok(text) => check_identity(&text, identity).map_err(refuse)?,
+            Ok(text) if check_identity(&text, identity).map_err(refuse)? == identity.layout => {}
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(attach_path(&identity_path)(cause)),
             Err(_) if directory.has_data() => return Err(refuse(format!("it has data but no {IDENTITY_FILE_NAME}"))),
-            Err(_) => write_identity(&*disk, identity).map_err(attach_path(&identity_path))?,
+            _ => write_identity(&*disk, identity).map_err(attach_path(&identity_path))?,
         }
         Ok(directory)
     }
@@ -99,8 +99,8 @@ fn write_identity(disk: &dyn Disk, identity: &NodeIdentity) -> io::Result<()> {
     disk.sync_directory()
 }
 
-/// The error is the reason for which the directory cannot be used.
-fn check_identity(text: &str, expected: &NodeIdentity) -> Result<(), String> {
+/// Returns the stored layout, which can lack added sites. The error is the reason for which the directory cannot be used.
+fn check_identity(text: &str, expected: &NodeIdentity) -> Result<Layout, String> {
     let format_error = |error: toml::de::Error| format!("{IDENTITY_FILE_NAME} is invalid: {}", error.message());
     let IdentityFile::<toml::Table> { format_version, identity } = toml::from_str(text).map_err(format_error)?;
     if format_version != FORMAT_VERSION {
@@ -111,12 +111,12 @@ fn check_identity(text: &str, expected: &NodeIdentity) -> Result<(), String> {
         Err(format!("it belongs to cluster {}, not {}", stored.cluster_id, expected.cluster_id))
     } else if stored.node_name != expected.node_name {
         Err(format!("it belongs to node {}, not {}", stored.node_name, expected.node_name))
-    } else if stored.layout != expected.layout {
+    } else if !expected.layout.is_extension_of(&stored.layout) {
         Err(format!(
             "the sites, nodes or data_shard_count of the cluster file differ from those in {IDENTITY_FILE_NAME}"
         ))
     } else {
-        Ok(())
+        Ok(stored.layout)
     }
 }
 
@@ -142,6 +142,18 @@ mod tests {
         assert_refused(&path, &identity, "another process");
         drop(directory);
         DataDirectory::open(&path, &identity).unwrap();
+    }
+
+    #[test]
+    fn added_sites_can_be_appended_but_not_dropped() {
+        let root = tempfile::tempdir().unwrap();
+        DataDirectory::open(root.path(), &create_identity()).unwrap();
+        let layout = Layout::create_uniform(&["austin", "munich", "haifa"], 3, 4);
+        let mut extended = NodeIdentity { layout, ..create_identity() };
+        assert_refused(root.path(), &extended, "differ");
+        extended.layout.sites[2].is_added = true;
+        DataDirectory::open(root.path(), &extended).unwrap();
+        assert_refused(root.path(), &create_identity(), "differ");
     }
 
     #[test]

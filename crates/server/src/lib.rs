@@ -11,6 +11,7 @@ mod planes;
 mod production;
 #[cfg(feature = "simulation")]
 mod simulation;
+mod site_import;
 mod status;
 
 use std::io;
@@ -25,6 +26,7 @@ pub use planes::{NodeOptions, PlaneResources, start_data_plane, start_metadata_p
 pub use production::run_node;
 #[cfg(feature = "simulation")]
 pub use simulation::{NodeStorage, SimulatedCluster};
+pub use site_import::{SiteImportError, import_added_site};
 pub use status::{NodeStatus, get_node_status};
 
 #[derive(Debug, thiserror::Error)]

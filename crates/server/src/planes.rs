@@ -40,7 +40,8 @@ pub fn start_metadata_plane(resources: PlaneResources, options: NodeOptions) -> 
     let database = Database::new(runtime.clone(), engine);
     let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());
     let consensus = Consensus::open(router.clone(), node, disk.clone(), database.clone(), options.consensus)?;
-    let store = Store::new(router.clone(), node.site, &database, consensus.clone(), options.store);
+    let store_options = StoreOptions { is_added_site: layout.is_added_site(node.site), ..options.store };
+    let store = Store::new(router.clone(), node.site, &database, consensus.clone(), store_options);
     let chunks = ChunkClient::new(runtime, network, layout, node.site, ChunkOptions::default());
     pandofs_namespace::start(&store, chunks.clone(), options.namespace);
     start_balancer(router.clone(), node.site, consensus.clone(), options.balancer);

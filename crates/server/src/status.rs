@@ -18,6 +18,8 @@ const DATA_PLANE_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct NodeStatus {
     pub program_version: String,
     pub uptime: Duration,
+    /// The number of sites in the node's cluster file.
+    pub site_count: usize,
     pub consensus: ConsensusStatus,
     /// The file system of the Raft log, or `None` if it cannot be queried.
     pub disk_usage: Option<DiskUsage>,
@@ -39,6 +41,7 @@ pub(crate) fn register_status_service(
     disk: Arc<dyn Disk>,
 ) {
     let (runtime, start_time) = (router.runtime.clone(), router.runtime.get_monotonic_time());
+    let site_count = router.layout.sites.len();
     let handler = move |request: Request| {
         let (disk, consensus) = (disk.clone(), consensus.get_status());
         let uptime = runtime.get_monotonic_time() - start_time;
@@ -47,7 +50,8 @@ pub(crate) fn register_status_service(
         runtime.spawn(async move {
             let chunks = timer.run_with_timeout(DATA_PLANE_TIMEOUT, chunks.get_node_status(node)).await.ok().flatten();
             let program_version = env!("CARGO_PKG_VERSION").into();
-            let status = NodeStatus { program_version, uptime, consensus, disk_usage: disk_usage.await, chunks };
+            let status =
+                NodeStatus { program_version, uptime, site_count, consensus, disk_usage: disk_usage.await, chunks };
             (request.responder)(Ok(encode(&status)));
         });
     };

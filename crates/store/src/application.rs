@@ -55,9 +55,20 @@ pub trait Application {
 
     fn create_worker(&self, shard: ShardId, kind: JobKind) -> Box<dyn JobWorker>;
 
+    /// Whether a row describes only the site that holds it. An added site does not copy such a row from its peer.
+    fn is_site_local(&self, _key: &[u8]) -> bool {
+        false
+    }
+
     /// The data that a row needs. An added site fetches it for the rows that it has copied from a peer.
     fn list_attachments(&self, _key: &[u8], _value: &[u8]) -> Vec<Attachment> {
         Vec::new()
+    }
+
+    /// Called when an attachment of the copied row `key` is unavailable. Returns the descriptors that the subject of the
+    /// row needs now, according to `table`. With `None` the store keeps waiting for the attachment.
+    fn list_row_replacements(&self, _table: &Table, _key: &[u8]) -> Option<Vec<Bytes>> {
+        None
     }
 
     /// Makes the data behind `descriptor` durable at this site. The store repeats the call until it succeeds.

@@ -17,11 +17,19 @@ use pandofs_transport::{ShardId, SiteId};
 
 use crate::Store;
 use crate::leader::Leader;
-use crate::log::read_segment;
+use crate::log::{Item, read_segment};
 
 const MAX_FETCHES_IN_FLIGHT: usize = 128;
 const SCAN_BYTES: usize = 128 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+struct Fetch {
+    timestamp: u64,
+    descriptor: Bytes,
+    /// Set if the attachment is that of an imported row rather than of an operation.
+    row_key: Option<Bytes>,
+}
 
 #[derive(Default)]
 pub(crate) struct AttachmentProgress {
@@ -57,46 +65,43 @@ impl Store {
             log.changed.notified().await;
         }
         let mut scanned = log.attachments.complete.get();
+        let imported = self.get_replica(leader.shard).borrow().state.imported.get(origin);
+        let create_fetch = |item: Item| {
+            let row_key = (item.timestamp <= imported).then_some(item.payload);
+            Some(Fetch { timestamp: item.timestamp, descriptor: item.attachment?.descriptor, row_key })
+        };
         // `fetches` are running for the first elements of `pending`.
-        let (mut pending, mut fetches) = (VecDeque::<(u64, Bytes, Bytes)>::new(), FuturesOrdered::new());
+        let (mut pending, mut fetches) = (VecDeque::<Fetch>::new(), FuturesOrdered::new());
         loop {
             while pending.len() < MAX_FETCHES_IN_FLIGHT && scanned < leader.streams.get_usable(origin) {
                 let segment =
                     read_segment(&leader.table, origin, scanned, leader.streams.get_usable(origin), SCAN_BYTES);
                 scanned = segment.through;
-                pending.extend(
-                    segment
-                        .items
-                        .into_iter()
-                        .filter_map(|item| Some((item.timestamp, item.payload, item.attachment?.descriptor))),
-                );
-                log.attachments.raise_complete(pending.front().map_or(scanned, |&(timestamp, ..)| timestamp - 1));
+                pending.extend(segment.items.into_iter().filter_map(create_fetch));
+                log.attachments.raise_complete(pending.front().map_or(scanned, |fetch| fetch.timestamp - 1));
                 leader.runtime.yield_now().await;
             }
-            for item in pending.iter().take(MAX_FETCHES_IN_FLIGHT).skip(fetches.len()) {
-                fetches.push_back(self.fetch_attachment(&leader, origin, item.clone()));
+            for fetch in pending.iter().take(MAX_FETCHES_IN_FLIGHT).skip(fetches.len()) {
+                fetches.push_back(self.fetch_attachment(&leader, origin, fetch.clone()));
             }
             if fetches.is_empty() {
                 log.changed.notified().await;
             } else if let Either::Left(_) = select(fetches.next(), pin!(log.changed.notified())).await {
                 pending.pop_front();
-                log.attachments.raise_complete(pending.front().map_or(scanned, |&(timestamp, ..)| timestamp - 1));
+                log.attachments.raise_complete(pending.front().map_or(scanned, |fetch| fetch.timestamp - 1));
             }
         }
     }
 
-    async fn fetch_attachment(
-        &self,
-        leader: &Leader,
-        origin: SiteId,
-        (timestamp, payload, descriptor): (u64, Bytes, Bytes),
-    ) {
+    async fn fetch_attachment(&self, leader: &Leader, origin: SiteId, fetch: Fetch) {
+        let Fetch { timestamp, descriptor, row_key } = fetch;
         let is_needed =
             || leader.streams.directive.borrow().retirements.get_final_cut(origin).is_none_or(|cut| timestamp <= cut);
         while is_needed() && self.get_application().fetch_attachment(origin, descriptor.clone()).await.is_err() {
-            let replacements = self
-                .list_imported_replacements(&leader.table, timestamp, &payload)
-                .or_else(|| self.get_application().list_replacements(&leader.table, origin, timestamp));
+            let replacements = match &row_key {
+                Some(key) => self.get_application().list_row_replacements(&leader.table, key),
+                None => self.get_application().list_replacements(&leader.table, origin, timestamp),
+            };
             if let Some(replacements) = replacements.filter(|replacements| !replacements.contains(&descriptor)) {
                 let fetch = |replacement| self.get_application().fetch_attachment(origin, replacement);
                 if try_join_all(replacements.into_iter().map(fetch)).await.is_ok() {

@@ -9,8 +9,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
-use pandofs_engine::{KeyRange, ScanLimit, Table};
+use futures_util::future::{join_all, try_join_all};
+use pandofs_engine::{KeyRange, ScanLimit};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,6 @@ use crate::{Application, Row, SiteSnapshot, SnapshotError, Store, StoreError};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_PAGE_NUMBER: u64 = u32::MAX as u64;
 const CLEAR_PAGE: ScanLimit = ScanLimit::with_row_count(4096);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +53,8 @@ impl ImportState {
 /// A step that does not fit the shard's state has no effect, so each may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ImportStep {
+    /// Changes nothing, and is not proposed.
+    GetState,
     /// Deletes a bounded number of rows.
     Clear,
     /// Pages are numbered from 1.
@@ -108,7 +109,7 @@ impl Replica {
             }
             (ImportPhase::Loading, ImportStep::Load { source, page, rows }) => {
                 let mut items = Vec::new();
-                for (key, value) in rows {
+                for (key, value) in rows.into_iter().filter(|(key, _)| !application.is_site_local(key)) {
                     for attachment in application.list_attachments(&key, &value).into_iter().map(Some) {
                         Item { timestamp: page, is_merge_record: false, payload: key.clone(), attachment }
                             .encode(&mut items);
@@ -120,6 +121,7 @@ impl Replica {
             }
             (ImportPhase::Loading, ImportStep::Finish { timestamp, state }) => {
                 self.state.received = state.merged.clone();
+                self.state.imported = state.merged.clone();
                 self.state.last_trimmed_items = state.merged.clone();
                 self.marks.committed = timestamp;
                 if self.shard == ShardId::TOPOLOGY {
@@ -141,20 +143,6 @@ impl Replica {
 }
 
 impl Store {
-    /// If the item at `timestamp` stands for an imported row, whose key is its `payload`: the data that the row needs
-    /// now. The timestamp of such an item is a page number, which is below that of any transaction.
-    pub(crate) fn list_imported_replacements(
-        &self,
-        table: &Table,
-        timestamp: u64,
-        payload: &[u8],
-    ) -> Option<Vec<Bytes>> {
-        (self.options.is_added_site && timestamp <= MAX_PAGE_NUMBER).then(|| {
-            let attachments = table.get(payload).map(|value| self.get_application().list_attachments(payload, &value));
-            attachments.into_iter().flatten().map(|attachment| attachment.descriptor).collect()
-        })
-    }
-
     pub(crate) async fn serve_import(
         &self,
         leader: &Leader,
@@ -163,8 +151,12 @@ impl Store {
         if !self.options.is_added_site {
             return Err(StoreError::InvalidRequest);
         }
-        self.consensus.wait_for_capacity().await;
-        leader.propose(Command::Import(request)).await?;
+        if matches!(request.step, ImportStep::GetState) {
+            leader.confirm_leadership().await?;
+        } else {
+            self.consensus.wait_for_capacity().await;
+            leader.propose(Command::Import(request)).await?;
+        }
         Ok(self.get_replica(leader.shard).borrow().state.import)
     }
 }
@@ -173,6 +165,19 @@ struct Importer<'a> {
     router: &'a Rc<ShardRouter>,
     site: SiteId,
     attempt: u64,
+}
+
+/// Those of `sites` that answer within `timeout` that their import is unfinished. Needs an administrator's certificate.
+pub async fn list_unimported_sites(router: &Rc<ShardRouter>, sites: &[SiteId], timeout: Duration) -> Vec<SiteId> {
+    // This shard is activated last.
+    let shard = ShardId(router.layout.data_shard_count);
+    let request = ImportRequest { attempt: 0, step: ImportStep::GetState };
+    let query_site = async |site| {
+        let reply = router.call_with_retries(site, shard, Service::Import, &request, ATTEMPT_TIMEOUT, timeout).await;
+        reply.is_ok_and(|state: ImportState| !state.is_active()).then_some(site)
+    };
+    let added_sites = sites.iter().copied().filter(|&site| router.layout.is_added_site(site));
+    join_all(added_sites.map(query_site)).await.into_iter().flatten().collect()
 }
 
 /// Fills the added site `site` from `source` and activates it. Needs an administrator's certificate. After a failure it
@@ -191,7 +196,7 @@ pub async fn import_site(
     }
     // The topology shard is cleared first and activated first, which decides between two attempts.
     let mut importer = Importer { router, site, attempt: 0 };
-    let previous = importer.send_step(ShardId::TOPOLOGY, ImportStep::Activate).await?;
+    let previous = importer.send_step(ShardId::TOPOLOGY, ImportStep::GetState).await?;
     importer.attempt = previous.attempt;
     if !previous.is_active() {
         importer.attempt += 1;

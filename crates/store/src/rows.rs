@@ -56,6 +56,8 @@ pub(crate) struct ShardState {
     pub trimmed_logs: Vector,
     pub trimmed_decisions: u64,
     pub import: ImportState,
+    /// The vector of the imported snapshot. The payload of a log item below it is the key of a copied row.
+    pub imported: Vector,
 }
 
 /// What a shard published in one interval of timestamps.

@@ -218,9 +218,15 @@ impl Store {
 
     /// Starts the tasks of a new leader, unless its shard awaits an import.
     fn start_serving(&self, leader: &Rc<Leader>, replica: &Replica) {
-        if self.options.is_added_site && !replica.state.import.is_active() || leader.is_serving.replace(true) {
+        if leader.is_serving.get() || self.options.is_added_site && !replica.state.import.is_active() {
             return;
         }
+        // A merge would skip the operations of an unknown site.
+        if replica.state.received.iterate().skip(self.router.layout.sites.len()).any(|(_, through)| through > 0) {
+            tracing::error!("the cluster file of this node lacks a site that was added; {} is stopped", leader.shard);
+            return;
+        }
+        leader.is_serving.set(true);
         self.router.clock.observe_timestamp(replica.state.ceiling.max(replica.marks.committed));
         leader.streams.load_positions(&replica.state);
         leader.spawn(self.get_handle().supervise_transactions(leader.clone()));

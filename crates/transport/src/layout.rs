@@ -51,6 +51,17 @@ pub struct SiteLayout {
     pub name: String,
     /// The nodes with which the site was created, at least [`REPLICA_COUNT`]. Its map lists the current ones.
     pub node_names: Vec<String>,
+    /// Whether the site was appended to a running cluster. Added sites follow all founding ones.
+    #[serde(default)]
+    pub is_added: bool,
+}
+
+impl SiteLayout {
+    /// A founding site with `node_count` nodes, named `SITE-INDEX`.
+    pub fn create_uniform(name: &str, node_count: u16) -> Self {
+        let node_names = (0..node_count).map(|index| format!("{name}-{index}")).collect();
+        Self { name: name.into(), node_names, is_added: false }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,11 +74,19 @@ pub struct Layout {
 impl Layout {
     /// A layout in which each site has `node_count` nodes, named `SITE-INDEX`.
     pub fn create_uniform(site_names: &[&str], node_count: u16, data_shard_count: u16) -> Self {
-        let create_site = |name: &&str| SiteLayout {
-            name: name.to_string(),
-            node_names: (0..node_count).map(|index| format!("{name}-{index}")).collect(),
-        };
+        let create_site = |name: &&str| SiteLayout::create_uniform(name, node_count);
         Self { sites: site_names.iter().map(create_site).collect(), data_shard_count }
+    }
+
+    /// Whether this layout equals `earlier`, except that it can have further added sites.
+    pub fn is_extension_of(&self, earlier: &Self) -> bool {
+        let appended = self.sites.strip_prefix(earlier.sites.as_slice());
+        self.data_shard_count == earlier.data_shard_count
+            && appended.is_some_and(|sites| sites.iter().all(|site| site.is_added))
+    }
+
+    pub fn is_added_site(&self, site: SiteId) -> bool {
+        self.sites[site.to_index()].is_added
     }
 
     pub fn list_sites(&self) -> impl Iterator<Item = SiteId> + Clone + use<> {

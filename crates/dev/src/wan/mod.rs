@@ -28,7 +28,7 @@ pub fn run_emulator(directory: &Path) -> Result<()> {
     let State { settings, ports: preferred_ports, .. } = State::load(directory)?;
     let reservations = reserve_ports(settings.get_port_count(), &preferred_ports)?;
     let ports: Vec<u16> = reservations.iter().map(|reservation| reservation.port).collect();
-    let gateway_ports = ports[..settings.site_count.into()].to_vec();
+    let gateway_ports = ports[..settings.get_total_site_count()].to_vec();
     let emulator = Arc::new(Emulator::new(settings, ports));
     // Relaying takes a few cores at most, and the nodes need the others.
     let thread_count = std::thread::available_parallelism()?.get().min(8);

@@ -31,7 +31,7 @@ impl TestCluster {
                 data_address: reserve_address(),
                 data_directory: None,
             });
-            SiteConfig { name: site.into(), gateway: None, nodes: nodes.collect() }
+            SiteConfig { name: site.into(), gateway: None, is_added: false, nodes: nodes.collect() }
         });
         let root = tempfile::tempdir().unwrap();
         let directory = ClusterDirectory::initialize(root.path(), &ClusterConfig::new(sites.into())).unwrap();

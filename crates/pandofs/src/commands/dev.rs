@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum, value_parser};
-use pandofs_dev::{DevCluster, NodeAction, SITE_NAMES, SettingsRequest, SiteSummary, run_emulator, start_cluster};
+use pandofs_dev::{
+    ClusterSummary, DevCluster, NodeAction, SITE_NAMES, SettingsRequest, SiteSummary, run_emulator, start_cluster,
+};
 use pandofs_transport::REPLICA_COUNT;
 
 use crate::output::{escape_path, format_table, print_line};
@@ -63,10 +65,25 @@ Examples:
         /// A node name, such as austin-0; for `add`, a site name
         node: String,
     },
+    /// Change the set of sites
+    #[command(subcommand)]
+    Site(DevSiteCommand),
     /// Run the WAN emulator; `dev up` starts it
     #[command(hide = true)]
     Wan {
         directory: PathBuf,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum DevSiteCommand {
+    /// Restart the cluster with a further site, which is imported from the first site that is not retired
+    #[command(after_help = "Example:\n  pandofs dev site add /tmp/demo haifa")]
+    Add {
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// A name that no site has had, of a-z and 0-9
+        name: String,
     },
 }
 
@@ -157,6 +174,9 @@ impl DevCommand {
                 };
                 DevCluster::open(&directory)?.control_node(&node, action)
             }
+            Self::Site(DevSiteCommand::Add { directory, name }) => {
+                print_summary(DevCluster::open(&directory)?.add_site(&name, &current_exe()?)?)
+            }
             Self::Wan { directory } => run_emulator(&directory),
         }
     }
@@ -173,9 +193,12 @@ impl UpCommand {
             loss_percent: self.loss,
             megabits_per_second: self.wan_mbit,
         };
-        let summary = start_cluster(&self.directory, &current_exe()?, &request)?;
-        print_line(format_table(["SITE", "NODES", "MOUNTS"], summary.sites.into_iter().map(format_site)))
+        print_summary(start_cluster(&self.directory, &current_exe()?, &request)?)
     }
+}
+
+fn print_summary(summary: ClusterSummary) -> Result<()> {
+    print_line(format_table(["SITE", "NODES", "MOUNTS"], summary.sites.into_iter().map(format_site)))
 }
 
 fn format_site(SiteSummary { name, mounts, nodes }: SiteSummary) -> [String; 3] {

@@ -5,6 +5,7 @@ use clap::Args;
 use pandofs_check::{ClusterReport, SiteReport, check_cluster};
 use pandofs_host::{Identity, run_with_router};
 
+use super::add_site::describe_unimported_sites;
 use crate::arguments::ClusterArgument;
 use crate::output::{escape_path, format_table, print_json, print_line};
 
@@ -60,5 +61,6 @@ fn format_report(report: &ClusterReport) -> String {
         }
         (false, _) => Vec::from_iter(report.list_problems()).join("\n"),
     });
+    sections.extend(describe_unimported_sites(&report.unimported_sites));
     sections.join("\n\n")
 }

@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod add_site;
 mod bench;
 mod conflicts;
 mod dev;

@@ -3,17 +3,22 @@
 use anyhow::Result;
 use clap::Subcommand;
 
+use super::add_site::{AddCommand, ImportCommand};
 use super::retire::RetireCommand;
 
 /// Change the set of sites
 #[derive(Subcommand)]
 pub enum SiteCommand {
+    Add(AddCommand),
+    Import(ImportCommand),
     Retire(RetireCommand),
 }
 
 impl SiteCommand {
     pub fn run(self) -> Result<()> {
         match self {
+            Self::Add(command) => command.run(),
+            Self::Import(command) => command.run(),
             Self::Retire(command) => command.run(),
         }
     }

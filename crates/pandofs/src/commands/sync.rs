@@ -4,14 +4,16 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::{ArgGroup, Args};
 use pandofs_dev::UsageError;
 use pandofs_fuse::ReplicationError;
 use pandofs_host::{Identity, run_with_router};
+use pandofs_store::import::list_unimported_sites;
 use pandofs_store::progress::wait_for_replication;
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 
+use super::add_site::describe_unimported_sites;
 use crate::arguments::{load_cluster, parse_seconds};
 use crate::mounted_path::MountedPath;
 
@@ -60,13 +62,22 @@ impl SyncCommand {
     fn sync_cluster(&self, cluster_path: &Path) -> Result<()> {
         let cluster = load_cluster(cluster_path)?;
         let targets = self.site_names.iter().map(|name| cluster.find_site(name)).collect::<Result<Vec<_>, _>>()?;
-        let result = run_with_router(&cluster, Identity::Administrator, async |router| {
+        run_with_router(&cluster, Identity::Administrator, async |router| {
             let deadline = router.runtime.get_monotonic_time() + self.timeout;
-            let sites = list_active_sites(&router, SITE_QUERY_TIMEOUT.min(self.timeout / 2)).await;
+            let mut sites = list_active_sites(&router, SITE_QUERY_TIMEOUT.min(self.timeout / 2)).await;
+            let targets = if targets.is_empty() { sites.clone() } else { targets };
+            let unimported_sites =
+                list_unimported_sites(&router, &sites, SITE_QUERY_TIMEOUT.min(self.timeout / 4)).await;
+            let unimported_targets = unimported_sites.iter().filter(|site| targets.contains(site));
+            let names = Vec::from_iter(unimported_targets.map(|&site| router.layout.get_site_name(site).into()));
+            if let Some(description) = describe_unimported_sites(&names) {
+                bail!(description);
+            }
+            sites.retain(|site| !unimported_sites.contains(site));
             let timeout = deadline.saturating_sub(router.runtime.get_monotonic_time());
-            wait_for_replication(&router, &sites, if targets.is_empty() { &sites } else { &targets }, timeout).await
-        })?;
-        result.map_err(|error| self.create_timeout_error(&error.describe_cause(cluster.get_layout())))
+            let result = wait_for_replication(&router, &sites, &targets, timeout).await;
+            result.map_err(|error| self.create_timeout_error(&error.describe_cause(cluster.get_layout())))
+        })?
     }
 
     fn create_timeout_error(&self, cause: &str) -> anyhow::Error {

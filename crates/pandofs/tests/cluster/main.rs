@@ -2,6 +2,7 @@
 //!
 //! These tests share one binary so that the harness can run their clusters one at a time.
 
+mod added_site;
 mod benchmarks;
 mod commands;
 mod disk_space;

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_sim::Process;
-use pandofs_transport::{ChangeError, MapChange, Network, NodeAddresses, NodeId, SiteId, SiteMap};
+use pandofs_transport::{ChangeError, MapChange, Network, NodeAddresses, NodeId, SiteId, SiteLayout, SiteMap};
 
 use super::SimulatedCluster;
 
@@ -27,6 +27,23 @@ impl SimulatedCluster {
         let node = NodeId { site, index: node_index };
         self.wipe_and_restart_node(node);
         Ok(node)
+    }
+
+    /// The same cluster with a further site, whose nodes are started. The other nodes learn of the site when they are
+    /// restarted through the result, which replaces `self`.
+    pub fn append_site(&self, name: &str, node_count: u16) -> Rc<Self> {
+        let (mut layout, site) = ((*self.layout).clone(), SiteId(self.layout.sites.len() as u16));
+        layout.sites.push(SiteLayout { is_added: true, ..SiteLayout::create_uniform(name, node_count) });
+        let layout = Rc::new(layout);
+        let cluster = Self {
+            simulation: self.simulation.clone(),
+            administrator: self.simulation.start_administrator().create_router(layout.clone()),
+            layout,
+            options: self.options.clone(),
+            nodes: self.nodes.clone(),
+        };
+        cluster.layout.list_nodes(site).for_each(|node| cluster.wipe_and_restart_node(node));
+        Rc::new(cluster)
     }
 
     /// Starts to move everything off `node`. It is refused unless three other nodes are active.

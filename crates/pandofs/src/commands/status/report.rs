@@ -8,6 +8,7 @@ use futures_util::future::{join_all, join3};
 use futures_util::lock::Mutex;
 use pandofs_client::{Client, Credentials};
 use pandofs_server::{ChunkStatus, get_node_status};
+use pandofs_store::import::list_unimported_sites;
 use pandofs_store::progress::{Lag, SitePosition, get_site_progress};
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteId, SiteMap};
@@ -21,9 +22,11 @@ const NODE_QUERY_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Serialize)]
 pub struct ClusterReport {
     pub verdict: Verdict,
-    /// Without the retired sites.
+    /// Without the retired and the unimported sites.
     pub sites: Vec<SiteReport>,
     pub retired_sites: Vec<String>,
+    /// The added sites that await their import.
+    pub unimported_sites: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -86,7 +89,7 @@ pub enum NodeState {
 impl ClusterReport {
     pub fn new(sites: Vec<SiteReport>) -> Self {
         let verdict = sites.iter().map(SiteReport::get_verdict).max().unwrap_or(Verdict::Healthy);
-        Self { verdict, sites, retired_sites: Vec::new() }
+        Self { verdict, sites, retired_sites: Vec::new(), unimported_sites: Vec::new() }
     }
 }
 
@@ -106,10 +109,13 @@ impl SiteReport {
 
 pub async fn collect_report(router: &Rc<ShardRouter>) -> ClusterReport {
     let (layout, active_sites) = (&router.layout, list_active_sites(router, SITE_QUERY_TIMEOUT).await);
-    let sites = join_all(active_sites.iter().map(|&site| collect_site_report(router, site, &active_sites))).await;
+    let unimported_sites = list_unimported_sites(router, &active_sites, SITE_QUERY_TIMEOUT).await;
+    let serving_sites = Vec::from_iter(active_sites.iter().copied().filter(|site| !unimported_sites.contains(site)));
+    let sites = join_all(serving_sites.iter().map(|&site| collect_site_report(router, site, &serving_sites))).await;
     let retired_sites = layout.list_sites().filter(|site| !active_sites.contains(site));
     ClusterReport {
         retired_sites: retired_sites.map(|site| layout.get_site_name(site).into()).collect(),
+        unimported_sites: unimported_sites.into_iter().map(|site| layout.get_site_name(site).into()).collect(),
         ..ClusterReport::new(sites)
     }
 }

@@ -5,6 +5,7 @@ use pandofs_server::ChunkStatus;
 use pandofs_transport::NodeState as Membership;
 
 use super::report::{ClusterReport, LagReport, NodeState, SiteReport, Verdict};
+use crate::commands::add_site::describe_unimported_sites;
 use crate::output::format_table;
 
 pub fn format_report(report: &ClusterReport) -> String {
@@ -24,6 +25,7 @@ pub fn format_report(report: &ClusterReport) -> String {
     if !report.retired_sites.is_empty() {
         sections.push(format!("Retired: {}", report.retired_sites.join(", ")));
     }
+    sections.extend(describe_unimported_sites(&report.unimported_sites));
     sections.join("\n\n")
 }
 

@@ -54,4 +54,6 @@ So only a wait for a lock ends for any signal; for other requests the mount read
   decode. 100 seeds of 6,000 requests then crashed no node and left `fsck` clean.
 - **One fsx process cannot run a million operations.** It started at 410 operations a second, and after 28 minutes had
   spent 15 of them in the kernel. fsx 0.3.2 never unmaps a mapped read, so its list of mappings grows without bound.
+- **Two of three nodes crashed under 40 fsx processes**, because two checkpoints of the chunk index overlapped. No check
+  noticed the first crash for three minutes, so the scripts now also require a healthy cluster at the end.
 - **40 pjdfstest cases failed with `ENAMETOOLONG`**, on ext4 too: the test directory's path left no room in `sun_path`.

@@ -41,7 +41,9 @@ run_check() {
     fi
 }
 
+# A site survives the crash of one node, so the other checks would not notice it.
 check_fsck() {
+    "$PANDOFS" status --cluster "$cluster" | grep ^HEALTHY
     sync_sites
     "$PANDOFS" fsck --cluster "$cluster"
 }

@@ -39,7 +39,10 @@ took 12.2 s.
   does a write stay missing for long enough to be read as missing. Run 4 found no case after the fix.
 - **A paused node delayed writes by just over 2 s**, where a killed one cost about 1 s. After the router's fix the
   median is 0.97 s. Two saves of an appended file still took 3.2 and 3.6 s in run 4. Both files
-  had just reached 4 KiB, which suggests the path for file data.
+  had just reached 4 KiB. A commit that keeps chunks of its base asks each chunk's coordinator to retain them, and
+  waited 6 s for a silent one. That coordinator in turn waited 1 s for a silent replica if only one other had the chunk.
+  Both now go on without a node that has ignored pings for 200 ms. The first call keeps running, because a shorter
+  timeout would fail writes on a slow network. `server/tests/paused_node.rs` reproduces it; run 4 was not repeated.
 
 ## Rules that were wrong
 

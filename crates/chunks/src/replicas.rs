@@ -1,18 +1,20 @@
 //! The operations on a chunk's replicas that clients and servers share.
 //!
-//! The first of a chunk's nodes that is reachable *coordinates* fetching it from other sites.
+//! The first of a chunk's nodes that is reachable *coordinates* fetching it from other sites. Nothing that a local
+//! write or read depends on waits for an overdue node (see `rpc`) while other replicas can answer.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use futures_util::stream::FuturesUnordered;
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::DiskUsage;
 use pandofs_transport::{Layout, Membership, NodeId, REPLICA_COUNT, Service, SharedNetwork, SiteId};
@@ -82,6 +84,13 @@ impl Replicas {
         nodes
     }
 
+    /// The replicas of `chunk` at this site in rank order, except that overdue nodes come last.
+    fn list_responsive_first(&self, chunk: &ChunkId) -> [NodeId; REPLICA_COUNT] {
+        let mut nodes = self.list_replicas(self.site, chunk);
+        nodes.sort_by_key(|&node| self.rpc.check_overdue(node));
+        nodes
+    }
+
     pub async fn send_query(&self, node: NodeId, request: &Request) -> Option<(Reply, Bytes)> {
         let silence_timeout = if node.site == self.site { LOCAL_SILENCE_TIMEOUT } else { REMOTE_SILENCE_TIMEOUT };
         self.rpc.call_node(node, encode_message(request, &[]), silence_timeout).await.ok()
@@ -100,11 +109,13 @@ impl Replicas {
     pub async fn read_local(self: &Rc<Self>, chunk: ChunkId, range: Range<usize>) -> Option<Bytes> {
         let mut reads = FuturesUnordered::new();
         let previous_nodes = list_previous_nodes(&self.membership, self.site, &chunk);
-        for node in self.list_replicas(self.site, &chunk).into_iter().chain(previous_nodes) {
+        for node in self.list_responsive_first(&chunk).into_iter().chain(previous_nodes) {
             let (replicas, range) = (self.clone(), range.clone());
             let read = async move { replicas.read_replica(node, chunk, range).await };
             reads.push(TaskHandle::spawn(&self.runtime, read).join());
-            if let Ok(Some(Some(data))) = self.runtime.run_with_timeout(HEDGE_DELAY, reads.next()).await {
+            let overdue = pin!(self.rpc.wait_until_overdue(node));
+            let outcome = self.runtime.run_with_timeout(HEDGE_DELAY, select(reads.next(), overdue)).await;
+            if let Ok(Either::Left((Some(Some(data)), _))) = outcome {
                 return Some(data);
             }
         }
@@ -131,21 +142,30 @@ impl Replicas {
     }
 
     /// Those of `nodes` that hold `chunk`, in the order of their answers.
-    pub fn find_holders(
-        &self,
-        chunk: ChunkId,
-        nodes: Vec<NodeId>,
-        retain_epoch: Option<u64>,
-    ) -> impl Stream<Item = NodeId> {
-        let probe_node =
-            |node| async move { self.probe_and_retain(node, vec![chunk], retain_epoch).await?[0].then_some(node) };
+    fn find_holders(&self, chunk: ChunkId, nodes: Vec<NodeId>) -> impl Stream<Item = NodeId> {
+        let probe_node = |node| async move { self.probe_node(node, vec![chunk]).await?[0].then_some(node) };
         nodes.into_iter().map(probe_node).collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
+    }
+
+    /// How many replicas at this site, up to a quorum, hold `chunk` and protect it in `epoch`. An overdue node counts
+    /// as lacking it. Each call runs to its end, so that a silent node becomes suspect.
+    pub async fn count_holders(self: &Rc<Self>, chunk: ChunkId, epoch: u64) -> usize {
+        let probe_node = |node| async move {
+            let replicas = self.clone();
+            let probe = async move { replicas.probe_and_retain(node, vec![chunk], Some(epoch)).await };
+            let probe = pin!(TaskHandle::spawn(&self.runtime, probe).join());
+            let overdue = pin!(self.rpc.wait_until_overdue(node));
+            matches!(select(probe, overdue).await, Either::Left((Some(flags), _)) if flags[0])
+        };
+        let nodes = place_chunk(&self.membership, self.site, &chunk).into_iter();
+        let probes: FuturesUnordered<_> = nodes.filter(|&node| !self.rpc.check_suspect(node)).map(probe_node).collect();
+        probes.filter(|&is_holder| std::future::ready(is_holder)).take(QUORUM).count().await
     }
 
     /// Asks all nodes of all sites, because a chunk that is being moved is not on the nodes where it is placed.
     pub async fn read_from_any_node(&self, chunk: ChunkId) -> Result<Bytes, ChunkError> {
         let nodes = self.layout.list_sites().flat_map(|site| list_members(&self.membership, site));
-        let mut holders = std::pin::pin!(self.find_holders(chunk, nodes.collect(), None));
+        let mut holders = pin!(self.find_holders(chunk, nodes.collect()));
         while let Some(node) = holders.next().await {
             if let Some(data) = self.read_replica(node, chunk, chunk.get_full_range()).await {
                 return Ok(data);
@@ -260,30 +280,45 @@ impl Replicas {
         purpose: Purpose,
         epoch: u64,
     ) -> Result<(), ChunkError> {
-        self.retry_with_newer_map(async || self.call_coordinators(subtrees.clone(), purpose, epoch).await).await
+        self.retry_with_newer_map(async || self.call_coordinators(&subtrees, &[], purpose, epoch).await).await
     }
 
-    async fn call_coordinators(&self, subtrees: Vec<Subtree>, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
-        let (mut unassigned, mut failed_nodes, mut calls) = (subtrees, Vec::new(), FuturesUnordered::new());
-        loop {
-            let mut batches = BTreeMap::<_, Vec<_>>::new();
-            for subtree in unassigned.drain(..) {
-                let mut nodes = self.list_replicas(self.site, &subtree.chunk).into_iter();
-                let coordinator = nodes.find(|node| !failed_nodes.contains(node)).ok_or(ChunkError::NoQuorum)?;
-                batches.entry(coordinator).or_default().push(subtree);
-            }
-            calls.extend(batches.into_iter().map(|(node, batch)| async move {
-                (node, self.call_coordinator(node, &batch, purpose, epoch).await, batch)
-            }));
-            match calls.next().await {
-                None => return Ok(()),
-                Some((_, Ok(result), _)) => result?,
-                Some((node, Err(Unreachable), batch)) => {
-                    failed_nodes.push(node);
-                    unassigned = batch;
-                }
-            }
+    /// Sends each subtree to its first replica outside `excluded_nodes`.
+    async fn call_coordinators(
+        &self,
+        subtrees: &[Subtree],
+        excluded_nodes: &[NodeId],
+        purpose: Purpose,
+        epoch: u64,
+    ) -> Result<(), ChunkError> {
+        // A second coordinator can fetch a chunk over the WAN again. That is worth it only if an application waits.
+        let is_hedged = !matches!(purpose, Purpose::Shipping { .. });
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for subtree in subtrees {
+            let chunk = &subtree.chunk;
+            let nodes =
+                if is_hedged { self.list_responsive_first(chunk) } else { self.list_replicas(self.site, chunk) };
+            let coordinator = nodes.into_iter().find(|node| !excluded_nodes.contains(node));
+            batches.entry(coordinator.ok_or(ChunkError::NoQuorum)?).or_default().push(*subtree);
         }
+        let ensure_batch = |(node, batch): (NodeId, Vec<Subtree>)| async move {
+            let mut call = pin!(self.call_coordinator(node, &batch, purpose, epoch));
+            let fallback = pin!(async {
+                Box::pin(self.call_coordinators(&batch, &[excluded_nodes, &[node]].concat(), purpose, epoch)).await
+            });
+            let outcome = match is_hedged {
+                false => call.await,
+                true => match select(&mut call, pin!(self.rpc.wait_until_overdue(node))).await {
+                    Either::Left((outcome, _)) => outcome,
+                    Either::Right(_) => return race_coordinators(call, fallback).await,
+                },
+            };
+            match outcome {
+                Ok(result) => result,
+                Err(Unreachable) => fallback.await,
+            }
+        };
+        batches.into_iter().map(ensure_batch).collect::<FuturesUnordered<_>>().try_collect().await
     }
 
     async fn call_coordinator(
@@ -304,6 +339,19 @@ impl Replicas {
             }
         }
         Ok(Ok(()))
+    }
+}
+
+/// Runs the `call` of an overdue coordinator and its `fallback` to the other replicas, until one succeeds or both fail.
+async fn race_coordinators(
+    call: impl Future<Output = Result<Result<(), ChunkError>, Unreachable>> + Unpin,
+    fallback: impl Future<Output = Result<(), ChunkError>> + Unpin,
+) -> Result<(), ChunkError> {
+    match select(call, fallback).await {
+        Either::Left((Ok(Ok(())), _)) | Either::Right((Ok(()), _)) => Ok(()),
+        Either::Left((Ok(Err(error)), fallback)) => fallback.await.or(Err(error)),
+        Either::Left((Err(Unreachable), fallback)) => fallback.await,
+        Either::Right((Err(error), call)) => call.await.unwrap_or(Err(error)),
     }
 }
 

@@ -3,6 +3,9 @@
 //! An `fsync` can take many seconds, so no short timeout fits a write. Instead, a waiting call pings its node, and
 //! fails once the node has answered nothing at all for the call's *silence timeout*. The node is then *suspect* until
 //! it answers again, and callers avoid it.
+//!
+//! A write must not stall for that long while two replicas could serve it. So a node of the caller's site is already
+//! *overdue* after [`OVERDUE_TIMEOUT`]. That fails no call: callers only ask another replica as well, or first.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -15,7 +18,8 @@ use pandofs_transport::{NodeId, Service, SharedNetwork};
 use crate::protocol::{PENDING_TIMEOUT, Reply, Request, decode_message, encode_message};
 
 const CALL_TIMEOUT: Duration = PENDING_TIMEOUT.saturating_mul(2);
-const MIN_PING_INTERVAL: Duration = Duration::from_millis(200);
+const OVERDUE_TIMEOUT: Duration = Duration::from_millis(200);
+const MIN_PING_INTERVAL: Duration = Duration::from_millis(100);
 /// Silence is counted in timer intervals, so that a pause of the caller itself counts as only one.
 const SILENT_INTERVAL_LIMIT: u32 = 4;
 
@@ -27,6 +31,7 @@ pub struct Unreachable;
 struct NodeHealth {
     reply_count: Cell<u64>,
     is_suspect: Cell<bool>,
+    is_overdue: Cell<bool>,
     next_ping_time: Cell<Duration>,
 }
 
@@ -34,6 +39,7 @@ impl NodeHealth {
     fn record_reply(&self) {
         self.reply_count.set(self.reply_count.get() + 1);
         self.is_suspect.set(false);
+        self.is_overdue.set(false);
     }
 }
 
@@ -60,6 +66,30 @@ impl Rpc {
             self.send_ping(node);
         }
         is_suspect
+    }
+
+    /// Whether `node` is overdue or suspect. If so, it is pinged.
+    pub fn check_overdue(&self, node: NodeId) -> bool {
+        let is_overdue = self.get_health(node).is_overdue.get();
+        if is_overdue {
+            self.send_ping(node);
+        }
+        is_overdue || self.check_suspect(node)
+    }
+
+    /// Completes once `node`, which belongs to the caller's site, is overdue. A node that answers pings never is.
+    pub async fn wait_until_overdue(&self, node: NodeId) {
+        let (health, mut silent_interval_count) = (self.get_health(node), 0);
+        while !health.is_overdue.get() {
+            let reply_count = health.reply_count.get();
+            self.runtime.sleep(OVERDUE_TIMEOUT / SILENT_INTERVAL_LIMIT).await;
+            silent_interval_count = if health.reply_count.get() == reply_count { silent_interval_count + 1 } else { 0 };
+            match silent_interval_count {
+                0 => {}
+                SILENT_INTERVAL_LIMIT => health.is_overdue.set(true),
+                _ => self.send_ping(node),
+            }
+        }
     }
 
     /// Returns the reply and its body. A reply that a responsive node has not delivered in time counts as

@@ -19,7 +19,6 @@ use super::window::Window;
 use crate::ChunkError;
 use crate::chunk::{ChunkId, MAX_CHUNK_BYTES};
 use crate::manifest::decode_page;
-use crate::placement::place_chunk;
 use crate::protocol::{Purpose, PutMessage, Subtree, list_subtrees};
 use crate::replicas::{QUORUM, Replicas};
 use crate::single_flight::SingleFlight;
@@ -105,9 +104,7 @@ impl Shipping {
         epoch: u64,
     ) -> (Result<(), ChunkError>, Duration) {
         let replicas = &self.replicas;
-        let mut nodes = place_chunk(&replicas.membership, replicas.site, &chunk).to_vec();
-        nodes.retain(|&node| !replicas.rpc.check_suspect(node));
-        let holder_count = replicas.find_holders(chunk, nodes, Some(epoch)).take(QUORUM).count().await;
+        let holder_count = replicas.count_holders(chunk, epoch).await;
         // A reader's request can mean that the replicas are corrupt, which a probe does not detect.
         if holder_count == QUORUM && purpose != Purpose::Read {
             return (Ok(()), Duration::ZERO);

@@ -19,6 +19,11 @@ pub trait EngineReader: Send + Sync {
 
     /// Visits the rows in `range` in ascending key order, until `visitor` breaks. `range` is not empty.
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()>;
+
+    /// A counter of the engine's own tombstones that the scans of the calling thread have iterated over.
+    fn get_skipped_tombstone_count(&self) -> u64 {
+        0
+    }
 }
 
 /// Durable ordered tables, one per shard.
@@ -45,6 +50,10 @@ impl TableChanges {
     /// Whether every row of the table is deleted before the changed rows are applied.
     pub fn is_cleared(&self) -> bool {
         self.layer.is_cleared()
+    }
+
+    pub fn get_deletion_count(&self) -> usize {
+        self.layer.count_deleted_keys(&KeyRange::all(), usize::MAX)
     }
 
     /// The changed rows in ascending key order. A value of `None` is a deletion.

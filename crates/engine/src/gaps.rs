@@ -7,6 +7,7 @@
 //! freezing it can invalidate a gap.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
@@ -18,8 +19,8 @@ use crate::{KeyRange, RowVisitor};
 const MAX_GAP_COUNT: usize = 1024;
 
 /// Skipping a gap in the middle of a scan costs a seek, which is worth about this many rows. A gap at the start of a
-/// scan is recorded at any length, because the engine does not report how many tombstones it has skipped.
-const MIN_HIDDEN_ROW_COUNT: usize = 32;
+/// scan costs no additional seek, and is recorded at any length.
+const MIN_HIDDEN_ROW_COUNT: u64 = 32;
 
 /// Disjoint gaps by start key.
 #[derive(Default)]
@@ -58,24 +59,29 @@ impl Gaps {
         segment: &KeyRange,
         visitor: &mut RowVisitor,
     ) -> ControlFlow<()> {
-        let mut gap_start = Some(segment.start.clone());
+        let mut gap_start = segment.start.to_vec();
         let mut hidden_row_count = MIN_HIDDEN_ROW_COUNT;
+        let mut tombstone_count = lower.engine.get_skipped_tombstone_count();
+        let mut count_new_tombstones = || {
+            let previous_count = mem::replace(&mut tombstone_count, lower.engine.get_skipped_tombstone_count());
+            tombstone_count - previous_count
+        };
         lower.visit_rows(segment, &mut |key, value| {
             let flow = visitor(key, value);
             if flow.is_continue() && active.get(key).is_some() {
-                gap_start.get_or_insert_with(|| Bytes::copy_from_slice(key));
                 hidden_row_count += 1;
-            } else if let Some(start) = gap_start.take()
-                && std::mem::take(&mut hidden_row_count) >= MIN_HIDDEN_ROW_COUNT
-            {
-                self.add_gap(KeyRange::new(start, Bytes::copy_from_slice(key)));
+                return flow;
             }
+            if mem::take(&mut hidden_row_count) + count_new_tombstones() >= MIN_HIDDEN_ROW_COUNT {
+                self.add_gap(KeyRange::new(mem::take(&mut gap_start), Bytes::copy_from_slice(key)));
+            }
+            gap_start.clear();
+            gap_start.extend_from_slice(key);
+            gap_start.push(0);
             flow
         })?;
-        if let Some(start) = gap_start
-            && hidden_row_count >= MIN_HIDDEN_ROW_COUNT
-        {
-            self.add_gap(KeyRange { start, end: segment.end.clone() });
+        if hidden_row_count + count_new_tombstones() >= MIN_HIDDEN_ROW_COUNT {
+            self.add_gap(KeyRange { start: gap_start.into(), end: segment.end.clone() });
         }
         ControlFlow::Continue(())
     }

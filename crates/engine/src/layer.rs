@@ -119,6 +119,11 @@ impl Layer {
         copy
     }
 
+    /// The number of tombstones in `range`, up to `max_count`.
+    pub fn count_deleted_keys(&self, range: &KeyRange, max_count: usize) -> usize {
+        self.deleted_keys.range::<[u8], _>(range.get_bounds()).take(max_count).count()
+    }
+
     /// The rows in `range` that are not deleted, in ascending key order.
     pub fn iter_present_rows(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], &Bytes)> + use<'_> {
         let keys = self.present_keys.range::<[u8], _>(range.get_bounds());

@@ -14,6 +14,7 @@ use crate::engine::expect_read;
 use crate::gaps::Gaps;
 use crate::layer::Layer;
 use crate::scan::{LowerRows, collect_rows, visit_layer};
+use crate::snapshot::compute_copy_limit;
 use crate::{Engine, KeyRange, ScanLimit, TableChanges, TableSnapshot};
 
 /// What the tables of a database share.
@@ -118,8 +119,14 @@ impl Table {
         })
     }
 
-    /// The current rows of `range`. It takes time in proportion to the changes in `range` since the last checkpoint.
+    /// The current rows of `range`. If they are few, they are copied, and the time does not depend on the number of
+    /// deleted rows. Otherwise it is in proportion to the changes in `range` since the last checkpoint.
     pub fn create_snapshot(&self, range: &KeyRange) -> TableSnapshot {
+        let limit = compute_copy_limit(&self.layers.borrow().active, range);
+        let rows = self.scan(range, limit);
+        if !limit.is_reached(&rows) {
+            return TableSnapshot::from_rows(self.shard, range, rows);
+        }
         let layers = self.layers.borrow();
         TableSnapshot {
             shard: self.shard,

@@ -17,6 +17,7 @@ struct CountingEngine {
     inner: MemoryEngine,
     read_row_count: AtomicUsize,
     written_row_count: AtomicUsize,
+    snapshot_count: AtomicUsize,
 }
 
 impl EngineReader for CountingEngine {
@@ -35,6 +36,7 @@ impl EngineReader for CountingEngine {
 
 impl Engine for CountingEngine {
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
+        self.snapshot_count.fetch_add(1, Ordering::Relaxed);
         Box::new(self.inner.create_copy())
     }
 
@@ -119,6 +121,36 @@ fn repeated_scans_over_deleted_rows_read_each_row_a_bounded_number_of_times() {
         }
         assert!(fixture.engine.read_row_count.load(Ordering::Relaxed) < 32 * ROW_COUNT);
     }
+}
+
+#[test]
+fn repeated_snapshots_of_mostly_deleted_rows_read_only_the_remaining_rows() {
+    const ROW_COUNT: usize = 20_000;
+    for retained_row_count in [1, 4, 400] {
+        let fixture = Fixture::new();
+        (0..ROW_COUNT).for_each(|index| fixture.table.put(index.to_be_bytes(), "value"));
+        fixture.write_checkpoint().unwrap();
+        let deleted_indexes = (0..ROW_COUNT).filter(|index| index % (ROW_COUNT / retained_row_count) != 0);
+        deleted_indexes.for_each(|index| fixture.table.delete(index.to_be_bytes()));
+        for expected_read_count in [ROW_COUNT, retained_row_count] {
+            let snapshot = fixture.table.create_snapshot(&KeyRange::all());
+            assert_eq!(snapshot.scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), retained_row_count);
+            assert_eq!(fixture.engine.read_row_count.swap(0, Ordering::Relaxed), expected_read_count);
+        }
+        assert_eq!(fixture.engine.snapshot_count.load(Ordering::Relaxed), 0);
+    }
+}
+
+#[test]
+fn snapshot_of_many_rows_reads_few_of_them_at_creation() {
+    let fixture = Fixture::new();
+    (0..20_000usize).for_each(|index| fixture.table.put(index.to_be_bytes(), "value"));
+    fixture.write_checkpoint().unwrap();
+    let snapshot = fixture.table.create_snapshot(&KeyRange::all());
+    assert_eq!(fixture.engine.read_row_count.load(Ordering::Relaxed), 256);
+    fixture.table.clear();
+    fixture.write_checkpoint().unwrap();
+    assert_eq!(snapshot.scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 20_000);
 }
 
 #[test]

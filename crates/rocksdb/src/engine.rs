@@ -9,6 +9,7 @@ use pandofs_engine::{Engine, EngineReader, TableChanges};
 use rocksdb::{DB, IngestExternalFileOptions, IteratorMode, Options, ReadOptions, SstFileWriter, properties};
 
 use crate::RocksDbOptions;
+use crate::compaction::Compactor;
 use crate::format::{self, TABLE_PREFIX_LENGTH, VERSION, VERSION_KEY, encode_key, encode_table_end};
 use crate::reader::SnapshotReader;
 
@@ -22,7 +23,8 @@ const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The tables of one node, in one RocksDB database.
 pub struct RocksDbEngine {
-    pub(crate) database: DB,
+    pub(crate) database: Arc<DB>,
+    compactor: Compactor,
     pub(crate) read_options: ReadOptions,
     options: Options,
     staging_path: PathBuf,
@@ -37,9 +39,10 @@ impl RocksDbEngine {
     }
 
     fn open_database(directory: &Path, options: Options) -> io::Result<Self> {
-        let database = DB::open(&options, directory).map_err(convert_error)?;
+        let database = Arc::new(DB::open(&options, directory).map_err(convert_error)?);
+        let compactor = Compactor::start(database.clone())?;
         let staging_path = directory.join(STAGING_FILE_NAME);
-        let engine = Self { database, read_options: ReadOptions::default(), options, staging_path };
+        let engine = Self { database, compactor, read_options: ReadOptions::default(), options, staging_path };
         engine.remove_staging_file()?;
         if engine.database.iterator(IteratorMode::Start).next().is_none() {
             // The entry of a new directory must be durable before any checkpoint in it is.
@@ -104,7 +107,9 @@ impl Engine for RocksDbEngine {
 
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
         self.wait_for_compaction()?;
-        self.ingest_rows(|writer| tables.iter().try_for_each(|table| write_table(writer, table)))
+        self.ingest_rows(|writer| tables.iter().try_for_each(|table| write_table(writer, table)))?;
+        self.compactor.add_tombstones(tables.iter().map(|table| table.get_deletion_count() as u64).sum());
+        Ok(())
     }
 }
 

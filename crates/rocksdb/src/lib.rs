@@ -4,6 +4,7 @@
 //! and memtable. The manifest record that adds the file is the commit point. `journal/storage-engine.md` compares this
 //! with a write batch.
 
+mod compaction;
 mod engine;
 mod format;
 mod options;

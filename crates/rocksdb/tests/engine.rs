@@ -1,9 +1,11 @@
 use std::io::ErrorKind;
 use std::path::Path;
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pandofs_engine::testing::{TestRuntime, check_against_model};
-use pandofs_engine::{Database, EngineReader};
+use pandofs_engine::{Database, EngineReader, KeyRange, ScanLimit};
 use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions};
 use pandofs_transport::ShardId;
 use tempfile::tempdir;
@@ -35,6 +37,48 @@ fn checkpoint_is_retried_after_write_error() {
     drop(database);
 
     assert_eq!(open_engine(directory.path()).unwrap().get(ShardId(1), b"key").unwrap().unwrap(), "value");
+}
+
+/// Checkpoints the rows with the indexes below `row_count`, and then the deletion of `deleted_indexes`.
+fn write_and_delete_rows(database: &Rc<Database>, runtime: &TestRuntime, row_count: u32, deleted_indexes: &[u32]) {
+    let table = database.get_table(ShardId(1));
+    (0..row_count).for_each(|index| table.insert(index.to_be_bytes(), "value"));
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+    deleted_indexes.iter().for_each(|index| table.delete(index.to_be_bytes()));
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+}
+
+#[test]
+fn repeated_snapshots_skip_tombstones_that_are_too_few_for_a_compaction() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let engine = Arc::new(open_engine(directory.path()).unwrap());
+    let database = Database::new(runtime.clone(), engine.clone());
+    let deleted_indexes: Vec<_> = (0..3000).filter(|index| index % 1000 != 0).collect();
+    write_and_delete_rows(&database, &runtime, 3000, &deleted_indexes);
+    for expected_count in [2997, 0] {
+        let previous_count = engine.get_skipped_tombstone_count();
+        let snapshot = database.get_table(ShardId(1)).create_snapshot(&KeyRange::all());
+        assert_eq!(snapshot.scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 3);
+        assert_eq!(engine.get_skipped_tombstone_count() - previous_count, expected_count);
+    }
+}
+
+#[test]
+fn deleted_rows_leave_the_disk_without_further_writes() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let database = Database::new(runtime.clone(), Arc::new(open_engine(directory.path()).unwrap()));
+    write_and_delete_rows(&database, &runtime, 50_000, &Vec::from_iter(1..50_000));
+    let sum_table_bytes = || -> u64 {
+        let paths = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+        let tables = paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst"));
+        tables.filter_map(|path| Some(path.metadata().ok()?.len())).sum()
+    };
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while sum_table_bytes() > 8 << 10 {
+        assert!(Instant::now() < deadline, "the table files still have {} bytes", sum_table_bytes());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(database.get_table(ShardId(1)).scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 1);
 }
 
 #[test]

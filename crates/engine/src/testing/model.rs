@@ -57,8 +57,9 @@ fn build_key(index: u8) -> Bytes {
     }
 }
 
+/// Some values are so large that a snapshot of a few dozen rows does not copy them.
 fn build_value(seed: u8) -> Bytes {
-    vec![seed; usize::from(seed) * 3].into()
+    vec![seed; usize::from(seed) * if seed < 192 { 3 } else { 256 }].into()
 }
 
 fn generate_operation() -> impl Strategy<Value = Operation> {

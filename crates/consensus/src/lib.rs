@@ -26,6 +26,7 @@ mod commands;
 mod consensus;
 mod group;
 mod groups;
+mod idle;
 mod message;
 mod node;
 mod peers;

@@ -10,6 +10,7 @@ use pandofs_runtime::probe;
 use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteMap};
 
 use crate::group::{DiskState, Event, Group, GroupLog, load_applied_entry};
+use crate::idle::IdleDetector;
 use crate::message::{GreetingReply, NUMBER_LIMIT, Packet, SnapshotReply, SnapshotRequest};
 use crate::peers::{Peers, SessionChange};
 use crate::wal::{Wal, Written};
@@ -20,6 +21,9 @@ const DIRTY_BYTES_FACTOR: u64 = 3;
 /// A reachable follower can lag by this multiple of `retained_log_bytes`, which must exceed what is written during a
 /// snapshot transfer.
 const CATCH_UP_FACTOR: u64 = 16;
+/// A node is idle if its log grows by less than `checkpoint_log_bytes` divided by this in an interval. It then divides
+/// `checkpoint_dirty_bytes` by this.
+const IDLE_DIVISOR: u64 = 64;
 /// A node hands over its leaderships when a log write takes this long.
 const DISK_STALL_TICKS: usize = 30;
 
@@ -57,6 +61,7 @@ pub struct Node {
     /// The ticks since the start of the log write that is in progress.
     write_ticks: usize,
     pub disk_space: DiskSpace,
+    idle_detector: IdleDetector,
     is_checkpointing: bool,
     pub needs_checkpoint: bool,
     /// `Wal::written_bytes` and the current segment at the start of the last checkpoint.
@@ -101,6 +106,7 @@ impl Node {
             unapplied_bytes: 0,
             write_ticks: 0,
             disk_space: DiskSpace::default(),
+            idle_detector: IdleDetector::default(),
             is_checkpointing: false,
             needs_checkpoint: false,
             checkpoint_written_bytes: 0,
@@ -209,6 +215,18 @@ impl Node {
             _ => DiskState::Healthy,
         };
         self.groups.iter_mut().for_each(|group| group.handle_tick(disk_state));
+        self.release_space_if_idle();
+    }
+
+    /// An idle node writes a checkpoint if that lets it trim a segment or pass many deletions to the engine, and keeps
+    /// no spare log files.
+    fn release_space_if_idle(&mut self) {
+        let threshold_bytes = self.options.checkpoint_log_bytes / IDLE_DIVISOR;
+        let is_idle = self.idle_detector.handle_tick(self.wal.written_bytes, threshold_bytes);
+        self.wal.set_idle(is_idle);
+        self.needs_checkpoint |= is_idle
+            && (self.checkpoint_segment != self.wal.get_current_segment()
+                || self.database.get_dirty_bytes() as u64 > self.options.checkpoint_dirty_bytes / IDLE_DIVISOR);
     }
 
     pub fn complete_write(&mut self, written: Written) {

@@ -28,6 +28,8 @@ const REFERENCE_FILE_COUNT: u64 = 100 * REFERENCE_DIRECTORY_COUNT;
 const PROBE_SIZE: usize = 128;
 const CLEANUP_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const POLLS_PER_RESOURCE_SAMPLE: u32 = 40;
+/// The cluster is idle for this many sample durations before the last resource sample.
+const IDLE_SAMPLE_DURATIONS: u32 = 6;
 /// Each call, and whether it goes to the emptied directories.
 const SAMPLED_CALLS: [(Call, bool); 6] = [
     (Call::Lookup, false),
@@ -84,6 +86,9 @@ impl Run<'_> {
         let after = self.sample_calls(&worker, true).await?;
         exchange.finish().await?;
         self.audit_directories(&worker).await?;
+        let idle_duration = self.parameters.sample_load.duration * IDLE_SAMPLE_DURATIONS;
+        worker.announce_step("Waiting for idle nodes to release disk space", Some(idle_duration.as_secs())).await;
+        worker.runtime.sleep(idle_duration).await;
         self.resources.record_sample(&worker, "end").await?;
         Ok([before, blocked, after])
     }

@@ -63,6 +63,7 @@ pub struct Wal {
     disk: Arc<dyn Disk>,
     segment_bytes: u64,
     max_spare_file_count: usize,
+    is_idle: bool,
     /// Oldest first, up to the one that is being written.
     segments: VecDeque<Segment>,
     spare_file_numbers: Vec<u64>,
@@ -136,6 +137,12 @@ impl Wal {
         self.batch.first_segment = self.batch.first_segment.max(first_segment);
     }
 
+    /// While `is_idle` is set, the next batch removes all spare files.
+    pub fn set_idle(&mut self, is_idle: bool) {
+        self.is_idle = is_idle;
+        self.is_metadata_changed |= is_idle && !self.spare_file_numbers.is_empty();
+    }
+
     pub fn get_byte_count(&self) -> u64 {
         self.segments.iter().map(|segment| segment.byte_count).sum()
     }
@@ -161,7 +168,8 @@ impl Wal {
         if self.segments.back().is_none_or(|segment| segment.number != self.batch_segment) {
             is_new_file = self.start_segment();
         }
-        let excess_count = self.spare_file_numbers.len().saturating_sub(self.max_spare_file_count);
+        let retained_count = if self.is_idle { 0 } else { self.max_spare_file_count };
+        let excess_count = self.spare_file_numbers.len().saturating_sub(retained_count);
         let excess_file_numbers: Vec<_> = self.spare_file_numbers.drain(..excess_count).collect();
         let &Segment { number: segment, file_number, byte_count: offset } = self.segments.back()?;
         if offset + mem::take(&mut self.buffered_bytes) >= self.segment_bytes {

@@ -60,6 +60,7 @@ impl Wal {
             disk,
             segment_bytes: options.segment_bytes,
             max_spare_file_count: (options.checkpoint_log_bytes / options.segment_bytes) as usize + 2,
+            is_idle: false,
             segments: VecDeque::new(),
             spare_file_numbers,
             next_file_number: file_numbers.iter().max().map_or(0, |file_number| file_number + 1),

@@ -1,6 +1,7 @@
 //! Lagging followers, and empty, old and damaged disks.
 
 use pandofs_consensus::{ConsensusError, ConsensusOptions};
+use pandofs_runtime::disk::Disk;
 use pandofs_sim::{LinkConditions, Simulation};
 
 use crate::cluster::{Cluster, SHARD, Storage, create_tiny_options, from_millis, get_node_id};
@@ -238,5 +239,26 @@ fn a_database_that_is_older_than_the_trimmed_log_is_refused() {
         cluster.kill_node(1);
         cluster.storages[1].engine = old_storage.engine;
         assert!(matches!(cluster.try_start_node(1), Err(ConsensusError::Damaged(_))));
+    });
+}
+
+#[test]
+fn an_idle_node_writes_one_checkpoint_and_keeps_one_log_file() {
+    Simulation::run(1, async |simulation| {
+        let options = ConsensusOptions { segment_bytes: 64 << 10, ..ConsensusOptions::default() };
+        let mut cluster = Cluster::start(simulation, options).await;
+        for _ in 0..40 {
+            cluster.commit_command(0, 100 << 10).await;
+        }
+        let count_files = |index: usize| cluster.storages[index].disk.list_files().unwrap().len();
+        assert!(count_files(0) >= 10, "{} log files", count_files(0));
+        simulation.sleep(from_millis(60_000)).await;
+        for index in 0..3 {
+            assert_eq!((count_files(index), cluster.get_status(index).checkpoint_count), (1, 1));
+        }
+        (0..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_stopped_nodes();
+        cluster.check_convergence().await;
+        assert!(cluster.get_command_count() >= 40);
     });
 }

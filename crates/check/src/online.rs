@@ -7,7 +7,7 @@ use futures_util::future::{join, join_all, try_join_all};
 use pandofs_engine::KeyRange;
 use pandofs_store::import::list_unimported_sites;
 use pandofs_store::retirement::list_active_sites;
-use pandofs_store::{Row, SiteSnapshot, SnapshotError};
+use pandofs_store::{Row, SiteSnapshot, SnapshotError, StoreError};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
 
 use crate::report::{Violations, report};
@@ -15,7 +15,7 @@ use crate::{ClusterReport, SiteChecker, SiteReport};
 
 /// A change of any shard's leader ends a snapshot.
 const MAX_ATTEMPT_COUNT: usize = 8;
-/// Each failure to create a snapshot has already waited for a leader.
+/// Counts the failures that have already waited for a leader, and so not `StoreError::SnapshotExpired`.
 const MAX_CREATION_FAILURE_COUNT: usize = 2;
 const SITE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -48,7 +48,7 @@ pub async fn check_site(router: &Rc<ShardRouter>, site: SiteId) -> SiteReport {
                 }
             }
             Err(error) => {
-                creation_failure_count += 1;
+                creation_failure_count += usize::from(error.cause != StoreError::SnapshotExpired);
                 error
             }
         };

@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, poll_immediate};
 use pandofs_check::{SplitDirectory, ViolationKind, check_cluster, check_site};
 use pandofs_client::{Client, ConflictKind, Error};
 use pandofs_sim::Simulation;
@@ -87,6 +88,27 @@ fn a_leader_change_at_any_moment_only_delays_the_check() {
             assert_eq!((&report.tree_digest, report.violations), (&expected, Vec::new()));
             simulation.sleep(Duration::from_secs(10)).await;
         }
+    });
+}
+
+#[test]
+fn repeated_leader_changes_between_opening_and_sealing_only_delay_the_check() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, _) = start_cluster(simulation).await;
+        let mut check = pin!(check_site(&cluster.administrator, AUSTIN));
+        for _ in 0..4 {
+            // One poll sends the requests that open the snapshot. The next poll, after the restart, seals it.
+            assert!(poll_immediate(&mut check).await.is_none());
+            simulation.sleep(Duration::from_millis(50)).await;
+            cluster.restart_node(cluster.find_leader(AUSTIN, ShardId(1)).await.unwrap());
+            simulation.sleep(Duration::from_secs(10)).await;
+            if let Ok(report) = simulation.get_runtime().run_with_timeout(Duration::from_millis(500), &mut check).await
+            {
+                panic!("the check has ended without a retry, and reports {:?}", report.violations);
+            }
+            simulation.sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(check.await.violations, Vec::new());
     });
 }
 

@@ -29,6 +29,7 @@ membership changes a seed costs more; docs/testing.md has the current figure.
 | The same, by another path | 1 of 200 | The periodic commit waited for the version lock behind the `close`. It now does nothing if no writer is left. |
 | A drain was acknowledged and then forgotten | 1 of about 1,000 | Draining a node in state `Dead` changed nothing, so the node became active when it returned. It is now marked as draining. |
 | A node stopped on a failed assertion | 2 of 1,500 | Compaction started a checkpoint of the chunk index during the periodic one. They now share a lock. |
+| `fsck` reported a healthy site as not checked | 1 seed of a large run | It stops after two failures to create a snapshot, because each has waited 12 s for a leader. A leader change between opening and sealing fails at once, but was counted too. It now gets the eight attempts of any other leader change. |
 
 ## Wrong guesses in the checks
 
@@ -42,6 +43,9 @@ membership changes a seed costs more; docs/testing.md has the current figure.
   check of appends reported those lines as lost.
 - A run can end while a purge is applied on only some shards, which the replay reported as an invalid tree. It now stops
   at the final snapshot.
+- The tree was required to stay the same once the calls had returned. But a node retries a transaction for 3 s, and one
+  `mkdir` committed 0.4 s after its client had timed out, which `ETIMEDOUT` allows. After an unknown outcome, the first
+  digest is now taken 5 s later, within the same 30 s.
 - A planted bug that skips the leadership check of reads seemed to be caught twice, after 115 and 282 seeds. Both
   failures were other bugs from the table above. The listing check did catch it once, after 45 seeds, but at a later
   commit not in 1,500, so it is not in the patch. A stale read needs a deposed leader, a client that still asks it, and

@@ -37,6 +37,8 @@ use crate::scenario::Scenario;
 use crate::workload::Workloads;
 
 const TIME_LIMIT: Duration = Duration::from_secs(300);
+/// A node retries a transaction for 3 s, even if its client has timed out. The last attempt can then wait for locks.
+const LATE_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The measurements of a run that has passed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,6 +77,9 @@ pub fn run_seed(seed: u64) -> Outcome {
         let replacement = scenario.replacing_site.map(|site| start_replacement(&cluster, site, end_time));
         let (calls, snapshots) = (workloads.run(&recorder, end_time), recorder.sample_snapshots(&cluster, end_time));
         let (heal_time, drained_node, ..) = join4(faults, OptionFuture::from(replacement), calls, snapshots).await;
+        if recorder.get_probe_count("simulator.outcome_unknown") > 0 {
+            simulation.sleep(LATE_COMMIT_TIMEOUT).await;
+        }
         let digest = wait_for_convergence(&cluster, heal_time).await;
         let convergence_time = simulation.get_time() - heal_time;
 

@@ -48,8 +48,10 @@ took longer than 50 ms the reader fell behind, and its own queue counted as visi
 replication had caught up. It now reads up to 64 at once while reads succeed.
 
 The mount workload found that `rename(2)` fails with `ESTALE` on a directory that another site has moved, if the mount
-has seen it at its old place and has not looked it up since. A `stat` of the new path first avoids it, so the workload
-now makes one, and no longer exercises that case.
+has seen it at its old place and has not looked it up since: the kernel cannot move the old dentry while `rename` holds
+the rename mutex. Invalidating that dentry would not free one that is a working directory. The mount instead gives the
+directory a second node id (`fuse/src/nodes.rs`). It does so only where the kernel's own move would fail or may have
+failed, because only that move keeps `getcwd` current.
 
 ## fsck
 

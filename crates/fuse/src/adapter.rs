@@ -12,6 +12,7 @@ use crate::context::{Context, MountState};
 use crate::credentials::{get_primary_credentials, read_credentials};
 use crate::errno::Failure;
 use crate::interrupt::{run_until, wait_for_termination_signal};
+use crate::nodes::NodeId;
 use crate::reply::Reply;
 
 const INTERRUPTED: Failure = Failure(Errno::EINTR);
@@ -136,6 +137,17 @@ impl Adapter {
     /// The queue keeps the order, so the request is registered by the time that this runs.
     pub fn interrupt_request(&self, id: RequestId) {
         drop(self.jobs.send(Box::new(move |mount| Box::pin(async move { mount.interrupts.remove_request(id) }))));
+    }
+
+    /// Each element is a node and the number of lookups that the kernel has dropped.
+    pub fn forget_nodes(&self, nodes: Vec<(NodeId, u64)>) {
+        drop(self.jobs.send(Box::new(move |mount| {
+            Box::pin(async move {
+                for (id, lookup_count) in nodes {
+                    mount.nodes.borrow_mut().forget_node(id, lookup_count);
+                }
+            })
+        })));
     }
 
     /// If the event loop has stopped, `task` is dropped, and its reply object answers with `EIO`.

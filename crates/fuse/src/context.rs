@@ -1,5 +1,6 @@
 //! The state of a mount on the client's event loop.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use fuser::{INodeNo, Notifier};
@@ -11,6 +12,7 @@ use crate::files::OpenFile;
 use crate::handles::HandleTable;
 use crate::interrupt::Interrupts;
 use crate::lookup::{LastLookups, Lookup};
+use crate::nodes::NodeTable;
 
 pub(crate) struct MountState {
     pub client: Client,
@@ -19,6 +21,7 @@ pub(crate) struct MountState {
     pub directories: HandleTable<OpenDirectory>,
     pub interrupts: Interrupts,
     pub last_lookups: LastLookups,
+    pub nodes: RefCell<NodeTable>,
 }
 
 /// What one request runs with.
@@ -44,6 +47,7 @@ impl MountState {
             directories: HandleTable::default(),
             interrupts: Interrupts::default(),
             last_lookups: LastLookups::default(),
+            nodes: RefCell::default(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use fuser::{FileAttr, FileType, INodeNo, LockType, OpenAccMode, OpenFlags, SetAttr, TimeOrNow};
 use pandofs_client::{
-    AccessMask, AttributeChanges, Attributes, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, OpenOptions,
+    AccessMask, AttributeChanges, Attributes, FileKind, FileLock, FileTime, LockOwner, LockRange, OpenOptions,
     TimeUpdate,
 };
 
@@ -15,10 +15,6 @@ use pandofs_client::{
 const PREFERRED_IO_BYTES: u32 = 128 << 10;
 /// The kernel's `__FMODE_EXEC`: the file is opened by `execve`.
 const EXECUTE_FLAG: i32 = 0x20;
-
-pub(crate) fn to_inode(number: INodeNo) -> Inode {
-    Inode(number.0)
-}
 
 pub(crate) fn copy_name(name: &OsStr) -> Bytes {
     Bytes::copy_from_slice(name.as_bytes())

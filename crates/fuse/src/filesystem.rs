@@ -7,17 +7,19 @@ use std::path::Path;
 
 use bytes::Bytes;
 use fuser::{
-    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, INodeNo, InitFlags, IoctlFlags, KernelConfig,
-    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
-    SecurityContext, SetAttr, WriteFlags, XattrFlags,
+    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, Forget, INodeNo, InitFlags, IoctlFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
 use futures_util::future::try_join;
 use pandofs_client::LockOwner::{Fcntl, Flock};
 use pandofs_client::{AccessMask, FileKind, LockRange, Rename, XattrMode};
 
 use crate::adapter::{Adapter, Caller};
-use crate::convert::{copy_name, to_file_kind, to_file_lock, to_inode, to_open_options};
+use crate::context::Context;
+use crate::convert::{copy_name, to_file_kind, to_file_lock, to_open_options};
+use crate::reply::{Deferred, DeferredValue};
 
 /// The kernel's default limit of 256 pages per request.
 const MAX_WRITE_BYTES: u32 = 1 << 20;
@@ -54,14 +56,23 @@ impl Filesystem for Adapter {
     /// The kernel asks again for the attributes of a `stat`, so those of a directory need not be current.
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
-        self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            context.look_up_name(to_inode(parent), name).await
+        self.serve_request(Caller::with_groups(request), Deferred(reply), async move |context| {
+            context.create_entry_reply(parent, name, Context::look_up_name).await
         });
+    }
+
+    fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
+        self.forget_nodes(vec![(node.0, lookup_count)]);
+    }
+
+    fn batch_forget(&self, _: &Request, nodes: &[Forget]) {
+        self.forget_nodes(nodes.iter().map(|node| (node.ino().0, node.nlookup())).collect());
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         self.serve_request(Caller::new(request), reply, async move |context| {
-            context.get_attributes(to_inode(inode), handle).await
+            let inode = context.resolve_node(inode);
+            context.get_attributes(inode, handle).await
         });
     }
 
@@ -75,19 +86,20 @@ impl Filesystem for Adapter {
         reply: ReplyAttr,
     ) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            context.set_attributes(to_inode(inode), changes, handle).await
+            let inode = context.resolve_node(inode);
+            context.set_attributes(inode, changes, handle).await
         });
     }
 
     fn access(&self, request: &Request, inode: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.check_access(to_inode(inode), AccessMask(mask.bits() as u8)).await?)
+            Ok(context.client.check_access(context.resolve_node(inode), AccessMask(mask.bits() as u8)).await?)
         });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
         self.serve_request(Caller::new(request), reply, async move |context| {
-            Ok(context.client.read_symlink(to_inode(inode)).await?)
+            Ok(context.client.read_symlink(context.resolve_node(inode)).await?)
         });
     }
 
@@ -104,10 +116,13 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let (parent, name, mode) = (to_inode(parent), copy_name(name), mode.bits());
+        let (name, mode) = (copy_name(name), mode.bits());
         self.serve_request(Caller::with_groups(request), reply, async move |context| match to_file_kind(file_type) {
-            FileKind::Regular => Ok(context.client.create_file(parent, &name, mode, b"").await?),
-            kind => Ok(context.client.create_special_file(parent, &name, mode, kind, device.into()).await?),
+            FileKind::Regular => Ok(context.client.create_file(context.resolve_node(parent), &name, mode, b"").await?),
+            kind => Ok(context
+                .client
+                .create_special_file(context.resolve_node(parent), &name, mode, kind, device.into())
+                .await?),
         });
     }
 
@@ -123,8 +138,11 @@ impl Filesystem for Adapter {
         reply: ReplyEntry,
     ) {
         let name = copy_name(name);
-        self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.create_directory(to_inode(parent), &name, mode.bits()).await?)
+        self.serve_request(Caller::with_groups(request), Deferred(reply), async move |context| {
+            let create_directory = async |context: Context, parent, name: Bytes| {
+                Ok(context.client.create_directory(parent, &name, mode.bits()).await?)
+            };
+            context.create_entry_reply(parent, name, create_directory).await
         });
     }
 
@@ -140,28 +158,28 @@ impl Filesystem for Adapter {
     ) {
         let (name, target) = (copy_name(name), copy_name(target.as_os_str()));
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.create_symlink(to_inode(parent), &name, &target).await?)
+            Ok(context.client.create_symlink(context.resolve_node(parent), &name, &target).await?)
         });
     }
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.create_link(to_inode(inode), to_inode(parent), &name).await?)
+            Ok(context.client.create_link(context.resolve_node(inode), context.resolve_node(parent), &name).await?)
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.remove_file(to_inode(parent), &name).await?)
+            Ok(context.client.remove_file(context.resolve_node(parent), &name).await?)
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.remove_directory(to_inode(parent), &name).await?)
+            Ok(context.client.remove_directory(context.resolve_node(parent), &name).await?)
         });
     }
 
@@ -179,16 +197,18 @@ impl Filesystem for Adapter {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
         }
-        let rename = Rename {
-            source_parent: to_inode(source_parent),
-            source_name: copy_name(source_name),
-            target_parent: to_inode(target_parent),
-            target_name: copy_name(target_name),
-            no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
-            is_directory_hint: false,
-        };
-        self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.rename_entry(rename).await?)
+        let (source, target) = ((source_parent.0, copy_name(source_name)), (target_parent.0, copy_name(target_name)));
+        self.serve_request(Caller::with_groups(request), Deferred(reply), async move |context| {
+            let rename = Rename {
+                source_parent: context.resolve_node(source_parent),
+                source_name: source.1.clone(),
+                target_parent: context.resolve_node(target_parent),
+                target_name: target.1.clone(),
+                no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
+                is_directory_hint: false,
+            };
+            context.client.rename_entry(rename).await?;
+            Ok(Box::new(move || context.mount.nodes.borrow_mut().record_rename(&source, target)) as DeferredValue<()>)
         });
     }
 
@@ -205,8 +225,9 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let (parent, name) = (to_inode(parent), copy_name(name));
+        let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
+            let parent = context.resolve_node(parent);
             let file = context.client.create_and_open(parent, &name, mode.bits(), to_open_options(flags)).await?;
             Ok((file.get_known_attributes(), context.register_file(file, flags)))
         });
@@ -214,7 +235,7 @@ impl Filesystem for Adapter {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _kill_suid_gid: bool, reply: ReplyOpen) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let file = context.client.open_file(to_inode(inode), to_open_options(flags)).await?;
+            let file = context.client.open_file(context.resolve_node(inode), to_open_options(flags)).await?;
             Ok(context.register_file(file, flags))
         });
     }
@@ -344,7 +365,8 @@ impl Filesystem for Adapter {
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            context.open_directory(to_inode(inode)).await
+            let inode = context.resolve_node(inode);
+            context.open_directory(inode).await
         });
     }
 
@@ -376,13 +398,13 @@ impl Filesystem for Adapter {
         }
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok((context.client.get_xattr(to_inode(inode), &name).await?, buffer_size))
+            Ok((context.client.get_xattr(context.resolve_node(inode), &name).await?, buffer_size))
         });
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, buffer_size: u32, reply: ReplyXattr) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let names = context.client.list_xattrs(to_inode(inode)).await?;
+            let names = context.client.list_xattrs(context.resolve_node(inode)).await?;
             Ok((names.iter().flat_map(|name| name.iter().chain(b"\0")).copied().collect(), buffer_size))
         });
     }
@@ -407,7 +429,7 @@ impl Filesystem for Adapter {
         };
         let (name, value) = (copy_name(name), Bytes::copy_from_slice(value));
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.set_xattr(to_inode(inode), &name, value, mode).await?)
+            Ok(context.client.set_xattr(context.resolve_node(inode), &name, value, mode).await?)
         });
     }
 
@@ -417,7 +439,7 @@ impl Filesystem for Adapter {
         }
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.remove_xattr(to_inode(inode), &name).await?)
+            Ok(context.client.remove_xattr(context.resolve_node(inode), &name).await?)
         });
     }
 

@@ -17,6 +17,7 @@ mod handles;
 mod interrupt;
 mod lookup;
 mod mount;
+mod nodes;
 mod reply;
 
 pub use control::{MountControl, ReplicationError, SubtreeConflicts};

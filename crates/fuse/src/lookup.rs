@@ -5,16 +5,22 @@
 //! repeats the system call.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::Errno;
-use pandofs_client::{Attributes, Inode};
+use fuser::{Errno, INodeNo};
+use pandofs_client::{Attributes, FileKind, Inode};
+use pandofs_runtime::SharedRuntime;
 
 use crate::context::Context;
 use crate::errno::Failure;
+use crate::nodes::FoundDirectory;
+use crate::reply::DeferredValue;
 
 /// A collision between two threads only hides a race.
 const SLOT_COUNT: usize = 1 << 14;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_POLL_COUNT: usize = 500;
 const RENAME_SYSTEM_CALLS: &[libc::c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_rename,
@@ -49,13 +55,45 @@ impl LastLookups {
 }
 
 impl Context {
+    /// The inode of a node that this request names.
+    pub fn resolve_node(&self, INodeNo(id): INodeNo) -> Inode {
+        let mut nodes = self.mount.nodes.borrow_mut();
+        let inode = nodes.get_inode(id);
+        if self.previous_lookup.as_ref().is_some_and(|previous| previous.inode == inode) {
+            nodes.confirm_splice(id, self.thread_id);
+        }
+        inode
+    }
+
+    /// The reply to a lookup or `mkdir` of `name`, which `find_entry` performs. Its `inode` is the node id.
+    pub async fn create_entry_reply(
+        self,
+        parent: INodeNo,
+        name: Bytes,
+        find_entry: impl AsyncFnOnce(Self, Inode, Bytes) -> Result<Attributes, Failure>,
+    ) -> Result<DeferredValue<Attributes>, Failure> {
+        let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
+        let rename_count = mount.nodes.borrow().get_rename_count();
+        let mut attributes = find_entry(self, parent_inode, name.clone()).await?;
+        Ok(Box::new(move || {
+            let (mut nodes, location) = (mount.nodes.borrow_mut(), (parent.0, name));
+            if attributes.kind == FileKind::Directory {
+                let found = FoundDirectory { inode: attributes.inode, location, thread_id, rename_count };
+                attributes.inode = Inode(nodes.record_lookup(found, mount.client.get_runtime().get_monotonic_time()));
+            } else {
+                nodes.clear_location(&location);
+            }
+            attributes
+        }))
+    }
+
     pub async fn look_up_name(self, parent: Inode, name: Bytes) -> Result<Attributes, Failure> {
         let (thread_id, attributes) = (self.thread_id, self.client.lookup_component(parent, &name).await?);
         let inode = attributes.inode;
         if let Some(previous) = self.previous_lookup
             && previous.inode == inode
             && (previous.parent, &previous.name) != (parent, &name)
-            && is_renaming(thread_id)
+            && is_renaming(self.client.get_runtime(), thread_id).await
             && !self.client.lookup_component(previous.parent, &previous.name).await.is_ok_and(|now| now.inode == inode)
         {
             // If this request revalidates a cached name, the kernel ignores the error and looks the name up again.
@@ -67,9 +105,16 @@ impl Context {
     }
 }
 
-/// False also if this process may not trace the thread.
-fn is_renaming(thread_id: u32) -> bool {
-    let description = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).unwrap_or_default();
-    let number = description.split(' ').next().and_then(|number| number.parse().ok());
-    number.is_some_and(|number| RENAME_SYSTEM_CALLS.contains(&number))
+/// `thread_id` waits for a reply. False also if this process may not trace it.
+async fn is_renaming(runtime: &SharedRuntime, thread_id: u32) -> bool {
+    for _ in 0..MAX_POLL_COUNT {
+        let description = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).unwrap_or_default();
+        // On a busy host, the thread can be preempted between sending its request and going to sleep.
+        if !description.starts_with("running") {
+            let number = description.split(' ').next().and_then(|number| number.parse().ok());
+            return number.is_some_and(|number| RENAME_SYSTEM_CALLS.contains(&number));
+        }
+        runtime.sleep(POLL_INTERVAL).await;
+    }
+    false
 }

@@ -31,6 +31,19 @@ pub(crate) trait Reply: Send + 'static {
     fn send_result(self, result: Result<Self::Value, Failure>);
 }
 
+/// Records what the kernel learns from a reply. Like a [`Registration`], it does not run after an interrupt.
+pub(crate) type DeferredValue<T> = Box<dyn FnOnce() -> T>;
+
+pub(crate) struct Deferred<R>(pub R);
+
+impl<R: Reply> Reply for Deferred<R> {
+    type Value = DeferredValue<R::Value>;
+
+    fn send_result(self, result: Result<Self::Value, Failure>) {
+        self.0.send_result(result.map(|compute_value| compute_value()));
+    }
+}
+
 macro_rules! implement_reply {
     ($reply_type:ty, |$reply:ident, $value:tt: $value_type:ty| $send:expr) => {
         impl Reply for $reply_type {

@@ -94,11 +94,10 @@ impl Mount {
         self.run_in_directory(location, move |parent, name| Ok(unlinkat(parent, name, flags)?)).await
     }
 
-    /// A directory move first looks up both ends, as `mv` does, because the kernel remembers the parent of a directory
-    /// in its cache. It checks for cycles against that, and `rename` fails with `ESTALE` if another site has changed it.
+    /// A directory move walks to its destination again. The kernel checks for cycles against the ancestors that a
+    /// descriptor had when its path was last looked up, and another site may have changed them.
     pub async fn rename_entry(&self, source: Location, target: Location, is_directory: bool) -> Result<(), Error> {
         if is_directory {
-            self.refresh_entry(&source).await?;
             self.walk_to_directory(target.directory).await?;
         }
         let source_parent = self.open_directory(source.directory).await?;
@@ -162,18 +161,6 @@ impl Mount {
         self.client.get_runtime().run_blocking(run).await
     }
 
-    /// A lookup that finds a directory under a new parent fails with `ESTALE` while the mount runs another rename.
-    async fn refresh_entry(&self, location: &Location) -> Result<(), Error> {
-        for _ in 0..MAX_WALK_COUNT {
-            self.walk_to_directory(location.directory).await?;
-            match self.lookup(location.clone()).await {
-                Err(Error::Namespace(NamespaceError::StaleInode)) => {}
-                result => return result.map(drop),
-            }
-        }
-        Err(Error::Unavailable { shard: ShardId::TOPOLOGY })
-    }
-
     async fn open_directory(&self, directory: Inode) -> Result<Descriptor, Error> {
         let cached = self.directories.borrow().get(&directory).cloned();
         match cached {
@@ -196,7 +183,7 @@ impl Mount {
                     }
                     return Ok(directories.entry(directory).insert_entry(descriptor.into()).get().clone());
                 }
-                Err(error) if matches!(get_errno(&error), Errno::ENOENT | Errno::ESTALE | Errno::ELOOP) => {}
+                Err(error) if get_errno(&error) == Errno::ENOENT => {}
                 Err(error) => return Err(convert_error(error)),
             }
         }

@@ -11,6 +11,7 @@ mod field_cases;
 mod harness;
 mod locks;
 mod mount;
+mod moved_directories;
 mod replication;
 mod retirement;
 mod scenarios;

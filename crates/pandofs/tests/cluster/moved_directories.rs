@@ -1,0 +1,98 @@
+//! Directories that another mount has moved, while this mount's kernel has cached their old parents.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use crate::mount::start_two_mounts;
+
+fn create_directories(root: &Path, paths: &[&str]) {
+    paths.iter().for_each(|path| fs::create_dir_all(root.join(path)).unwrap());
+}
+
+#[track_caller]
+fn move_entry(root: &Path, source: &str, target: &str) {
+    fs::rename(root.join(source), root.join(target)).unwrap();
+}
+
+/// A path through the dentry that `directory` holds, as a working directory does.
+fn get_descriptor_path(directory: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", directory.as_raw_fd()).into()
+}
+
+fn get_inode(path: PathBuf) -> u64 {
+    path.metadata().unwrap().ino()
+}
+
+#[test]
+fn directory_that_another_mount_moved_can_be_renamed() {
+    let (_cluster, mounts) = start_two_mounts();
+    for (case, target, is_open) in [("1", "r/d", false), ("2", "p/d", false), ("3", "r/d", true), ("4", "q/e", true)] {
+        let [first, second] = mounts.each_ref().map(|mount| mount.join(case));
+        create_directories(&first, &["p/d/child", "q", "r"]);
+        let (inode, directory) =
+            (get_inode(first.join("p/d")), is_open.then(|| File::open(first.join("p/d")).unwrap()));
+        move_entry(&second, "p/d", "q/d");
+        move_entry(&first, "q/d", target);
+        assert_eq!([&first, &second].map(|root| get_inode(root.join(target))), [inode; 2]);
+        move_entry(&first, &format!("{target}/child"), "child");
+        if let Some(directory) = directory {
+            fs::write(get_descriptor_path(&directory).join("file"), "content").unwrap();
+            assert_eq!(fs::read_to_string(first.join(target).join("file")).unwrap(), "content");
+        }
+    }
+
+    let [first, second] = &mounts;
+    create_directories(first, &["p/source", "p/target", "q", "r"]);
+    let inode = get_inode(first.join("p/source"));
+    move_entry(second, "p/source", "q/source");
+    move_entry(second, "p/target", "r/target");
+    move_entry(first, "q/source", "r/target");
+    assert_eq!(get_inode(second.join("r/target")), inode);
+}
+
+#[test]
+fn open_directory_follows_moves_and_can_reach_its_former_parent() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    create_directories(&first, &["a/b", "p", "q"]);
+    let directory = File::open(first.join("a/b")).unwrap();
+    let (path, inode) = (get_descriptor_path(&directory), get_inode(first.join("a")));
+    move_entry(&first, "a", "p/a");
+    move_entry(&first, "p/a/b", "p/a/c");
+    assert_eq!(path.read_link().unwrap(), first.join("p/a/c"));
+    move_entry(&second, "p/a", "q/a");
+    for _ in 0..2 {
+        assert_eq!(get_inode(first.join("q/a")), inode);
+        assert_eq!(path.read_link().unwrap(), first.join("q/a/c"));
+    }
+
+    move_entry(&second, "q/a/c", "c");
+    move_entry(&second, "q/a", "c/a");
+    assert_eq!(get_inode(path.join("a")), inode);
+    assert_eq!(get_inode(first.join("c/a")), inode);
+}
+
+#[test]
+fn moved_directory_is_found_while_another_thread_renames() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    create_directories(&first, &["p/d", "q", "x/busy", "y"]);
+    let (inode, is_stopped) = (get_inode(first.join("p/d")), AtomicBool::new(false));
+    let results: Vec<_> = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_stopped.load(Ordering::Relaxed) {
+                move_entry(&first, "x/busy", "y/busy");
+                move_entry(&first, "y/busy", "x/busy");
+            }
+        });
+        let move_and_find = |[source, target]: [&str; 2]| {
+            fs::rename(second.join(source), second.join(target)).and_then(|()| first.join(target).metadata())
+        };
+        let results = [["p/d", "q/d"], ["q/d", "p/d"]].into_iter().cycle().take(40).map(move_and_find).collect();
+        is_stopped.store(true, Ordering::Relaxed);
+        results
+    });
+    assert!(results.into_iter().all(|result| result.unwrap().ino() == inode));
+}

@@ -89,6 +89,7 @@ impl Coordinator {
         self.update_sites().await;
         let Some(reports) = self.poll_shards().await else { return merge_interval };
         self.advance_generations();
+        let merged_before = self.directive.merged.clone();
         let has_backlog = self.merge_cut(&reports).await;
         let shards = self.store.router.layout.list_shards().zip(&reports);
         let shards: Vec<_> = shards.filter_map(|(shard, report)| report.needs_maintenance.then_some(shard)).collect();
@@ -97,6 +98,12 @@ impl Coordinator {
             // The rows that the job changed become stable only after the watermarks have passed it.
             self.directive.published = self.store.router.clock.get_highest_timestamp();
             self.last_change = self.get_time();
+        }
+        // Peers free what this site reports as complete, so only the stored value is reported. Any job stores it.
+        let state = self.store.load_merge_state();
+        if state.merged == merged_before && !state.complete.covers(&self.directive.complete) {
+            let _ = self.run_job(JobKind::Maintenance, Vec::new(), state).await;
+            self.update_directive();
         }
         match self.get_time() - self.last_change {
             _ if has_backlog => merge_interval / 10,
@@ -154,7 +161,7 @@ impl Coordinator {
         directive.complete.raise_all(&complete);
         let position = SitePosition {
             merged: merged.clone(),
-            complete: directive.complete.clone(),
+            complete,
             retirements: retirements.clone(),
             site_count,
             ..self.position.clone()

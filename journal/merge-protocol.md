@@ -43,3 +43,14 @@ cursor fetches the attachment of each item. The same cursor gives the data lag a
 is one more round trip before a new chunk is local.
 
 **Outbox and inbox have one format.** Relaying is then the ordinary sender, run on another origin's log.
+
+## Faults found later
+
+- **Lag was understated.** The age of a pending write was the clock minus its timestamp, but timestamps run up to 0.5 s
+  ahead of the wall clock after a leader hands over. The history checker saw 38 such reads. Each interval of the outbox
+  now records the largest lead.
+- **A paused leader delayed writes by just over 2 s**: two attempt timeouts of 1 s in a row. A caller now asks the other
+  replicas after 100 ms without a reply, and moves on when one of them leads. The longest write during 26 pauses was
+  then 1.2 s.
+- **The position of complete data could fall back** after a restart, because it was reported from memory. Only the
+  stored value is reported now. This was found by a test of site imports that wiped all chunks; it has no test of its own.

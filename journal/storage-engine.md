@@ -92,7 +92,44 @@ Consuming a queue or emptying a directory rescans everything deleted so far, whi
 remembers up to 1,024 ranges in which a scan found no visible row below the active layer, and later scans seek past
 them. The ranges survive checkpoints, so they also cover RocksDB's tombstones. A test deletes 5,000 rows one at a time
 with a scan before each, and bounds the engine's row reads by 32 per row; the quadratic method needs 2,500. The *first*
-scan over many tombstones is still slow, and snapshots do not use the ranges.
+scan over many tombstones is still slow.
+
+## Mass deletion
+
+`bench deletes` with 200,000 files on five sites showed three problems.
+
+**Listing an emptied directory** overloaded the leaders at 200 listings/s (p50 5.5 s). Its snapshot copied every deleted
+key of the active layer and did not use the remembered ranges, which in any case covered RocksDB's tombstones only at
+the start of a scan. Now a snapshot first scans its range through the table, and if that holds fewer than 256 rows, it
+consists of those rows alone. The limit grows with the range's deleted keys, up to 4,096. RocksDB's counter of skipped
+tombstones identifies ranges in the middle of a scan. We did not use the entry counts of the directory header, because
+they do not tell where the remaining entries are.
+
+**Disk use did not return.** On one node, 42 of 50 MiB were log segments: checkpoints started only by size, and trimmed
+segments were kept for reuse. The other 8 MiB were deleted rows in RocksDB. Now an idle node writes a checkpoint and
+removes its spare segments, so the next burst has to allocate them again. RocksDB is compacted in full when a quarter of
+its entries are new tombstones. We did not measure what that costs under a steady load.
+
+Each row is one run at 200 calls/s, on a shared machine whose load average was 9 to 82. Listing times are in ms.
+
+| Version | Sites | Files | Emptied listing while blocked, p50 / p99 | After cleanup | Disk at start, peak, end, MiB |
+|---|---|---|---|---|---|
+| Before | 3 | 200,000 | 448 / 855 | 16 / 57 | 4, 802, 572 |
+| After | 3 | 200,000 | 7.3 / 44 | 4.5 / 7.0 | 4, 666, 76 |
+| After | 3 | 1,000,000 | 5.2 / 9.9 | 5.1 / 8.3 | 4, 2,030, 55 |
+| Before | 5 | 200,000 | 5,500 / | 150 / | 7, 1,634, 1,115 |
+| After | 5 | 200,000 | 6.2 / 51 | 6.5 / 52 | 7, 1,344, 774 |
+| After | 5 | 200,000 | 5.7 / 13 | 16 / 119 | 7, 1,126, 68 |
+
+The figure of 774 MiB was taken 12 s after the last call, before the nodes counted as idle. In the last run, creates
+after the cleanup were slow as well (p50 7 to 15 ms); we did not find out why. An emptied directory stays split, so its
+listing reads 12 partitions in turn: 5 ms, against 1.5 ms for an unsplit directory of 100 files.
+
+**The last tenth of the deletes** took 31 s, and the connected sites needed 33 s more. This did not recur: on five sites,
+the last tenth took about 1 s and replication 1.4 to 1.5 s. No listing runs in that phase, so the changes above do not
+explain it. Two things probably contributed. The benchmark's tenths follow one thread, and only the last waits for all
+others. And on an overloaded machine, each merge step took 150 to 600 ms even for the smallest cut, so the cut size
+stayed at its minimum in spite of a backlog.
 
 ## Build time
 

@@ -80,7 +80,7 @@ pub struct CallContext<'a> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TopologyLock {
-    /// The plan depends on this directory's parent: it is an ancestor of a destination.
+    /// The plan depends on this directory's parent: it is an ancestor of a destination. Or it loses a subdirectory.
     Read(Inode),
     /// The plan changes this directory's record, claim or state.
     Write(Inode),

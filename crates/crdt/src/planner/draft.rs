@@ -7,8 +7,8 @@ use pandofs_runtime::HashSet;
 use super::reader::{PlanResult, Reader};
 use super::{CallContext, FileUpdate, Plan, TopologyLock, View};
 use crate::{
-    Change, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, Stamp, StateChange, Timestamp, diff_claims,
-    update_entries,
+    Change, ClaimChange, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, Stamp, StateChange, Timestamp,
+    diff_claims, update_entries,
 };
 
 /// The directories whose mtime an operation sets.
@@ -90,6 +90,15 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
             for inode in changes.claims.iter().map(|change| change.get_claim().inode) {
                 if !self.directories.contains_key(&inode) {
                     self.reader.view.lock_topology(TopologyLock::Write(inode))?;
+                }
+            }
+            // The entry's shard can apply this transaction before the topology does. An `rmdir` of the parent must then
+            // wait, or it would find no entry and still a visible child.
+            for change in &changes.claims {
+                if let ClaimChange::Remove(claim) = change
+                    && claim.location.parent != Inode::ROOT
+                {
+                    self.reader.view.lock_topology(TopologyLock::Read(claim.location.parent))?;
                 }
             }
             (claims, states) = (changes.claims, changes.states);

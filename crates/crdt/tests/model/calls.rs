@@ -57,10 +57,21 @@ fn plain_file_calls_read_only_their_operands_and_emit_one_operation() {
 #[test]
 fn directory_move_locks_the_ancestors_of_its_destination() {
     let site = &mut run_script(&["p: mkdir a; mkdir a/b; mkdir c; mkdir c/d"])[0];
-    let [a, b, d] = ["a", "a/b", "c/d"].map(|path| get_inode(site, path));
+    let [a, b, c, d] = ["a", "a/b", "c", "c/d"].map(|path| get_inode(site, path));
     run_rename(site, "c/d", "a/b/d");
     site.accesses.retain(|access| matches!(access, Access::Lock(_)));
-    assert_eq!(site.accesses, [TopologyLock::Read(b), TopologyLock::Read(a), TopologyLock::Write(d)].map(Access::Lock));
+    let expected = [TopologyLock::Read(b), TopologyLock::Read(a), TopologyLock::Write(d), TopologyLock::Read(c)];
+    assert_eq!(site.accesses, expected.map(Access::Lock));
+}
+
+#[test]
+fn rmdir_excludes_an_rmdir_of_its_parent() {
+    let site = &mut run_script(&["p: mkdir a; mkdir a/b"])[0];
+    let parent = get_inode(site, "a");
+    run_remove(site, "a/b");
+    assert!(site.accesses.contains(&Access::Lock(TopologyLock::Read(parent))));
+    run_remove(site, "a");
+    assert!(site.accesses.contains(&Access::Lock(TopologyLock::Write(parent))));
 }
 
 #[test]

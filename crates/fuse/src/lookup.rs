@@ -32,10 +32,13 @@ pub(crate) struct Lookup {
     thread_id: u32,
     parent: Inode,
     name: Bytes,
-    inode: Inode,
+    /// `None` if the lookup failed.
+    inode: Option<Inode>,
+    /// The parent, name and inode of the thread's preceding lookup of another name: in a `rename`, the source.
+    source: Option<(Inode, Bytes, Inode)>,
 }
 
-/// The last request of each thread, if that was a successful lookup.
+/// The last request of each thread, if that was a lookup.
 pub(crate) struct LastLookups(Box<[Cell<Option<Lookup>>]>);
 
 impl Default for LastLookups {
@@ -59,7 +62,7 @@ impl Context {
     pub fn resolve_node(&self, INodeNo(id): INodeNo) -> Inode {
         let mut nodes = self.mount.nodes.borrow_mut();
         let inode = nodes.get_inode(id);
-        if self.previous_lookup.as_ref().is_some_and(|previous| previous.inode == inode) {
+        if self.previous_lookup.as_ref().is_some_and(|previous| previous.inode == Some(inode)) {
             nodes.confirm_splice(id, self.thread_id);
         }
         inode
@@ -88,20 +91,23 @@ impl Context {
     }
 
     pub async fn look_up_name(self, parent: Inode, name: Bytes) -> Result<Attributes, Failure> {
-        let (thread_id, attributes) = (self.thread_id, self.client.lookup_component(parent, &name).await?);
-        let inode = attributes.inode;
-        if let Some(previous) = self.previous_lookup
-            && previous.inode == inode
-            && (previous.parent, &previous.name) != (parent, &name)
-            && is_renaming(self.client.get_runtime(), thread_id).await
-            && !self.client.lookup_component(previous.parent, &previous.name).await.is_ok_and(|now| now.inode == inode)
-        {
-            // If this request revalidates a cached name, the kernel ignores the error and looks the name up again.
-            self.mount.last_lookups.record_lookup(previous);
-            return Err(Errno::ESTALE.into());
-        }
-        self.mount.last_lookups.record_lookup(Lookup { thread_id, parent, name, inode });
-        Ok(attributes)
+        let (thread_id, result) = (self.thread_id, self.client.lookup_component(parent, &name).await);
+        let inode = result.as_ref().ok().map(|attributes| attributes.inode);
+        // After a revalidation that fails or finds another inode, the kernel looks the same name up again.
+        let source = match self.previous_lookup {
+            Some(previous) if (previous.parent, &previous.name) == (parent, &name) => previous.source,
+            previous => previous.and_then(|previous| Some((previous.parent, previous.name, previous.inode?))),
+        };
+        let is_stale = match &source {
+            Some((source_parent, source_name, source_inode)) if Some(*source_inode) == inode => {
+                is_renaming(self.client.get_runtime(), thread_id).await
+                    && self.client.lookup_component(*source_parent, source_name).await.ok().map(|now| now.inode)
+                        != inode
+            }
+            _ => false,
+        };
+        self.mount.last_lookups.record_lookup(Lookup { thread_id, parent, name, inode, source });
+        if is_stale { Err(Errno::ESTALE.into()) } else { Ok(result?) }
     }
 }
 

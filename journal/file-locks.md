@@ -47,6 +47,9 @@ So only a wait for a lock ends for any signal; for other requests the mount read
 - **Two equal renames both succeeded**, in 36 of 220 races of the history checker. The kernel looks up both names, finds one
   inode if the other rename committed in between, and returns without a request. The second lookup now fails with `ESTALE`.
   It must not do so outside a rename, where the kernel's one retry would fail too, hence the look at `/proc/PID/syscall`.
+  The first fix still failed 7 of 12 runs of 200 races on two busy cores. Waiting while that file says `running` left 3 of
+  12. The rest came from the kernel's second request for the target, which displaced the remembered source. With the
+  source kept across that request, 12 of 12 runs passed.
 - **A client's wall clock entered the hybrid clock** through the start time of its requests, so one host with a wrong date
   moved the clocks of all sites. Capping the observed timestamp would break the causal order of an honest client that has
   talked to a fast node. A node therefore refuses such a request until it has learned the timestamp from a peer.
@@ -57,3 +60,5 @@ So only a wait for a lock ends for any signal; for other requests the mount read
 - **Two of three nodes crashed under 40 fsx processes**, because two checkpoints of the chunk index overlapped. No check
   noticed the first crash for three minutes, so the scripts now also require a healthy cluster at the end.
 - **40 pjdfstest cases failed with `ENAMETOOLONG`**, on ext4 too: the test directory's path left no room in `sun_path`.
+
+After the fix of the checkpoints, 40 fsx processes ran 25,000 operations each in 343 s without an error.

@@ -15,7 +15,7 @@ use super::emulator::Emulator;
 use super::{Request, control, send_request};
 use crate::poll::poll_until;
 use crate::ports::to_loopback_address;
-use crate::settings::{Conditions, Settings};
+use crate::settings::{Conditions, MAX_ADDED_NODE_COUNT, Settings};
 
 const AUSTIN: SiteId = SiteId(0);
 const MUNICH: SiteId = SiteId(1);
@@ -150,8 +150,12 @@ async fn a_receiver_that_does_not_read_blocks_only_its_sender() {
 #[tokio::test]
 async fn a_connection_to_an_unknown_node_is_closed() {
     let network = Network::start(IDEAL).await;
-    for node in [NodeId { site: SiteId(3), index: 0 }, NodeId { site: MUNICH, index: 3 }] {
-        assert_eq!(network.dial_node(AUSTIN, node).await.read(&mut [0]).await.unwrap(), 0);
+    // Lower indexes have ports, which are reserved for nodes that are added later.
+    let index = Settings::default().node_count + MAX_ADDED_NODE_COUNT;
+    for node in [NodeId { site: SiteId(3), index: 0 }, NodeId { site: MUNICH, index }] {
+        let mut stream = network.dial_node(AUSTIN, node).await;
+        let byte_count = timeout(Duration::from_secs(30), stream.read(&mut [0])).await.expect("the gateway closes");
+        assert_eq!(byte_count.unwrap(), 0);
     }
 }
 

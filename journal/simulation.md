@@ -30,7 +30,7 @@ membership changes a seed costs more; docs/testing.md has the current figure.
 | A drain was acknowledged and then forgotten | 1 of about 1,000 | Draining a node in state `Dead` changed nothing, so the node became active when it returned. It is now marked as draining. |
 | A node stopped on a failed assertion | 2 of 1,500 | Compaction started a checkpoint of the chunk index during the periodic one. They now share a lock. |
 | `fsck` reported a healthy site as not checked | 1 seed of a large run | It stops after two failures to create a snapshot, because each has waited 12 s for a leader. A leader change between opening and sealing fails at once, but was counted too. It now gets the eight attempts of any other leader change. |
-| A healthy site refused its clients for 26 minutes | 1 seed of a large run | The clients had a timestamp from a node whose clock was that far ahead. No node had stored it before the site lost power, and nodes refuse a client's timestamp that is more than 10 s ahead. Not fixed: the client has to be mounted again. |
+| A healthy site refused its clients for 26 minutes | 1 seed of a large run | The clients had a timestamp from a node whose clock was that far ahead. No node had stored it before the site lost power, and nodes refuse a client's timestamp that is more than 10 s ahead. After a timeout, a client now reads from every leader and adopts their highest timestamp. |
 | `rmdir` of an empty directory was refused as inconsistent | 1 of 200 at one commit | The removal of its last subdirectory was applied on the entry's shard, but still prepared on the topology shard, where the two calls shared no lock. A call now locks the parent that a directory leaves. |
 
 ## Wrong guesses in the checks

@@ -13,12 +13,13 @@ use pandofs_transport::{REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter
 use tokio::sync::Semaphore;
 
 use crate::cache::InodeCache;
+use crate::clock_recovery::ClockRecovery;
 use crate::slots::{Slot, SlotPool};
 use crate::{Credentials, Error, Inode, NamespaceError};
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A call that starts this soon after another timed out on its shard gets only [`ATTEMPT_TIMEOUT`]. The kernel repeats
 /// a failed lookup at once, which would otherwise double the time until the application sees the refusal.
 const REPEATED_CALL_INTERVAL: Duration = Duration::from_millis(100);
@@ -59,6 +60,7 @@ pub(crate) struct Connection {
     split_directories: RefCell<InodeCache<()>>,
     /// For each shard, the end of the last [`REPEATED_CALL_INTERVAL`].
     unavailable_until: Vec<Cell<Duration>>,
+    clock_recovery: Rc<ClockRecovery>,
 }
 
 impl Connection {
@@ -69,6 +71,7 @@ impl Connection {
             permits: Semaphore::new(MAX_CONCURRENT_CALLS),
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
             unavailable_until: router.layout.list_shards().map(|_| Cell::default()).collect(),
+            clock_recovery: Rc::default(),
             router,
         }
     }
@@ -114,6 +117,8 @@ impl Connection {
                         let end = runtime.get_monotonic_time() + REPEATED_CALL_INTERVAL;
                         self.unavailable_until[shard.to_index()].set(end);
                     }
+                    // The cause can be that the nodes refuse this client's timestamp.
+                    self.clock_recovery.start_recovery(&self.router, self.site, &call.request.credentials);
                     return Err(call.create_timeout_error(shard));
                 }
             }
@@ -148,7 +153,10 @@ impl Connection {
             // The last attempt gets enough time for a refusal, which would otherwise count as an unknown outcome.
             let timeout = ATTEMPT_TIMEOUT.max((now - start) / 2).min(deadline - now).max(MAX_RETRY_DELAY);
             match self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await {
-                Ok(response) => return Ok(Some(response)),
+                Ok(response) => {
+                    self.clock_recovery.cancel_recovery();
+                    return Ok(Some(response));
+                }
                 Err(RouteError::Rejected) if call.may_have_executed => return Ok(None),
                 Err(RouteError::Rejected) => return Err(Error::Rejected),
                 Err(RouteError::NoReply) => call.may_have_executed |= call.slot.is_some(),

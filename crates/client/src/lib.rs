@@ -19,6 +19,7 @@
 mod attributes;
 mod cache;
 mod client;
+mod clock_recovery;
 mod commit;
 mod conflicts;
 mod connection;

@@ -26,6 +26,11 @@ impl HybridClock {
         self.highest.set(self.highest.get().max(timestamp));
     }
 
+    /// Can lower the clock, so it is only for a client, which generates no timestamps.
+    pub fn reset_timestamp(&self, timestamp: u64) {
+        self.highest.set(timestamp);
+    }
+
     /// The greatest timestamp generated or observed so far.
     pub fn get_highest_timestamp(&self) -> u64 {
         self.highest.get()

@@ -15,7 +15,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pandofs_cluster::ClusterDirectory;
 use pandofs_dev::{DevCluster, UsageError};
 use pandofs_host::{Identity, run_on_runtime, run_with_router};
-use pandofs_store::retirement::list_active_sites;
+use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::SiteId;
 use tokio::sync::{Barrier, watch};
 
@@ -23,7 +23,6 @@ use super::{Latencies, PhaseStatistics, Worker};
 use crate::{Settings, WorkloadResults};
 
 const MAX_PROBLEM_COUNT: usize = 20;
-const SITE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Group {
     pub cluster: ClusterDirectory,

@@ -67,3 +67,27 @@ complete once the file's current versions are local. That also covers data that 
 Before a stream resumes, the receiver names its last item, which must be the sender's last item up to that position. A
 nanosecond timestamp identifies the item, so no hash chain is computed. On a mismatch nothing is sent, the site is reported
 as restored, and it refuses writes.
+
+## Two million deletes
+
+`bench deletes --count 2000000` at `43d92f8`, with five sites on one 8-core machine. One run, verified.
+
+| | |
+|---|---|
+| Creates and deletes per second, all sites | 17,100 and 7,700, which saturate the machine |
+| Largest node during the deletes | 585 to 611 MiB |
+| Visibility p99 among the connected sites | 72 s during the deletes, 0.26 s after them |
+| From the heal to convergence, and to zero tombstones | 72 s and 139 s |
+| Disk of all nodes: start, peak, end | 7, 5,642 and 183 MiB |
+
+| Median latency, ms | Cleanup blocked | After the cleanup | Ratio |
+|---|---|---|---|
+| Lookup in an untouched directory | 0.84 | 0.74 | 1.14 |
+| Listing of an untouched directory | 1.36 | 1.21 | 1.12 |
+| Create in an untouched directory | 5.83 | 4.76 | 1.22 |
+| Lookup in an emptied directory | 0.81 | 0.69 | 1.18 |
+| Listing of an emptied directory | 31.1 | 8.7 | 3.6 |
+| Create in an emptied directory | 6.18 | 5.37 | 1.15 |
+
+So the aim of at most 1.2 is missed, clearly for listings of emptied directories. A run of 10 million on a shared
+32-core machine was stopped after eight minutes, while it was still creating files.

@@ -53,6 +53,15 @@ membership changes a seed costs more; docs/testing.md has the current figure.
   commit not in 1,500, so it is not in the patch. A stale read needs a deposed leader, a client that still asks it, and
   a write through the new leader, all within about half a second.
 
+## Large runs
+
+| Commit | Seeds | Failures | Cost |
+|---|---|---|---|
+| `c01e49a` | 100,000 | 26: two real bugs, and 24 from the last two wrong checks above | 7.1 core-hours |
+| `43d92f8` | 100,000 | None; 17 million states checked, and the longest convergence took 15.1 s | 7.5 core-hours |
+
+All 17 planted bugs were caught again after the second run, each within 49 seeds.
+
 ## Not done
 
 Corrupted bytes, client crashes, retiring and adding sites, and the loss of disks on two nodes of a site one after the

@@ -57,7 +57,7 @@ membership changes a seed costs more; docs/testing.md has the current figure.
 
 | Commit | Seeds | Failures | Cost |
 |---|---|---|---|
-| `c01e49a` | 100,000 | 26: two real bugs, and 24 from the last two wrong checks above | 7.1 core-hours |
+| `c01e49a` | 100,000 | 26: two real bugs, and 24 from the last two wrong checks above | 6.9 core-hours |
 | `43d92f8` | 100,000 | None; 17 million states checked, and the longest convergence took 15.1 s | 7.5 core-hours |
 
 All 17 planted bugs were caught again after the second run, each within 49 seeds.

@@ -30,6 +30,13 @@ One 32-core machine, at a load average of 65 to 100 from other builds. Two mount
 No run lost a write or a version, broke causal order, showed an invalid tree or failed to converge. The slowest refusal
 took 12.2 s.
 
+Two longer runs used `bc6da08` with an equivalent of the rename fix `b45fce1`, and found no violation:
+
+| Run | Faults | Result |
+|---|---|---|
+| 30 minutes, five sites on an idle 8-core machine | 164 kills, 84 pauses, 91 wipes, 92 rollbacks, 75 losses of quorum, and partitions | Every check had cases. With one node down, the longest write took 1.17 s. |
+| 8 minutes on 20 machines, default round trips, 1% loss between sites | 16 power losses of one node, 3 of all nodes, 5 partitions | The four checks that need a fault log had no case. |
+
 ## Findings
 
 - **Two equal renames both succeeded**, in 36 of 220 races and without any fault. The likely cause is in the kernel: it

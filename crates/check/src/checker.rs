@@ -16,7 +16,7 @@ use crate::digest::{compute_file_fingerprint, compute_tree_digest};
 use crate::report::{Violations, report};
 use crate::resolve::{Claim, assign_names, resolve_directories, resolve_file};
 use crate::structure::check_structure;
-use crate::tables::{Entry, File, Tables, hash_claim};
+use crate::tables::{Entry, File, Pair, Tables, hash_claim};
 
 /// Takes the namespace rows of all shards of one snapshot, in any order. No row makes it panic.
 pub struct SiteChecker {
@@ -28,6 +28,8 @@ pub struct SiteChecker {
     partial_records: Vec<(ShardId, Inode, FileRecord, bool)>,
     version_rows: BTreeMap<Inode, Vec<Version>>,
     move_logs: BTreeMap<ShardId, MoveLog>,
+    /// Each tombstone with the timestamp of its last change. The stored ones include those of earlier changes.
+    expiries: Pair<Vec<(Inode, u64, ShardId)>>,
     violations: Violations,
 }
 
@@ -48,6 +50,7 @@ impl SiteChecker {
             partial_records,
             version_rows,
             move_logs,
+            expiries: Pair::default(),
             violations,
         }
     }
@@ -73,6 +76,7 @@ impl SiteChecker {
     pub fn finish(mut self, site: SiteId) -> SiteReport {
         self.add_partial_records();
         self.check_move_logs();
+        self.check_expiries();
         let Self { layout, shards, mut tables, file_claims: mut claims, mut violations, .. } = self;
         tables.entries.sort_unstable_by(|left, right| left.get_location().cmp(&right.get_location()));
         tables.files.sort_unstable_by_key(|file| file.inode);
@@ -99,6 +103,14 @@ impl SiteChecker {
         }
     }
 
+    fn check_expiries(&mut self) {
+        let Pair { mut stored, expected } = std::mem::take(&mut self.expiries);
+        stored.sort_unstable();
+        for (inode, _, shard) in expected.iter().filter(|expiry| stored.binary_search(expiry).is_err()) {
+            report!(self.violations, WrongDerivedState, "{shard} lacks an expiry row for the deleted file {inode}");
+        }
+    }
+
     fn decode_value(&mut self, shard: ShardId, row_key: RowKey, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let tables = &mut self.tables;
         match row_key {
@@ -121,7 +133,12 @@ impl SiteChecker {
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
             RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),
             RowKey::Counts => tables.counts.entry(shard).or_default().stored = decode(value)?,
-            RowKey::Alias(_) | RowKey::Conflict { .. } | RowKey::Expiry { .. } => {
+            RowKey::Expiry { changed_at, .. } => {
+                self.expiries
+                    .stored
+                    .extend(decode::<Vec<Inode>>(value)?.iter().map(|&inode| (inode, changed_at, shard)));
+            }
+            RowKey::Alias(_) | RowKey::Conflict { .. } => {
                 tables.index_rows.stored.insert((shard, key.to_vec(), value.to_vec()));
             }
         }
@@ -149,8 +166,7 @@ impl SiteChecker {
             return report!(self.violations, CorruptRow, "file {inode} has no version, or is of kind directory");
         }
         if is_tombstone {
-            let key = RowKey::Expiry { changed_at: record.changed_at, inode }.encode();
-            self.tables.index_rows.expected.insert((shard, key.into(), Vec::new()));
+            self.expiries.expected.push((inode, record.changed_at, shard));
         }
         let visible_files = resolve_file(inode, record, &mut self.file_claims);
         if is_tombstone != visible_files.is_empty() {

@@ -61,7 +61,8 @@ impl Workload {
             // Each move takes one of the two paths, so that neither warms the cache for the other.
             let is_leader = self.time.is_multiple_of(2);
             if is_leader {
-                cycle_count += u32::from(self.topology.evaluate_records(&batch).involves_cycles);
+                cycle_count +=
+                    self.topology.evaluate_merge(&batch).1.iter().filter(|each| each.is_popped).count() as u32;
             }
             self.topology.set_record(inode, Some(&batch[0].1));
             durations[1 + usize::from(is_leader)] += 2 * built_at.elapsed();

@@ -2,18 +2,15 @@
 //!
 //! | Lock | Protects | Shared | Exclusive |
 //! |---|---|---|---|
-//! | file | the `File`, `Tombstone`, `Version`, `Expiry` and `Alias` rows of an inode, and its file locks | | every change |
+//! | file | the `File`, `Tombstone`, `Version` and `Alias` rows of an inode, and its file locks | | every change |
 //! | group | the `Entry` and `Conflict` rows of a name group | | every change |
 //! | header | a partition's header | changes of its entries and times | changes of state and ownership, splits |
-//! | directory | a directory's record | it is an ancestor of a destination | it changes |
-//! | topology | all directory records | with each directory lock | merges, and calls that involve a cycle |
+//! | directory | a directory's record, placement and visibility | a change of another depends on them | they can change |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
 
 use pandofs_crdt::Inode;
 use pandofs_protocol::NameHash;
 use pandofs_store::LockId;
-
-pub(crate) const TOPOLOGY_LOCK: LockId = compose_lock(1, Inode::ROOT, 0);
 
 /// Never held: `Counts` changes only by deltas, and its readers accept a value that lags.
 pub(crate) const COUNTS_LOCK: LockId = compose_lock(0, Inode::ROOT, 0);
@@ -33,10 +30,9 @@ pub(crate) fn get_header_lock(directory: Inode) -> LockId {
 }
 
 pub(crate) fn get_group_lock(directory: Inode, hash: NameHash) -> LockId {
-    compose_lock(5, directory, hash.get_group_start().0 >> 8)
+    compose_lock(5, directory, hash.get_group_start().0)
 }
 
-/// `detail` has at most 56 bits.
 const fn compose_lock(kind: u8, inode: Inode, detail: u64) -> LockId {
-    LockId((kind as u128) << 120 | (detail as u128) << 64 | inode.0 as u128)
+    LockId::new(kind, inode.0, detail)
 }

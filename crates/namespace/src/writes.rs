@@ -34,10 +34,6 @@ impl FileSummary {
         if self.is_deleted() { RowKey::Tombstone(inode) } else { RowKey::File(inode) }.encode()
     }
 
-    fn encode_expiry_key(&self, inode: Inode) -> Option<Bytes> {
-        Some(RowKey::Expiry { changed_at: self.deleted_at?, inode }.encode())
-    }
-
     /// The value of the record's own row, which holds only the head version.
     fn encode_value(&self, record: &FileRecord) -> Bytes {
         let (changed_at, has_version_rows) = (self.deleted_at.unwrap_or(0), !self.other_versions.is_empty());
@@ -49,18 +45,41 @@ impl FileSummary {
     }
 }
 
-/// Replaces the record of `inode` in a transaction with `timestamp`. Returns the conflict copies whose alias changes; the
-/// caller must lock them.
+/// The files of one `Expiry` row.
+const MAX_EXPIRY_COUNT: usize = 256;
+
+/// What the file records that one transaction writes on one shard add up to.
+pub(crate) struct FileTotals {
+    timestamp: u64,
+    counts: Counts,
+    deleted: Vec<Inode>,
+}
+
+impl FileTotals {
+    pub fn new(timestamp: u64) -> Self {
+        Self { timestamp, counts: Counts::default(), deleted: Vec::new() }
+    }
+
+    pub fn write_rows(self, write: &mut impl FnMut(Write)) {
+        write_counts(self.counts, write);
+        for inodes in self.deleted.chunks(MAX_EXPIRY_COUNT) {
+            let key = RowKey::Expiry { changed_at: self.timestamp, inode: inodes[0] }.encode();
+            write(Write::Insert { key, value: encode(inodes) });
+        }
+    }
+}
+
+/// Replaces the record of `inode`. Returns the conflict copies whose alias changes; the caller must lock them.
 pub(crate) fn write_file(
     inode: Inode,
     before: Option<FileSummary>,
     record: &FileRecord,
-    timestamp: u64,
-    counts: &mut Counts,
+    totals: &mut FileTotals,
     write: &mut impl FnMut(Write),
 ) -> Vec<Inode> {
+    let FileTotals { timestamp, counts, deleted } = totals;
     let mut after = FileSummary::new(record);
-    after.deleted_at = after.deleted_at.and(Some(timestamp));
+    after.deleted_at = after.deleted_at.and(Some(*timestamp));
     let (key, value) = (after.encode_key(inode), after.encode_value(record));
     match &before {
         Some(before) if before.is_deleted() == after.is_deleted() => write(Write::Put { key, value }),
@@ -73,12 +92,7 @@ pub(crate) fn write_file(
             counts.add_records(after.is_deleted(), 1);
         }
     }
-    if let Some(key) = before.as_ref().and_then(|before| before.encode_expiry_key(inode)) {
-        write(Write::Delete { key });
-    }
-    if let Some(key) = after.encode_expiry_key(inode) {
-        write(Write::Insert { key, value: Bytes::new() });
-    }
+    deleted.extend(after.is_deleted().then_some(inode));
     let (old_copies, old_versions) = before.map(|before| (before.copies, before.other_versions)).unwrap_or_default();
     write_versions(inode, &old_versions, &after.other_versions, write);
     let mut changed_copies = Vec::new();
@@ -94,11 +108,10 @@ pub(crate) fn write_file(
 }
 
 /// Deletes all rows of the deleted file `inode`.
-pub(crate) fn delete_file(inode: Inode, summary: &FileSummary, counts: &mut Counts, write: &mut impl FnMut(Write)) {
-    let keys = [summary.encode_key(inode)].into_iter().chain(summary.encode_expiry_key(inode));
-    keys.for_each(|key| write(Write::Delete { key }));
+pub(crate) fn delete_file(inode: Inode, summary: &FileSummary, totals: &mut FileTotals, write: &mut impl FnMut(Write)) {
+    write(Write::Delete { key: summary.encode_key(inode) });
     write_versions(inode, &summary.other_versions, &[], write);
-    counts.add_records(true, -1);
+    totals.counts.add_records(true, -1);
 }
 
 /// Writes only the versions that differ. Both lists are sorted by timestamp.
@@ -184,7 +197,7 @@ mod tests {
 
         let (before, mut writes) = (FileSummary::new(&record), Vec::new());
         apply_write(&mut record, 3000, 2999);
-        write_file(Inode(5), Some(before), &record, 3000, &mut Counts::default(), &mut |write| writes.push(write));
+        write_file(Inode(5), Some(before), &record, &mut FileTotals::new(3000), &mut |write| writes.push(write));
         assert!(matches!(&writes[..], [Write::Put { value, .. }] if value.len() < 200), "{writes:?}");
     }
 }

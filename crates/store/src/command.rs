@@ -5,7 +5,7 @@ use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::import::ImportRequest;
-use crate::{Application, LockId, LockMode, Vector};
+use crate::{Application, Vector};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
@@ -77,8 +77,8 @@ pub(crate) struct Proposal {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Intent {
     pub proposal: Proposal,
-    /// A new leader takes these again.
-    pub locks: Vec<(LockId, LockMode)>,
+    /// An encoded `LockList`. A new leader takes these locks again.
+    pub locks: Bytes,
     pub effects: Effects,
 }
 

@@ -34,6 +34,8 @@ const TRIM_INTERVAL: Duration = Duration::from_millis(250);
 /// The timeout of a step doubles with each failed job, up to the maximum.
 const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Four steps, and a commit that takes two.
+const ROUND_TRIPS_PER_MERGE: u32 = 6;
 const MIN_CUT_BYTES: usize = 64 << 10;
 const MAX_CUT_BYTES: usize = 1 << 20;
 
@@ -42,6 +44,7 @@ struct Coordinator {
     leader: Rc<Leader>,
     directive: Directive,
     step_timeout: Duration,
+    poll_time: Duration,
     last_trim: Duration,
     last_change: Duration,
     /// The parts of the site's position that the merge state does not hold.
@@ -62,6 +65,7 @@ impl Store {
             leader,
             directive,
             step_timeout,
+            poll_time: Duration::ZERO,
             last_trim: now,
             last_change: now,
             position: SitePosition::default(),
@@ -87,7 +91,9 @@ impl Coordinator {
             return IDLE_DELAY;
         }
         self.update_sites().await;
+        let start = self.get_time();
         let Some(reports) = self.poll_shards().await else { return merge_interval };
+        self.poll_time = self.get_time() - start;
         self.advance_generations();
         let merged_before = self.directive.merged.clone();
         let has_backlog = self.merge_cut(&reports).await;
@@ -274,7 +280,9 @@ impl Coordinator {
     }
 
     fn resize_cuts(&mut self, merge_time: Duration, has_backlog: bool) {
-        let (budget, cut_bytes) = (self.store.options.merge_time_budget, &mut self.directive.cut_bytes);
+        // A smaller cut would not shorten the round trips, which are slow in a busy site or one with a slow network.
+        let budget = self.store.options.merge_time_budget + ROUND_TRIPS_PER_MERGE * self.poll_time;
+        let cut_bytes = &mut self.directive.cut_bytes;
         if merge_time > 2 * budget {
             *cut_bytes = MIN_CUT_BYTES.max(*cut_bytes * 3 / 4);
         } else if has_backlog && merge_time < budget {

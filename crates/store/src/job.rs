@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_engine::Table;
@@ -15,10 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::command::TransactionId;
 use crate::leader::{Leader, Token};
 use crate::log::read_segment;
+use crate::time_slice::TimeSlice;
 use crate::{JobKind, JobWorker, LockId, LockMode, Store, StoreError, Vector, Write};
 
-/// The longest that a step runs before other tasks get a turn.
-const TIME_SLICE: Duration = Duration::from_micros(500);
 const CALLS_PER_CLOCK_READ: u32 = 16;
 
 /// The job lost its coordinator, or this node lost the shard.
@@ -47,7 +45,7 @@ pub struct JobStep {
     leader: Rc<Leader>,
     writes: Vec<Write>,
     outbound: Vec<(ShardId, Bytes)>,
-    slice_start: Duration,
+    slice: Rc<TimeSlice>,
     call_count: u32,
 }
 
@@ -55,7 +53,15 @@ impl JobStep {
     /// Waits until the job holds `lock`, which it keeps until it ends. Can upgrade. Includes [`Self::yield_if_due`].
     pub async fn lock(&mut self, lock: LockId, mode: LockMode) -> Result<(), JobAborted> {
         self.yield_if_due().await?;
+        if self.try_lock(lock, mode) {
+            return Ok(());
+        }
         self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)
+    }
+
+    /// Takes `lock` if that needs no wait. It lets no other task run.
+    pub fn try_lock(&mut self, lock: LockId, mode: LockMode) -> bool {
+        self.leader.try_lock(self.id, lock, mode) == Ok(true)
     }
 
     /// A timestamp to record as the time of a row's last change, for [`crate::StableTimestamps`]. It becomes stable only
@@ -82,12 +88,9 @@ impl JobStep {
     /// Lets local calls run if this step has used up its time slice. Cheap enough to call once per row.
     pub async fn yield_if_due(&mut self) -> Result<(), JobAborted> {
         self.call_count += 1;
-        let runtime = &self.leader.runtime;
-        if self.call_count.is_multiple_of(CALLS_PER_CLOCK_READ)
-            && runtime.get_monotonic_time() - self.slice_start >= TIME_SLICE
-        {
-            runtime.yield_now().await;
-            self.slice_start = runtime.get_monotonic_time();
+        let runtime = &*self.leader.runtime;
+        if self.call_count.is_multiple_of(CALLS_PER_CLOCK_READ) && self.slice.is_used_up(runtime) {
+            self.slice.wait_for_turn(runtime).await;
             self.leader.touch(self.id).map_err(|_| JobAborted)?;
         }
         Ok(())
@@ -145,6 +148,7 @@ impl Store {
         let worker = worker.ok_or(StoreError::Aborted)?;
         leader.wait_for_lock(job.id, LockId::JOB, LockMode::Exclusive).await?;
         let mut worker = worker.unwrap_or_else(|| self.get_application().create_worker(leader.shard, job.kind));
+        self.job_slice.start_if_idle(leader.runtime.get_monotonic_time());
         let mut step = JobStep {
             index,
             operations: if index == 0 { read_cut(&leader.table, &job) } else { Vec::new() },
@@ -154,7 +158,7 @@ impl Store {
             leader: leader.clone(),
             writes: Vec::new(),
             outbound: Vec::new(),
-            slice_start: leader.runtime.get_monotonic_time(),
+            slice: self.job_slice.clone(),
             call_count: 0,
         };
         worker.run_step(&mut step).await.map_err(|JobAborted| StoreError::Aborted)?;

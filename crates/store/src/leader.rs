@@ -19,11 +19,11 @@ use pandofs_engine::Table;
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HybridClock, SharedRuntime, probe};
 use pandofs_transport::ShardId;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::command::{Command, TransactionId};
 use crate::job::{Epoch, JobState};
-use crate::lock::{Acquisition, LockTable};
+use crate::lock::{Acquisition, LockList, LockTable};
 use crate::replica::Replica;
 use crate::snapshot::OpenSnapshots;
 use crate::stream::Streams;
@@ -33,6 +33,8 @@ use crate::{Application, LockId, LockMode, Store, StoreError};
 /// run ahead of the wall clock.
 const CEILING_MARGIN: u64 = 500_000_000;
 const COUNTER_BLOCK: u64 = 1 << 14;
+/// How long a `Resolve` waits to share a log write with another proposal, which it would otherwise delay.
+const RESOLVE_DELAY: Duration = Duration::from_millis(5);
 
 const DEPOSED: StoreError = StoreError::NotLeader { leader_index: None };
 
@@ -57,7 +59,7 @@ pub(crate) struct Participant {
     pub phase: Phase,
     /// The transaction's timestamp exceeds this value.
     pub hold: u64,
-    pub locks: Vec<LockId>,
+    pub locks: LockList,
     pub last_activity: Duration,
     pub job: Option<Box<JobState>>,
     /// Dropped when the locks are released.
@@ -77,7 +79,7 @@ pub(crate) struct Transactions {
 impl Transactions {
     pub fn release_locks(&mut self, id: TransactionId) {
         if let Some(participant) = self.participants.get_mut(&id) {
-            participant.locks.drain(..).for_each(|lock| self.locks.release(lock, id));
+            std::mem::take(&mut participant.locks).iterate().for_each(|(lock, _)| self.locks.release(lock, id));
             participant.watchers.clear();
         }
     }
@@ -103,17 +105,19 @@ impl Transactions {
     }
 
     fn add(&mut self, id: TransactionId, token: Option<Token>, phase: Phase, hold: u64, now: Duration) {
-        let (locks, watchers) = (Vec::new(), Vec::new());
+        let (locks, watchers) = (LockList::default(), Vec::new());
         self.participants
             .insert(id, Participant { token, phase, hold, locks, last_activity: now, job: None, watchers });
     }
 
-    fn try_lock(&mut self, id: TransactionId, lock: LockId, mode: LockMode) -> bool {
+    /// `None` unless the transaction is in `phase`.
+    fn try_lock(&mut self, id: TransactionId, phase: Phase, lock: LockId, mode: LockMode) -> Option<bool> {
+        let participant = self.participants.get_mut(&id).filter(|participant| participant.phase == phase)?;
         let acquisition = self.locks.try_acquire(lock, id, mode);
         if acquisition == Acquisition::Acquired {
-            self.participants.get_mut(&id).expect("the transaction has joined").locks.push(lock);
+            participant.locks.push(lock, mode);
         }
-        acquisition != Acquisition::Contended
+        Some(acquisition != Acquisition::Contended)
     }
 }
 
@@ -134,7 +138,10 @@ pub(crate) struct Leader {
     consensus: Rc<Consensus>,
     is_stopped: Cell<bool>,
     /// The proposals that are not yet applied, in log order.
-    proposals: RefCell<VecDeque<(Command, oneshot::Sender<()>)>>,
+    proposals: RefCell<VecDeque<(Command, Option<oneshot::Sender<()>>)>>,
+    /// The outcomes that have taken effect on this leader, and are logged ahead of its next proposal.
+    outcomes: RefCell<VecDeque<(TransactionId, bool)>>,
+    outcome_added: Notify,
     tasks: RefCell<Vec<AbortHandle>>,
     ceiling: Cell<u64>,
     proposed_ceiling: Cell<u64>,
@@ -160,6 +167,8 @@ impl Leader {
             consensus: store.consensus.clone(),
             is_stopped: Cell::new(false),
             proposals: RefCell::default(),
+            outcomes: RefCell::default(),
+            outcome_added: Notify::new(),
             tasks: RefCell::default(),
             ceiling: Cell::new(state.ceiling),
             proposed_ceiling: Cell::new(state.ceiling),
@@ -177,13 +186,14 @@ impl Leader {
             if replica.has_committed(id, timestamp) {
                 probe!("store.committed_intent_inherited");
                 transactions.add(id, None, Phase::Resolving, timestamp - 1, Duration::ZERO);
-                drop(self.propose(Command::Resolve { id, is_committed: true }));
+                self.record_outcome(id, true);
                 continue;
             }
             probe!("store.prepared_intent_inherited");
             transactions.add(id, None, Phase::Prepared, timestamp - 1, Duration::ZERO);
-            for &(lock, mode) in &intent.locks {
-                assert!(transactions.try_lock(id, lock, mode), "two intents of {} hold {lock:?}", self.shard);
+            for (lock, mode) in LockList::decode(&intent.locks) {
+                let is_locked = transactions.try_lock(id, Phase::Prepared, lock, mode) == Some(true);
+                assert!(is_locked, "two intents of {} hold {lock:?}", self.shard);
                 transactions.job = (lock == LockId::JOB).then_some(id).or(transactions.job);
             }
         }
@@ -220,15 +230,46 @@ impl Leader {
     }
 
     pub fn try_propose(&self, command: Command) -> Result<oneshot::Receiver<()>, StoreError> {
+        self.propose_outcomes()?;
+        let (sender, receiver) = oneshot::channel();
+        self.append_proposal(command, Some(sender))?;
+        Ok(receiver)
+    }
+
+    /// Logs the outcome of a prepared transaction soon, and before any later proposal.
+    pub fn record_outcome(&self, id: TransactionId, is_committed: bool) {
+        self.outcomes.borrow_mut().push_back((id, is_committed));
+        self.outcome_added.notify_one();
+    }
+
+    pub async fn log_outcomes(self: Rc<Self>) {
+        loop {
+            while self.outcomes.borrow().is_empty() {
+                self.outcome_added.notified().await;
+            }
+            self.runtime.sleep(RESOLVE_DELAY).await;
+            let _ = self.propose_outcomes();
+        }
+    }
+
+    fn propose_outcomes(&self) -> Result<(), StoreError> {
+        let mut outcomes = self.outcomes.borrow_mut();
+        while let Some(&(id, is_committed)) = outcomes.front() {
+            self.append_proposal(Command::Resolve { id, is_committed }, None)?;
+            outcomes.pop_front();
+        }
+        Ok(())
+    }
+
+    fn append_proposal(&self, command: Command, sender: Option<oneshot::Sender<()>>) -> Result<(), StoreError> {
         self.check_active()?;
         let entry = encode(&command);
         if entry.len() > MAX_COMMAND_BYTES {
             return Err(StoreError::InvalidRequest);
         }
         self.consensus.propose(self.shard, entry)?;
-        let (sender, receiver) = oneshot::channel();
         self.proposals.borrow_mut().push_back((command, sender));
-        Ok(receiver)
+        Ok(())
     }
 
     pub fn apply_proposal(&self, replica: &mut Replica, application: &dyn Application, entry: &Bytes) {
@@ -264,7 +305,9 @@ impl Leader {
         if self.ceiling.replace(replica.state.ceiling) != replica.state.ceiling || is_job_finished {
             self.advance_watermark(0);
         }
-        let _ = sender.send(());
+        if let Some(sender) = sender {
+            let _ = sender.send(());
+        }
     }
 
     /// Registers the transaction, or checks that the registration behind `token` still exists.
@@ -329,11 +372,7 @@ impl Leader {
     }
 
     pub fn try_lock(&self, id: TransactionId, lock: LockId, mode: LockMode) -> Result<bool, StoreError> {
-        let mut transactions = self.transactions.borrow_mut();
-        match transactions.get_phase(id) {
-            Some(Phase::Joined) => Ok(transactions.try_lock(id, lock, mode)),
-            _ => Err(StoreError::Aborted),
-        }
+        self.transactions.borrow_mut().try_lock(id, Phase::Joined, lock, mode).ok_or(StoreError::Aborted)
     }
 
     /// A caller that drops the future must abandon the transaction, which stays queued until then.
@@ -343,7 +382,7 @@ impl Leader {
         }
         let grant = {
             let mut transactions = self.transactions.borrow_mut();
-            transactions.participants.get_mut(&id).expect("the transaction has joined").locks.push(lock);
+            transactions.participants.get_mut(&id).expect("the transaction has joined").locks.push(lock, mode);
             transactions.locks.enqueue(lock, id, mode)
         };
         grant.await.map_err(|_| StoreError::Aborted)?;

@@ -8,7 +8,7 @@
 //! | What a shard's leader adds | `leader`, `lock`, `participant`, `read`, `snapshot` |
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
 //! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `attachment_epoch`, `gossip` |
-//! | Site-wide merges | `poll`, `cut`, `coordinator`, `job` |
+//! | Site-wide merges | `poll`, `cut`, `coordinator`, `job`, `time_slice` |
 //! | Lag, garbage collection, lost and added sites | [`progress`], `stability`, [`retirement`], [`import`] |
 
 mod application;
@@ -38,6 +38,7 @@ mod snapshot;
 mod stability;
 mod store;
 mod stream;
+mod time_slice;
 mod transaction;
 
 pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, JobWorker};

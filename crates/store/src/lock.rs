@@ -1,26 +1,63 @@
 //! A shard leader's table of shared and exclusive locks, with a first-in, first-out queue per lock.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
+use bytes::Bytes;
 use pandofs_runtime::HashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::command::TransactionId;
 
-/// Names a lock within one shard. The application decides which rows a lock protects. Values whose top byte is `0xF0`
-/// or more are reserved for the store.
+/// Names a lock within one shard. The application decides which rows a lock protects.
+///
+/// It is a hash of the name. Two names that collide share a lock, which can only cause a wait. The lowest bit is zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LockId(pub u128);
+pub struct LockId(u64);
 
 impl LockId {
     /// Held by a job on each of its shards, so that it starts only after the previous job was resolved there.
-    pub(crate) const JOB: Self = Self(0xF0 << 120);
-    pub(crate) const ATTACHMENT_EPOCH: Self = Self(0xFD << 120);
+    pub(crate) const JOB: Self = Self::new(0xF0, 0, 0);
+    pub(crate) const ATTACHMENT_EPOCH: Self = Self::new(0xFD, 0, 0);
+
+    /// Locks of different kinds never collide. Kinds from `0xF0` on are reserved for the store.
+    pub const fn new(kind: u8, object: u64, detail: u64) -> Self {
+        Self((kind as u64) << 56 | mix_bits(mix_bits(detail) ^ object) >> 9 << 1)
+    }
 
     pub(crate) fn for_session(client: u64, slot: u32) -> Self {
-        Self(0xF1 << 120 | u128::from(slot) << 64 | u128::from(client))
+        Self::new(0xF1, client, slot.into())
+    }
+}
+
+/// The SplitMix64 finalizer. Intents store its results.
+const fn mix_bits(mut value: u64) -> u64 {
+    value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
+}
+
+/// The locks of one transaction, as its intent stores them: 8 bytes each, with the lowest bit set if exclusive.
+#[derive(Default)]
+pub(crate) struct LockList(Vec<u8>);
+
+impl LockList {
+    pub fn push(&mut self, lock: LockId, mode: LockMode) {
+        self.0.extend((lock.0 | u64::from(mode == LockMode::Exclusive)).to_le_bytes());
+    }
+
+    pub fn iterate(&self) -> impl Iterator<Item = (LockId, LockMode)> {
+        Self::decode(&self.0)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.0)
+    }
+
+    pub fn decode(bytes: &[u8]) -> impl Iterator<Item = (LockId, LockMode)> {
+        let values = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        values.map(|value| (LockId(value & !1), if value & 1 == 0 { LockMode::Shared } else { LockMode::Exclusive }))
     }
 }
 
@@ -38,13 +75,13 @@ struct Waiter {
 
 struct Lock {
     mode: LockMode,
-    holders: Vec<TransactionId>,
-    waiters: VecDeque<Waiter>,
+    holders: SmallVec<[TransactionId; 1]>,
+    waiters: Vec<Waiter>,
 }
 
 impl Lock {
     fn is_compatible(&self, owner: TransactionId, mode: LockMode) -> bool {
-        self.holders.iter().all(|&holder| holder == owner) || self.mode.max(mode) == LockMode::Shared
+        self.mode.max(mode) == LockMode::Shared || self.holders.iter().all(|&holder| holder == owner)
     }
 
     fn grant(&mut self, owner: TransactionId, mode: LockMode) {
@@ -57,6 +94,7 @@ impl Lock {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Acquisition {
+    /// Includes an upgrade.
     Acquired,
     AlreadyHeld,
     Contended,
@@ -70,13 +108,22 @@ pub(crate) struct LockTable {
 impl LockTable {
     /// A new holder never overtakes a waiter. A sole holder may upgrade.
     pub fn try_acquire(&mut self, id: LockId, owner: TransactionId, mode: LockMode) -> Acquisition {
-        let lock = self.locks.entry(id).or_insert_with(|| Lock { mode, holders: Vec::new(), waiters: VecDeque::new() });
+        let lock = match self.locks.entry(id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(Lock { mode, holders: [owner].into(), waiters: Vec::new() });
+                return Acquisition::Acquired;
+            }
+        };
         let is_holder = lock.holders.contains(&owner);
+        if is_holder && mode <= lock.mode {
+            return Acquisition::AlreadyHeld;
+        }
         if !lock.is_compatible(owner, mode) || !(is_holder || lock.waiters.is_empty()) {
             return Acquisition::Contended;
         }
         lock.grant(owner, mode);
-        if is_holder { Acquisition::AlreadyHeld } else { Acquisition::Acquired }
+        Acquisition::Acquired
     }
 
     /// Queues `owner` for a contended lock. An upgrade goes first, because the other waiters wait for its holder.
@@ -92,10 +139,10 @@ impl LockTable {
     pub fn release(&mut self, id: LockId, owner: TransactionId) {
         let Entry::Occupied(mut entry) = self.locks.entry(id) else { return };
         let lock = entry.get_mut();
-        lock.holders.retain(|&holder| holder != owner);
+        lock.holders.retain(|holder| *holder != owner);
         lock.waiters.retain(|waiter| waiter.owner != owner);
-        while lock.waiters.front().is_some_and(|waiter| lock.is_compatible(waiter.owner, waiter.mode)) {
-            let waiter = lock.waiters.pop_front().expect("the queue has a first waiter");
+        while lock.waiters.first().is_some_and(|waiter| lock.is_compatible(waiter.owner, waiter.mode)) {
+            let waiter = lock.waiters.remove(0);
             lock.grant(waiter.owner, waiter.mode);
             let _ = waiter.sender.send(());
         }
@@ -121,7 +168,7 @@ mod tests {
     use super::LockMode::{Exclusive, Shared};
     use super::*;
 
-    const LOCK: LockId = LockId(1);
+    const LOCK: LockId = LockId::new(1, 0, 0);
 
     fn create_owners<const N: usize>() -> [TransactionId; N] {
         std::array::from_fn(|index| TransactionId { process: 0, sequence: index as u64 })

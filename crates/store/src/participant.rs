@@ -139,9 +139,7 @@ impl Store {
         if transactions.get_phase(id) != Some(Phase::Prepared) {
             return transactions.abandon(id);
         }
-        if leader.try_propose(Command::Resolve { id, is_committed }).is_err() {
-            return;
-        }
+        leader.record_outcome(id, is_committed);
         if is_committed {
             let mut replica = self.get_replica(leader.shard).borrow_mut();
             replica.commit_intent(self.get_application(), id, &mut |id, timestamp, writes| {
@@ -198,8 +196,7 @@ async fn prepare(
         let (command, phase, reply) = if proposal.shards.len() == 1 {
             (Command::Commit { id, timestamp, effects }, Phase::Committing, ParticipantReply::Committed)
         } else {
-            let get_mode = |&lock| Some((lock, transactions.locks.get_holders(lock)?.0));
-            let locks = participant.locks.iter().filter_map(get_mode).collect();
+            let locks = participant.locks.encode();
             (Command::Prepare(Intent { proposal, locks, effects }), Phase::Preparing, ParticipantReply::Prepared)
         };
         let applied = leader.try_propose(command);

@@ -52,6 +52,13 @@ impl ReadView<'_> {
 }
 
 impl Store {
+    /// Waits until `shard`, which this node must lead, has applied every transaction that was acknowledged before.
+    pub async fn wait_for_acknowledged(&self, shard: ShardId) -> Result<(), StoreError> {
+        let leader = self.get_leader(shard)?;
+        leader.confirm_leadership().await?;
+        leader.wait_for_transactions(leader.list_prepared()).await
+    }
+
     /// Runs `body` on the current state of `shard`, which this node must lead, until a run is not interrupted.
     pub async fn read<T>(
         &self,

@@ -20,6 +20,7 @@ use crate::leader::Leader;
 use crate::replica::Replica;
 use crate::retirement::RetireRequest;
 use crate::rows::{MERGE_STATE_KEY, MergeState, load_or_default};
+use crate::time_slice::TimeSlice;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -106,6 +107,7 @@ pub struct Store {
     pub(crate) options: StoreOptions,
     pub(crate) consensus: Rc<Consensus>,
     pub(crate) gossip: RefCell<Gossip>,
+    pub(crate) job_slice: Rc<TimeSlice>,
     pub(crate) retire_request: Cell<Option<RetireRequest>>,
     this: Weak<Self>,
     application: OnceCell<Rc<dyn Application>>,
@@ -130,6 +132,7 @@ impl Store {
             options,
             consensus,
             gossip: RefCell::default(),
+            job_slice: Rc::default(),
             retire_request: Cell::new(None),
             this: this.clone(),
             application: OnceCell::new(),
@@ -296,6 +299,7 @@ impl StateMachine for Store {
     fn start_leading(&self, shard: ShardId, term: u64) {
         let leader = Leader::new(self, &self.get_replica(shard).borrow(), term);
         self.leaders[shard.to_index()].replace(Some(leader.clone()));
+        leader.spawn(leader.clone().log_outcomes());
         leader.spawn(self.get_handle().expire_sessions(leader.clone()));
         self.start_serving(&leader, &self.get_replica(shard).borrow());
     }

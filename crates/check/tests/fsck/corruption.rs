@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use pandofs_check::ViolationKind::{self, *};
 use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode};
 use pandofs_namespace::rows::{Counts, Header, RowKey};
+use pandofs_runtime::codec::decode;
 use pandofs_transport::ShardId;
 
 use crate::fixture::SiteRows;
@@ -121,12 +123,21 @@ fn wrong_derived_state_is_found() {
     corruptions.into_iter().for_each(|corrupt| assert_violations(&[WrongDerivedState], corrupt));
 }
 
+/// Whether the row is an `Expiry` row, all of whose files have changed since.
+fn is_superseded_expiry((shard, key): &(ShardId, Bytes), value: &[u8]) -> bool {
+    let Some(RowKey::Expiry { changed_at, .. }) = RowKey::decode(key) else { return false };
+    decode::<Vec<Inode>>(value).unwrap().into_iter().all(|inode| {
+        let tombstone = VALID_ROWS.rows.get(&(*shard, RowKey::Tombstone(inode).encode()));
+        tombstone.is_none_or(|value| decode::<FileRecord>(value).unwrap().changed_at != changed_at)
+    })
+}
+
 #[test]
 fn every_missing_or_truncated_row_is_found() {
     for (key, value) in &VALID_ROWS.rows {
         let mut rows = VALID_ROWS.clone();
         rows.rows.remove(key);
-        assert_ne!(rows.check_rows().violation_count, 0, "{key:?} is missing");
+        assert_eq!(rows.check_rows().violation_count == 0, is_superseded_expiry(key, value), "{key:?} is missing");
         if !value.is_empty() {
             rows.rows.insert(key.clone(), value.slice(..value.len() - 1));
             assert_ne!(rows.check_rows().violation_count, 0, "{key:?} is truncated");

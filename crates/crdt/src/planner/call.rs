@@ -80,12 +80,11 @@ pub struct CallContext<'a> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TopologyLock {
-    /// The plan depends on this directory's parent: it is an ancestor of a destination. Or it loses a subdirectory.
+    /// The plan depends on this directory's placement or token: it is an ancestor of a destination, or it gains or loses
+    /// a subdirectory.
     Read(Inode),
-    /// The plan changes this directory's record, claim or state.
+    /// The plan can change this directory's record, claim or state.
     Write(Inode),
-    /// The plan involves a popped cycle, so it can depend on any directory and change any.
-    Cycles,
 }
 
 /// The state of one site, as one transaction sees it. It stays unchanged while a call is planned.

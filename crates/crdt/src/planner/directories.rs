@@ -74,7 +74,6 @@ impl<V: View> Draft<'_, '_, V> {
             return Err(PlanError::MoveIntoDescendant);
         }
         for (ancestor, _) in ancestors.into_iter().rev().filter(|(_, is_popped)| *is_popped) {
-            self.reader.view.lock_topology(TopologyLock::Cycles)?;
             let (claim, placement) = self
                 .reader
                 .read_topology(|topology| (topology.get_claim(ancestor), topology.get_placement(ancestor)))?;

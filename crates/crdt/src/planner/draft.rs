@@ -7,8 +7,8 @@ use pandofs_runtime::HashSet;
 use super::reader::{PlanResult, Reader};
 use super::{CallContext, FileUpdate, Plan, TopologyLock, View};
 use crate::{
-    Change, ClaimChange, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, Stamp, StateChange, Timestamp,
-    diff_claims, update_entries,
+    Change, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, Stamp, StateChange, Timestamp, diff_claims,
+    update_entries,
 };
 
 /// The directories whose mtime an operation sets.
@@ -83,23 +83,11 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
         if !self.directories.is_empty() {
             let records: Vec<_> = self.directories.iter().map(|(inode, record)| (*inode, record.clone())).collect();
             let changes = self.reader.view.access_topology(|topology| topology.evaluate_records(&records))?;
-            if changes.involves_cycles {
-                self.reader.view.lock_topology(TopologyLock::Cycles)?;
+            for inode in changes.written.into_iter().filter(|inode| !self.directories.contains_key(inode)) {
+                self.reader.view.lock_topology(TopologyLock::Write(inode))?;
             }
-            // A directory whose state changes also changes its claim.
-            for inode in changes.claims.iter().map(|change| change.get_claim().inode) {
-                if !self.directories.contains_key(&inode) {
-                    self.reader.view.lock_topology(TopologyLock::Write(inode))?;
-                }
-            }
-            // The entry's shard can apply this transaction before the topology does. An `rmdir` of the parent must then
-            // wait, or it would find no entry and still a visible child.
-            for change in &changes.claims {
-                if let ClaimChange::Remove(claim) = change
-                    && claim.location.parent != Inode::ROOT
-                {
-                    self.reader.view.lock_topology(TopologyLock::Read(claim.location.parent))?;
-                }
+            for inode in changes.read {
+                self.reader.view.lock_topology(TopologyLock::Read(inode))?;
             }
             (claims, states) = (changes.claims, changes.states);
         }

@@ -21,6 +21,9 @@ use crate::{
     Timestamp,
 };
 
+/// A walk of more steps than this is treated as if it could be on a cycle.
+const MAX_DIRECT_WALK: usize = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateChange {
     pub inode: Inode,
@@ -33,8 +36,11 @@ pub struct StateChange {
 pub struct TopologyChanges {
     pub claims: Vec<ClaimChange>,
     pub states: Vec<StateChange>,
-    /// The batch popped a cycle, or changed the placements of a member of a popped cycle.
-    pub involves_cycles: bool,
+    /// The directories whose placement or visibility the effects depend on, other than `written`.
+    pub read: Vec<Inode>,
+    /// The directories whose record, placement or visibility the batch can change. Two batches have the same effects in
+    /// either order if neither writes a directory that the other reads or writes.
+    pub written: Vec<Inode>,
 }
 
 /// A user's move that cycle popping undid.
@@ -174,6 +180,22 @@ impl Topology {
     /// resolution pops at most those of them that a resolution of only these placements pops. The current resolution
     /// gives no such bound, because a late move can change it.
     pub fn prune_placements(&self, inode: Inode, record: &mut DirectoryRecord, horizon: u64) {
+        let is_stable = |placement: &Placement| placement.timestamp.base.time < horizon;
+        let get_stable_parent =
+            |inode: &Inode| Some(self.get_record(*inode)?.placements.into_iter().rfind(is_stable)?.location.parent);
+        // If the stable placements lead to the root, none of them is popped.
+        let effective = if iter::successors(Some(inode), get_stable_parent).nth(MAX_DIRECT_WALK).is_none() {
+            record.placements.iter().rfind(|placement| is_stable(placement)).cloned()
+        } else {
+            self.resolve_stable_placement(inode, horizon)
+        };
+        if let Some(effective) = effective {
+            record.placements.retain(|placement| placement.timestamp >= effective.timestamp);
+        }
+    }
+
+    /// The placement that `inode` has if only the placements below `horizon` exist.
+    fn resolve_stable_placement(&self, inode: Inode, horizon: u64) -> Option<Placement> {
         let mut prefix = Self::default();
         while let Some(top) = prefix.list_ancestors(inode).last()
             && !prefix.nodes.get(top).is_some_and(Node::has_record)
@@ -182,9 +204,7 @@ impl Topology {
             ancestor.placements.retain(|placement| placement.timestamp.base.time < horizon);
             prefix.set_record(top, Some(&ancestor));
         }
-        if let Some(effective) = prefix.get_placement(inode) {
-            record.placements.retain(|placement| placement.timestamp >= effective.timestamp);
-        }
+        prefix.get_placement(inode)
     }
 
     pub(crate) fn get_pop_count(&self, inode: Inode) -> usize {

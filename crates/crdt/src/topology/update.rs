@@ -25,13 +25,14 @@ pub(super) struct Update<'a> {
     detached: Vec<Inode>,
     /// Every cycle contains one of these directories.
     reparented: Vec<Inode>,
-    involves_cycles: bool,
+    /// The directories that the update has looked at, if the effects are requested.
+    read: Vec<Inode>,
 }
 
 impl<'a> Update<'a> {
     pub fn new(topology: &'a mut Topology, reports_effects: bool) -> Self {
         let snapshots = reports_effects.then(BTreeMap::new);
-        Self { topology, snapshots, detached: Vec::new(), reparented: Vec::new(), involves_cycles: false }
+        Self { topology, snapshots, detached: Vec::new(), reparented: Vec::new(), read: Vec::new() }
     }
 
     pub fn apply_records<'r>(
@@ -63,14 +64,18 @@ impl<'a> Update<'a> {
             }
         }
         let node = self.topology.nodes.get_or_insert(inode);
+        let is_mkdir = !node.has_record() && placements.len() == 1;
         node.encoded_record = record.map(|record| Vec::from(codec::encode(record)).into()).unwrap_or_default();
         node.has_token = record.is_some_and(|record| !record.tokens.is_empty());
         node.has_files = record.is_some_and(|record| record.file_partitions != 0);
         self.set_parent(inode, placements.iter().nth_back(self.topology.get_pop_count(inode)));
+        // A cycle through a new directory also has a move of this batch, unless the records are being loaded.
+        if is_mkdir && self.snapshots.is_some() {
+            self.reparented.pop_if(|reparented| *reparented == inode);
+        }
     }
 
     fn set_pop_count(&mut self, inode: Inode, pop_count: usize) {
-        self.involves_cycles = true;
         self.detach_node(inode);
         match pop_count {
             0 => self.topology.pop_counts.remove(&inode),
@@ -89,9 +94,12 @@ impl<'a> Update<'a> {
     }
 
     /// A member of the cycle that the walk up from `start` enters, if any. Brent's algorithm needs no memory.
-    fn find_cycle_member(&self, start: Inode) -> Option<Inode> {
+    fn find_cycle_member(&mut self, start: Inode) -> Option<Inode> {
         let mut checkpoint = start;
         for (inode, step_count) in self.topology.list_ancestors(start).skip(1).zip(1u64..) {
+            if self.snapshots.is_some() {
+                self.read.push(inode);
+            }
             if inode == checkpoint {
                 return Some(inode);
             }
@@ -140,14 +148,18 @@ impl<'a> Update<'a> {
     fn add_visible_children(&mut self, mut inode: Inode, delta: i32) {
         while inode != Inode::ROOT {
             let node = self.topology.nodes.get_or_insert(inode);
+            // Without a token, the visibility depends on all children.
+            if self.snapshots.is_some() {
+                if node.has_token { self.read.push(inode) } else { self.take_snapshot(inode) }
+            }
+            let node = self.topology.nodes.get_or_insert(inode);
             let count = node.visible_child_count.checked_add_signed(delta).expect("an attached child is counted");
             if node.has_token || node.has_files || count.min(node.visible_child_count) > 0 {
                 node.visible_child_count = count;
                 return;
             }
             let parent = node.get_parent().filter(|_| node.is_attached);
-            self.take_snapshot(inode);
-            self.topology.nodes.get_or_insert(inode).visible_child_count = count;
+            node.visible_child_count = count;
             self.topology.nodes.remove_if_unused(inode);
             let Some(parent) = parent else { return };
             inode = parent;
@@ -160,9 +172,14 @@ impl<'a> Update<'a> {
         }
     }
 
-    fn collect_effects(self) -> TopologyChanges {
-        let mut changes = TopologyChanges { involves_cycles: self.involves_cycles, ..TopologyChanges::default() };
-        for (inode, (before, previous_claim)) in self.snapshots.into_iter().flatten() {
+    fn collect_effects(mut self) -> TopologyChanges {
+        let Some(snapshots) = self.snapshots else { return TopologyChanges::default() };
+        self.read.sort_unstable();
+        self.read.dedup();
+        self.read.retain(|inode| !snapshots.contains_key(inode));
+        let mut changes = TopologyChanges { read: self.read, ..TopologyChanges::default() };
+        for (inode, (before, previous_claim)) in snapshots {
+            changes.written.push(inode);
             let (after, claim) = (self.topology.get_state(inode), self.topology.get_claim(inode));
             if before != after {
                 probe!("crdt.directory_revived" if after == DirectoryState::Revived);

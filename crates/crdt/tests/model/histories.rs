@@ -194,8 +194,9 @@ impl History<'_> {
         }
         assert_eq!(actual, expected, "{call:?} had a side effect");
 
-        let locks_cycles = site.accesses.contains(&Access::Lock(TopologyLock::Cycles));
-        self.count_case("call that locks cycles", locks_cycles);
+        let is_write = |access: &&Access| matches!(access, Access::Lock(TopologyLock::Write(_)));
+        let locks_others = site.accesses.iter().filter(is_write).count() > plan.directories.len();
+        self.count_case("call that locks a directory without changing its record", locks_others);
         self.count_case("forking write", forked_file.is_some());
         for operation in &plan.operations {
             match &operation.change {

@@ -47,8 +47,22 @@ fn list_claims(topology: &Topology, records: &Records) -> BTreeMap<Inode, (Locat
     claims.map(|claim| (claim.inode, (claim.location, claim.is_revived))).collect()
 }
 
-fn check_topology(seed: u64) {
-    let mut rng = Pcg64::seed_from_u64(seed);
+fn generate_batch(rng: &mut Pcg64, records: &Records, max_size: usize) -> Vec<(Inode, DirectoryRecord)> {
+    let (mut batch, max_inode) = (Records::new(), records.len() as u64 + 1);
+    for _ in 0..rng.random_range(1..=max_size) {
+        let inode = Inode(rng.random_range(2..=max_inode));
+        change_record(rng, batch.entry(inode).or_insert_with(|| records[&inode].clone()), max_inode);
+    }
+    Vec::from_iter(batch)
+}
+
+fn is_written_by(reader: &TopologyChanges, writer: &TopologyChanges) -> bool {
+    reader.read.iter().chain(&reader.written).any(|inode| writer.written.contains(inode))
+}
+
+/// Returns the number of pairs of batches that could have run concurrently.
+fn check_topology(seed: u64) -> usize {
+    let (mut rng, mut disjoint_count) = (Pcg64::seed_from_u64(seed), 0);
     let max_inode = rng.random_range(3..14);
     let (mut topology, mut records, mut claims) = (Topology::default(), Records::new(), BTreeMap::new());
     for inode in 2..=max_inode {
@@ -57,15 +71,18 @@ fn check_topology(seed: u64) {
         topology.set_record(Inode(inode), Some(record));
     }
     for _ in 0..60 {
-        let mut batch = Records::new();
-        for _ in 0..rng.random_range(1..5) {
-            let inode = Inode(rng.random_range(2..=max_inode));
-            change_record(&mut rng, batch.entry(inode).or_insert_with(|| records[&inode].clone()), max_inode);
-        }
-        let batch = Vec::from_iter(batch);
+        let batch = generate_batch(&mut rng, &records, 4);
         let evaluated = topology.evaluate_records(&batch);
         assert_eq!(list_claims(&topology, &records), claims, "seed {seed}: the rollback changed the tree");
-        assert_eq!(topology.set_records(&batch), evaluated, "seed {seed}");
+        let concurrent = generate_batch(&mut rng, &records, 1);
+        let before = topology.evaluate_records(&concurrent);
+        let applied = topology.set_records(&batch);
+        assert_eq!((&applied.claims, &applied.states), (&evaluated.claims, &evaluated.states), "seed {seed}");
+        if !is_written_by(&before, &evaluated) && !is_written_by(&evaluated, &before) {
+            let after = topology.evaluate_records(&concurrent);
+            assert_eq!((after.claims, after.states), (before.claims, before.states), "seed {seed}: a lock is missing");
+            disjoint_count += 1;
+        }
         records.extend(batch);
         for change in evaluated.claims {
             match change {
@@ -89,11 +106,12 @@ fn check_topology(seed: u64) {
     rows.shuffle(&mut rng);
     rows.iter().for_each(|(inode, _)| topology.set_record(**inode, None));
     assert_eq!((topology.get_directory_count(), topology.list_undone_moves()), (0, vec![]), "seed {seed}");
+    disjoint_count
 }
 
 #[test]
 fn incremental_popping_matches_the_oracle() {
-    (0..get_seed_count(300)).for_each(check_topology);
+    assert!((0..get_seed_count(300)).map(check_topology).sum::<usize>() > 1000);
 }
 
 #[test]

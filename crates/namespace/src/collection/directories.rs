@@ -12,7 +12,7 @@ use pandofs_transport::ShardId;
 
 use super::DIRECTORY_GRACE_GENERATIONS;
 use crate::application::NodeState;
-use crate::locks::{TOPOLOGY_LOCK, get_directory_lock, get_header_lock};
+use crate::locks::{get_directory_lock, get_header_lock};
 use crate::maintenance::Message;
 use crate::rows::{Counts, RowKey};
 use crate::writes::{write_counts, write_directory};
@@ -48,12 +48,15 @@ fn prune_record(state: &NodeState, inode: Inode, horizon: u64) -> Option<Directo
 }
 
 pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
-    // Only a call that holds this lock exclusively can change a deleted directory, or refer to one.
-    step.lock(TOPOLOGY_LOCK, LockMode::Shared).await?;
-    let purged = list_purgeable(state, BATCH_SIZE);
+    let candidates = HashSet::from_iter(list_purgeable(state, BATCH_SIZE));
+    for &inode in &candidates {
+        step.lock(get_directory_lock(inode), LockMode::Exclusive).await?;
+    }
+    // A call that held one of the locks can have changed the directory, or referred to it.
+    let mut purged = list_purgeable(state, BATCH_SIZE);
+    purged.retain(|inode| candidates.contains(inode));
     let mut messages: BTreeMap<ShardId, Vec<Inode>> = BTreeMap::new();
     for &inode in &purged {
-        step.lock(get_directory_lock(inode), LockMode::Exclusive).await?;
         probe!("namespace.directory_purged");
         step.write(Write::Delete { key: RowKey::Directory(inode).encode() });
         let home = state.shards.get_home_shard(inode).0;

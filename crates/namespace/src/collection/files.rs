@@ -1,16 +1,17 @@
 //! Purges the records of deleted files, in the order of their `Expiry` rows.
 
+use pandofs_crdt::Inode;
 use pandofs_engine::{ScanLimit, Table};
 use pandofs_runtime::probe;
-use pandofs_store::{JobAborted, JobStep, LockMode, Row};
+use pandofs_store::{JobAborted, JobStep, LockMode, Row, Write};
 use pandofs_transport::ShardId;
 
 use super::FILE_GRACE_GENERATIONS;
 use crate::application::NodeState;
 use crate::file::load_record_row;
 use crate::locks::get_file_lock;
-use crate::rows::{Counts, RowKey, ranges};
-use crate::writes::{FileSummary, delete_file, write_counts, write_file};
+use crate::rows::{RowKey, decode_stored, ranges};
+use crate::writes::{FileSummary, FileTotals, delete_file, write_file};
 
 /// The files that one job purges on all shards together. A job follows each merge, so at least 8 run per second.
 const SITE_BATCH_SIZE: usize = 8192;
@@ -24,29 +25,37 @@ pub(crate) fn has_due_work(state: &NodeState, shard: ShardId, table: &Table) -> 
 
 fn scan_due_rows(state: &NodeState, shard: ShardId, table: &Table, row_count: usize) -> Vec<Row> {
     let through = state.get_stable_timestamps(shard).get_unchanged_before(FILE_GRACE_GENERATIONS);
-    table.scan(&ranges::get_expiry_range(through), ScanLimit::with_row_count(row_count))
+    table.scan(&ranges::get_expiry_range(through), ScanLimit { row_count, byte_count: row_count * 32 })
 }
 
 pub(crate) async fn purge_files(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
     let batch_size = SITE_BATCH_SIZE / usize::from(state.shards.get_data_shard_count());
     let batch_size = batch_size.clamp(MIN_SHARD_BATCH_SIZE, MAX_SHARD_BATCH_SIZE);
-    let (mut counts, now, timestamp) = (Counts::default(), state.get_monotonic_time(), step.get_timestamp());
-    for (key, _) in scan_due_rows(state, shard, step.get_table(), batch_size) {
-        let Some(RowKey::Expiry { changed_at, inode }) = RowKey::decode(&key) else {
+    let (mut totals, now) = (FileTotals::new(step.get_timestamp()), state.get_monotonic_time());
+    let mut file_count = 0;
+    for (key, value) in scan_due_rows(state, shard, step.get_table(), batch_size) {
+        let Some(RowKey::Expiry { changed_at, .. }) = RowKey::decode(&key) else {
             panic!("the key {key:?} is not that of an `Expiry` row");
         };
-        step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
-        // A local call can have changed the record since the scan.
-        let Ok(record) = load_record_row(RowKey::Tombstone, inode, &mut step.get_table());
-        let Some(record) = record.filter(|record| record.changed_at == changed_at) else { continue };
-        let (summary, write) = (FileSummary::new(&record), &mut |write| step.write(write));
-        if state.leases.borrow_mut().has_lease(inode, now) {
-            write_file(inode, Some(summary), &record, timestamp, &mut counts, write);
-        } else {
-            probe!("namespace.file_purged");
-            delete_file(inode, &summary, &mut counts, write);
+        step.write(Write::Delete { key });
+        for inode in decode_stored::<Vec<Inode>>(&value) {
+            file_count += 1;
+            step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
+            // A later change has its own `Expiry` row.
+            let Ok(record) = load_record_row(RowKey::Tombstone, inode, &mut step.get_table());
+            let Some(record) = record.filter(|record| record.changed_at == changed_at) else { continue };
+            let (summary, write) = (FileSummary::new(&record), &mut |write| step.write(write));
+            if state.leases.borrow_mut().has_lease(inode, now) {
+                write_file(inode, Some(summary), &record, &mut totals, write);
+            } else {
+                probe!("namespace.file_purged");
+                delete_file(inode, &summary, &mut totals, write);
+            }
+        }
+        if file_count >= batch_size {
+            break;
         }
     }
-    write_counts(counts, &mut |write| step.write(write));
+    totals.write_rows(&mut |write| step.write(write));
     Ok(())
 }

@@ -12,8 +12,7 @@ use crate::application::NodeState;
 use crate::collection::retention::Retention;
 use crate::file::load_record;
 use crate::locks::get_file_lock;
-use crate::rows::Counts;
-use crate::writes::{FileSummary, write_counts, write_file};
+use crate::writes::{FileSummary, FileTotals, write_file};
 
 pub(super) async fn apply_operations(
     state: &NodeState,
@@ -30,7 +29,7 @@ pub(super) async fn apply_operations(
         .collect();
     // The sort is stable, so the changes of each record stay in causal order.
     changes.sort_by_key(|(inode, ..)| *inode);
-    let (mut counts, mut claim_changes) = (Counts::default(), Vec::new());
+    let (mut totals, mut claim_changes) = (FileTotals::new(step.get_timestamp()), Vec::new());
     let mut discarded_moves = Vec::new();
     for record_changes in changes.chunk_by(|left, right| left.0 == right.0) {
         let (inode, _, first_change) = record_changes[0];
@@ -56,13 +55,12 @@ pub(super) async fn apply_operations(
             discarded_moves.extend(record.list_discarded_moves(inode));
         }
         state.prune_xattrs(outbox.shard, &mut record);
-        let timestamp = step.get_timestamp();
-        for copy in write_file(inode, summary, &record, timestamp, &mut counts, &mut |write| step.write(write)) {
+        for copy in write_file(inode, summary, &record, &mut totals, &mut |write| step.write(write)) {
             step.lock(get_file_lock(copy), LockMode::Exclusive).await?;
         }
         diff_claims(old_claims, record.list_claims(inode), &mut claim_changes);
         claim_changes.drain(..).for_each(|change| outbox.add_claim_change(change));
     }
-    write_counts(counts, &mut |write| step.write(write));
+    totals.write_rows(&mut |write| step.write(write));
     append_moves(step, discarded_moves).await
 }

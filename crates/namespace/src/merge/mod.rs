@@ -8,7 +8,7 @@
 //! | 3 | update entries and headers | |
 //!
 //! Step 1 keeps each header that it read locked, so no local call can invalidate a report, or delete a directory that
-//! is getting a file. The topology is locked only from step 2.
+//! is getting a file. Step 2 locks only the directories that it changes, and those on which its result depends.
 
 mod entries;
 mod files;

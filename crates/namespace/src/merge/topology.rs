@@ -1,13 +1,13 @@
 //! Steps 0 and 2 of a merge on the topology shard.
 
-use pandofs_crdt::{Change, DirectoryChange, DirectoryRecord, Inode, Operation};
-use pandofs_runtime::HashMap;
+use pandofs_crdt::{Change, DirectoryChange, DirectoryRecord, DiscardedMove, Inode, Operation, TopologyChanges};
+use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode};
 
 use super::message::{Outbox, take_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
-use crate::locks::TOPOLOGY_LOCK;
+use crate::locks::get_directory_lock;
 use crate::rows::{Counts, HeaderDelta};
 use crate::writes::{write_counts, write_directory};
 
@@ -30,18 +30,18 @@ pub(super) async fn apply_operations(
     operations: &[Operation],
     outbox: &mut Outbox<'_>,
 ) -> Result<(), JobAborted> {
-    step.lock(TOPOLOGY_LOCK, LockMode::Exclusive).await?;
     let mut records: HashMap<Inode, DirectoryRecord> = HashMap::default();
     let load_record = |inode| state.topology.borrow().get_record(inode).unwrap_or_default();
     let mut new_record_count = 0;
     for (operation, change) in list_changes(operations) {
-        step.yield_if_due().await?;
+        step.lock(get_directory_lock(operation.inode), LockMode::Exclusive).await?;
         let record = records.entry(operation.inode).or_insert_with(|| load_record(operation.inode));
         new_record_count += usize::from(record.placements.is_empty());
         record.apply_change(operation.stamp.timestamp, change);
     }
     for (sender, message) in take_messages(step) {
         for (directory, has_files) in message.reports {
+            step.lock(get_directory_lock(directory), LockMode::Exclusive).await?;
             let record = records.entry(directory).or_insert_with(|| load_record(directory));
             let index = state.shards.list_partition_shards(directory, true).position(|shard| shard == sender);
             let bit = 1 << index.expect("a report comes from a partition");
@@ -50,8 +50,9 @@ pub(super) async fn apply_operations(
             }
         }
     }
+    lock_ancestors(state, step, &records).await?;
     let records: Vec<_> = records.into_iter().collect();
-    let (changes, discarded_moves) = state.topology.borrow_mut().evaluate_merge(&records);
+    let (changes, discarded_moves) = evaluate_records(state, step, &records).await?;
     append_moves(step, discarded_moves).await?;
     for (inode, mut record) in records {
         step.yield_if_due().await?;
@@ -64,4 +65,50 @@ pub(super) async fn apply_operations(
     }
     changes.claims.into_iter().for_each(|change| outbox.add_claim_change(change));
     Ok(())
+}
+
+/// Takes the locks that the evaluation of `records` needs unless it finds a cycle, so that it is seldom repeated.
+async fn lock_ancestors(
+    state: &NodeState,
+    step: &mut JobStep,
+    records: &HashMap<Inode, DirectoryRecord>,
+) -> Result<(), JobAborted> {
+    let get_parent = |inode| state.topology.borrow().get_parent(inode);
+    let get_new_parent = |record: &DirectoryRecord| Some(record.placements.last()?.location.parent);
+    let mut walked = HashSet::from_iter([Inode::ROOT]);
+    for (&inode, record) in records {
+        let (parent, mut next) = (get_parent(inode), get_new_parent(record));
+        if let Some(parent) = parent.or(next) {
+            step.lock(get_directory_lock(parent), LockMode::Shared).await?;
+        }
+        if parent.is_none() || parent == next {
+            continue;
+        }
+        while let Some(ancestor) = next.filter(|&ancestor| walked.insert(ancestor)) {
+            step.lock(get_directory_lock(ancestor), LockMode::Shared).await?;
+            next = records.get(&ancestor).map_or_else(|| get_parent(ancestor), get_new_parent);
+        }
+    }
+    Ok(())
+}
+
+/// Returns once an evaluation has all its locks without waiting, so that no local call can invalidate it.
+async fn evaluate_records(
+    state: &NodeState,
+    step: &mut JobStep,
+    records: &[(Inode, DirectoryRecord)],
+) -> Result<(TopologyChanges, Vec<DiscardedMove>), JobAborted> {
+    loop {
+        let (changes, discarded_moves) = state.topology.borrow_mut().evaluate_merge(records);
+        let exclusive = changes.written.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive));
+        let shared = changes.read.iter().map(|&inode| (get_directory_lock(inode), LockMode::Shared));
+        let contended: Vec<_> = exclusive.chain(shared).filter(|&(lock, mode)| !step.try_lock(lock, mode)).collect();
+        if contended.is_empty() {
+            return Ok((changes, discarded_moves));
+        }
+        probe!("namespace.topology_evaluated_again");
+        for (lock, mode) in contended {
+            step.lock(lock, mode).await?;
+        }
+    }
 }

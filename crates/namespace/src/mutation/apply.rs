@@ -11,7 +11,7 @@ use super::Mutation;
 use crate::locks::get_file_lock;
 use crate::rows::{Counts, HeaderDelta};
 use crate::stream::publish_operation;
-use crate::writes::{FileSummary, write_counts, write_directory, write_entry, write_file, write_header};
+use crate::writes::{FileSummary, FileTotals, write_counts, write_directory, write_entry, write_file, write_header};
 
 type HeaderDeltas = BTreeMap<(Inode, ShardId), HeaderDelta>;
 
@@ -52,10 +52,10 @@ impl Mutation<'_, '_> {
         if Some(*inode) == *self.new_inode {
             self.transaction.lock(shard, get_file_lock(*inode), LockMode::Exclusive)?;
         }
-        let timestamp = self.transaction.get_timestamp();
-        let (mut counts, write) = (Counts::default(), &mut |write| self.transaction.write(shard, write));
-        let copies = write_file(*inode, before.as_ref().map(FileSummary::new), after, timestamp, &mut counts, write);
-        write_counts(counts, write);
+        let mut totals = FileTotals::new(self.transaction.get_timestamp());
+        let write = &mut |write| self.transaction.write(shard, write);
+        let copies = write_file(*inode, before.as_ref().map(FileSummary::new), after, &mut totals, write);
+        totals.write_rows(write);
         let results =
             copies.into_iter().map(|copy| self.transaction.lock(shard, get_file_lock(copy), LockMode::Exclusive));
         results.fold(Ok(()), Result::and)

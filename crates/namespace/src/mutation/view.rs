@@ -9,7 +9,7 @@ use pandofs_transport::ShardId;
 
 use super::{CallResult, Mutation};
 use crate::file::{File, load_copy_owner, load_record};
-use crate::locks::{TOPOLOGY_LOCK, get_directory_lock, get_group_lock, get_header_lock};
+use crate::locks::{get_directory_lock, get_group_lock, get_header_lock};
 use crate::rows::{Header, RowKey, decode_entry, decode_name_group, ranges};
 use crate::service::Failure;
 
@@ -129,13 +129,9 @@ impl View for Mutation<'_, '_> {
     fn lock_topology(&mut self, lock: TopologyLock) -> CallResult<()> {
         self.require_topology()?;
         let (directory, mode) = match lock {
-            TopologyLock::Cycles => {
-                return Ok(self.transaction.lock(self.shard, TOPOLOGY_LOCK, LockMode::Exclusive)?);
-            }
             TopologyLock::Read(directory) => (directory, LockMode::Shared),
             TopologyLock::Write(directory) => (directory, LockMode::Exclusive),
         };
-        self.transaction.lock(self.shard, TOPOLOGY_LOCK, LockMode::Shared)?;
         Ok(self.transaction.lock(self.shard, get_directory_lock(directory), mode)?)
     }
 

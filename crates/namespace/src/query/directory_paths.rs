@@ -13,7 +13,6 @@ use pandofs_transport::ShardId;
 
 use super::QueryResult;
 use super::peer::{PeerRequest, RowPage};
-use crate::locks::TOPOLOGY_LOCK;
 use crate::rows::{decode_entry_row, ranges};
 use crate::service::NamespaceService;
 
@@ -58,7 +57,7 @@ impl NamespaceService {
         let entries = try_join_all(shards.map(|shard| self.read_directory_conflicts(shard))).await?;
         let renamed = entries.into_iter().flatten().filter(Entry::has_generated_name);
         let generated_names = renamed.map(|entry| (entry.claim.inode, entry.name)).collect();
-        self.store.read(ShardId::TOPOLOGY, |view| view.wait_for_deltas(TOPOLOGY_LOCK)).await?;
+        self.store.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
         Ok(resolve(&PathResolver { topology: &self.state.topology.borrow(), generated_names }))
     }
 

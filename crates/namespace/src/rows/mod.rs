@@ -16,7 +16,7 @@
 //! | `Directory` | `07` inode | [`DirectoryRecord`] | topology |
 //! | `Counts` | `08` | [`Counts`] | every shard |
 //! | `Version` | `09` inode timestamp | [`Version`] other than the head, which the record's row holds | the inode's home |
-//! | `Expiry` | `0A` time of the last change, inode of a `Tombstone` | empty | the inode's home |
+//! | `Expiry` | `0A` timestamp, first inode | the inodes whose `Tombstone` was written at that timestamp | their home |
 //! | `Retained` | `0B` inode timestamp | [`RetainedVersion`] | the inode's home |
 //! | `Incomplete` | `0C` origin timestamp inode of an incomplete `Retained` row | empty | the inode's home |
 //! | `SplitRequest` | `0D` directory that has grown too large | empty | the directory's home |

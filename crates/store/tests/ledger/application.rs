@@ -33,7 +33,7 @@ impl Counter {
     }
 
     fn get_lock(self) -> LockId {
-        LockId(encode(&self).iter().fold(1, |lock, &byte| lock << 8 | u128::from(byte)))
+        LockId::new(0, encode(&self).iter().fold(1, |hash: u64, &byte| hash.wrapping_mul(257) ^ u64::from(byte)), 0)
     }
 
     fn create_delta(self, amount: i64) -> Write {

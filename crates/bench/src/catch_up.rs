@@ -1,10 +1,11 @@
 //! The `catch-up` workload: the time to merge a backlog after a partition, and the latency meanwhile.
 
+use std::cell::Cell;
 use std::rc::Rc;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join;
 
 use crate::driver::{CallSource, Group, Measurements, PhaseStatistics, Worker};
@@ -17,49 +18,56 @@ const BASELINE_DURATION: Duration = Duration::from_secs(10);
 
 pub fn run_workload(group: &Arc<Group>, backlog: u64, rate: u64, size: TreeSize) -> Result<Measurements> {
     let isolation = Isolation::new(group)?;
-    let (shared, converge_time) = (SharedState::new(group), OnceLock::new());
+    let shared = SharedState::new(group);
     let (outputs, mut measurements) = group.run_workers(async |worker| {
         let calls = MetadataCalls::set_up(&worker, &shared, Mix::CATCH_UP, size).await?;
         worker.announce_step("Measuring the baseline", Some(BASELINE_DURATION.as_secs())).await;
         let baseline = worker.run_open_loop(&calls, Load { rate, duration: BASELINE_DURATION }, || false).await?;
         let partition = async || {
             worker.sync_cluster().await?;
-            isolation.isolate_site()
+            isolation.isolate_site().await
         };
         worker.run_once(partition).await?;
         queue_backlog(&worker, &calls, backlog).await?;
-        worker.run_once(async || worker.sync_sites(isolation.connected_sites).await).await?;
+        let prepare_heal = async || {
+            worker.sync_sites(isolation.connected_sites).await?;
+            ensure!(!worker.is_cluster_synced().await, "the last site has received the backlog, so it was not cut off");
+            Ok(())
+        };
+        worker.run_once(prepare_heal).await?;
+        worker.run_once(async || isolation.heal_network().await).await?;
 
+        let (start, has_converged) = (Instant::now(), Cell::new(false));
+        let sync = async || {
+            let result = worker.sync_cluster().await;
+            Ok(result
+                .inspect_err(|error| group.report_problem(format!("after the heal: {error:#}")))
+                .ok()
+                .map(|()| start.elapsed()))
+        };
         let converge = async {
-            if worker.is_coordinator() {
-                let start = Instant::now();
-                let result = async {
-                    isolation.cluster.heal_network()?;
-                    worker.sync_cluster().await
-                }
-                .await;
-                let result =
-                    result.inspect_err(|error| worker.group.report_problem(format!("after the heal: {error:#}")));
-                converge_time.get_or_init(|| result.ok().map(|()| start.elapsed()));
-            }
+            let converge_time = worker.share_once(sync).await;
+            has_converged.set(true);
+            converge_time
         };
         let merge = async {
             calls.set_visibility_measured(true);
             let load = Load { rate, duration: group.settings.sync_timeout };
-            join(converge, worker.run_open_loop(&calls, load, || converge_time.get().is_some())).await.1
+            join(converge, worker.run_open_loop(&calls, load, || has_converged.get())).await
         };
-        let phase = worker.measure_cpu_time(merge).await?;
+        let (converge_time, phase) = worker.measure_cpu_time(merge).await;
+        let converge_time = *converge_time?;
         if calls.finish_exchange().await? {
             calls.audit_files().await?;
         }
-        Ok((baseline, phase))
+        Ok((baseline, phase?, converge_time))
     })?;
-    measurements.set_phase(&Vec::from_iter(outputs.iter().map(|(_, phase)| phase)));
+    measurements.set_phase(&Vec::from_iter(outputs.iter().map(|(_, phase, _)| phase)));
     measurements.operation_count += backlog;
-    let baseline = PhaseStatistics::combine(outputs.iter().map(|(baseline, _)| baseline));
+    let baseline = PhaseStatistics::combine(outputs.iter().map(|(baseline, ..)| baseline));
     measurements.results = WorkloadResults::CatchUp {
         backlog_operations: backlog,
-        converge_seconds: converge_time.into_inner().flatten().map(|time| time.as_secs_f64()),
+        converge_seconds: outputs[0].2.map(|time| time.as_secs_f64()),
         baseline_p99_ms: baseline.latencies.get_quantile_ms(0.99),
     };
     Ok(measurements)

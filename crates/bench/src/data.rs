@@ -3,7 +3,7 @@
 //! It has no rate, so each stream is a closed loop. A write counts once its file is closed, and so is durable.
 
 use std::cell::{Cell, RefCell};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -138,7 +138,7 @@ async fn compute_default_byte_limit(worker: &Worker) -> Result<u64> {
 
 pub fn run_workload(group: &Arc<Group>, duration: Duration, bytes_per_site: Option<u64>) -> Result<Measurements> {
     let threads_per_site = group.threads_per_site;
-    let (setup, deliveries) = (OnceLock::new(), Exchange::create_deliveries(group));
+    let deliveries = Exchange::create_deliveries(group);
     let written_files = Mailboxes::new(group.worker_count);
     let (outputs, mut measurements) = group.run_workers(async |worker| {
         let set_up = async || {
@@ -148,11 +148,9 @@ pub fn run_workload(group: &Arc<Group>, duration: Duration, bytes_per_site: Opti
             };
             let directory = worker.create_run_directory().await?;
             let probe_directory = worker.set_up_directory(Location { directory, name: "probes".into() }).await?;
-            setup.get_or_init(|| (directory, probe_directory, byte_limit));
-            worker.sync_cluster().await
+            worker.sync_cluster().await.map(|()| (directory, probe_directory, byte_limit))
         };
-        worker.run_once(set_up).await?;
-        let &(directory, probe_directory, byte_limit) = setup.wait();
+        let (directory, probe_directory, byte_limit) = *worker.share_once(set_up).await?;
         let calls_per_stream = (byte_limit / CALL_SIZE as u64).div_ceil(STREAMS_PER_WORKER * threads_per_site as u64);
         let exchange = Exchange::new(&worker, &deliveries, probe_directory, CALL_SIZE);
         let run = async {

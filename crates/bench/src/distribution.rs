@@ -2,12 +2,14 @@
 
 use rand::RngExt;
 use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
 
 pub type Random = Pcg64Mcg;
 
 const ZIPF_EXPONENT: f64 = 0.99;
 
 /// Draws rank `k`, from 0, with a probability proportional to `(k + 1) ^ -0.99`.
+#[derive(Serialize, Deserialize)]
 pub struct Zipf {
     cumulative_weights: Vec<f64>,
 }

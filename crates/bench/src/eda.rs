@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::Result;
 use pandofs_client::{Inode, OpenOptions};
@@ -220,17 +220,18 @@ impl Recipient<File> for EdaCalls {
 }
 
 pub fn run_workload(group: &Arc<Group>, load: Load, directory_count: usize, file_count: usize) -> Result<Measurements> {
-    let (tree, deliveries, worker_count) = (OnceLock::new(), Exchange::create_deliveries(group), group.worker_count);
-    let initial_files = Mailboxes::new(worker_count);
+    let (deliveries, initial_files) = (Exchange::create_deliveries(group), Mailboxes::new(group.worker_count));
     let (phases, mut measurements) = group.run_workers(async |worker| {
-        let tree = Tree::set_up(&worker, &tree, directory_count).await?;
+        let tree = Tree::set_up(&worker, directory_count).await?;
         let exchange = Exchange::new(&worker, &deliveries, tree.probe_directory, FILE_SIZE);
         let calls = Rc::new(EdaCalls { worker: worker.clone(), tree, exchange, files: RefCell::default() });
         worker.announce_step("Creating files", Some(file_count as u64)).await;
         let create_file = async |index| {
             let file = calls.draw_new_file();
             let inode = worker.set_up_file(file.get_location(), &file.generate_content()).await?;
-            initial_files.lock_queue((index as usize + worker.index) % worker_count).push_back(File { inode, ..file });
+            initial_files
+                .lock_queue(group.select_local_worker(index as usize + worker.index))
+                .push_back(File { inode, ..file });
             Ok(())
         };
         worker.run_closed_loop(worker.get_share(file_count as u64), create_file).await?;

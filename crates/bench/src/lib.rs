@@ -30,8 +30,8 @@ use pandofs_host::{Identity, run_with_router};
 
 pub use crate::deletes::{DeleteResults, LatencyComparison, ResourceSample};
 use crate::driver::Group;
-pub use crate::report::{CallCounts, Report, WorkloadResults};
-pub use crate::settings::{DeleteParameters, Load, Settings, TreeSize, Workload};
+pub use crate::report::{CallCounts, Report, TimelineRow, WorkloadResults};
+pub use crate::settings::{DeleteParameters, Load, Machine, Settings, TreeSize, Workload};
 
 /// Fails if the workload cannot be set up. Wrong answers and a failed final check are part of the report.
 pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<Report> {
@@ -46,8 +46,16 @@ pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<
         Workload::Deletes(parameters) => deletes::run_workload(&group, parameters),
     }?;
     group.start_step("Running fsck", None);
+    let fsck_problems = group.run_on_first_machine(|| list_fsck_problems(cluster))?;
+    Ok(Report::new(&group.settings, measurements, fsck_problems))
+}
+
+fn list_fsck_problems(cluster: &ClusterDirectory) -> Result<Vec<String>> {
     let fsck =
         run_with_router(cluster, Identity::Administrator, async |router| pandofs_check::check_cluster(&router).await)?;
-
-    Ok(Report::new(settings, measurements, &fsck))
+    let mut problems: Vec<_> = fsck.list_problems().map(|problem| format!("fsck: {problem}")).collect();
+    if fsck.is_clean() && !fsck.are_digests_equal() {
+        problems.push("fsck: the tree digests of the sites differ after the final sync".into());
+    }
+    Ok(problems)
 }

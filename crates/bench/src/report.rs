@@ -1,7 +1,8 @@
 //! The result of a run. The field names are the JSON output of `pandofs bench`.
 
-use pandofs_check::ClusterReport;
-use serde::Serialize;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use crate::driver::Measurements;
 use crate::{DeleteResults, Settings};
@@ -19,6 +20,8 @@ pub struct Report {
     pub visibility_p99_ms: Option<f64>,
     /// Only known for a local cluster.
     pub cpu_us_per_operation: Option<f64>,
+    /// Of the threads that generate the load. Only known for an open loop, as are the timeline and its start.
+    pub client_cpu_us_per_operation: Option<f64>,
     /// The calls of the measured phase, at all sites.
     pub calls: CallCounts,
     pub seed: u64,
@@ -26,6 +29,20 @@ pub struct Report {
     pub directory: String,
     /// Why `verified` is false. Only the first wrong answers are listed.
     pub problems: Vec<String>,
+    pub timeline_start_unix_seconds: Option<f64>,
+    pub timeline: Vec<TimelineRow>,
+}
+
+/// The calls that returned in one second of the measured phase. The rate and the latencies are those of the worst site.
+#[derive(Clone, Debug, Serialize)]
+pub struct TimelineRow {
+    pub second: u64,
+    pub ops_per_second_per_site: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    /// The refused, unknown and wrong calls of all sites.
+    pub failed: u64,
 }
 
 /// The figures that only some workloads have.
@@ -54,7 +71,7 @@ pub enum WorkloadResults {
     Deletes(Box<DeleteResults>),
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CallCounts {
     pub succeeded: u64,
     /// Lost a race that the workload staged between two sites.
@@ -80,17 +97,14 @@ impl CallCounts {
 }
 
 impl Report {
-    pub(crate) fn new(settings: &Settings, measurements: Measurements, fsck: &ClusterReport) -> Self {
+    pub(crate) fn new(settings: &Settings, measurements: Measurements, fsck_problems: Vec<String>) -> Self {
         let Measurements { directory, phase, visibility, cpu_time, operation_count, results, mut problems } =
             measurements;
         if phase.counts.succeeded == 0 {
             problems.push("no call succeeded".into());
         }
-        problems.extend(fsck.list_problems().map(|problem| format!("fsck: {problem}")));
-        if fsck.is_clean() && !fsck.are_digests_equal() {
-            problems.push("fsck: the tree digests of the sites differ after the final sync".into());
-        }
-        let cpu_time = cpu_time.filter(|_| operation_count > 0);
+        problems.extend(fsck_problems);
+        let divide_time = |time: Duration, count: u64| (count > 0).then(|| time.as_micros() as f64 / count as f64);
         Self {
             verified: problems.is_empty(),
             results,
@@ -98,11 +112,16 @@ impl Report {
             local_p99_ms: phase.latencies.get_quantile_ms(0.99),
             local_p999_ms: phase.latencies.get_quantile_ms(0.999),
             visibility_p99_ms: visibility.get_quantile_ms(0.99),
-            cpu_us_per_operation: cpu_time.map(|time| time.as_micros() as f64 / operation_count as f64),
+            cpu_us_per_operation: cpu_time.and_then(|time| divide_time(time, operation_count)),
+            client_cpu_us_per_operation: phase
+                .client_cpu_time
+                .and_then(|time| divide_time(time, phase.counts.succeeded)),
             calls: phase.counts,
             seed: settings.seed,
             directory,
             problems,
+            timeline_start_unix_seconds: phase.start_since_epoch.map(|time| time.as_secs_f64()),
+            timeline: phase.timeline.list_rows(),
         }
     }
 }

@@ -23,6 +23,17 @@ pub struct Settings {
     pub max_calls_in_flight_per_site: usize,
     /// The limit of each wait for replication, and of the retries of a setup call.
     pub sync_timeout: Duration,
+    /// `None` for a run in one process. Otherwise the rates and counts above are totals over all machines.
+    pub machine: Option<Machine>,
+}
+
+/// The part of this process in a run on several client machines.
+#[derive(Clone, Debug)]
+pub struct Machine {
+    pub index: usize,
+    pub count: usize,
+    /// `HOST:PORT` on which machine 0 listens.
+    pub coordinator_address: String,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -4,11 +4,12 @@
 //! Moves keep a directory on its level, so the tree keeps its depth however long a run lasts.
 
 use std::cell::RefCell;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::Result;
 use pandofs_client::Inode;
 use rand::seq::{IndexedRandom, SliceRandom};
+use serde::{Deserialize, Serialize};
 
 use crate::access::Location;
 use crate::distribution::{Random, Zipf};
@@ -18,7 +19,7 @@ use crate::driver::Worker;
 const MAX_LEVEL_COUNT: u32 = 11;
 pub const SHARED_DIRECTORY_COUNT: usize = 3;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Directory {
     pub inode: Inode,
     pub parent: Inode,
@@ -34,6 +35,7 @@ impl Directory {
     }
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Tree {
     pub probe_directory: Inode,
     pub shared_directories: Vec<Inode>,
@@ -44,15 +46,13 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// The coordinator creates the tree and stores it in `cell`. All workers return once every site has it.
-    pub async fn set_up(worker: &Worker, cell: &OnceLock<Arc<Self>>, directory_count: usize) -> Result<Arc<Self>> {
+    /// The coordinator creates the tree. All workers return once every site has it.
+    pub async fn set_up(worker: &Worker, directory_count: usize) -> Result<Arc<Self>> {
         let create = async || {
             let tree = Self::create(worker, directory_count).await?;
-            cell.get_or_init(|| Arc::new(tree));
-            worker.sync_cluster().await
+            worker.sync_cluster().await.map(|()| tree)
         };
-        worker.run_once(create).await?;
-        Ok(cell.wait().clone())
+        worker.share_once(create).await
     }
 
     async fn create(worker: &Worker, directory_count: usize) -> Result<Self> {
@@ -74,7 +74,7 @@ impl Tree {
                 directories.borrow_mut().push(Directory { inode, ..directory });
                 Ok(())
             };
-            worker.run_closed_loop(level_size as u64, create_directory).await?;
+            worker.run_closed_loop_alone(level_size as u64, create_directory).await?;
             levels.push(directories.borrow()[start..].iter().map(|directory| directory.inode).collect());
         }
         let mut directories = directories.take();

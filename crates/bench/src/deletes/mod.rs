@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use pandofs_client::Inode;
+use pandofs_dev::UsageError;
 
 use self::calls::{Call, FileSet, Sampler, remove_file};
 use self::resources::ResourceLog;
@@ -66,7 +67,7 @@ impl Run<'_> {
         let before = self.sample_calls(&worker, false).await?;
         let isolate = async || {
             worker.sync_cluster().await?;
-            self.isolation.isolate_site()
+            self.isolation.isolate_site().await
         };
         worker.run_once(isolate).await?;
 
@@ -203,7 +204,7 @@ impl Run<'_> {
         worker.wait_for_workers().await;
         let start = Instant::now();
         let heal = async || {
-            self.isolation.cluster.heal_network()?;
+            self.isolation.heal_network().await?;
             worker.sync_cluster().await
         };
         worker.run_once(heal).await?;
@@ -264,7 +265,11 @@ fn compare_latencies(outputs: &[[Samples; 3]]) -> Vec<LatencyComparison> {
 
 pub fn run_workload(group: &Arc<Group>, parameters: DeleteParameters) -> Result<Measurements> {
     let isolation = &Isolation::new(group)?;
-    let (resources, deliveries) = (ResourceLog::new(isolation), Exchange::create_deliveries(group));
+    let message = "this workload needs a cluster of `pandofs dev up`, and runs in one process";
+    let cluster = isolation.cluster.as_ref().filter(|_| group.settings.machine.is_none());
+    let cluster = cluster.ok_or_else(|| UsageError(message.into()))?;
+    let (resources, deliveries) =
+        (ResourceLog::new(cluster, isolation.connected_sites), Exchange::create_deliveries(group));
     let run =
         Run { parameters, isolation, resources, directories: OnceLock::new(), deliveries, results: Mutex::default() };
     let (outputs, mut measurements) = group.run_workers(async |worker| run.run_worker(worker).await)?;

@@ -7,10 +7,11 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::Result;
+use pandofs_dev::DevCluster;
+use pandofs_transport::SiteId;
 use serde::Serialize;
 
 use crate::driver::Worker;
-use crate::isolation::Isolation;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct ResourceSample {
@@ -24,14 +25,15 @@ pub struct ResourceSample {
 }
 
 pub struct ResourceLog<'a> {
-    isolation: &'a Isolation<'a>,
+    cluster: &'a DevCluster,
+    connected_sites: &'a [SiteId],
     start: Instant,
     samples: Mutex<Vec<ResourceSample>>,
 }
 
 impl<'a> ResourceLog<'a> {
-    pub fn new(isolation: &'a Isolation<'a>) -> Self {
-        Self { isolation, start: Instant::now(), samples: Mutex::default() }
+    pub fn new(cluster: &'a DevCluster, connected_sites: &'a [SiteId]) -> Self {
+        Self { cluster, connected_sites, start: Instant::now(), samples: Mutex::default() }
     }
 
     /// Does nothing unless `worker` is the coordinator.
@@ -39,8 +41,8 @@ impl<'a> ResourceLog<'a> {
         if !worker.is_coordinator() {
             return Ok(());
         }
-        let (sites, seconds) = (self.isolation.cluster.load_summary()?.sites, self.start.elapsed().as_secs());
-        let connected_nodes = self.isolation.connected_sites.iter().flat_map(|site| &sites[site.to_index()].nodes);
+        let (sites, seconds) = (self.cluster.load_summary()?.sites, self.start.elapsed().as_secs());
+        let connected_nodes = self.connected_sites.iter().flat_map(|site| &sites[site.to_index()].nodes);
         let max_node_rss_mib = connected_nodes.filter_map(|node| read_rss_kib(node.pid?)).max().unwrap_or(0) >> 10;
         let nodes = sites.into_iter().flat_map(|site| site.nodes);
         let measure = move || nodes.map(|node| measure_allocated_bytes(&node.data_directory)).sum::<u64>();

@@ -165,12 +165,9 @@ impl<T: 'static> Exchange<T> {
     pub async fn finish(&self) -> Result<bool> {
         let worker = &self.worker;
         self.stop_sending().await;
-        let sync = async || {
-            worker.sync_cluster().await.unwrap_or_else(|error| worker.group.fail_final_sync(&error));
-            Ok(())
-        };
-        worker.run_once(sync).await?;
-        self.is_synced.set(worker.group.is_final_sync_complete());
+        let report_error = |error: &_| worker.group.report_problem(format!("{error:#}"));
+        let sync = async || Ok(worker.sync_cluster().await.inspect_err(report_error).is_ok());
+        self.is_synced.set(*worker.share_once(sync).await?);
         if self.is_synced.get() {
             let is_read = |origin| self.lock_deliveries(worker.index, origin).is_empty();
             self.wait_until(|| self.list_other_sites().all(is_read)).await;

@@ -1,10 +1,14 @@
-//! The threads of a run, and the state that they share.
+//! The threads of a run, and the state that those of one process share.
+//!
+//! Workers are numbered over all machines. A machine runs the workers at some positions of every site, so a worker and
+//! its peers at the other sites are in one process, where they pass objects in memory and read one clock.
 
+use std::any::Any;
+use std::mem::take;
 use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -17,8 +21,11 @@ use pandofs_dev::{DevCluster, UsageError};
 use pandofs_host::{Identity, run_on_runtime, run_with_router};
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::SiteId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::{Barrier, watch};
 
+use super::machines::Machines;
 use super::{Latencies, PhaseStatistics, Worker};
 use crate::{Settings, WorkloadResults};
 
@@ -31,13 +38,19 @@ pub struct Group {
     pub sites: Vec<SiteId>,
     /// Indexed by site id. Empty unless the run uses mounts.
     pub mount_points: Vec<Vec<PathBuf>>,
+    /// Over all machines, as is `worker_count`.
     pub threads_per_site: usize,
     pub worker_count: usize,
-    pub barrier: Barrier,
+    /// The indexes of the workers of this process, in ascending order.
+    pub local_indexes: Vec<usize>,
+    pub(super) machines: Arc<Machines>,
+    /// For the workers of this process.
+    pub(super) barrier: Barrier,
+    /// The result of the last [`Worker::share_once`].
+    pub(super) shared_value: Mutex<Arc<dyn Any + Send + Sync>>,
     /// Drawn on standard error, if that is a terminal.
     pub progress: ProgressBar,
     measurements: Mutex<Measurements>,
-    has_final_sync_failed: AtomicBool,
 }
 
 /// What the workers have measured, apart from what their program returns.
@@ -68,21 +81,26 @@ impl Group {
         let mount_points = if settings.uses_mounts { list_mount_points(cluster)? } else { Vec::new() };
         let list_sites = async |router| list_active_sites(&router, SITE_QUERY_TIMEOUT).await;
         let sites = run_with_router(cluster, Identity::Administrator, list_sites)?;
-        let threads_per_site = settings.get_threads_per_site();
+        let machines = Machines::connect(settings.machine.as_ref())?;
+        let settings = agree_on_settings(&machines, settings, &sites)?;
+        let threads_per_site = settings.get_threads_per_site().next_multiple_of(machines.count);
         let worker_count = threads_per_site * sites.len();
+        let local_indexes = Vec::from_iter((machines.index..worker_count).step_by(machines.count));
         let progress = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
         progress.enable_steady_tick(Duration::from_millis(200));
         Ok(Arc::new(Self {
             cluster: cluster.clone(),
-            settings: settings.clone(),
+            settings,
             sites,
             mount_points,
             threads_per_site,
             worker_count,
-            barrier: Barrier::new(worker_count),
+            barrier: Barrier::new(local_indexes.len()),
+            local_indexes,
+            machines,
+            shared_value: Mutex::new(Arc::new(())),
             progress,
             measurements: Mutex::default(),
-            has_final_sync_failed: AtomicBool::new(false),
         }))
     }
 
@@ -98,13 +116,15 @@ impl Group {
         });
     }
 
-    pub fn fail_final_sync(&self, error: &anyhow::Error) {
-        self.has_final_sync_failed.store(true, Ordering::Relaxed);
-        self.report_problem(format!("{error:#}"));
+    /// The worker of this process that receives the object with `number` in a round-robin distribution.
+    pub fn select_local_worker(&self, number: usize) -> usize {
+        self.local_indexes[number % self.local_indexes.len()]
     }
 
-    pub fn is_final_sync_complete(&self) -> bool {
-        !self.has_final_sync_failed.load(Ordering::Relaxed)
+    /// Runs `step` on machine 0, and returns its result on all machines.
+    pub fn run_on_first_machine<T: Serialize + DeserializeOwned>(&self, step: impl FnOnce() -> Result<T>) -> Result<T> {
+        let value = (self.machines.index == 0).then(step).transpose()?;
+        self.machines.gather_values(value)?.swap_remove(0).context("machine 0 sent no value")
     }
 
     /// Shows `message`, with a bar if the step has a `length`.
@@ -115,6 +135,20 @@ impl Group {
         self.progress.set_position(0);
         self.progress.set_length(length.unwrap_or(0));
     }
+}
+
+/// Returns `settings` with the seed of machine 0, if all else is equal on all machines.
+fn agree_on_settings(machines: &Machines, settings: &Settings, sites: &[SiteId]) -> Result<Settings> {
+    let common = Settings { seed: 0, machine: None, ..settings.clone() };
+    let description = format!("{common:?} at {sites:?}");
+    let all = machines.gather_values((settings.seed, description.clone()))?;
+    for (index, (_, other)) in all.iter().enumerate() {
+        ensure!(
+            *other == description,
+            UsageError(format!("machine {index} runs {other}, but this one runs {description}"))
+        );
+    }
+    Ok(Settings { seed: all[0].0, ..settings.clone() })
 }
 
 fn list_mount_points(cluster: &ClusterDirectory) -> Result<Vec<Vec<PathBuf>>> {
@@ -135,29 +169,39 @@ impl Drop for AbortGuard<'_> {
 }
 
 impl Group {
-    /// Runs `program` on every worker thread. Returns its results in the order of the workers.
-    pub fn run_workers<T: Send>(
+    /// Runs `program` on every worker thread. Returns the results of all machines, in the order of the workers.
+    pub fn run_workers<T: Send + Serialize + DeserializeOwned>(
         self: &Arc<Self>,
         program: impl AsyncFn(Rc<Worker>) -> Result<T> + Sync,
     ) -> Result<(Vec<T>, Measurements)> {
         let is_aborted = watch::Sender::new(false);
-        let run_thread = |index| -> Result<Option<T>> {
+        let run_thread = |index| -> Result<Option<(usize, T)>> {
             let (mut guard, mut receiver) = (AbortGuard(Some(&is_aborted)), is_aborted.subscribe());
             run_on_runtime(async |runtime| {
                 let worker = Worker::new(self.clone(), index, runtime)?;
                 match select(pin!(program(worker)), pin!(receiver.wait_for(|is_aborted| *is_aborted))).await {
-                    Either::Left((result, _)) => result.map(Some).inspect(|_| guard.0 = None),
+                    Either::Left((result, _)) => result.map(|output| Some((index, output))).inspect(|_| guard.0 = None),
                     Either::Right(_) => Ok(None),
                 }
             })
         };
         let outputs: Result<Vec<_>> = thread::scope(|scope| {
             let run_thread = &run_thread;
-            let threads: Vec<_> = (0..self.worker_count).map(|index| scope.spawn(move || run_thread(index))).collect();
+            let threads: Vec<_> =
+                self.local_indexes.iter().map(|&index| scope.spawn(move || run_thread(index))).collect();
             threads.into_iter().map(|thread| thread.join().unwrap_or_else(|payload| resume_unwind(payload))).collect()
         });
 
-        let measurements = std::mem::take(&mut *self.measurements.lock().expect("no worker has panicked"));
-        Ok((outputs?.into_iter().flatten().collect(), measurements))
+        let outputs = Vec::from_iter(outputs?.into_iter().flatten());
+        let mut measurements = take(&mut *self.measurements.lock().expect("no worker has panicked"));
+        let part = (outputs, take(&mut measurements.visibility), take(&mut measurements.problems));
+        let mut outputs = Vec::new();
+        for (machine_outputs, visibility, problems) in self.machines.gather_values(part)? {
+            outputs.extend(machine_outputs);
+            measurements.visibility.merge(&visibility);
+            measurements.problems.extend(problems);
+        }
+        outputs.sort_by_key(|(index, _)| *index);
+        Ok((outputs.into_iter().map(|(_, output)| output).collect(), measurements))
     }
 }

@@ -3,10 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use nix::time::ClockId;
 use tokio::sync::Semaphore;
 
 use super::schedule::{PreciseTimer, Schedule};
@@ -14,8 +15,8 @@ use super::{Exchange, PhaseStatistics, Worker};
 use crate::Load;
 use crate::outcome::Outcome;
 
-/// The calls in flight at each site in a closed loop.
-const CLOSED_LOOP_CONCURRENCY: usize = 512;
+/// A closed loop has one part in this many of the calls in flight that an open loop may have.
+const CLOSED_LOOP_DIVISOR: usize = 4;
 /// A worker has 16 blocking threads for system calls. Probes must not queue behind the load, so some stay free.
 const MOUNT_CONCURRENCY: usize = 12;
 
@@ -61,7 +62,8 @@ impl Worker {
         }
         let permits = Arc::new(Semaphore::new(permit_count));
         let statistics = Rc::new(RefCell::new(PhaseStatistics::default()));
-        let start = Instant::now();
+        let (start, start_since_epoch, start_cpu_time) =
+            (Instant::now(), UNIX_EPOCH.elapsed()?, get_thread_cpu_time()?);
         let end = start + load.duration;
         while !should_stop() {
             let Some(offset) = schedule.draw_start(&mut self.borrow_random()) else { break };
@@ -79,7 +81,9 @@ impl Worker {
             self.runtime.spawn(async move {
                 let outcome = source.make_call().await.inspect_err(|failure| worker.report_failure(failure));
                 let now = Instant::now();
-                statistics.borrow_mut().record_call(&outcome, now - scheduled_start, now <= end);
+                let (mut statistics, latency) = (statistics.borrow_mut(), now - scheduled_start);
+                statistics.record_call(&outcome, latency, now <= end);
+                statistics.timeline.record_call(worker.site, now - start, &outcome, latency);
                 drop(permit);
             });
             if self.is_coordinator() && offset.as_secs() > self.group.progress.position() {
@@ -88,11 +92,30 @@ impl Worker {
         }
         let duration = if should_stop() { start.elapsed() } else { load.duration };
         drop(permits.acquire_many(permit_count as u32).await?);
-        Ok(PhaseStatistics { duration, ..statistics.take() })
+        Ok(PhaseStatistics {
+            duration,
+            start_since_epoch: Some(start_since_epoch),
+            client_cpu_time: Some(get_thread_cpu_time()? - start_cpu_time),
+            ..statistics.take()
+        })
     }
 
     /// Runs `step` for each index below `step_count`, as fast as the cluster allows, and advances the progress bar.
     pub async fn run_closed_loop(&self, step_count: u64, step: impl AsyncFn(u64) -> Result<()>) -> Result<()> {
+        self.run_steps(step_count, self.group.threads_per_site, step).await
+    }
+
+    /// Like [`Self::run_closed_loop`], for a worker that is the only one to make calls.
+    pub async fn run_closed_loop_alone(&self, step_count: u64, step: impl AsyncFn(u64) -> Result<()>) -> Result<()> {
+        self.run_steps(step_count, 1, step).await
+    }
+
+    async fn run_steps(
+        &self,
+        step_count: u64,
+        thread_count: usize,
+        step: impl AsyncFn(u64) -> Result<()>,
+    ) -> Result<()> {
         let next_index = Cell::new(0);
         let run_steps = async |_| {
             while next_index.get() < step_count {
@@ -102,7 +125,11 @@ impl Worker {
             }
             Ok(())
         };
-        let concurrency = CLOSED_LOOP_CONCURRENCY.div_ceil(self.group.threads_per_site);
+        let concurrency = self.group.settings.max_calls_in_flight_per_site.div_ceil(CLOSED_LOOP_DIVISOR * thread_count);
         join_all((0..concurrency).map(run_steps)).await.into_iter().collect()
     }
+}
+
+fn get_thread_cpu_time() -> Result<Duration> {
+    Ok(ClockId::CLOCK_THREAD_CPUTIME_ID.now()?.into())
 }

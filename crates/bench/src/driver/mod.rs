@@ -3,8 +3,10 @@
 mod exchange;
 mod group;
 mod load;
+mod machines;
 mod schedule;
 mod statistics;
+mod timeline;
 mod worker;
 
 pub use exchange::{Delivery, Exchange, Mailboxes, Recipient};

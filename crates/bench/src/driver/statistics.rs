@@ -3,24 +3,62 @@
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 
+use super::timeline::Timeline;
 use crate::CallCounts;
 use crate::outcome::{Failure, Outcome, Success};
 
 const MAX_MICROSECONDS: u64 = 24 * 3600 * 1_000_000;
 
-#[derive(Clone)]
+/// In microseconds.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Samples", into = "Samples")]
 pub struct Latencies(Histogram<u64>);
+
+/// Pairs of a value and its count.
+type Samples = Vec<(u64, u64)>;
+
+impl From<Samples> for Latencies {
+    fn from(samples: Samples) -> Self {
+        let mut latencies = Self::create_empty(3);
+        samples.into_iter().for_each(|(value, count)| latencies.record_samples(value, count));
+        latencies
+    }
+}
+
+impl From<Latencies> for Samples {
+    fn from(latencies: Latencies) -> Self {
+        latencies.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}
 
 impl Default for Latencies {
     fn default() -> Self {
-        Self(Histogram::new_with_max(MAX_MICROSECONDS, 3).expect("the bounds are valid"))
+        Self::create_empty(3)
     }
 }
 
 impl Latencies {
+    /// Has two significant digits instead of three, and an eighth of the size.
+    pub fn create_coarse() -> Self {
+        Self::create_empty(2)
+    }
+
+    fn create_empty(digit_count: u8) -> Self {
+        Self(Histogram::new(digit_count).expect("digit_count is at most 5"))
+    }
+
     pub fn record_latency(&mut self, latency: Duration) {
-        self.0.saturating_record(latency.as_micros() as u64);
+        self.record_samples(latency.as_micros() as u64, 1);
+    }
+
+    fn record_samples(&mut self, microseconds: u64, count: u64) {
+        self.0.record_n(microseconds.min(MAX_MICROSECONDS), count).expect("the histogram resizes itself");
+    }
+
+    pub fn count_samples(&self) -> u64 {
+        self.0.len()
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -33,7 +71,7 @@ impl Latencies {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PhaseStatistics {
     pub counts: CallCounts,
     /// The successful calls that returned before the phase ended.
@@ -42,6 +80,10 @@ pub struct PhaseStatistics {
     /// Of successful calls.
     pub latencies: Latencies,
     pub read_latencies: Latencies,
+    /// Only an open loop sets these three.
+    pub timeline: Timeline,
+    pub start_since_epoch: Option<Duration>,
+    pub client_cpu_time: Option<Duration>,
 }
 
 impl PhaseStatistics {
@@ -73,6 +115,10 @@ impl PhaseStatistics {
             total.duration = total.duration.max(part.duration);
             total.latencies.merge(&part.latencies);
             total.read_latencies.merge(&part.read_latencies);
+            total.timeline.merge(&part.timeline);
+            total.start_since_epoch = total.start_since_epoch.or(part.start_since_epoch);
+            total.client_cpu_time =
+                total.client_cpu_time.into_iter().chain(part.client_cpu_time).reduce(Duration::saturating_add);
         }
         total
     }

@@ -14,6 +14,8 @@ use pandofs_runtime::SharedRuntime;
 use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::{Layout, ShardRouter, SiteId};
 use rand::SeedableRng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::group::Group;
 use crate::access::{Access, Mount};
@@ -23,6 +25,11 @@ use crate::outcome::{Failure, USER};
 
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const NAME_COUNTER_BITS: u32 = 40;
+
+/// A value that workers on all machines can receive.
+pub trait Shared: Serialize + DeserializeOwned + Send + Sync + 'static {}
+
+impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Shared for T {}
 
 pub struct Worker {
     pub group: Arc<Group>,
@@ -121,17 +128,37 @@ impl Worker {
     }
 
     pub async fn wait_for_workers(&self) {
-        self.group.barrier.wait().await;
+        // A machine that has left the run fails the next step that returns a result.
+        drop(self.gather_first_value(None::<()>).await);
+    }
+
+    /// Waits for the workers of all machines. Returns the coordinator's `value` to one worker of each machine.
+    async fn gather_first_value<T: Shared>(&self, value: Option<T>) -> Result<Option<T>> {
+        let group = &self.group;
+        group.barrier.wait().await;
+        let result = match self.index == group.local_indexes[0] {
+            true => group.machines.gather_values_async(value).await.map(|mut values| values.swap_remove(0)),
+            false => Ok(None),
+        };
+        group.barrier.wait().await;
+        result
     }
 
     /// Runs `step` on the coordinator, while all other workers wait.
     pub async fn run_once(&self, step: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
+        self.share_once(step).await.map(drop)
+    }
+
+    /// Like [`Self::run_once`], but all workers get the result of `step`.
+    pub async fn share_once<T: Shared>(&self, step: impl AsyncFnOnce() -> Result<T>) -> Result<Arc<T>> {
         self.wait_for_workers().await;
-        if self.is_coordinator() {
-            step().await?;
+        let value = if self.is_coordinator() { Some(step().await?) } else { None };
+        let lock_value = || self.group.shared_value.lock().expect("no worker has panicked");
+        if let Some(value) = self.gather_first_value(value).await? {
+            *lock_value() = Arc::new(value);
         }
-        self.wait_for_workers().await;
-        Ok(())
+        self.group.barrier.wait().await;
+        Ok(lock_value().clone().downcast().expect("all workers are at the same step"))
     }
 
     /// Waits for all workers, and shows the next step.
@@ -153,6 +180,11 @@ impl Worker {
 
     pub async fn sync_cluster(&self) -> Result<()> {
         self.sync_sites(&self.group.sites).await
+    }
+
+    /// Whether every site already holds what all sites have saved.
+    pub async fn is_cluster_synced(&self) -> bool {
+        wait_for_replication(&self.administrator, &self.group.sites, &self.group.sites, Duration::ZERO).await.is_ok()
     }
 
     /// Runs `phase` on all workers. The coordinator measures the CPU time that the nodes use meanwhile.

@@ -8,7 +8,7 @@ mod populate;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::Result;
 
@@ -80,7 +80,6 @@ enum Object {
 
 /// The state that the workers of one run share.
 pub struct SharedState {
-    tree: OnceLock<Arc<Tree>>,
     deliveries: Arc<Mailboxes<Delivery<Object>>>,
     /// The other mailboxes are indexed by worker, and are delivered at once.
     initial_objects: Arc<Mailboxes<Object>>,
@@ -91,7 +90,6 @@ pub struct SharedState {
 impl SharedState {
     pub fn new(group: &Group) -> Arc<Self> {
         Arc::new(Self {
-            tree: OnceLock::new(),
             deliveries: Exchange::create_deliveries(group),
             initial_objects: Mailboxes::new(group.worker_count),
             contested_files: Mailboxes::new(group.worker_count),

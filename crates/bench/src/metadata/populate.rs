@@ -22,7 +22,7 @@ const MIN_OBJECT_COUNT: u64 = 32;
 impl MetadataCalls {
     /// Returns once every site has the whole tree. The exchange is running then.
     pub async fn set_up(worker: &Rc<Worker>, shared: &Arc<SharedState>, mix: Mix, size: TreeSize) -> Result<Rc<Self>> {
-        let tree = Tree::set_up(worker, &shared.tree, size.directory_count).await?;
+        let tree = Tree::set_up(worker, size.directory_count).await?;
         let calls = Rc::new_cyclic(|calls| Self {
             worker: worker.clone(),
             mix,
@@ -56,8 +56,8 @@ impl MetadataCalls {
         let shared_count = (size.shared_entry_count * SHARED_DIRECTORY_COUNT) as u64;
         worker.announce_step("Creating files", Some(shared_count + file_count + empty_count)).await;
         let deal_object = |index: u64, object| {
-            let worker_index = (index + worker.index as u64) % worker_count;
-            self.shared.initial_objects.lock_queue(worker_index as usize).push_back(object);
+            let worker_index = worker.group.select_local_worker(index as usize + worker.index);
+            self.shared.initial_objects.lock_queue(worker_index).push_back(object);
         };
         let create_file = async |index, directory, is_shared| {
             let mut link = self.draw_new_file(directory, is_shared);

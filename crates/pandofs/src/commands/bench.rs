@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, ValueEnum};
 use pandofs_bench::{
-    DeleteParameters, DeleteResults, Load, Report, Settings, TreeSize, Workload, WorkloadResults, run_benchmark,
+    DeleteParameters, DeleteResults, Load, Machine, Report, Settings, TreeSize, Workload, WorkloadResults,
+    run_benchmark,
 };
 
 use serde_json::Value;
@@ -49,7 +50,7 @@ pub enum BenchCommand {
         #[command(flatten)]
         common: CommonArguments,
     },
-    /// Cut off one site of a local cluster, queue a backlog, and heal under load
+    /// Cut off one site, queue a backlog, and heal under load
     CatchUp {
         /// The number of operations to queue, over all sites
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10 * MAX_OBJECT_COUNT))]
@@ -137,6 +138,22 @@ pub struct CommonArguments {
     /// The limit of each wait for replication
     #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_duration)]
     sync_timeout: Duration,
+    #[command(flatten)]
+    machine: Option<MachineArguments>,
+}
+
+#[derive(Args)]
+#[group(requires_all = ["machines", "machine_index", "coordinator"])]
+struct MachineArguments {
+    /// Share the run among this many client machines, on each of which the same command is started
+    #[arg(long, value_name = "N", required = false, value_parser = parse_count(1, 256))]
+    machines: usize,
+    /// The index of this machine, from 0
+    #[arg(long, value_name = "N", required = false)]
+    machine_index: usize,
+    /// The address on which machine 0 listens for the others
+    #[arg(long, value_name = "HOST:PORT", required = false)]
+    coordinator: String,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -181,6 +198,11 @@ impl BenchCommand {
             threads_per_site: common.threads,
             max_calls_in_flight_per_site: common.max_in_flight,
             sync_timeout: common.sync_timeout,
+            machine: common.machine.map(|MachineArguments { machines, machine_index, coordinator }| Machine {
+                index: machine_index,
+                count: machines,
+                coordinator_address: coordinator,
+            }),
         };
         let report = run_benchmark(&common.cluster.load()?, &settings)?;
         if common.json { print_json(&report) } else { print_line(format_report(&report)?) }?;

@@ -1,5 +1,6 @@
 //! `bench` and `fsck`.
 
+use std::net::TcpListener;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -58,6 +59,33 @@ fn the_other_workloads_are_verified() {
     let report = cluster.query_json(&format!("bench catch-up --backlog 4000 --rate 500 {SMALL_TREE}"));
     assert_verified(&report, &["backlog_operations", "converge_seconds", "baseline_p99_ms"]);
     cluster.assert_failure("bench data --cluster DIR --duration 1 --via mount", 2, "needs a mount at each site");
+}
+
+#[test]
+fn several_processes_share_a_run_and_print_the_combined_result() {
+    let cluster = TestCluster::start("--sites 2 --shards 3 --mounts 0 --wan none");
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let format_command = |index, rate| {
+        let machine = format!("--machines 3 --machine-index {index} --coordinator {address}");
+        format!("bench metadata --rate {rate} --duration 2 --directories 300 --shared-entries 100 {machine}")
+    };
+    let cluster = &cluster;
+    let reports = thread::scope(|scope| {
+        let runs = [0, 1, 2].map(|index| scope.spawn(move || cluster.query_json(&format_command(index, 300))));
+        runs.map(|run| run.join().unwrap())
+    });
+    assert_verified(&reports[0], &["ops_per_second_per_site", "client_cpu_us_per_operation"]);
+    let counts = reports[0]["calls"].as_object().unwrap().values().map(|count| count.as_u64().unwrap());
+    assert_eq!(counts.sum::<u64>(), 2 * 2 * 300);
+    for field in ["verified", "seed", "calls", "timeline", "local_p99_ms", "visibility_p99_ms"] {
+        assert!(reports.iter().all(|report| report[field] == reports[0][field]), "{field} in {reports:?}");
+    }
+    thread::scope(|scope| {
+        for index in 0..3 {
+            let command_line = format_command(index, 300 + index) + " --cluster DIR";
+            scope.spawn(move || cluster.assert_failure(&command_line, 2, "but this one runs"));
+        }
+    });
 }
 
 #[test]

@@ -16,7 +16,9 @@ mod deletes;
 mod distribution;
 mod driver;
 mod eda;
+mod file_set;
 mod isolation;
+mod large_directory;
 mod metadata;
 mod outcome;
 mod report;
@@ -30,6 +32,8 @@ use pandofs_host::{Identity, run_with_router};
 
 pub use crate::deletes::{DeleteResults, LatencyComparison, ResourceSample};
 use crate::driver::Group;
+pub use crate::large_directory::SizeComparison;
+pub use crate::metadata::{Mix, RampStep};
 pub use crate::report::{CallCounts, Report, TimelineRow, WorkloadResults};
 pub use crate::settings::{DeleteParameters, Load, Machine, Settings, TreeSize, Workload};
 
@@ -37,7 +41,9 @@ pub use crate::settings::{DeleteParameters, Load, Machine, Settings, TreeSize, W
 pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<Report> {
     let group = Group::new(cluster, settings)?;
     let measurements = match settings.workload {
-        Workload::Metadata { load, size } => metadata::run_workload(&group, load, size),
+        Workload::Metadata { load, mix, size } => metadata::run_workload(&group, load, mix, size),
+        Workload::Ramp { ref rates, duration, mix, size } => metadata::run_ramp(&group, rates, duration, mix, size),
+        Workload::LargeDirectory { load, entry_count } => large_directory::run_workload(&group, load, entry_count),
         Workload::Eda { load, directory_count, file_count } => {
             eda::run_workload(&group, load, directory_count, file_count)
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::driver::Measurements;
-use crate::{DeleteResults, Settings};
+use crate::{DeleteResults, RampStep, Settings, SizeComparison};
 
 /// Latencies cover successful calls. A figure is `None` if there is no sample for it.
 #[derive(Clone, Debug, Serialize)]
@@ -54,6 +54,13 @@ pub enum WorkloadResults {
     Metadata {
         ops_per_second_per_site: f64,
         cycle_count: u64,
+    },
+    /// The other figures of the report are those of the last step.
+    Ramp {
+        steps: Vec<RampStep>,
+    },
+    LargeDirectory {
+        latencies: Vec<SizeComparison>,
     },
     Eda {
         ops_per_second_per_site: f64,

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Mix;
+
 /// The rate that one thread generates with time to spare.
 const RATE_PER_THREAD: u64 = 15_000;
 /// Lower, because each thread has only a few system calls in flight.
@@ -36,11 +38,24 @@ pub struct Machine {
     pub coordinator_address: String,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Workload {
     Metadata {
         load: Load,
+        mix: Mix,
         size: TreeSize,
+    },
+    /// Each rate lasts for `duration`.
+    Ramp {
+        rates: Vec<u64>,
+        duration: Duration,
+        mix: Mix,
+        size: TreeSize,
+    },
+    /// `load` applies to each kind of call that is timed.
+    LargeDirectory {
+        load: Load,
+        entry_count: u64,
     },
     Eda {
         load: Load,
@@ -86,12 +101,15 @@ pub struct TreeSize {
 
 impl Settings {
     pub(crate) fn get_threads_per_site(&self) -> usize {
+        let rate_per_thread = if self.uses_mounts { MOUNT_RATE_PER_THREAD } else { RATE_PER_THREAD };
+        let count_threads = |rate: u64| (rate.div_ceil(rate_per_thread) as usize).clamp(1, self.clients_per_site);
         self.threads_per_site.unwrap_or(match self.workload {
-            Workload::Metadata { load, .. } | Workload::Eda { load, .. } => {
-                let rate_per_thread = if self.uses_mounts { MOUNT_RATE_PER_THREAD } else { RATE_PER_THREAD };
-                (load.rate.div_ceil(rate_per_thread) as usize).clamp(1, self.clients_per_site)
-            }
-            Workload::CatchUp { .. } | Workload::Data { .. } | Workload::Deletes(_) => CLOSED_LOOP_THREAD_COUNT,
+            Workload::Ramp { ref rates, .. } => count_threads(rates.iter().copied().max().unwrap_or(0)),
+            Workload::Metadata { load, .. } | Workload::Eda { load, .. } => count_threads(load.rate),
+            Workload::CatchUp { .. }
+            | Workload::Data { .. }
+            | Workload::Deletes(_)
+            | Workload::LargeDirectory { .. } => CLOSED_LOOP_THREAD_COUNT,
         })
     }
 

@@ -3,7 +3,6 @@
 //! The same calls are timed before the partition, while cleanup is blocked, and after the cleanup: in the directories
 //! that are emptied, and in reference directories that keep their files.
 
-mod calls;
 mod resources;
 mod results;
 
@@ -15,12 +14,12 @@ use anyhow::Result;
 use pandofs_client::Inode;
 use pandofs_dev::UsageError;
 
-use self::calls::{Call, FileSet, Sampler, remove_file};
 use self::resources::ResourceLog;
 pub use self::resources::ResourceSample;
 pub use self::results::{DeleteResults, LatencyComparison};
 use crate::access::Location;
 use crate::driver::{Delivery, Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Worker};
+use crate::file_set::{Call, FileSet, Sampler, remove_file};
 use crate::isolation::Isolation;
 use crate::{DeleteParameters, WorkloadResults};
 

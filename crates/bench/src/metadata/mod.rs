@@ -4,6 +4,7 @@ mod cycles;
 mod directories;
 mod files;
 mod populate;
+mod ramp;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ use rand::RngExt;
 use self::cycles::{CrossingMove, CycleState, MoveResult};
 use self::directories::MovableDirectory;
 use self::files::{FileCall, FileLink};
+pub use self::ramp::{RampStep, run_ramp};
 use crate::distribution::{Pool, draw_from_mix};
 use crate::driver::{
     CallSource, Delivery, Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Recipient, Worker,
@@ -40,30 +42,35 @@ enum Call {
     RemoveDirectory,
 }
 
+#[derive(Clone, Copy, Debug)]
 pub struct Mix {
-    percentages: [(Call, u32); 9],
+    percentages: &'static [(Call, u32)],
     /// The share of file calls that go to the shared directories.
     shared_fraction: f64,
 }
 
 impl Mix {
-    const METADATA: Self = Self::new(35, 28, 0.2);
-    pub const CATCH_UP: Self = Self::new(50, 13, 0.5);
+    pub const METADATA: Self = Self { percentages: &list_percentages(35, 28), shared_fraction: 0.2 };
+    pub(crate) const CATCH_UP: Self = Self { percentages: &list_percentages(50, 13), shared_fraction: 0.5 };
+    /// The calls that go to the topology shard, in their proportions of [`Self::METADATA`].
+    pub const DIRECTORIES: Self = Self {
+        percentages: &[(Call::MoveDirectory, 50), (Call::MakeDirectory, 29), (Call::RemoveDirectory, 21)],
+        shared_fraction: 0.0,
+    };
+}
 
-    const fn new(create_percentage: u32, unlink_percentage: u32, shared_fraction: f64) -> Self {
-        let percentages = [
-            (Call::Create, create_percentage),
-            (Call::File(FileCall::Unlink), unlink_percentage),
-            (Call::File(FileCall::Rename), 12),
-            (Call::File(FileCall::Move), 8),
-            (Call::MoveDirectory, 7),
-            (Call::MakeDirectory, 4),
-            (Call::RemoveDirectory, 3),
-            (Call::File(FileCall::SetMode), 2),
-            (Call::File(FileCall::Link), 1),
-        ];
-        Self { percentages, shared_fraction }
-    }
+const fn list_percentages(create_percentage: u32, unlink_percentage: u32) -> [(Call, u32); 9] {
+    [
+        (Call::Create, create_percentage),
+        (Call::File(FileCall::Unlink), unlink_percentage),
+        (Call::File(FileCall::Rename), 12),
+        (Call::File(FileCall::Move), 8),
+        (Call::MoveDirectory, 7),
+        (Call::MakeDirectory, 4),
+        (Call::RemoveDirectory, 3),
+        (Call::File(FileCall::SetMode), 2),
+        (Call::File(FileCall::Link), 1),
+    ]
 }
 
 /// What one worker passes to another.
@@ -155,7 +162,7 @@ impl MetadataCalls {
 
 impl CallSource for MetadataCalls {
     async fn make_call(&self) -> Outcome {
-        let call = draw_from_mix(&self.mix.percentages, &mut self.worker.borrow_random());
+        let call = draw_from_mix(self.mix.percentages, &mut self.worker.borrow_random());
         let is_shared = self.worker.borrow_random().random_bool(self.mix.shared_fraction);
         match call {
             Call::Create => self.create_file(is_shared).await,
@@ -185,10 +192,10 @@ impl Recipient<Object> for MetadataCalls {
     }
 }
 
-pub fn run_workload(group: &Arc<Group>, load: Load, size: TreeSize) -> Result<Measurements> {
+pub fn run_workload(group: &Arc<Group>, load: Load, mix: Mix, size: TreeSize) -> Result<Measurements> {
     let shared = SharedState::new(group);
     let (outputs, mut measurements) = group.run_workers(async |worker| {
-        let calls = MetadataCalls::set_up(&worker, &shared, Mix::METADATA, size).await?;
+        let calls = MetadataCalls::set_up(&worker, &shared, mix, size).await?;
         let (phase, is_synced) = worker.measure_load(&calls, &calls.exchange, load).await?;
         if is_synced {
             calls.audit_files().await?;
@@ -210,7 +217,7 @@ mod tests {
 
     #[test]
     fn the_mixes_add_up_to_100_percent() {
-        for mix in [Mix::METADATA, Mix::CATCH_UP] {
+        for mix in [Mix::METADATA, Mix::CATCH_UP, Mix::DIRECTORIES] {
             assert_eq!(mix.percentages.iter().map(|(_, percentage)| percentage).sum::<u32>(), 100);
         }
     }

@@ -5,15 +5,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, ValueEnum};
-use pandofs_bench::{
-    DeleteParameters, DeleteResults, Load, Machine, Report, Settings, TreeSize, Workload, WorkloadResults,
-    run_benchmark,
-};
+use pandofs_bench::{DeleteParameters, Load, Machine, Mix, Settings, TreeSize, Workload, run_benchmark};
 
-use serde_json::Value;
-
+use super::bench_report::format_report;
 use crate::arguments::{ClusterArgument, parse_seconds};
-use crate::output::{format_table, print_json, print_line};
+use crate::output::{print_json, print_line};
 
 const MAX_RATE: u64 = 10_000_000;
 const MAX_OBJECT_COUNT: u64 = 100_000_000;
@@ -33,7 +29,34 @@ pub enum BenchCommand {
         #[command(flatten)]
         load: LoadArguments,
         #[command(flatten)]
+        mix: MixArgument,
+        #[command(flatten)]
         size: TreeArguments,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// The calls of `metadata` at one rate after another, until the cluster falls behind
+    Ramp {
+        /// Operations per second at each site, separated by commas
+        #[arg(long, value_name = "N", required = true, value_delimiter = ',', value_parser = clap::value_parser!(u64).range(1..=MAX_RATE))]
+        rates: Vec<u64>,
+        /// The length of each step
+        #[arg(long, value_name = "SECONDS", value_parser = parse_duration)]
+        duration: Duration,
+        #[command(flatten)]
+        mix: MixArgument,
+        #[command(flatten)]
+        size: TreeArguments,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Lookups and creates in one large directory, against the same in directories of 100 files
+    LargeDirectory {
+        /// The number of files in the large directory
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=MAX_OBJECT_COUNT))]
+        entries: u64,
+        #[command(flatten)]
+        load: LoadArguments,
         #[command(flatten)]
         common: CommonArguments,
     },
@@ -101,6 +124,13 @@ pub struct LoadArguments {
     /// The length of the measurement, without the setup
     #[arg(long, value_name = "SECONDS", value_parser = parse_duration)]
     duration: Duration,
+}
+
+#[derive(Args)]
+pub struct MixArgument {
+    /// Make only directory moves, mkdir and rmdir, all of which go to the topology shard
+    #[arg(long)]
+    directories_only: bool,
 }
 
 #[derive(Args)]
@@ -180,6 +210,12 @@ impl From<LoadArguments> for Load {
     }
 }
 
+impl From<MixArgument> for Mix {
+    fn from(argument: MixArgument) -> Self {
+        if argument.directories_only { Self::DIRECTORIES } else { Self::METADATA }
+    }
+}
+
 impl From<TreeArguments> for TreeSize {
     fn from(arguments: TreeArguments) -> Self {
         Self { directory_count: arguments.directories, shared_entry_count: arguments.shared_entries }
@@ -212,8 +248,14 @@ impl BenchCommand {
 
     fn into_workload(self) -> (Workload, CommonArguments) {
         match self {
-            Self::Metadata { load, size, common } => {
-                (Workload::Metadata { load: load.into(), size: size.into() }, common)
+            Self::Metadata { load, mix, size, common } => {
+                (Workload::Metadata { load: load.into(), mix: mix.into(), size: size.into() }, common)
+            }
+            Self::Ramp { rates, duration, mix, size, common } => {
+                (Workload::Ramp { rates, duration, mix: mix.into(), size: size.into() }, common)
+            }
+            Self::LargeDirectory { entries, load, common } => {
+                (Workload::LargeDirectory { load: load.into(), entry_count: entries }, common)
             }
             Self::Eda { load, directories, files, common } => {
                 (Workload::Eda { load: load.into(), directory_count: directories, file_count: files }, common)
@@ -230,45 +272,4 @@ impl BenchCommand {
             }
         }
     }
-}
-
-/// The fields of the JSON output, one per line. The problems follow as the error message.
-fn format_report(report: &Report) -> Result<String> {
-    let Value::Object(fields) = serde_json::to_value(report)? else { unreachable!("a report is a struct") };
-    let mut rows = Vec::new();
-    for (name, value) in fields {
-        match value {
-            Value::Array(_) => {}
-            Value::Object(counts) => {
-                rows.extend(counts.iter().map(|(key, count)| [format!("{name}.{key}"), count.to_string()]))
-            }
-            Value::Null => rows.push([name, "unknown".into()]),
-            Value::String(text) => rows.push([name, text]),
-            Value::Number(number) if number.is_f64() => {
-                rows.push([name, format!("{:.2}", number.as_f64().unwrap_or_default())])
-            }
-            other => rows.push([name, other.to_string()]),
-        }
-    }
-    let mut tables = vec![format_table(["FIGURE", "VALUE"], rows)];
-    if let WorkloadResults::Deletes(results) = &report.results {
-        tables.extend(format_delete_tables(results));
-    }
-    Ok(tables.join("\n\n"))
-}
-
-fn format_delete_tables(results: &DeleteResults) -> [String; 2] {
-    let latencies = results.latencies.iter().map(|row| {
-        let values = [row.before_ms, row.blocked_ms, row.after_ms, row.ratio_to_before, row.ratio_to_after];
-        let [before, blocked, after, to_before, to_after] =
-            values.map(|value| value.map_or_else(|| "-".into(), |value| format!("{value:.2}")));
-        [row.call.clone(), before, blocked, after, to_before, to_after]
-    });
-    let resources = results.resources.iter().map(|row| {
-        [row.stage.clone(), row.seconds.to_string(), row.max_node_rss_mib.to_string(), row.disk_mib.to_string()]
-    });
-    [
-        format_table(["CALL", "BEFORE MS", "BLOCKED MS", "AFTER MS", "RATIO TO BEFORE", "RATIO TO AFTER"], latencies),
-        format_table(["STAGE", "SECONDS", "MAX NODE RSS MIB", "DISK MIB"], resources),
-    ]
 }

@@ -2,6 +2,7 @@
 
 mod add_site;
 mod bench;
+mod bench_report;
 mod conflicts;
 mod dev;
 mod fsck;

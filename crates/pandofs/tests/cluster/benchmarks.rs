@@ -58,6 +58,11 @@ fn the_other_workloads_are_verified() {
     assert_eq!(report["calls"]["succeeded"], 2 * 2 * 16 * 16, "{report}");
     let report = cluster.query_json(&format!("bench catch-up --backlog 4000 --rate 500 {SMALL_TREE}"));
     assert_verified(&report, &["backlog_operations", "converge_seconds", "baseline_p99_ms"]);
+    let report = cluster
+        .query_json("bench ramp --rates 100,200 --duration 1 --directories-only --directories 300 --shared-entries 0");
+    assert_eq!((&report["verified"], &report["steps"][0]["rate"]), (&true.into(), &100.into()), "{report}");
+    let output = cluster.run_command("bench large-directory --cluster DIR --entries 300 --rate 100 --duration 0.1");
+    assert!(output.contains("lookup p50") && output.contains("create p99"), "{output}");
     cluster.assert_failure("bench data --cluster DIR --duration 1 --via mount", 2, "needs a mount at each site");
 }
 

@@ -1,4 +1,4 @@
-//! The files of the workload, and the calls whose latency it compares.
+//! Sets of numbered files, and the calls whose latency workloads compare between them.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use pandofs_client::{Error, Inode};
 use rand::RngExt;
+use serde::{Deserialize, Serialize};
 
 use crate::Load;
 use crate::access::Location;
@@ -14,6 +15,7 @@ use crate::driver::{CallSource, PhaseStatistics, Worker};
 use crate::outcome::{ExpectedAttributes, Failure, Outcome, Success, ensure_answer};
 
 /// Empty files, spread evenly over some directories. A location is computed from an index, so no list is kept.
+#[derive(Serialize, Deserialize)]
 pub struct FileSet {
     pub directories: Vec<Inode>,
     pub file_count: u64,

@@ -1,27 +1,28 @@
 //! The cluster directory.
 //!
-//! It holds `cluster.toml`, and in `certificates/` a `NAME.pem` and a `NAME.key` for `authority`, `administrator`,
-//! `client`, `client-root-trusted` and each `node-NODE`. A machine needs only `cluster.toml`, `authority.pem` and the
-//! pair of its own role.
+//! | Entry | Contents |
+//! |---|---|
+//! | `cluster.toml` | The cluster file |
+//! | `certificates/authority.pem` | The certificate that signs all others |
+//! | `certificates/ROLE.pem`, `ROLE.key` | For `administrator`, `client`, `client-root-trusted` or `node-NODE` |
+//! | `certificates/revocations.crl` | The revocation list, if there is one |
+//!
+//! The directory that `initialize` creates also holds the files of the [`Authority`].
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use pandofs_transport::{Layout, NodeId, Role, SiteId};
 use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 
-use crate::certificates::{Authority, PemPair};
-use crate::{ClusterConfig, ClusterError, Credentials, NodeConfig, SiteConfig};
+use crate::files::{PUBLIC_MODE, attach_path, load_pem, replace_file};
+use crate::{Authority, ClusterConfig, ClusterError, CredentialFiles, NodeConfig, Revocations, SiteConfig};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
-const CERTIFICATE_DIRECTORY_NAME: &str = "certificates";
-const AUTHORITY_NAME: &str = "authority";
-const PUBLIC_MODE: u32 = 0o644;
-const PRIVATE_MODE: u32 = 0o600;
+pub(crate) const CERTIFICATE_DIRECTORY_NAME: &str = "certificates";
+pub(crate) const AUTHORITY_NAME: &str = "authority";
 
 /// A cluster directory with its validated cluster file.
 #[derive(Clone, Debug)]
@@ -29,6 +30,7 @@ pub struct ClusterDirectory {
     path: PathBuf,
     config: ClusterConfig,
     layout: Layout,
+    revocations: Revocations,
 }
 
 impl ClusterDirectory {
@@ -47,7 +49,9 @@ impl ClusterDirectory {
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         let cluster_file = path.join(CLUSTER_FILE_NAME);
         let text = fs::read_to_string(&cluster_file).map_err(attach_path(&cluster_file))?;
-        Ok(Self::new(path, parse_config(&cluster_file, &text)?))
+        let cluster = Self::new(path, parse_config(&cluster_file, &text)?);
+        cluster.load_revocation_file(&path.join(CERTIFICATE_DIRECTORY_NAME))?;
+        Ok(cluster)
     }
 
     /// Atomically replaces the cluster file with `config`, which must have the same layout.
@@ -72,9 +76,9 @@ impl ClusterDirectory {
         let mut text = fs::read_to_string(&cluster_file).map_err(attach_path(&cluster_file))?;
         let keys = toml::to_string(node).map_err(io::Error::other).map_err(attach_path(&cluster_file))?;
         text += &format!("\n[[added_nodes.{}]]\n{keys}", self.layout.get_site_name(site));
-        let changed = Self::new(&self.path, parse_config(&cluster_file, &text)?);
+        let changed = self.with_config(parse_config(&cluster_file, &text)?);
         let added = changed.find_node(&node.name)?;
-        changed.issue_certificates([Role::Node(added)])?;
+        Authority::load(&changed)?.issue_role_certificates([Role::Node(added)])?;
         changed.write_cluster_file(&text)?;
         *self = changed;
         Ok(added)
@@ -99,24 +103,12 @@ impl ClusterDirectory {
         let table = toml::to_string(&BTreeMap::from([("sites", [&site])])).map_err(io::Error::other);
         let text = format!("{existing_text}\n{}", table.map_err(attach_path(&cluster_file))?);
         let config = ClusterConfig::parse(&text).map_err(|error| ClusterError::InvalidSite(error.message))?;
-        let changed = Self::new(&self.path, config);
+        let changed = self.with_config(config);
         let added = changed.find_site(&site.name)?;
-        changed.issue_certificates(changed.layout.list_nodes(added).map(Role::Node))?;
+        Authority::load(&changed)?.issue_role_certificates(changed.layout.list_nodes(added).map(Role::Node))?;
         changed.write_cluster_file(&text)?;
         *self = changed;
         Ok(added)
-    }
-
-    /// Writes a certificate and a key for each of `roles`. It needs the authority's key.
-    pub fn issue_certificates(&self, roles: impl IntoIterator<Item = Role>) -> Result<(), ClusterError> {
-        let key_path = self.get_pem_path(AUTHORITY_NAME, "key");
-        let key = fs::read_to_string(&key_path).map_err(attach_path(&key_path))?;
-        let authority = Authority::load(&key).map_err(ClusterError::Certificate)?;
-        for role in roles {
-            let pair = authority.issue_certificate(role).map_err(ClusterError::Certificate)?;
-            self.write_pem_pair(&self.get_file_stem(role), pair)?;
-        }
-        sync_directory(&self.path.join(CERTIFICATE_DIRECTORY_NAME))
     }
 
     pub fn get_path(&self) -> &Path {
@@ -163,24 +155,37 @@ impl ClusterDirectory {
 
     /// A fingerprint of the certificate authority, which distinguishes this cluster from all others.
     pub fn load_cluster_id(&self) -> Result<String, ClusterError> {
-        let authority: CertificateDer = self.load_pem(AUTHORITY_NAME, "pem")?;
-        Ok(blake3::hash(&authority).to_hex()[..32].into())
+        Ok(blake3::hash(&self.load_authority_certificate()?).to_hex()[..32].into())
     }
 
-    pub fn load_credentials(&self, role: Role) -> Result<Credentials, ClusterError> {
-        let name = self.get_file_stem(role);
-        Ok(Credentials {
-            authority: self.load_pem(AUTHORITY_NAME, "pem")?,
-            certificate: self.load_pem(&name, "pem")?,
-            private_key: self.load_pem(&name, "key")?,
-        })
+    pub fn load_authority_certificate(&self) -> Result<CertificateDer<'static>, ClusterError> {
+        load_pem(&self.get_pem_path(AUTHORITY_NAME, "pem"))
+    }
+
+    pub fn get_credential_files(&self, role: Role) -> CredentialFiles {
+        let stem = self.get_file_stem(role);
+        CredentialFiles {
+            role,
+            authority_path: self.get_pem_path(AUTHORITY_NAME, "pem"),
+            certificate_path: self.get_pem_path(&stem, "pem"),
+            key_path: self.get_pem_path(&stem, "key"),
+        }
+    }
+
+    /// What this process knows to be revoked. All clones of this directory share it.
+    pub fn get_revocations(&self) -> &Revocations {
+        &self.revocations
     }
 
     fn new(path: &Path, config: ClusterConfig) -> Self {
-        Self { path: path.into(), layout: config.to_layout(), config }
+        Self { path: path.into(), layout: config.to_layout(), config, revocations: Revocations::default() }
     }
 
-    fn get_file_stem(&self, role: Role) -> String {
+    fn with_config(&self, config: ClusterConfig) -> Self {
+        Self { revocations: self.revocations.clone(), ..Self::new(&self.path, config) }
+    }
+
+    pub(crate) fn get_file_stem(&self, role: Role) -> String {
         match role {
             Role::Node(node) => format!("node-{}", self.get_node_name(node)),
             Role::Client { is_root_trusted: false } => "client".into(),
@@ -189,14 +194,8 @@ impl ClusterDirectory {
         }
     }
 
-    fn get_pem_path(&self, stem: &str, extension: &str) -> PathBuf {
+    pub(crate) fn get_pem_path(&self, stem: &str, extension: &str) -> PathBuf {
         self.path.join(CERTIFICATE_DIRECTORY_NAME).join(format!("{stem}.{extension}"))
-    }
-
-    fn load_pem<T: PemObject>(&self, stem: &str, extension: &str) -> Result<T, ClusterError> {
-        let path = self.get_pem_path(stem, extension);
-        let contents = fs::read(&path).map_err(attach_path(&path))?;
-        T::from_pem_slice(&contents).map_err(|cause| ClusterError::Pem { path, cause })
     }
 
     /// The cluster file is written last, so a directory that can be loaded is complete.
@@ -212,41 +211,18 @@ impl ClusterDirectory {
             _ => attach_path(&certificate_directory)(cause),
         })?;
 
-        self.write_pem_pair(AUTHORITY_NAME, Authority::generate_pair().map_err(ClusterError::Certificate)?)?;
         let nodes = self.config.list_nodes().map(|(node, _)| Role::Node(node));
         let clients = [false, true].map(|is_root_trusted| Role::Client { is_root_trusted });
-        self.issue_certificates(nodes.chain(clients).chain([Role::Administrator]))?;
+        Authority::create(&self)?.issue_role_certificates(nodes.chain(clients).chain([Role::Administrator]))?;
         self.write_cluster_file(text)?;
         Ok(self)
     }
 
-    fn write_pem_pair(&self, stem: &str, pair: PemPair) -> Result<(), ClusterError> {
-        write_file(&self.get_pem_path(stem, "pem"), &pair.certificate, PUBLIC_MODE)?;
-        write_file(&self.get_pem_path(stem, "key"), &pair.private_key, PRIVATE_MODE)
-    }
-
     fn write_cluster_file(&self, text: &str) -> Result<(), ClusterError> {
-        let path = self.path.join(CLUSTER_FILE_NAME);
-        let temporary_path = path.with_extension("toml.new");
-        write_file(&temporary_path, text, PUBLIC_MODE)?;
-        fs::rename(&temporary_path, &path).map_err(attach_path(&path))?;
-        sync_directory(&self.path)
+        replace_file(&self.path.join(CLUSTER_FILE_NAME), text.as_bytes(), PUBLIC_MODE)
     }
-}
-
-fn attach_path(path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
-    move |cause| ClusterError::Io { path: path.into(), cause }
 }
 
 fn parse_config(path: &Path, text: &str) -> Result<ClusterConfig, ClusterError> {
     ClusterConfig::parse(text).map_err(|cause| ClusterError::Config { path: path.into(), cause })
-}
-
-fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), ClusterError> {
-    let file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all())).map_err(attach_path(path))
-}
-
-fn sync_directory(path: &Path) -> Result<(), ClusterError> {
-    fs::File::open(path).and_then(|directory| directory.sync_all()).map_err(attach_path(path))
 }

@@ -1,15 +1,22 @@
 //! The cluster file, and the cluster directory that holds it together with the certificates.
 
-mod certificates;
+mod authority;
+mod certificate;
 mod config;
+mod credentials;
 mod directory;
+mod files;
+mod revocation;
 mod validation;
 
 use std::path::PathBuf;
 
-pub use certificates::{Credentials, get_certificate_name};
+pub use authority::{Authority, CertificateState, DEFAULT_VALIDITY_DAYS};
+pub use certificate::{Certificate, EXPIRY_WARNING_PERIOD, Serial, get_certificate_name};
 pub use config::{ClusterConfig, DEFAULT_DATA_SHARD_COUNT, FORMAT_VERSION, NodeConfig, SiteConfig, Tuning};
+pub use credentials::{CredentialFiles, Credentials};
 pub use directory::{CLUSTER_FILE_NAME, ClusterDirectory};
+pub use revocation::{RevocationList, Revocations};
 pub use validation::ConfigError;
 
 #[derive(Debug, thiserror::Error)]
@@ -29,5 +36,15 @@ pub enum ClusterError {
     #[error("the cluster has no {kind} named {name:?}; expected one of: {}", expected.join(", "))]
     UnknownName { kind: &'static str, name: String, expected: Vec<String> },
     #[error("cannot generate a certificate: {0}")]
-    Certificate(rcgen::Error),
+    Generation(#[from] rcgen::Error),
+    #[error("{}: {reason}", path.display())]
+    InvalidCertificate { path: PathBuf, reason: String },
+    #[error("invalid revocation list: {0}")]
+    InvalidRevocationList(String),
+    #[error("cannot use the certificate name {name:?}: {reason}")]
+    InvalidHolder { name: String, reason: &'static str },
+    #[error("{} does not exist; use the cluster directory that `pandofs init` created", path.display())]
+    MissingAuthorityKey { path: PathBuf },
+    #[error("cannot export to {}: {reason}", path.display())]
+    Export { path: PathBuf, reason: String },
 }

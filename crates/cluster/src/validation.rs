@@ -103,6 +103,13 @@ fn check_address(path: &str, address: &str) -> Result<(), Violation> {
     check(is_valid, path, || format!("address {address:?} is not HOST:PORT with a port from 1 to 65535"))
 }
 
+/// The name of a node or of the holder of a certificate, which becomes part of file names.
+pub(crate) fn is_valid_machine_name(name: &str) -> bool {
+    NODE_NAME_LENGTHS.contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
+        && !name.starts_with(['.', '-'])
+}
+
 #[derive(Default)]
 struct Validator {
     seen_values: BTreeSet<(&'static str, String)>,
@@ -165,13 +172,12 @@ impl Validator {
 
     fn check_node(&mut self, path: &str, node: &NodeConfig) -> Result<(), Violation> {
         let (name, name_path) = (&node.name, &format!("{path}.name"));
-        let is_valid = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
-        check(is_valid && !name.starts_with(['.', '-']), name_path, || {
+        check_range(name_path, "the length of the node name", name.len(), NODE_NAME_LENGTHS)?;
+        check(is_valid_machine_name(name), name_path, || {
             format!(
                 "node name {name:?} may contain only letters, digits, '_', and after its first character '.' and '-'"
             )
         })?;
-        check_range(name_path, "the length of the node name", name.len(), NODE_NAME_LENGTHS)?;
         self.check_unique(name_path, "node name", name)?;
         for (key, address) in [("address", &node.address), ("data_address", &node.data_address)] {
             let address_path = &format!("{path}.{key}");

@@ -4,7 +4,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use pandofs_cluster::{ClusterConfig, ClusterDirectory, ClusterError, DEFAULT_DATA_SHARD_COUNT};
+use pandofs_cluster::{
+    Authority, ClusterConfig, ClusterDirectory, ClusterError, DEFAULT_DATA_SHARD_COUNT, RevocationList,
+};
 use pandofs_transport::{Layout, Role};
 
 const SAMPLE: &str = include_str!("sample.toml");
@@ -57,11 +59,11 @@ fn initialisation_writes_private_keys_and_never_overwrites() {
     assert_eq!(cluster.load_cluster_id().unwrap(), cluster_id);
     assert_eq!(fs::read_to_string(path.join("cluster.toml")).unwrap(), SAMPLE);
     let files = fs::read_dir(path.join("certificates")).unwrap().map(|entry| entry.unwrap().path());
-    let keys = files.filter(|file| file.extension().unwrap() == "key");
+    let keys = files.filter(|file| file.extension().is_some_and(|extension| extension == "key"));
     assert_eq!(Vec::from_iter(keys.map(|key| key.metadata().unwrap().permissions().mode() & 0o777)), [0o600; 7]);
 
     let [first, second] = ["austin-0", "austin-1"].map(|name| cluster.find_node(name).unwrap());
-    cluster.load_credentials(Role::Node(second)).unwrap();
+    cluster.get_credential_files(Role::Node(second)).load_credentials().unwrap();
     assert_eq!(cluster.get_data_directory(first), Path::new("/var/lib/pandofs"));
     assert_eq!(cluster.get_data_directory(second), path.join("data/austin-1"));
     let message = cluster.find_site("munich").unwrap_err().to_string();
@@ -78,4 +80,35 @@ fn addresses_can_change_but_the_layout_cannot() {
     assert_eq!(ClusterDirectory::load(root.path()).unwrap().get_config(), &config);
     config.sites[0].nodes.swap(0, 1);
     assert!(matches!(cluster.replace_config(&config), Err(ClusterError::LayoutChanged)));
+}
+
+#[test]
+fn certificates_and_lists_that_peers_would_refuse_are_named() {
+    let config = ClusterConfig::parse(SAMPLE).unwrap();
+    let roots = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [cluster, other] = roots.each_ref().map(|root| ClusterDirectory::initialize(root.path(), &config).unwrap());
+    let files = cluster.get_credential_files(Role::Administrator);
+    let assert_refused = |expected: &str| {
+        let message = files.check_certificate().unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    };
+    let authority = Authority::load(&cluster).unwrap();
+    let expired = authority.renew_certificate("administrator", 0).unwrap();
+    assert_refused("it has expired");
+    fs::copy(cluster.get_path().join("certificates/client.pem"), &files.certificate_path).unwrap();
+    assert_refused("another role");
+    fs::copy(other.get_credential_files(Role::Administrator).certificate_path, &files.certificate_path).unwrap();
+    assert_refused("another cluster");
+
+    authority.revoke_certificates([expired.serial.clone()]).unwrap();
+    let list = ClusterDirectory::load(cluster.get_path()).unwrap().get_revocations().get_list();
+    assert_eq!(Vec::from_iter(list.get_serials()), [&expired.serial]);
+    assert!(RevocationList::parse(list.get_der(), &other.load_authority_certificate().unwrap()).is_err());
+    let authority_der = cluster.load_authority_certificate().unwrap();
+    for index in 0..list.get_der().len() {
+        let mut changed = list.get_der().to_vec();
+        changed[index] ^= 1;
+        let result = RevocationList::parse(&changed, &authority_der);
+        assert!(result.ok().is_none_or(|parsed| parsed.get_serials() == list.get_serials()));
+    }
 }

@@ -61,6 +61,8 @@ pub struct Node {
     /// The ticks since the start of the log write that is in progress.
     write_ticks: usize,
     pub disk_space: DiskSpace,
+    /// The process is about to exit, so it must not lead, like one whose disk has stalled.
+    pub is_resigning: bool,
     idle_detector: IdleDetector,
     is_checkpointing: bool,
     pub needs_checkpoint: bool,
@@ -106,6 +108,7 @@ impl Node {
             unapplied_bytes: 0,
             write_ticks: 0,
             disk_space: DiskSpace::default(),
+            is_resigning: false,
             idle_detector: IdleDetector::default(),
             is_checkpointing: false,
             needs_checkpoint: false,
@@ -211,6 +214,7 @@ impl Node {
         self.write_ticks += usize::from(self.wal.is_writing);
         let disk_state = match self.write_ticks {
             _ if self.disk_space.is_full() => DiskState::Full,
+            _ if self.is_resigning => DiskState::Stalled,
             DISK_STALL_TICKS.. => DiskState::Stalled,
             _ => DiskState::Healthy,
         };

@@ -154,7 +154,9 @@ impl DevCluster {
 /// Mounts stop first, so that they can still save the data of open files.
 pub(crate) fn stop_cluster(directory: &Path, state: &mut State) -> Result<()> {
     stop_processes(&Vec::from_iter(state.mounts.values()), GRACE_PERIOD)?;
-    stop_processes(&Vec::from_iter(state.nodes.values().chain(&state.emulator)), GRACE_PERIOD)?;
+    // No node remains to take over a leadership.
+    stop_processes(&Vec::from_iter(state.nodes.values()), Duration::ZERO)?;
+    stop_processes(&Vec::from_iter(&state.emulator), GRACE_PERIOD)?;
     state.mounts.keys().try_for_each(|name| unmount(&get_mount_point(directory, name)))?;
     (state.emulator, state.nodes, state.mounts) = Default::default();
     state.save(directory)

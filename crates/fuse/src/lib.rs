@@ -21,4 +21,4 @@ mod nodes;
 mod reply;
 
 pub use control::{MountControl, ReplicationError, SubtreeConflicts};
-pub use mount::serve_mount;
+pub use mount::{MountFlags, serve_mount};

@@ -18,15 +18,22 @@ use crate::context::MountState;
 /// How long a detached mount keeps serving the processes that still use it.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Restrictions that the kernel enforces. The default is none.
+#[derive(Clone, Copy, Default)]
+pub struct MountFlags {
+    pub is_read_only: bool,
+    pub forbids_execution: bool,
+}
+
 /// Mounts the site of `client` at `mountpoint`, and serves it until it is unmounted or the process receives SIGTERM or
 /// SIGINT. It must run on a tokio event loop, such as that of `pandofs_host::run_with_router`.
 ///
 /// A mount by root is open to all users. Any other user mounts through `fusermount3`, and has the mount to itself.
-pub async fn serve_mount(client: Client, mountpoint: &Path) -> io::Result<()> {
+pub async fn serve_mount(client: Client, mountpoint: &Path, flags: MountFlags) -> io::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // The kernel bounds the queue: it has one request per blocked thread, and a limited number in the background.
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel::<Job>();
-    let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client))?;
+    let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client, flags))?;
     let (runtime, mut unmounter) = (client.get_runtime().clone(), session.unmount_callable());
     let state = Rc::new(MountState::new(client, session.notifier()));
 
@@ -56,7 +63,7 @@ pub async fn serve_mount(client: Client, mountpoint: &Path) -> io::Result<()> {
     result.and(state.sync_open_files().await.map_err(io::Error::other))
 }
 
-fn create_config(client: &Client) -> Config {
+fn create_config(client: &Client, flags: MountFlags) -> Config {
     let site_name = client.get_router().layout.get_site_name(client.get_site());
     let mut config = Config::default();
     config.acl = if nix::unistd::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
@@ -67,5 +74,7 @@ fn create_config(client: &Client) -> Config {
         MountOption::NoDev,
         MountOption::NoSuid,
     ];
+    config.mount_options.extend(flags.is_read_only.then_some(MountOption::RO));
+    config.mount_options.extend(flags.forbids_execution.then_some(MountOption::NoExec));
     config
 }

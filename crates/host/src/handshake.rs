@@ -10,7 +10,7 @@
 use std::io;
 use std::sync::Arc;
 
-use pandofs_cluster::{ClusterDirectory, get_certificate_name};
+use pandofs_cluster::{ClusterDirectory, Revocations, get_certificate_name};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{Layout, NodeId, Role};
 use rustls::client::{Resumption, verify_server_name};
@@ -26,6 +26,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::HostError;
 use crate::frame::create_protocol_error;
+use crate::peer_certificate::PeerCertificate;
+use crate::reloading_key::ReloadingKey;
 
 /// Covers the frames and the messages of all services.
 const PROTOCOL_VERSION: u16 = 1;
@@ -35,6 +37,7 @@ type LayoutHash = [u8; 16];
 
 pub(crate) struct Handshaker {
     role: Role,
+    revocations: Revocations,
     layout_hashes: Vec<LayoutHash>,
     site_count: usize,
     connector: TlsConnector,
@@ -43,18 +46,15 @@ pub(crate) struct Handshaker {
 
 impl Handshaker {
     pub fn new(cluster: &ClusterDirectory, role: Role) -> Result<Self, HostError> {
-        let credentials = cluster.load_credentials(role)?;
         let mut roots = RootCertStore::empty();
-        roots.add(credentials.authority).map_err(HostError::Credentials)?;
+        roots.add(cluster.load_authority_certificate()?).map_err(HostError::Credentials)?;
         let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
-        let (chain, key) = (vec![credentials.certificate], credentials.private_key);
+        let key = Arc::new(ReloadingKey::load(cluster.get_credential_files(role), provider.clone())?);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .and_then(|builder| {
-                builder.with_root_certificates(roots.clone()).with_client_auth_cert(chain.clone(), key.clone_key())
-            })
+            .map(|builder| builder.with_root_certificates(roots.clone()).with_client_cert_resolver(key.clone()))
             .map_err(HostError::Credentials)?;
         client.resumption = Resumption::disabled();
 
@@ -62,13 +62,14 @@ impl Handshaker {
         let verifier = verifier.build().expect("the root store is not empty");
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
+            .map(|builder| builder.with_client_cert_verifier(verifier).with_cert_resolver(key))
             .map_err(HostError::Credentials)?;
         server.send_tls13_tickets = 0;
 
         let (layout_hashes, site_count) = (hash_layout(cluster.get_layout()), cluster.get_layout().sites.len());
         Ok(Self {
             role,
+            revocations: cluster.get_revocations().clone(),
             layout_hashes,
             site_count,
             connector: Arc::new(client).into(),
@@ -80,6 +81,7 @@ impl Handshaker {
     pub async fn connect_stream(&self, socket: TcpStream, node: NodeId) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
         let mut stream = self.connector.connect(get_server_name(Role::Node(node)), socket).await?.into();
+        self.get_peer_certificate(&stream).check_revocation()?;
         write_greeting(&mut stream, &(self.role, &self.layout_hashes)).await?;
         match read_greeting::<Option<String>>(&mut stream).await? {
             None => Ok(stream),
@@ -96,8 +98,13 @@ impl Handshaker {
         Ok((stream, role?))
     }
 
+    pub fn get_peer_certificate(&self, stream: &Stream) -> PeerCertificate {
+        PeerCertificate::new(stream.get_ref().1, self.revocations.clone())
+    }
+
     async fn authenticate_dialer(&self, stream: &mut Stream) -> io::Result<Role> {
         let (role, layout_hashes) = read_greeting::<(Role, Vec<LayoutHash>)>(stream).await?;
+        self.get_peer_certificate(stream).check_revocation()?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate =
             certificate.ok_or(rustls::Error::NoCertificatesPresented).and_then(ParsedCertificate::try_from);

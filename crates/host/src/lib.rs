@@ -20,6 +20,9 @@ mod handshake;
 mod listener;
 mod network;
 mod peer;
+mod peer_certificate;
+mod reloading_key;
+mod revocation;
 mod runtime;
 mod send_queue;
 
@@ -31,6 +34,7 @@ pub use network::{HostNetwork, Identity};
 use pandofs_cluster::{ClusterDirectory, ClusterError};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::ShardRouter;
+pub use revocation::{exchange_revocations, follow_revocations, serve_revocations};
 pub use runtime::run_on_runtime;
 
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +53,7 @@ pub fn create_router(
     cluster: &ClusterDirectory,
     identity: Identity,
 ) -> Result<Rc<ShardRouter>, HostError> {
+    cluster.get_credential_files(identity.get_role()).check_certificate()?;
     Ok(ShardRouter::new(runtime, HostNetwork::new(cluster, identity)?, Rc::new(cluster.get_layout().clone())))
 }
 

@@ -84,5 +84,6 @@ async fn serve_connection(socket: TcpStream, handshaker: &Handshaker, dispatcher
         }
         Ok(())
     };
-    run_connection(stream, Side::Acceptor, &queue, handle_frame).await
+    let certificate = handshaker.get_peer_certificate(&stream);
+    certificate.run_until_revoked(run_connection(stream, Side::Acceptor, &queue, handle_frame)).await
 }

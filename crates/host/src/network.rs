@@ -38,7 +38,7 @@ pub enum Identity {
 }
 
 impl Identity {
-    fn get_role(self) -> Role {
+    pub(crate) fn get_role(self) -> Role {
         match self {
             Self::Node(node) => Role::Node(node),
             Self::Client { is_root_trusted, .. } => Role::Client { is_root_trusted },
@@ -46,7 +46,7 @@ impl Identity {
         }
     }
 
-    fn get_site(self) -> Option<SiteId> {
+    pub(crate) fn get_site(self) -> Option<SiteId> {
         match self {
             Self::Node(NodeId { site, .. }) | Self::Client { site, .. } => Some(site),
             Self::Administrator => None,

@@ -62,10 +62,11 @@ impl Peer {
                 Ok(stream) => {
                     (backoff, last_error_kind) = (MINIMUM_BACKOFF, None);
                     self.set_unreachable(false);
-                    let error = run_connection(stream, Side::Dialer(&self.calls), &self.queue, |frame| {
+                    let certificate = handshaker.get_peer_certificate(&stream);
+                    let connection = run_connection(stream, Side::Dialer(&self.calls), &self.queue, |frame| {
                         self.handle_frame(frame)
-                    })
-                    .await;
+                    });
+                    let error = certificate.run_until_revoked(connection).await;
                     tracing::info!(node = ?route.node, address = route.address, %error, "connection lost");
                     self.fail_requests(CallError::NoReply);
                     self.set_unreachable(error.kind() == io::ErrorKind::TimedOut);

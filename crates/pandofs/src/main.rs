@@ -2,6 +2,7 @@
 
 mod arguments;
 mod commands;
+mod mount_helper;
 mod mounted_path;
 mod output;
 
@@ -45,7 +46,8 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    let CommandLine { command } = CommandLine::parse();
+    let arguments = mount_helper::translate_arguments(std::env::args_os().collect());
+    let CommandLine { command } = arguments.and_then(CommandLine::try_parse_from).unwrap_or_else(|error| error.exit());
     initialize_logging(if command.is_service() { SERVICE_LOG_FILTER } else { "warn" });
     if let Err(error) = raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit of open files");
@@ -69,7 +71,12 @@ fn raise_file_limit() -> nix::Result<()> {
 
 fn is_usage_error(error: &anyhow::Error) -> bool {
     match error.downcast_ref() {
-        Some(ClusterError::UnknownName { .. } | ClusterError::Config { .. }) => true,
+        Some(
+            ClusterError::UnknownName { .. }
+            | ClusterError::Config { .. }
+            | ClusterError::InvalidHolder { .. }
+            | ClusterError::MissingAuthorityKey { .. },
+        ) => true,
         Some(ClusterError::Io { cause, .. }) => {
             matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
         }
@@ -86,5 +93,15 @@ mod tests {
     #[test]
     fn the_command_line_definition_is_consistent() {
         CommandLine::command().debug_assert();
+    }
+
+    #[test]
+    fn every_command_has_an_example() {
+        let mut commands = vec![CommandLine::command()];
+        while let Some(command) = commands.pop() {
+            let text = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            assert!(text.contains("Example"), "the help of `{}` has no example", command.get_name());
+            commands.extend(command.get_subcommands().filter(|each| !each.is_hide_set()).cloned());
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `lock` | Empty; locked by the running process |
 //! | `identity.toml` | `format_version`, `cluster_id`, `node_name` and the `layout` at the last start |
+//! | `revocations.crl` | The newest revocation list that the node has learned, if any |
 //! | `log/`, `metadata/` | The Raft log and the engine of the metadata plane |
 //! | `chunks/`, `chunk-index/` | The segments and the engine of the data plane |
 //!

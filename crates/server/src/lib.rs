@@ -9,6 +9,8 @@ mod data_directory;
 mod planes;
 #[cfg(feature = "production")]
 mod production;
+#[cfg(feature = "production")]
+mod shutdown;
 #[cfg(feature = "simulation")]
 mod simulation;
 mod site_import;

@@ -1,6 +1,6 @@
 //! A node as a process: one thread per plane, on sockets, files and RocksDB.
 //!
-//! There is no shutdown procedure. Everything acknowledged is durable, so the process can be killed at any time.
+//! Everything acknowledged is durable, so the process can be killed at any time. SIGTERM only spares the site an election.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -11,26 +11,29 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use pandofs_cluster::ClusterDirectory;
-use pandofs_host::{HostDisk, HostError, HostNetwork, run_on_runtime};
+use pandofs_host::{HostDisk, HostError, HostNetwork, run_on_runtime, serve_revocations};
 use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions};
 use pandofs_runtime::SharedRuntime;
-use pandofs_transport::{NodeId, Plane};
+use pandofs_transport::{NodeId, Plane, Role};
 use tokio::sync::oneshot;
 
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
+use crate::shutdown::shut_down_on_sigterm;
 use crate::{NodeOptions, PlaneResources, ServerError, start_data_plane, start_metadata_plane};
 
 /// The chunk index gets one part in this many of `cache_mib`.
 const CHUNK_INDEX_CACHE_DIVISOR: usize = 8;
 
-/// Runs `node` on the calling thread and one more. Returns only if the node cannot start or cannot continue.
-pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<Infallible, ServerError> {
+/// Runs `node` on the calling thread and one more. Succeeds after SIGTERM.
+pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerError> {
+    cluster.get_credential_files(Role::Node(node)).check_certificate().map_err(HostError::from)?;
     let identity = NodeIdentity {
         cluster_id: cluster.load_cluster_id().map_err(HostError::from)?,
         node_name: cluster.get_node_name(node).into(),
         layout: cluster.get_layout().clone(),
     };
     let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
+    cluster.load_revocation_file(&cluster.get_data_directory(node)).map_err(HostError::from)?;
     let host = &NodeHost { cluster, node, directory };
     // Each plane stops when the other has dropped its end of a channel.
     let (ready_sender, ready_receiver) = oneshot::channel();
@@ -99,17 +102,21 @@ impl NodeHost<'_> {
         &self,
         runtime: SharedRuntime,
         data_plane_stop: StopReceiver,
-    ) -> Result<Infallible, ServerError> {
+    ) -> Result<(), ServerError> {
         let mut options = NodeOptions::default();
         options.consensus.checkpoint_dirty_bytes = u64::from(self.cluster.get_config().tuning.write_buffer_mib) << 20;
         let tuning = &self.cluster.get_config().tuning;
         options.consensus.snapshot_bytes_per_second = u64::from(tuning.snapshot_mib_per_second) << 20;
         options.balancer.dead_node_timeout = Duration::from_secs(tuning.dead_node_seconds.into());
-        let consensus = start_metadata_plane(self.open_resources(runtime, Plane::Metadata).await?, options)?;
+        let resources = self.open_resources(runtime.clone(), Plane::Metadata).await?;
+        serve_revocations(runtime.clone(), resources.network.clone(), self.cluster, self.node);
+        let consensus = start_metadata_plane(resources, options)?;
+        let shutdown = pin!(shut_down_on_sigterm(&runtime, &consensus));
         tracing::info!(node = self.cluster.get_node_name(self.node), "node started");
-        Err(match select(pin!(consensus.wait_for_failure()), data_plane_stop).await {
-            Either::Left((failure, _)) => ServerError::Stopped(failure),
-            Either::Right(_) => create_data_plane_error(),
-        })
+        match select(select(pin!(consensus.wait_for_failure()), data_plane_stop), shutdown).await {
+            Either::Left((Either::Left((failure, _)), _)) => Err(ServerError::Stopped(failure)),
+            Either::Left(_) => Err(create_data_plane_error()),
+            Either::Right((result, _)) => result,
+        }
     }
 }

@@ -57,6 +57,8 @@ pub enum Service {
     Membership,
     /// Answered only by the leader of a shard.
     Leadership,
+    /// The exchange of certificate revocation lists.
+    Revocation,
 }
 
 impl Service {
@@ -70,6 +72,8 @@ impl Service {
     pub fn is_allowed_for(self, role: Role) -> bool {
         match self {
             Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap | Self::Leadership => true,
+            // A list carries the signature of the authority.
+            Self::Revocation => true,
             Self::Retirement | Self::Import => role == Role::Administrator,
             Self::AttachmentEpoch => matches!(role, Role::Node(_)),
             Self::Snapshot | Self::NodeStatus | Self::Membership => !matches!(role, Role::Client { .. }),

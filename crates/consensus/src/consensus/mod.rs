@@ -1,6 +1,7 @@
 //! The public handle, the turn, and the tasks that wait for time, disk and network.
 
 mod disk_space;
+mod resignation;
 
 use std::cell::{Cell, RefCell};
 use std::mem;

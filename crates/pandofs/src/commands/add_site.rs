@@ -20,7 +20,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// It needs certificates/authority.key, and contacts no node. `site import` is the second step.
 #[derive(Args)]
 #[command(after_help = r#"Example:
-  pandofs site add --cluster /etc/pandofs haifa.toml
+  pandofs site add --cluster authority haifa.toml
 
 The file holds the keys of one site:
   name = "haifa"
@@ -61,7 +61,7 @@ impl AddCommand {
         print_line(format_args!(
             "Added {name} to the cluster file. Next:\n\
              1. Copy cluster.toml to every node, and restart the nodes of each site one at a time.\n\
-             2. Start the nodes of {name}, with their new certificates.\n\
+             2. Run `pandofs certificate export` for each node of {name}, copy that to its machine, and start it.\n\
              3. Run `pandofs site import --cluster DIR {name} --from PEER`."
         ))
     }

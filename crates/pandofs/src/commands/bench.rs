@@ -25,6 +25,7 @@ Examples:
   pandofs bench metadata --cluster /tmp/demo --rate 500 --duration 10 --directories 2000 --shared-entries 5000")]
 pub enum BenchCommand {
     /// Creates, unlinks, renames, moves and other namespace changes
+    #[command(after_help = "Example:\n  pandofs bench metadata --cluster /tmp/demo --rate 3000 --duration 30")]
     Metadata {
         #[command(flatten)]
         load: LoadArguments,
@@ -61,6 +62,7 @@ pub enum BenchCommand {
         common: CommonArguments,
     },
     /// The mix of a chip design front end: mostly `stat`, and small reads and writes
+    #[command(after_help = "Example:\n  pandofs bench eda --cluster /tmp/demo --rate 3000 --duration 30")]
     Eda {
         #[command(flatten)]
         load: LoadArguments,
@@ -74,6 +76,7 @@ pub enum BenchCommand {
         common: CommonArguments,
     },
     /// Cut off one site, queue a backlog, and heal under load
+    #[command(after_help = "Example:\n  pandofs bench catch-up --cluster /tmp/demo --backlog 1000000")]
     CatchUp {
         /// The number of operations to queue, over all sites
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10 * MAX_OBJECT_COUNT))]
@@ -87,6 +90,7 @@ pub enum BenchCommand {
         common: CommonArguments,
     },
     /// Delete many files while one site of a local cluster is cut off, then heal and wait for the cleanup
+    #[command(after_help = "Example:\n  pandofs bench deletes --cluster /tmp/demo --count 1000000")]
     Deletes {
         /// The number of files to create and delete, over all sites
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10 * MAX_OBJECT_COUNT))]
@@ -104,6 +108,7 @@ pub enum BenchCommand {
         common: CommonArguments,
     },
     /// Sequential writes and reads of large files
+    #[command(after_help = "Example:\n  pandofs bench data --cluster /tmp/demo --duration 30")]
     Data {
         /// Half of it is for writing, and half for reading
         #[arg(long, value_name = "SECONDS", value_parser = parse_duration)]

@@ -16,6 +16,11 @@ const MAX_LOSS_PERCENT: f64 = 50.0;
 
 /// Run a whole cluster on this machine, and inject faults into it
 #[derive(Subcommand)]
+#[command(after_help = "\
+Examples:
+  pandofs dev up /tmp/demo
+  pandofs dev partition /tmp/demo sydney
+  pandofs dev down /tmp/demo")]
 pub enum DevCommand {
     Up(UpCommand),
     /// Stop all processes and unmount; the data is kept
@@ -76,6 +81,7 @@ Examples:
 }
 
 #[derive(Subcommand)]
+#[command(after_help = "Example:\n  pandofs dev site add /tmp/demo haifa")]
 pub enum DevSiteCommand {
     /// Restart the cluster with a further site, which is imported from the first site that is not retired
     #[command(after_help = "Example:\n  pandofs dev site add /tmp/demo haifa")]

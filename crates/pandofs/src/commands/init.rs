@@ -8,10 +8,12 @@ use pandofs_cluster::ClusterDirectory;
 
 use crate::output::print_line;
 
-/// Create a cluster directory, with its certificates, from a cluster file
+/// Create a cluster directory, with a certificate authority, from a cluster file
+///
+/// The directory holds every key of the cluster. Keep it private, and back it up.
 #[derive(Args)]
 #[command(after_help = r#"Example:
-  pandofs init --cluster /etc/pandofs cluster.toml
+  pandofs init --cluster authority cluster.toml
 
 A cluster file lists each site, and at least three nodes for each:
   format_version = 1
@@ -36,6 +38,9 @@ impl InitCommand {
     pub fn run(self) -> Result<()> {
         let cluster = ClusterDirectory::initialize_from_file(&self.cluster, &self.cluster_file)?;
         let node_count: usize = cluster.get_layout().sites.iter().map(|site| site.node_names.len()).sum();
-        print_line(format_args!("Created {:?}. Run `pandofs server` for each of its {node_count} nodes.", self.cluster))
+        print_line(format_args!(
+            "Created {:?}. Run `pandofs certificate export` for each of its {node_count} nodes.",
+            self.cluster
+        ))
     }
 }

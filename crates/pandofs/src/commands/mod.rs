@@ -3,13 +3,17 @@
 mod add_site;
 mod bench;
 mod bench_report;
+mod certificate;
 mod conflicts;
 mod dev;
+mod documentation;
 mod fsck;
 mod init;
 mod mount;
 mod node;
+mod ok_to_stop;
 mod retire;
+mod revoke;
 mod server;
 mod site;
 mod status;
@@ -33,9 +37,13 @@ pub enum Command {
     Node(node::NodeCommand),
     #[command(subcommand)]
     Site(site::SiteCommand),
+    #[command(subcommand)]
+    Certificate(certificate::CertificateCommand),
     Fsck(fsck::FsckCommand),
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    Completions(documentation::CompletionsCommand),
+    Manual(documentation::ManualCommand),
 }
 
 impl Command {
@@ -50,8 +58,11 @@ impl Command {
             Self::Conflicts(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
+            Self::Certificate(command) => command.run(),
             Self::Fsck(command) => command.run(),
             Self::Bench(command) => command.run(),
+            Self::Completions(command) => command.run(),
+            Self::Manual(command) => command.run(),
         }
     }
 

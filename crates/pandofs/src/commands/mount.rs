@@ -2,22 +2,24 @@
 
 use std::env::{current_exe, home_dir};
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use pandofs_client::{Client, Credentials, Inode};
 use pandofs_cluster::ClusterDirectory;
 use pandofs_dev::{MountProcess, UsageError, remove_stale_mount};
-use pandofs_fuse::serve_mount;
-use pandofs_host::{Identity, run_with_router};
+use pandofs_fuse::{MountFlags, serve_mount};
+use pandofs_host::{Identity, follow_revocations, run_with_router};
 use pandofs_transport::{Role, SiteId};
 
 use crate::arguments::ClusterArgument;
 
 /// Exceeds the time after which the client gives up on a site.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+const FUSE_DEVICE: &str = "/dev/fuse";
 const DEFAULT_LOG_DIRECTORY: &str = ".local/state/pandofs";
 
 /// Mount the tree, and return once the mount works
@@ -25,10 +27,16 @@ const DEFAULT_LOG_DIRECTORY: &str = ".local/state/pandofs";
 /// A background process serves the mount until it is unmounted. Root is squashed unless the cluster directory holds a
 /// readable client-root-trusted certificate and key.
 #[derive(Args)]
-#[command(after_help = "\
+#[command(
+    args_override_self = true,
+    after_help = "\
 Examples:
   pandofs mount --cluster /etc/pandofs --site austin /mnt/pandofs
-  fusermount3 -u /mnt/pandofs")]
+  fusermount3 -u /mnt/pandofs
+
+In /etc/fstab:
+  pandofs:austin  /mnt/pandofs  fuse.pandofs  _netdev,nofail  0  0"
+)]
 pub struct MountCommand {
     #[command(flatten)]
     cluster: ClusterArgument,
@@ -44,6 +52,12 @@ pub struct MountCommand {
     /// Squash root even if the cluster directory holds the certificate that trusts it
     #[arg(long)]
     squash_root: bool,
+    /// Refuse all changes
+    #[arg(long)]
+    read_only: bool,
+    /// Refuse to execute files
+    #[arg(long)]
+    no_exec: bool,
     /// An existing directory
     #[arg(value_name = "MOUNTPOINT")]
     mount_point: PathBuf,
@@ -57,31 +71,61 @@ impl MountCommand {
         let mount_point = self.mount_point.canonicalize().ok().filter(|path| path.is_dir());
         let mount_point = mount_point
             .ok_or_else(|| UsageError(format!("MOUNTPOINT {:?} is not an accessible directory", self.mount_point)))?;
+        let is_root_trusted = self.check_credentials(&cluster)?;
+        check_fuse_device()?;
         if self.foreground {
-            self.serve_site(&cluster, site, &mount_point)
+            self.serve_site(&cluster, site, is_root_trusted, &mount_point)
         } else {
             self.spawn_process(&cluster, &mount_point)
         }
     }
 
-    fn serve_site(&self, cluster: &ClusterDirectory, site: SiteId, mount_point: &Path) -> Result<()> {
-        let is_root_trusted =
-            !self.squash_root && cluster.load_credentials(Role::Client { is_root_trusted: true }).is_ok();
-        run_with_router(cluster, Identity::Client { site, is_root_trusted }, async |router| {
+    /// Returns whether root is trusted.
+    fn check_credentials(&self, cluster: &ClusterDirectory) -> Result<bool> {
+        let get_files = |is_root_trusted| cluster.get_credential_files(Role::Client { is_root_trusted });
+        let is_root_trusted = !self.squash_root && get_files(true).is_key_readable();
+        get_files(is_root_trusted).load_credentials().context("a mount needs a client certificate and its key")?;
+        Ok(is_root_trusted)
+    }
+
+    fn serve_site(
+        &self,
+        cluster: &ClusterDirectory,
+        site: SiteId,
+        is_root_trusted: bool,
+        mount_point: &Path,
+    ) -> Result<()> {
+        let flags = MountFlags { is_read_only: self.read_only, forbids_execution: self.no_exec };
+        let identity = Identity::Client { site, is_root_trusted };
+        run_with_router(cluster, identity, async |router| {
+            follow_revocations(router.runtime.clone(), router.network.clone(), cluster, identity);
             let client = Client::new(router, site, Credentials::ROOT);
             client.get_attributes(Inode::ROOT).await.with_context(|| format!("cannot reach the site {}", self.site))?;
             tracing::info!(site = self.site, ?mount_point, is_root_trusted, "mounting");
-            serve_mount(client, mount_point).await.with_context(|| format!("the mount at {mount_point:?} failed"))
+            serve_mount(client, mount_point, flags)
+                .await
+                .with_context(|| format!("the mount at {mount_point:?} failed"))
         })?
     }
 
     fn spawn_process(&self, cluster: &ClusterDirectory, mount_point: &Path) -> Result<()> {
         let log_path = self.log_file.clone().map_or_else(create_default_log_path, Ok)?;
-        let options: Vec<_> =
-            ["--site", &self.site].into_iter().chain(self.squash_root.then_some("--squash-root")).collect();
+        let flags = [("--squash-root", self.squash_root), ("--read-only", self.read_only), ("--no-exec", self.no_exec)];
+        let flags = flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag));
+        let options = Vec::from_iter(["--site", &self.site].into_iter().chain(flags));
         MountProcess::spawn(&current_exe()?, &cluster.get_path().canonicalize()?, &options, mount_point, &log_path)?
             .wait_until_ready(STARTUP_TIMEOUT)
     }
+}
+
+/// `fusermount3` too opens the device with the rights of its caller.
+fn check_fuse_device() -> Result<()> {
+    let Err(error) = fs::File::options().read(true).write(true).open(FUSE_DEVICE) else { return Ok(()) };
+    let remedy = match error.kind() {
+        ErrorKind::PermissionDenied => "ask an administrator to grant access to it, or to mount as root for all users",
+        _ => "run `modprobe fuse` as root, or pass the device to this container",
+    };
+    bail!("cannot open {FUSE_DEVICE}: {error}; {remedy}")
 }
 
 fn create_default_log_path() -> Result<PathBuf> {

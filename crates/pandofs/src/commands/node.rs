@@ -10,13 +10,18 @@ use pandofs_cluster::{ClusterDirectory, NodeConfig};
 use pandofs_host::{Identity, run_with_router};
 use pandofs_transport::{MapChange, NodeId, ShardRouter, SiteMap};
 
+use super::ok_to_stop::OkToStopCommand;
 use crate::arguments::{ClusterArgument, parse_seconds};
 use crate::output::print_line;
 
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Add nodes to a site, or take them out of it, while it serves calls
+/// Add, restart or remove the nodes of a site while it serves calls
 #[derive(Subcommand)]
+#[command(after_help = "\
+Examples:
+  pandofs node ok-to-stop --cluster /etc/pandofs austin-1
+  pandofs node remove --cluster /etc/pandofs austin-1")]
 pub enum NodeCommand {
     Add(AddCommand),
     /// Move all replicas and file data off a node, and wait until it holds nothing
@@ -25,6 +30,7 @@ pub enum NodeCommand {
     /// Drain a node, running or dead, and then remove it for good
     #[command(after_help = "Example:\n  pandofs node remove --cluster /etc/pandofs austin-1")]
     Remove(DrainArguments),
+    OkToStop(OkToStopCommand),
 }
 
 /// Append a node to the cluster file, issue its certificate, and register it with its site
@@ -33,7 +39,7 @@ pub enum NodeCommand {
 #[derive(Args)]
 #[command(after_help = "\
 Example:
-  pandofs node add --cluster /etc/pandofs --site austin austin-3 --address 10.0.0.13:7100 --data-address 10.0.0.13:7101")]
+  pandofs node add --cluster authority --site austin austin-3 --address 10.0.0.13:7100 --data-address 10.0.0.13:7101")]
 pub struct AddCommand {
     #[command(flatten)]
     cluster: ClusterArgument,
@@ -68,6 +74,7 @@ impl NodeCommand {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Add(command) => command.run(),
+            Self::OkToStop(command) => command.run(),
             Self::Drain(arguments) => {
                 arguments.drain_node()?;
                 print_line(format_args!("Drained {}. `pandofs node remove` removes it.", arguments.name))
@@ -76,7 +83,7 @@ impl NodeCommand {
                 let (cluster, node) = arguments.drain_node()?;
                 change_map(&cluster, node, &MapChange::RemoveNode { node_index: node.index })?;
                 print_line(format_args!(
-                    "Removed {}. Stop its process, and delete its data and its key.",
+                    "Removed {0}. Stop its process, delete its data, and run `pandofs certificate revoke` for node-{0}.",
                     arguments.name
                 ))
             }
@@ -113,7 +120,7 @@ impl AddCommand {
         change_map(&cluster, node, &config.create_addition(node.index))
             .with_context(|| format!("{name} is in the cluster file, but is not registered; repeat the command"))?;
         print_line(format_args!(
-            "Added {name}. Copy cluster.toml, authority.pem and node-{name}.* to its machine, and run `pandofs server`."
+            "Added {name}. Run `pandofs certificate export` for node-{name}, copy that to its machine, and start it."
         ))
     }
 }

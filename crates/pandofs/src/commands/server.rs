@@ -6,9 +6,10 @@ use pandofs_server::run_node;
 
 use crate::arguments::ClusterArgument;
 
-/// Run one node, until it is killed
+/// Run one node, until it is stopped
 ///
-/// Everything that a node has acknowledged is durable, so any signal is a safe way to stop it.
+/// After SIGTERM, the node hands over its leaderships and exits. Any other signal is safe too, because everything that
+/// a node has acknowledged is durable, but delays calls until the next election.
 #[derive(Args)]
 #[command(after_help = "Example:\n  pandofs server --cluster /etc/pandofs --node austin-0")]
 pub struct ServerCommand {
@@ -22,7 +23,6 @@ pub struct ServerCommand {
 impl ServerCommand {
     pub fn run(self) -> Result<()> {
         let cluster = self.cluster.load()?;
-        let Err(error) = run_node(&cluster, cluster.find_node(&self.node)?);
-        Err(error).with_context(|| format!("node {}", self.node))
+        run_node(&cluster, cluster.find_node(&self.node)?).with_context(|| format!("node {}", self.node))
     }
 }

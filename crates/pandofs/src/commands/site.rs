@@ -8,6 +8,10 @@ use super::retire::RetireCommand;
 
 /// Change the set of sites
 #[derive(Subcommand)]
+#[command(after_help = "\
+Examples:
+  pandofs site add --cluster authority haifa.toml
+  pandofs site retire --cluster /etc/pandofs hsinchu")]
 pub enum SiteCommand {
     Add(AddCommand),
     Import(ImportCommand),

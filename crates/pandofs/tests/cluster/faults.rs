@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use pandofs_cluster::ClusterDirectory;
 
 use crate::harness::{TestCluster, assert_same_tree, create_shell, generate_bytes, read_tree, wait_until};
@@ -97,6 +99,38 @@ fn killing_one_node_per_site_under_load_loses_no_acknowledged_write() {
         }
     }
     assert_eq!(tree.values().filter(|entry| entry.content.is_some()).count(), saved_counts.iter().sum::<usize>());
+}
+
+#[test]
+fn nodes_restart_one_at_a_time_under_load_without_a_failed_call() {
+    let cluster = TestCluster::start("--sites 1 --shards 6");
+    let (mount, directory) = (&cluster.list_mounts()[0], cluster.get_directory());
+    let (saved_counts, is_stopped) = ([0; 4].map(AtomicUsize::new), &AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _guard = StopGuard(is_stopped);
+        for (index, count) in saved_counts.iter().enumerate() {
+            scope.spawn(move || run_writer(mount, index, count, is_stopped));
+        }
+        for (index, node) in cluster.load_summary().sites[0].nodes.iter().enumerate() {
+            let (name, next_name) = (&node.name, format!("austin-{}", (index + 1) % 3));
+            cluster.run_command(&format!("node ok-to-stop --cluster DIR {name}"));
+            kill(Pid::from_raw(node.pid.unwrap()), Signal::SIGTERM).unwrap();
+            let lock_file = File::open(node.data_directory.join("lock")).unwrap();
+            wait_until("the node exits", || lock_file.try_lock().is_ok());
+            drop(lock_file);
+            let log = fs::read_to_string(directory.join(format!("logs/{name}.log"))).unwrap();
+            assert!(log.contains("stopping after the handover of all leaderships"), "{log}");
+            let command_line = format!("node ok-to-stop --cluster DIR {next_name} --timeout 0");
+            cluster.assert_failure(&command_line, 1, &format!("{name} does not answer"));
+            cluster.run_command(&format!("dev node start DIR {name}"));
+        }
+    });
+    for (writer_index, count) in saved_counts.into_iter().map(AtomicUsize::into_inner).enumerate() {
+        assert!(count > 0);
+        for index in 0..count {
+            assert!(fs::read(mount.join(get_saved_path(writer_index, index))).unwrap() == generate_content(index));
+        }
+    }
 }
 
 #[test]

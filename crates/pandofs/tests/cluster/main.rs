@@ -4,6 +4,7 @@
 
 mod added_site;
 mod benchmarks;
+mod certificates;
 mod commands;
 mod disk_space;
 mod faults;
@@ -11,6 +12,7 @@ mod field_cases;
 mod harness;
 mod locks;
 mod mount;
+mod mount_helper;
 mod moved_directories;
 mod replication;
 mod retirement;

@@ -9,6 +9,10 @@ use clap::Subcommand;
 
 /// Inspect and resolve the results of concurrent changes at different sites
 #[derive(Subcommand)]
+#[command(after_help = "\
+Examples:
+  pandofs conflicts list /mnt/pandofs/project
+  pandofs conflicts resolve /mnt/pandofs/project --merge --all")]
 pub enum ConflictsCommand {
     List(list::ListCommand),
     Resolve(resolve::ResolveCommand),

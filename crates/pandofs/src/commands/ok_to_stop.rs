@@ -1,0 +1,122 @@
+//! `pandofs node ok-to-stop`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures_util::future::join_all;
+use pandofs_host::{Identity, run_with_router};
+use pandofs_server::{GroupStatus, NodeStatus, get_node_status};
+use pandofs_transport::{NodeId, Placement, ShardId, ShardRouter, SiteId, SiteMap};
+
+use crate::arguments::{ClusterArgument, parse_seconds};
+use crate::output::print_line;
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Wait until a node can stop without failing a call
+///
+/// That is when the other nodes of its site are up, and have caught up on their shards and file data. The command
+/// reserves nothing, so stop one node of a site at a time.
+#[derive(Args)]
+#[command(after_help = "\
+Example:
+  pandofs node ok-to-stop --cluster /etc/pandofs austin-1 && ssh austin-1 systemctl restart pandofs-node@austin-1")]
+pub struct OkToStopCommand {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// The name of the node in the cluster file
+    name: String,
+    /// Exit with status 1 after this time, and name the obstacle
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+impl OkToStopCommand {
+    pub fn run(self) -> Result<()> {
+        let cluster = self.cluster.load()?;
+        let node = cluster.find_node(&self.name)?;
+        run_with_router(&cluster, Identity::Administrator, async |router| {
+            let deadline = router.runtime.get_monotonic_time() + self.timeout;
+            let (mut earlier, mut last_obstacle) = (SiteSample::collect(&router, node.site).await, String::new());
+            loop {
+                router.runtime.sleep(POLL_INTERVAL).await;
+                let sample = SiteSample::collect(&router, node.site).await;
+                let Err(obstacle) = sample.check_redundancy(node.index, &earlier) else {
+                    return print_line(format_args!("{} can stop.", self.name));
+                };
+                ensure!(router.runtime.get_monotonic_time() < deadline, "{} must not stop: {obstacle}", self.name);
+                if obstacle.to_string() != last_obstacle {
+                    last_obstacle = obstacle.to_string();
+                    eprintln!("waiting: {last_obstacle}");
+                }
+                earlier = sample;
+            }
+        })?
+    }
+}
+
+struct SiteSample {
+    map: SiteMap,
+    /// Of the nodes that answered, by index.
+    statuses: BTreeMap<u16, NodeStatus>,
+}
+
+impl SiteSample {
+    async fn collect(router: &ShardRouter, site: SiteId) -> Self {
+        let map = SiteMap::clone(&*router.membership.refresh_map(site).await);
+        let query_node =
+            async |index| Some((index, get_node_status(router, NodeId { site, index }, QUERY_TIMEOUT).await.ok()?));
+        let statuses = join_all(map.list_members().map(&query_node)).await.into_iter().flatten().collect();
+        Self { map, statuses }
+    }
+
+    /// Fails with the first reason for which the site needs node `node_index`.
+    fn check_redundancy(&self, node_index: u16, earlier: &Self) -> Result<()> {
+        if self.map.is_vacant(node_index) {
+            return Ok(());
+        }
+        let others = || self.map.list_members().filter(|&index| index != node_index && !self.map.is_vacant(index));
+        for index in others() {
+            let name = self.get_name(index);
+            let status = self.statuses.get(&index).with_context(|| format!("{name} does not answer"))?;
+            let chunks = status.chunks.as_ref().with_context(|| format!("{name} does not serve file data"))?;
+            ensure!(status.consensus.failure.is_none(), "the disk of {name} has failed");
+            ensure!(!status.consensus.is_disk_full && !chunks.is_full, "the disk of {name} is full");
+        }
+        for (shard, placement) in (0..).map(ShardId).zip(&self.map.placements) {
+            if placement.find_rank(node_index).is_some() {
+                self.check_shard(shard, placement, node_index, earlier)?;
+            }
+        }
+        // While a node is down, no other can confirm its third replicas.
+        for (&index, status) in self.statuses.iter().filter(|_| self.statuses.contains_key(&node_index)) {
+            let is_balanced = status.chunks.as_ref().is_none_or(|chunks| chunks.is_balanced);
+            ensure!(is_balanced, "{} is still checking or copying file data", self.get_name(index));
+        }
+        Ok(())
+    }
+
+    /// A replica has caught up if it has applied what was committed in the `earlier` sample.
+    fn check_shard(&self, shard: ShardId, placement: &Placement, node_index: u16, earlier: &Self) -> Result<()> {
+        ensure!(placement.replica_move.is_none(), "a replica of {shard} is moving");
+        let voters = placement.list_voters();
+        let leader = voters.iter().filter_map(|&index| earlier.find_group(index, shard)).find(|group| group.is_leading);
+        let commit_index = leader.with_context(|| format!("{shard} has no leader"))?.commit_index;
+        for index in voters.into_iter().filter(|&index| index != node_index) {
+            let is_current = |group: &GroupStatus| group.is_voter && group.applied_index >= commit_index;
+            ensure!(self.find_group(index, shard).is_some_and(is_current), "{} is catching up", self.get_name(index));
+        }
+        Ok(())
+    }
+
+    fn find_group(&self, node_index: u16, shard: ShardId) -> Option<&GroupStatus> {
+        self.statuses.get(&node_index)?.consensus.groups.iter().find(|group| group.shard == shard)
+    }
+
+    fn get_name(&self, node_index: u16) -> &str {
+        &self.map.nodes[usize::from(node_index)].name
+    }
+}

@@ -1,0 +1,25 @@
+//! The planned stop of a node. It is an optimisation: safety never depends on its completion.
+
+use std::time::Duration;
+
+use pandofs_consensus::Consensus;
+use pandofs_runtime::SharedRuntime;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::ServerError;
+
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// For this long after the handover, the node sends its last replies and names the new leaders to its callers.
+const REDIRECT_PERIOD: Duration = Duration::from_millis(200);
+
+/// Returns after SIGTERM, when the process can exit without causing an election.
+pub(crate) async fn shut_down_on_sigterm(runtime: &SharedRuntime, consensus: &Consensus) -> Result<(), ServerError> {
+    let refuse = |error| ServerError::Stopped(format!("cannot handle SIGTERM: {error}"));
+    signal(SignalKind::terminate()).map_err(refuse)?.recv().await;
+    match runtime.run_with_timeout(HANDOVER_TIMEOUT, consensus.resign_leaderships()).await {
+        Ok(()) => tracing::info!("stopping after the handover of all leaderships"),
+        Err(_) => tracing::warn!("stopping as a leader: no other replica was ready within {HANDOVER_TIMEOUT:?}"),
+    }
+    runtime.sleep(REDIRECT_PERIOD).await;
+    Ok(())
+}

@@ -19,6 +19,7 @@ const MEMORY_SIZES_MIB: RangeInclusive<usize> = 1..=1 << 20;
 const DEAD_NODE_SECONDS: RangeInclusive<usize> = 1..=1 << 30;
 const SITE_NAME_LENGTHS: RangeInclusive<usize> = 1..=32;
 const NODE_NAME_LENGTHS: RangeInclusive<usize> = 1..=64;
+const QUOTED_CHARACTER_COUNT: usize = 120;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("line {line}: {message}")]
@@ -32,8 +33,14 @@ impl ConfigError {
         Self { line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(), message }
     }
 
+    /// Quotes the line with escapes, which shows invisible characters such as a no-break space.
     fn from_toml(text: &str, error: &toml::de::Error) -> Self {
-        Self::new(text, error.span().map_or(0, |span| span.start), error.message().into())
+        let span = error.span().unwrap_or_default();
+        let mut located = Self::new(text, span.start, error.message().into());
+        if let Some(line) = text.lines().nth(located.line - 1).filter(|_| span.end > 0) {
+            located.message += &format!(", in {:?}", String::from_iter(line.chars().take(QUOTED_CHARACTER_COUNT)));
+        }
+        located
     }
 }
 
@@ -100,7 +107,9 @@ fn check_address(path: &str, address: &str) -> Result<(), Violation> {
     let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
         port.parse::<u16>().is_ok_and(|port| port != 0) && (is_host_name(host) || address.parse::<SocketAddr>().is_ok())
     });
-    check(is_valid, path, || format!("address {address:?} is not HOST:PORT with a port from 1 to 65535"))
+    check(is_valid, path, || format!("address {address:?} is not HOST:PORT with a port from 1 to 65535"))?;
+    let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified());
+    check(!is_wildcard, path, || format!("address {address:?} is a wildcard; other machines must connect to it"))
 }
 
 /// The name of a node or of the holder of a certificate, which becomes part of file names.

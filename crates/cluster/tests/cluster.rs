@@ -35,6 +35,12 @@ fn errors_name_the_line_and_the_cause() {
         ("\"austin\"", "austin", "line 7: "),
         (last_node, "", "line 7: the number of nodes of site \"austin\" is 2; expected 3"),
         (":7000", "", "line 8: address \"gateway.austin.example\" is not HOST:PORT"),
+        ("192.0.2.10:7100", "0.0.0.0:7100", "line 12: address \"0.0.0.0:7100\" is a wildcard"),
+        (
+            " 512",
+            "\u{a0}512",
+            r#"line 4: string values must be quoted, expected literal string, in "cache_mib =\u{a0}512""#,
+        ),
         ("austin-1", "austin-0", "line 17: duplicate node name \"austin-0\""),
         ("austin-1", "../x", "line 17: node name \"../x\""),
         ("10:7101", "10:7100", "line 13: duplicate address \"192.0.2.10:7100\""),

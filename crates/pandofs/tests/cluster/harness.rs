@@ -73,10 +73,15 @@ pub fn run_script(directory: &Path, script: &str) -> String {
 }
 
 impl TestCluster {
-    /// Waits until no other test has a cluster. `options` are those of `dev up`.
-    pub fn start(options: &str) -> Self {
+    /// Waits until no other test has a cluster. The directory does not exist yet.
+    pub fn reserve() -> Self {
         let lock = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
-        let cluster = Self { parent: TempDir::with_prefix("pandofs-test-").unwrap(), _lock: lock };
+        Self { parent: TempDir::with_prefix("pandofs-test-").unwrap(), _lock: lock }
+    }
+
+    /// `options` are those of `dev up`.
+    pub fn start(options: &str) -> Self {
+        let cluster = Self::reserve();
         cluster.run_command(&format!("dev up DIR {options}"));
         cluster
     }

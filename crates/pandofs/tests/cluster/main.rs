@@ -17,5 +17,6 @@ mod moved_directories;
 mod replication;
 mod retirement;
 mod scenarios;
+mod stored_cluster;
 mod usage;
 mod user_commands;

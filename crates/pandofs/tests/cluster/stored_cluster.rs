@@ -1,0 +1,175 @@
+//! Every later version must open the cluster that a release has stored in `tests/fixtures`.
+//!
+//! An archive is the directory of a stopped local cluster, with keys that protect nothing else, and `expected.txt`. Its
+//! older changes are in checkpoints. Its last ones are only in the logs of austin, and have not reached munich.
+
+use std::fmt::Write;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use pandofs_cluster::ClusterDirectory;
+use pandofs_host::{Identity, run_with_router};
+use pandofs_server::get_node_status;
+use rustix::fs::{XattrFlags, lgetxattr, llistxattr, removexattr, setxattr};
+
+use crate::harness::{TIMEOUT, TestCluster, TreeEntry, generate_bytes, read_tree, run_script, wait_until};
+
+const EXPECTED_FILE_NAME: &str = "expected.txt";
+const MAX_ARCHIVE_BYTES: u64 = 1_000_000;
+const LOG_SEGMENT_BYTES: u64 = 8 << 20;
+/// Above the threshold at which a directory is split.
+const SPLIT_ENTRY_COUNT: usize = 4050;
+
+fn get_fixture_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures")
+}
+
+/// One line for each name, extended attribute and conflict that `site_index` shows. The format never changes.
+fn describe_site(cluster: &TestCluster, site_index: usize) -> String {
+    let (site, mut text) = (&cluster.load_summary().sites[site_index], String::new());
+    for (path, TreeEntry { inode, mode, owner, link_count, size, mtime, content }) in read_tree(&site.mounts[0]) {
+        let hash = content.map_or(String::new(), |content| blake3::hash(&content).to_hex()[..16].into());
+        writeln!(text, "{path:?} {inode} {mode:o} {owner:?} {link_count} {size} {mtime:?} {hash}").unwrap();
+        let (path, mut names, mut value) = (site.mounts[0].join(path), [0; 1024], [0; 1024]);
+        let length = llistxattr(&path, &mut names).unwrap();
+        for name in names[..length].split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
+            let length = lgetxattr(&path, name, &mut value).unwrap();
+            writeln!(text, "  {}={}", name.escape_ascii(), value[..length].escape_ascii()).unwrap();
+        }
+    }
+    let conflicts = cluster.query_json(&format!("conflicts list --site {}", site.name));
+    // Each site keeps its own list of lost renames, for a limited time.
+    for conflict in conflicts.as_array().unwrap().iter().filter(|conflict| conflict["kind"] != "rename_lost") {
+        writeln!(text, "conflict {} {}", conflict["kind"], conflict["path"]).unwrap();
+    }
+    text
+}
+
+fn assert_archive_opens(archive: &Path) {
+    let cluster = TestCluster::reserve();
+    let directory = cluster.get_directory();
+    fs::create_dir(&directory).unwrap();
+    run_script(&directory, &format!("tar --extract --no-same-owner --file {archive:?}"));
+    // The stored certificates expire.
+    cluster.run_command("certificate renew --cluster DIR --all");
+    cluster.run_command("dev up DIR");
+    cluster.sync_sites();
+    let expected = fs::read_to_string(directory.join(EXPECTED_FILE_NAME)).unwrap();
+    for site_index in 0..2 {
+        let actual = describe_site(&cluster, site_index);
+        actual.lines().zip(expected.lines()).for_each(|(actual, expected)| assert_eq!(actual, expected));
+        assert_eq!(actual.len(), expected.len());
+    }
+    assert!(has_split_directory(&cluster));
+
+    let mounts = cluster.list_mounts();
+    run_script(&mounts[1], "echo appended >> data/chunked; mv split/0 data/moved; rm data/link");
+    cluster.sync_sites();
+    assert!(fs::read(mounts[0].join("data/chunked")).unwrap().ends_with(b"appended\n"));
+    let sites = &cluster.query_json("fsck")["sites"];
+    assert_eq!(sites[0]["tree_digest"], sites[1]["tree_digest"]);
+}
+
+fn has_split_directory(cluster: &TestCluster) -> bool {
+    cluster.query_json("fsck")["sites"][0]["split_directories"].as_array().is_some_and(|list| !list.is_empty())
+}
+
+#[test]
+#[ignore = "tests/fixtures has no archive yet"]
+fn the_stored_clusters_of_all_releases_open() {
+    let archives = Vec::from_iter(fs::read_dir(get_fixture_directory()).unwrap().map(|entry| entry.unwrap().path()));
+    assert!(!archives.is_empty());
+    archives.iter().for_each(|archive| assert_archive_opens(archive));
+}
+
+#[test]
+#[ignore = "scripts/generate-fixture runs it"]
+fn generate_fixture() {
+    let archive = get_fixture_directory().join(format!("cluster-{}.tar.xz", env!("CARGO_PKG_VERSION")));
+    fs::create_dir_all(get_fixture_directory()).unwrap();
+    write_archive(&archive);
+    let byte_count = archive.metadata().unwrap().len();
+    assert!(byte_count < MAX_ARCHIVE_BYTES, "the archive has {byte_count} bytes");
+    assert_archive_opens(&archive);
+}
+
+fn write_archive(archive: &Path) {
+    let cluster = TestCluster::start("--sites 2 --shards 2 --wan none");
+    let (directory, mounts) = (cluster.get_directory(), cluster.list_mounts());
+    cluster.run_command("dev down DIR");
+    run_script(&directory, "sed -i 's/^write_buffer_mib = .*/write_buffer_mib = 1/' cluster.toml");
+    cluster.run_command("dev up DIR");
+    write_objects(&mounts[0]);
+    write_conflicts(&cluster);
+    wait_until("the directory is split", || has_split_directory(&cluster));
+    run_script(&mounts[0].join("split"), &format!("seq 200 {SPLIT_ENTRY_COUNT} | xargs rm"));
+    pad_logs(&mounts[0].join("data/empty"));
+    cluster.sync_sites();
+    wait_until("every node has a checkpoint and has trimmed its log", || has_checkpoints(&directory));
+
+    cluster.run_command("dev partition DIR munich");
+    fs::write(mounts[0].join("data/unshipped"), generate_bytes(2, 70_000)).unwrap();
+    run_script(&mounts[0], "mkdir logged; echo logged > logged/file; mv split/1 logged/; rm split/2");
+    let expected = describe_site(&cluster, 0);
+    for kind in ["name_clash", "concurrent_write", "revived", "move_undone"] {
+        assert!(expected.contains(kind), "no conflict of kind {kind}");
+    }
+    fs::write(directory.join(EXPECTED_FILE_NAME), expected).unwrap();
+    cluster.run_command("dev down DIR");
+    // The window of xz spans all replicas, so that each is stored about once.
+    let options = "--create --sparse --sort=name --owner=0 --group=0 --numeric-owner -I 'xz -9e'";
+    let names = format!("cluster.toml dev.json certificates data {EXPECTED_FILE_NAME}");
+    run_script(&directory, &format!("tar {options} --file {archive:?} {names}"));
+}
+
+/// Everything is writable by all users, because any user may run the test.
+fn write_objects(mount: &Path) {
+    let script = format!(
+        "umask 0; mkdir data split; cd data
+         echo inline > inline; ln inline link; ln inline ../link; ln -s inline symlink
+         : > empty; touch -d @1234567890.123456789 empty; chmod 604 empty
+         echo start > sparse; truncate --size 20M sparse; echo end >> sparse
+         echo bytes > \"$(printf 'not-utf-8-\\377')\"; : > chunked
+         cd ../split; seq 0 {SPLIT_ENTRY_COUNT} | xargs touch"
+    );
+    run_script(mount, &script);
+    fs::write(mount.join("data/chunked"), generate_bytes(1, 1000).repeat(1500)).unwrap();
+    run_script(mount, "echo overwritten | dd of=data/chunked bs=1 seek=100000 conv=notrunc status=none");
+    for (path, name, value) in [("data/inline", "user.owner", &b"layout\0\xff"[..]), ("data", "user.empty", b"")] {
+        setxattr(mount.join(path), name, value, XattrFlags::CREATE).unwrap();
+    }
+}
+
+fn write_conflicts(cluster: &TestCluster) {
+    let mounts = cluster.list_mounts();
+    run_script(&mounts[0], "mkdir a b deleted; echo 0 > edited; echo 0 > deleted/file");
+    cluster.sync_sites();
+    cluster.run_command("dev partition DIR munich");
+    run_script(&mounts[0], "mv a b/; echo austin > edited; echo austin > clash; rm -r deleted");
+    run_script(&mounts[1], "mv b a/; echo munich > edited; echo munich > clash; echo munich > deleted/file");
+    cluster.run_command("dev heal DIR");
+    cluster.sync_sites();
+}
+
+/// Fills a log segment with entries that compress well, so that the nodes can delete the earlier ones.
+fn pad_logs(file: &Path) {
+    let value = [0; 60_000];
+    for _ in 0..LOG_SEGMENT_BYTES.div_ceil(value.len() as u64) {
+        setxattr(file, "user.padding", &value, XattrFlags::empty()).unwrap();
+    }
+    removexattr(file, "user.padding").unwrap();
+}
+
+fn has_checkpoints(directory: &Path) -> bool {
+    let cluster = ClusterDirectory::load(directory).unwrap();
+    let check_nodes = run_with_router(&cluster, Identity::Administrator, async |router| {
+        for (node, _) in cluster.get_config().list_nodes() {
+            let status = get_node_status(&router, node, TIMEOUT).await.unwrap().consensus;
+            if status.checkpoint_count == 0 || status.log_bytes > LOG_SEGMENT_BYTES {
+                return false;
+            }
+        }
+        true
+    });
+    check_nodes.unwrap()
+}

@@ -18,6 +18,9 @@ pub struct ChunkStatus {
 /// Totals since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkCounters {
+    /// The bytes that this node has appended to its segments, and has read from them for callers.
+    pub written_bytes: u64,
+    pub read_bytes: u64,
     pub freed_bytes: u64,
     pub scrubbed_bytes: u64,
     pub scrub_pass_count: u64,

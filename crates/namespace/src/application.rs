@@ -16,7 +16,6 @@ use pandofs_store::{
 };
 use pandofs_transport::{ShardId, SiteId};
 
-use crate::NamespaceOptions;
 use crate::collection::directory_index::DirectoryIndex;
 use crate::collection::leases::Leases;
 use crate::collection::retention::list_replacements;
@@ -24,6 +23,7 @@ use crate::import;
 use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
 use crate::rows::{Header, RowKey, combine_delta, decode_stored, ranges};
+use crate::{CallLatencies, NamespaceOptions};
 
 /// A longer placement stack is pruned when its record is written.
 const MAX_UNPRUNED_PLACEMENTS: usize = 8;
@@ -36,6 +36,7 @@ pub(crate) struct NodeState {
     pub topology: RefCell<Topology>,
     pub directory_index: RefCell<DirectoryIndex>,
     pub leases: RefCell<Leases>,
+    pub latencies: Rc<RefCell<CallLatencies>>,
     /// Weak, because the store owns the application.
     store: Weak<Store>,
     options: NamespaceOptions,
@@ -64,6 +65,7 @@ impl NodeState {
             topology: RefCell::default(),
             directory_index: RefCell::default(),
             leases: RefCell::default(),
+            latencies: Rc::default(),
             store: Rc::downgrade(store),
             options,
             replicas: layout.list_shards().map(|_| RefCell::default()).collect(),

@@ -19,6 +19,7 @@ mod content_collector;
 mod file;
 mod file_locks;
 mod import;
+mod latency;
 mod locks;
 mod maintenance;
 mod merge;
@@ -32,6 +33,7 @@ mod stream;
 mod writes;
 mod xattrs;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,6 +42,7 @@ use pandofs_store::Store;
 
 use crate::application::{NamespaceApplication, NodeState};
 use crate::content_collector::ContentCollector;
+pub use crate::latency::{CallLatencies, LatencyHistogram};
 use crate::service::NamespaceService;
 
 #[derive(Clone, Debug)]
@@ -57,10 +60,12 @@ impl Default for NamespaceOptions {
 }
 
 /// Starts `store` with the namespace as its application, and serves `Service::Namespace`. `chunks` fetches the content
-/// that other sites write.
-pub fn start(store: &Rc<Store>, chunks: Rc<ChunkClient>, options: NamespaceOptions) {
+/// that other sites write. Returns the histograms that the service updates.
+pub fn start(store: &Rc<Store>, chunks: Rc<ChunkClient>, options: NamespaceOptions) -> Rc<RefCell<CallLatencies>> {
     ContentCollector::start(store.clone(), &chunks, options.content_collection_interval);
     let state = Rc::new(NodeState::new(store, options));
     store.start(Rc::new(NamespaceApplication { state: state.clone(), chunks }));
+    let latencies = state.latencies.clone();
     NamespaceService::register(store.clone(), state);
+    latencies
 }

@@ -78,11 +78,18 @@ impl NamespaceService {
             self.renew_lease(request.holder);
         }
         let user = User::new(body.credentials, caller.role);
-        match body.request_id {
+        let start_time = self.store.router.runtime.get_monotonic_time();
+        let response = match body.request_id {
             _ if !body.call.is_mutation() => self.serve_query(shard, &user, &body.call).await,
             Some(request_id) => self.serve_mutation(shard, &user, request_id, &body.call).await,
             None => Err(StoreError::InvalidRequest),
+        };
+        if matches!(response, Ok(Response::Reply(_) | Response::Error(_))) && matches!(caller.role, Role::Client { .. })
+        {
+            let latency = self.store.router.runtime.get_monotonic_time() - start_time;
+            self.state.latencies.borrow_mut().record_call(body.call.is_mutation(), latency);
         }
+        response
     }
 
     /// The checks that need no rows.

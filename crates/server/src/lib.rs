@@ -23,6 +23,7 @@ pub use balancer::BalancerOptions;
 pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;
 pub use pandofs_consensus::{ConsensusStatus, GroupStatus};
+pub use pandofs_namespace::{CallLatencies, LatencyHistogram};
 pub use planes::{NodeOptions, PlaneResources, start_data_plane, start_metadata_plane};
 #[cfg(feature = "production")]
 pub use production::run_node;

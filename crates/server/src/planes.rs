@@ -43,9 +43,9 @@ pub fn start_metadata_plane(resources: PlaneResources, options: NodeOptions) -> 
     let store_options = StoreOptions { is_added_site: layout.is_added_site(node.site), ..options.store };
     let store = Store::new(router.clone(), node.site, &database, consensus.clone(), store_options);
     let chunks = ChunkClient::new(runtime, network, layout, node.site, ChunkOptions::default());
-    pandofs_namespace::start(&store, chunks.clone(), options.namespace);
+    let latencies = pandofs_namespace::start(&store, chunks.clone(), options.namespace);
     start_balancer(router.clone(), node.site, consensus.clone(), options.balancer);
-    register_status_service(&router, node, consensus.clone(), chunks, disk);
+    register_status_service(&router, node, consensus.clone(), chunks, disk, latencies);
     Ok(consensus)
 }
 

@@ -1,5 +1,6 @@
 //! [`Service::NodeStatus`]. The request is empty, and the reply is a [`NodeStatus`].
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, ChunkStatus};
 use pandofs_consensus::{Consensus, ConsensusStatus};
+use pandofs_namespace::CallLatencies;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::{Disk, DiskUsage};
 use pandofs_transport::{CallError, NodeId, Request, Service, ShardRouter};
@@ -25,6 +27,10 @@ pub struct NodeStatus {
     pub disk_usage: Option<DiskUsage>,
     /// `None` if the data plane does not answer promptly.
     pub chunks: Option<ChunkStatus>,
+    /// Of the calls that clients have sent to this node.
+    pub latencies: CallLatencies,
+    /// When the node's certificate expires, in seconds since the Unix epoch.
+    pub certificate_expires_at: Option<u64>,
 }
 
 /// A node answers once both of its planes serve requests. `router` must have a node or administrator certificate.
@@ -39,19 +45,28 @@ pub(crate) fn register_status_service(
     consensus: Rc<Consensus>,
     chunks: Rc<ChunkClient>,
     disk: Arc<dyn Disk>,
+    latencies: Rc<RefCell<CallLatencies>>,
 ) {
     let (runtime, start_time) = (router.runtime.clone(), router.runtime.get_monotonic_time());
     let site_count = router.layout.sites.len();
     let handler = move |request: Request| {
-        let (disk, consensus) = (disk.clone(), consensus.get_status());
+        let (disk, consensus, latencies) = (disk.clone(), consensus.get_status(), *latencies.borrow());
         let uptime = runtime.get_monotonic_time() - start_time;
         let disk_usage = runtime.run_blocking(move || disk.get_usage().ok());
         let (chunks, timer) = (chunks.clone(), runtime.clone());
         runtime.spawn(async move {
             let chunks = timer.run_with_timeout(DATA_PLANE_TIMEOUT, chunks.get_node_status(node)).await.ok().flatten();
             let program_version = env!("CARGO_PKG_VERSION").into();
-            let status =
-                NodeStatus { program_version, uptime, site_count, consensus, disk_usage: disk_usage.await, chunks };
+            let status = NodeStatus {
+                program_version,
+                uptime,
+                site_count,
+                consensus,
+                disk_usage: disk_usage.await,
+                chunks,
+                latencies,
+                certificate_expires_at: None,
+            };
             (request.responder)(Ok(encode(&status)));
         });
     };

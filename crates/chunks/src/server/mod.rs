@@ -140,6 +140,7 @@ impl ChunkServer {
             }
             Request::Read { chunk, range } => {
                 if let Some(body) = self.store.read_chunk(chunk, range).await {
+                    self.store.counters.borrow_mut().read_bytes += body.len() as u64;
                     return Ok(encode_message(&Reply::Data, &body));
                 }
                 self.repair.request_local_repair(chunk);

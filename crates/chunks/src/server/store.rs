@@ -215,6 +215,7 @@ impl Store {
         self.pending_records.borrow_mut().insert(chunk, record.clone());
         Some(self.writes.start_task(chunk, async move {
             let result = store.write_record(record).await;
+            store.counters.borrow_mut().written_bytes += result.as_ref().map_or(0, |()| get_record_bytes(&chunk));
             store.pending_records.borrow_mut().remove(&chunk);
             store.write_bytes.set(store.write_bytes.get() - weight);
             result

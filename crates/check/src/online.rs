@@ -24,6 +24,7 @@ const FIRST_RESERVED_TAG: u8 = 0xF0;
 /// Checks all sites that are neither retired nor awaiting their import, in parallel. Their snapshots are not taken at
 /// one instant.
 pub async fn check_cluster(router: &Rc<ShardRouter>) -> ClusterReport {
+    tracing::info!(target: "progress", "taking a snapshot of each site");
     let sites = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
     let unimported_sites = list_unimported_sites(router, &sites, SITE_QUERY_TIMEOUT).await;
     let sites = sites.into_iter().filter(|site| !unimported_sites.contains(site));
@@ -39,7 +40,7 @@ pub async fn check_site(router: &Rc<ShardRouter>, site: SiteId) -> SiteReport {
     loop {
         let error = match SiteSnapshot::create(router, site).await {
             Ok(snapshot) => {
-                let result = read_snapshot(router, &snapshot).await;
+                let result = read_snapshot(router, site, &snapshot).await;
                 snapshot.close().await;
                 match result {
                     Ok(checker) => return router.runtime.run_blocking(move || checker.finish(site)).await,
@@ -62,13 +63,20 @@ pub async fn check_site(router: &Rc<ShardRouter>, site: SiteId) -> SiteReport {
 }
 
 /// Fetches a page from every shard while another thread decodes the previous pages.
-async fn read_snapshot(router: &ShardRouter, snapshot: &SiteSnapshot) -> Result<SiteChecker, SnapshotError> {
+async fn read_snapshot(
+    router: &ShardRouter,
+    site: SiteId,
+    snapshot: &SiteSnapshot,
+) -> Result<SiteChecker, SnapshotError> {
     let range = KeyRange::new(Vec::new(), vec![FIRST_RESERVED_TAG]);
     let fetch_page = async |shard, range| Ok((shard, snapshot.scan_page(shard, range).await?));
     let mut checker = SiteChecker::new(&router.layout);
     let mut pages: Vec<(ShardId, Vec<Row>)> =
         try_join_all(router.layout.list_shards().map(|shard| fetch_page(shard, range.clone()))).await?;
+    let (site_name, mut row_count) = (router.layout.get_site_name(site), 0);
     while !pages.is_empty() {
+        row_count += pages.iter().map(|(_, rows)| rows.len()).sum::<usize>();
+        tracing::info!(target: "progress", "checking {site_name}: {row_count} rows read");
         let cursors = pages.iter().filter_map(|(shard, rows)| Some((*shard, range.start_after(&rows.last()?.0))));
         let fetch = try_join_all(Vec::from_iter(cursors).into_iter().map(|(shard, range)| fetch_page(shard, range)));
         let decode = router.runtime.run_blocking(move || {

@@ -86,11 +86,14 @@ impl Launcher<'_> {
         let cluster = self.write_cluster_file()?;
         let layout = cluster.get_layout();
         let nodes: Vec<_> = layout.list_sites().flat_map(|site| self.state.list_nodes(site)).collect();
+        tracing::info!(target: "progress", "starting {} nodes", nodes.len());
         let startups = self.spawn_nodes(&nodes)?;
         // Until every replica votes, the cluster does not tolerate the loss of a node.
         wait_for_nodes(&cluster, &startups, |status| status.consensus.groups.iter().all(|group| group.is_voter))?;
         import_added_sites(&cluster)?;
+        tracing::info!(target: "progress", "waiting for the leaders");
         wait_for_leaders(&cluster)?;
+        tracing::info!(target: "progress", "mounting");
         self.start_mounts(&cluster)
     }
 

@@ -1,5 +1,6 @@
 //! Waiting until started nodes serve requests.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -27,12 +28,15 @@ pub fn wait_for_nodes(
 ) -> Result<()> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     run_with_router(cluster, Identity::Administrator, async |router| {
+        let ready_count = Cell::new(0);
         let wait_for_node = async |(node, startup): &(NodeId, Startup)| {
             while !get_node_status(&router, *node, ATTEMPT_TIMEOUT).await.is_ok_and(|status| is_ready(&status)) {
                 startups.iter().try_for_each(|(_, startup)| startup.check_running())?;
                 ensure!(Instant::now() < deadline, startup.create_timeout_error(STARTUP_TIMEOUT));
                 router.runtime.sleep(POLL_INTERVAL).await;
             }
+            ready_count.update(|count| count + 1);
+            tracing::info!(target: "progress", "{} of {} nodes are ready", ready_count.get(), startups.len());
             Ok(())
         };
         stream::iter(startups).map(&wait_for_node).buffer_unordered(CONCURRENT_QUERY_COUNT).try_collect().await

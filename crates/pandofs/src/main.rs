@@ -1,21 +1,23 @@
-//! The `pandofs` command: logging, argument parsing and exit status.
+//! The `pandofs` command: argument parsing and exit status.
 
 mod arguments;
 mod commands;
+mod logging;
 mod mount_helper;
 mod mounted_path;
 mod output;
+mod progress;
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use pandofs_cluster::ClusterError;
 use pandofs_dev::UsageError;
-use tracing_subscriber::EnvFilter;
 
 use crate::commands::Command;
+use crate::logging::{LogFormat, initialize_logging};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,7 +40,7 @@ Examples:
   pandofs dev down /tmp/demo                    Stop, and keep the data
 
 Exit status: 0 for success, 1 for a failure or timeout, 2 for wrong usage.
-Logs go to standard error. PANDOFS_LOG sets their level, as in PANDOFS_LOG=debug."
+Logs go to standard error. PANDOFS_LOG sets their level, as in PANDOFS_LOG=debug, and PANDOFS_LOG_FORMAT=json their format."
 )]
 struct CommandLine {
     #[command(subcommand)]
@@ -48,19 +50,25 @@ struct CommandLine {
 fn main() -> ExitCode {
     let arguments = mount_helper::translate_arguments(std::env::args_os().collect());
     let CommandLine { command } = arguments.and_then(CommandLine::try_parse_from).unwrap_or_else(|error| error.exit());
-    initialize_logging(if command.is_service() { SERVICE_LOG_FILTER } else { "warn" });
+    let log_format = match LogFormat::read_from_environment() {
+        Ok(log_format) => log_format,
+        Err(error) => return report_error(&error.into(), LogFormat::Text),
+    };
+    initialize_logging(log_format, if command.is_service() { SERVICE_LOG_FILTER } else { "warn" });
     if let Err(error) = raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit of open files");
     }
-    let Err(error) = command.run() else { return ExitCode::SUCCESS };
-    eprintln!("pandofs: {error:#}");
-    if is_usage_error(&error) { USAGE_EXIT_STATUS.into() } else { ExitCode::FAILURE }
+    let result = command.run();
+    progress::clear_progress();
+    result.map_or_else(|error| report_error(&error, log_format), |()| ExitCode::SUCCESS)
 }
 
-fn initialize_logging(default_filter: &str) {
-    let filter = EnvFilter::try_from_env("PANDOFS_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
-    let subscriber = tracing_subscriber::fmt().with_env_filter(filter);
-    subscriber.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+fn report_error(error: &anyhow::Error, log_format: LogFormat) -> ExitCode {
+    match log_format {
+        LogFormat::Text => eprintln!("pandofs: {error:#}"),
+        LogFormat::Json => tracing::error!("{error:#}"),
+    }
+    if is_usage_error(error) { USAGE_EXIT_STATUS.into() } else { ExitCode::FAILURE }
 }
 
 /// The usual soft limit of 1,024 is below the connection count of a large cluster.

@@ -4,10 +4,14 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use anyhow::{Context, Result};
+pub use pandofs_monitor::escape_path;
 use serde::Serialize;
+
+use crate::progress::clear_progress;
 
 /// Prints `text` and a newline. A reader that has gone away, such as `head`, is not an error.
 pub fn print_line(text: impl Display) -> Result<()> {
+    clear_progress();
     match writeln!(io::stdout(), "{text}") {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
@@ -23,40 +27,22 @@ pub fn format_table<const COLUMN_COUNT: usize>(
     header: [&str; COLUMN_COUNT],
     rows: impl IntoIterator<Item = [String; COLUMN_COUNT]>,
 ) -> String {
-    let rows: Vec<_> = std::iter::once(header.map(String::from)).chain(rows).collect();
+    format_rows(&Vec::from_iter(std::iter::once(header.map(String::from)).chain(rows).map(Vec::from)))
+}
+
+/// [`format_table`] for a column count that is not constant. All `rows` must have the same length.
+pub fn format_rows(rows: &[Vec<String>]) -> String {
     let get_width = |column: usize| rows.iter().map(|row| row[column].chars().count() + 2).max().unwrap_or(0);
-    let widths: Vec<usize> = (0..COLUMN_COUNT - 1).map(get_width).chain([0]).collect();
-    let format_row = |row: &[String; COLUMN_COUNT]| -> String {
+    let widths: Vec<usize> = (0..rows.first().map_or(0, |row| row.len() - 1)).map(get_width).chain([0]).collect();
+    let format_row = |row: &Vec<String>| -> String {
         row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}")).collect()
     };
     rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
 }
 
-/// Escapes backslashes, characters that are not printable, and bytes that are not UTF-8.
-pub fn escape_path(path: &[u8]) -> String {
-    let mut text = String::new();
-    for chunk in path.utf8_chunks() {
-        for character in chunk.valid().chars() {
-            match character {
-                '\'' | '"' => text.push(character),
-                _ => text.extend(character.escape_debug()),
-            }
-        }
-        text.extend(chunk.invalid().escape_ascii().map(char::from));
-    }
-    text
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn paths_are_escaped_unambiguously() {
-        assert_eq!(escape_path("münchen/新竹 it's.v".as_bytes()), "münchen/新竹 it's.v");
-        assert_eq!(escape_path(b"a\nb\x1b[2J\xff\\xff"), r"a\nb\u{1b}[2J\xff\\xff");
-        assert_eq!(escape_path("\u{202e}\u{9b}".as_bytes()), r"\u{202e}\u{9b}");
-    }
 
     #[test]
     fn columns_are_aligned_and_the_last_is_not_padded() {

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
@@ -12,8 +11,6 @@ use pandofs_store::import::ImportError;
 
 use crate::arguments::ClusterArgument;
 use crate::output::print_line;
-
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Append a site to the cluster file, and issue the certificates of its nodes
 ///
@@ -71,13 +68,11 @@ impl ImportCommand {
     pub fn run(self) -> Result<()> {
         let cluster = self.cluster.load()?;
         let (site, source) = (cluster.find_site(&self.site)?, cluster.find_site(&self.source)?);
-        let (row_count, last_report) = (Cell::new(0), Cell::new(Instant::now()));
+        let row_count = Cell::new(0);
+        tracing::info!(target: "progress", "taking a snapshot of {}", self.source);
         let report_rows = |page_row_count| {
             row_count.update(|count| count + page_row_count);
-            if last_report.get().elapsed() >= PROGRESS_INTERVAL {
-                last_report.set(Instant::now());
-                eprintln!("{} rows copied", row_count.get());
-            }
+            tracing::info!(target: "progress", "{} rows copied from {}", row_count.get(), self.source);
         };
         let result = run_with_router(&cluster, Identity::Administrator, async |router| {
             import_added_site(&router, site, source, &report_rows).await

@@ -9,6 +9,7 @@ mod dev;
 mod documentation;
 mod fsck;
 mod init;
+mod monitor;
 mod mount;
 mod node;
 mod ok_to_stop;
@@ -31,6 +32,7 @@ pub enum Command {
     Mount(mount::MountCommand),
     Sync(sync::SyncCommand),
     Status(status::StatusCommand),
+    Monitor(monitor::MonitorCommand),
     #[command(subcommand)]
     Conflicts(conflicts::ConflictsCommand),
     #[command(subcommand)]
@@ -55,6 +57,7 @@ impl Command {
             Self::Mount(command) => command.run(),
             Self::Sync(command) => command.run(),
             Self::Status(command) => command.run(),
+            Self::Monitor(command) => command.run(),
             Self::Conflicts(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
@@ -68,6 +71,6 @@ impl Command {
 
     /// Whether the command runs until it is stopped, and so logs more by default.
     pub fn is_service(&self) -> bool {
-        matches!(self, Self::Server(_) | Self::Mount(_) | Self::Dev(dev::DevCommand::Wan { .. }))
+        matches!(self, Self::Server(_) | Self::Mount(_) | Self::Monitor(_) | Self::Dev(dev::DevCommand::Wan { .. }))
     }
 }

@@ -134,6 +134,8 @@ impl DrainArguments {
         let result = run_with_router(&cluster, Identity::Administrator, async |router| {
             let wait_until_vacant = async {
                 while !map.is_vacant(node.index) {
+                    let replica_count = map.count_replicas(node.index);
+                    tracing::info!(target: "progress", "moving {replica_count} replicas and the file data off {}", self.name);
                     map = router.membership.wait_for_newer_map(node.site, map.version).await;
                 }
             };

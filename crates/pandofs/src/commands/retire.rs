@@ -37,16 +37,21 @@ impl RetireCommand {
         let sites = self.sites.iter().map(|name| cluster.find_site(name)).collect::<Result<Vec<_>, _>>()?;
         let describe_error = |error: SyncError| anyhow!(error.describe_cause(cluster.get_layout()));
         let file_count = Cell::new(0u64);
+        let log_recovery =
+            || tracing::info!(target: "progress", "recovering files; {} have lost data", file_count.get());
         let report = |file: LostFile| {
             file_count.update(|count| count + 1);
             let line = format_lost_file(&file);
             print_line(&line).unwrap_or_else(|error| tracing::warn!(%error, "{line}"));
+            log_recovery();
         };
         run_with_router(&cluster, Identity::Administrator, async |router| {
             let active_sites = list_active_sites(&router, SITE_QUERY_TIMEOUT).await;
             ensure!(active_sites.iter().any(|site| !sites.contains(site)), "at least one site must remain");
+            tracing::info!(target: "progress", "waiting for the remaining sites to agree on the last writes");
             let retirements = retire_sites(&router, &sites, self.timeout).await.map_err(describe_error);
             let retirements = retirements.context("the remaining sites did not agree on the retirement")?;
+            log_recovery();
             let result =
                 recover_lost_files(&router, &retirements, self.timeout, report).await.map_err(|error| match error {
                     RecoveryError::Replication(error) => describe_error(error),

@@ -2,20 +2,27 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::{ArgGroup, Args};
+use futures_util::future::join_all;
+use indicatif::HumanBytes;
 use pandofs_dev::UsageError;
 use pandofs_fuse::ReplicationError;
 use pandofs_host::{Identity, run_with_router};
+use pandofs_monitor::format_duration;
 use pandofs_store::import::list_unimported_sites;
-use pandofs_store::progress::wait_for_replication;
+use pandofs_store::progress::{get_site_progress, wait_for_replication};
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
+use pandofs_transport::{ShardRouter, SiteId};
 
 use super::add_site::describe_unimported_sites;
 use crate::arguments::{load_cluster, parse_seconds};
 use crate::mounted_path::MountedPath;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Wait until everything saved so far, data included, is durable and visible at other sites
 #[derive(Args)]
@@ -52,6 +59,7 @@ impl SyncCommand {
         if mounted.path.is_file() {
             File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot save {path:?}"))?;
         }
+        tracing::info!(target: "progress", "waiting for the other sites");
         let result = mounted.ask_mount(|mount| mount.wait_for_replication(self.site_names.clone(), self.timeout))?;
         result.map_err(|error| match error {
             ReplicationError::TimedOut(cause) => self.create_timeout_error(&cause),
@@ -64,6 +72,7 @@ impl SyncCommand {
         let targets = self.site_names.iter().map(|name| cluster.find_site(name)).collect::<Result<Vec<_>, _>>()?;
         run_with_router(&cluster, Identity::Administrator, async |router| {
             let deadline = router.runtime.get_monotonic_time() + self.timeout;
+            tracing::info!(target: "progress", "waiting for every site to report its writes");
             let mut sites = list_active_sites(&router, SITE_QUERY_TIMEOUT.min(self.timeout / 2)).await;
             let targets = if targets.is_empty() { sites.clone() } else { targets };
             let unimported_sites =
@@ -75,6 +84,7 @@ impl SyncCommand {
             }
             sites.retain(|site| !unimported_sites.contains(site));
             let timeout = deadline.saturating_sub(router.runtime.get_monotonic_time());
+            router.runtime.spawn(report_lag(router.clone(), sites.clone(), targets.clone()));
             let result = wait_for_replication(&router, &sites, &targets, timeout).await;
             result.map_err(|error| self.create_timeout_error(&error.describe_cause(cluster.get_layout())))
         })?
@@ -82,5 +92,25 @@ impl SyncCommand {
 
     fn create_timeout_error(&self, cause: &str) -> anyhow::Error {
         anyhow!("timed out after {:?}: {cause}", self.timeout)
+    }
+}
+
+/// Reports the largest lag from `origins` to `targets`, if anything shows or logs progress.
+async fn report_lag(router: Rc<ShardRouter>, origins: Vec<SiteId>, targets: Vec<SiteId>) {
+    while tracing::enabled!(target: "progress", tracing::Level::INFO) {
+        router.runtime.sleep(PROGRESS_INTERVAL).await;
+        let sites =
+            join_all(origins.iter().map(|&origin| get_site_progress(&router, origin, SITE_QUERY_TIMEOUT))).await;
+        let lags = origins
+            .iter()
+            .zip(&sites)
+            .flat_map(|(origin, site)| site.lag.iter().flatten().map(move |lag| (origin, lag)));
+        if let Some((&origin, lag)) =
+            lags.filter(|(_, lag)| targets.contains(&lag.to)).max_by_key(|(_, lag)| lag.data_age)
+        {
+            let [origin, target] = [origin, lag.to].map(|site| router.layout.get_site_name(site));
+            let (age, size) = (format_duration(lag.data_age.as_secs_f64()), HumanBytes(lag.data_bytes));
+            tracing::info!(target: "progress", "{target} is {age} and {size} behind {origin}");
+        }
     }
 }

@@ -11,6 +11,7 @@ mod faults;
 mod field_cases;
 mod harness;
 mod locks;
+mod monitoring;
 mod mount;
 mod mount_helper;
 mod moved_directories;

@@ -1,0 +1,177 @@
+//! The queries behind a report. All sites are asked at once, so the time does not grow with the number that are down.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{Either, join, join_all, join3, select};
+use futures_util::lock::Mutex;
+use pandofs_client::{Client, Credentials, Statistics};
+use pandofs_server::{NodeStatus, get_node_status};
+use pandofs_store::import::list_unimported_sites;
+use pandofs_store::progress::{SitePosition, SiteProgress, get_site_progress};
+use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
+use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
+
+use crate::{ClusterReport, LagReport, LossReport, NodeReport, NodeState, SiteReport};
+
+/// Long enough to pass over one paused replica. A report takes about twice this time at most.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the query of one node delays that of the next node of its site.
+const NODE_QUERY_INTERVAL: Duration = Duration::from_millis(5);
+
+struct SiteAnswers {
+    site: SiteId,
+    progress: SiteProgress,
+    statistics: Option<Statistics>,
+    map: Rc<SiteMap>,
+    /// By node index. `None` for a node that is removed or does not answer.
+    statuses: Vec<Option<NodeStatus>>,
+}
+
+/// `router` must have the administrator's certificate.
+pub async fn collect_report(router: &Rc<ShardRouter>) -> ClusterReport {
+    let classify_sites = async {
+        let active_sites = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
+        (list_unimported_sites(router, &active_sites, SITE_QUERY_TIMEOUT).await, active_sites)
+    };
+    let classification = &classify_sites.shared();
+    let query_unless_excluded = async |site| match select(pin!(query_site(router, site)), classification.clone()).await
+    {
+        Either::Left((answers, _)) => Some(answers),
+        Either::Right(((unimported, active), _)) if unimported.contains(&site) || !active.contains(&site) => None,
+        Either::Right((_, query)) => Some(query.await),
+    };
+    let layout = &router.layout;
+    let queries = join_all(layout.list_sites().map(&query_unless_excluded));
+    let (answers, (unimported_sites, active_sites)) = join(queries, classification.clone()).await;
+    let is_serving = |each: &SiteAnswers| active_sites.contains(&each.site) && !unimported_sites.contains(&each.site);
+    let answers = Vec::from_iter(answers.into_iter().flatten().filter(is_serving));
+    let now = router.runtime.get_wall_time();
+    let get_name = |site| layout.get_site_name(site).to_string();
+    ClusterReport::new(
+        Duration::from_nanos(now).as_secs_f64(),
+        answers.iter().map(|each| each.create_report(layout, &answers, now)).collect(),
+        layout.list_sites().filter(|site| !active_sites.contains(site)).map(get_name).collect(),
+        unimported_sites.iter().copied().map(get_name).collect(),
+    )
+}
+
+async fn query_site(router: &Rc<ShardRouter>, site: SiteId) -> SiteAnswers {
+    let client = Client::new(router.clone(), site, Credentials::ROOT);
+    let (progress, statistics, (map, statuses)) = join3(
+        get_site_progress(router, site, QUERY_TIMEOUT),
+        router.runtime.run_with_timeout(2 * QUERY_TIMEOUT, client.get_statistics()),
+        query_nodes(router, site),
+    )
+    .await;
+    SiteAnswers { site, progress, statistics: statistics.ok().and_then(Result::ok), map, statuses }
+}
+
+/// The queries start one after the other: a thousand simultaneous TLS handshakes would all exceed their timeout.
+async fn query_nodes(router: &ShardRouter, site: SiteId) -> (Rc<SiteMap>, Vec<Option<NodeStatus>>) {
+    let (start_lock, map) = (&Mutex::new(()), router.membership.refresh_map(site).await);
+    let query_node = |index| async move {
+        let guard = start_lock.lock().await;
+        let mut query = pin!(get_node_status(router, NodeId { site, index }, QUERY_TIMEOUT));
+        let early_result = router.runtime.run_with_timeout(NODE_QUERY_INTERVAL, &mut query).await;
+        drop(guard);
+        match early_result {
+            Ok(result) => (index, result.ok()),
+            Err(_) => (index, query.await.ok()),
+        }
+    };
+    let mut statuses = vec![None; map.nodes.len()];
+    for (index, status) in join_all(map.list_members().map(query_node)).await {
+        statuses[usize::from(index)] = status;
+    }
+    (map, statuses)
+}
+
+impl SiteAnswers {
+    /// `sites` includes this one. `now` is in nanoseconds since the Unix epoch.
+    fn create_report(&self, layout: &Layout, sites: &[Self], now: u64) -> SiteReport {
+        let get_name = |site| layout.get_site_name(site).to_string();
+        let peers = Vec::from_iter(sites.iter().filter(|other| other.site != self.site));
+        let create_lag_report = |peer: &&Self| {
+            let lag = self.progress.lag.iter().flatten().find(|lag| lag.to == peer.site);
+            LagReport {
+                to: get_name(peer.site),
+                metadata_seconds: lag.map(|lag| lag.metadata_age.as_secs_f64()),
+                data_seconds: lag.map(|lag| lag.data_age.as_secs_f64()),
+                data_bytes: lag.map(|lag| lag.data_bytes),
+            }
+        };
+        let list_names = |get_sites: fn(&SitePosition) -> &Vec<SiteId>| {
+            let listed = get_sites(self.progress.position.as_ref()?);
+            Some(sites.iter().map(|each| each.site).filter(|site| listed.contains(site)).map(get_name).collect())
+        };
+        let lag = Vec::from_iter(peers.iter().map(create_lag_report));
+        let nodes = Vec::from_iter(self.map.list_members().map(|index| self.create_node_report(index)));
+        let unavailable_shards = self.progress.unavailable_shards.clone();
+        let is_degraded = |shard: &ShardId| !unavailable_shards.contains(shard) && !self.has_all_voters(*shard);
+        SiteReport {
+            name: get_name(self.site),
+            healthy: unavailable_shards.is_empty() && nodes.iter().all(|node| node.state == NodeState::Up),
+            tombstone_count: self.statistics.map(|statistics| statistics.tombstone_count),
+            file_count: self.statistics.map(|statistics| statistics.file_count),
+            directory_count: self.statistics.map(|statistics| statistics.directory_count),
+            potential_loss: find_smallest_lag(&lag).or_else(|| self.estimate_loss(&peers, now)),
+            lag,
+            degraded_shards: layout.list_shards().filter(is_degraded).collect(),
+            unavailable_shards,
+            silent_sites: list_names(|position| &position.silent_sites),
+            blocking_sites: list_names(|position| &position.blocking_sites),
+            restored_sites: list_names(|position| &position.restored_sites),
+            nodes,
+        }
+    }
+
+    /// The time since the newest timestamp of this site through which any peer holds everything.
+    fn estimate_loss(&self, peers: &[&Self], now: u64) -> Option<LossReport> {
+        let positions = peers.iter().filter_map(|peer| peer.progress.position.as_ref());
+        let newest = positions.map(|position| position.complete.get(self.site)).max().filter(|&time| time > 0)?;
+        Some(LossReport { seconds: Duration::from_nanos(now.checked_sub(newest)?).as_secs_f64(), bytes: None })
+    }
+
+    fn has_all_voters(&self, shard: ShardId) -> bool {
+        self.map.get_placement(shard).list_voters().into_iter().all(|index| {
+            let consensus = self.statuses[usize::from(index)].as_ref().map(|status| &status.consensus);
+            let groups = consensus.filter(|consensus| consensus.failure.is_none()).map(|consensus| &consensus.groups);
+            groups.into_iter().flatten().any(|group| group.shard == shard && group.is_voter)
+        })
+    }
+
+    fn create_node_report(&self, index: u16) -> NodeReport {
+        let (record, status) = (&self.map.nodes[usize::from(index)], self.statuses[usize::from(index)].as_ref());
+        let has_rank = |shard: ShardId| {
+            self.map.placements.get(shard.to_index()).is_some_and(|placement| placement.list_voters().contains(&index))
+        };
+        let state = match status.map(|status| &status.consensus) {
+            None => NodeState::Unreachable,
+            Some(consensus) if consensus.failure.is_some() => NodeState::Failed,
+            Some(consensus) if consensus.is_disk_full => NodeState::DiskFull,
+            Some(consensus) if consensus.groups.iter().any(|group| !group.is_voter && has_rank(group.shard)) => {
+                NodeState::CatchingUp
+            }
+            Some(_) => NodeState::Up,
+        };
+        NodeReport {
+            name: record.name.clone(),
+            state,
+            membership: record.state,
+            replica_count: self.map.count_replicas(index),
+            data: status.and_then(|status| status.chunks),
+            disk: status.and_then(|status| status.disk_usage),
+            certificate_expires_at: status.and_then(|status| status.certificate_expires_at),
+            status: status.cloned(),
+        }
+    }
+}
+
+/// A write survives its site if any one other site holds it.
+pub(crate) fn find_smallest_lag(lag: &[LagReport]) -> Option<LossReport> {
+    let losses = lag.iter().filter_map(|lag| Some(LossReport { seconds: lag.data_seconds?, bytes: lag.data_bytes }));
+    losses.min_by(|first, second| first.seconds.total_cmp(&second.seconds))
+}

@@ -1,0 +1,62 @@
+//! The number of conflicts at a site, and the newest ones.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_client::{Client, Conflict, ConflictKind, Credentials, Inode};
+use pandofs_transport::{ShardRouter, SiteId};
+use serde::Serialize;
+
+use crate::escape_path;
+
+const MAX_RECENT_COUNT: usize = 20;
+const LISTING_TIMEOUT: Duration = Duration::from_secs(60);
+const KINDS: [(ConflictKind, &str); 5] = [
+    (ConflictKind::NameClash, "name_clash"),
+    (ConflictKind::ConcurrentWrite, "concurrent_write"),
+    (ConflictKind::Revived, "revived"),
+    (ConflictKind::MoveUndone, "move_undone"),
+    (ConflictKind::RenameLost, "rename_lost"),
+];
+
+#[derive(Debug, Serialize)]
+pub(crate) struct ConflictSummary {
+    /// Has every kind.
+    pub counts: BTreeMap<&'static str, usize>,
+    /// Newest first.
+    recent: Vec<RecentConflict>,
+}
+
+#[derive(Debug, Serialize)]
+struct RecentConflict {
+    kind: ConflictKind,
+    /// From [`escape_path`].
+    path: String,
+    site: Option<String>,
+    /// Seconds since the Unix epoch.
+    time: i64,
+}
+
+impl ConflictSummary {
+    pub fn new(mut conflicts: Vec<Conflict>) -> Self {
+        let count_kind = |(kind, name)| (name, conflicts.iter().filter(|conflict| conflict.kind == kind).count());
+        let counts = KINDS.into_iter().map(count_kind).collect();
+        conflicts.sort_by_key(|conflict| Reverse(conflict.time));
+        let convert_conflict = |Conflict { kind, path, site_name, time, .. }| RecentConflict {
+            kind,
+            path: escape_path(&path),
+            site: site_name,
+            time: time.seconds,
+        };
+        Self { counts, recent: conflicts.into_iter().take(MAX_RECENT_COUNT).map(convert_conflict).collect() }
+    }
+}
+
+/// `None` if `site` does not answer.
+pub(crate) async fn summarize_conflicts(router: &Rc<ShardRouter>, site: SiteId) -> Option<ConflictSummary> {
+    let client = Client::new(router.clone(), site, Credentials::ROOT);
+    let result = router.runtime.run_with_timeout(LISTING_TIMEOUT, client.list_conflicts(Inode::ROOT)).await;
+    result.ok()?.ok().map(ConflictSummary::new)
+}

@@ -1,0 +1,156 @@
+//! The status of a cluster. The field names are the JSON output of `pandofs status`. A missing answer is `None`.
+
+use pandofs_runtime::disk::DiskUsage;
+use pandofs_server::{ChunkStatus, NodeStatus};
+use pandofs_transport::ShardId;
+use serde::Serialize;
+
+use crate::problems::{Problem, list_problems};
+use crate::text::{format_duration, format_names};
+
+#[derive(Debug, Serialize)]
+pub struct ClusterReport {
+    /// The worst severity of `problems`.
+    pub verdict: Verdict,
+    /// The verdict's reason, in one sentence.
+    pub summary: String,
+    /// The most severe first.
+    pub problems: Vec<Problem>,
+    /// Seconds since the Unix epoch.
+    pub collected_at: f64,
+    /// Without the retired and the unimported sites.
+    pub sites: Vec<SiteReport>,
+    pub retired_sites: Vec<String>,
+    /// The added sites that await their import.
+    pub unimported_sites: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Healthy,
+    /// Every shard serves calls, but with less redundancy than it should have.
+    Degraded,
+    /// A shard has no reachable leader.
+    Unavailable,
+}
+
+#[derive(Debug, Serialize)]
+pub struct SiteReport {
+    pub name: String,
+    /// Every shard has a leader and every node is up.
+    pub healthy: bool,
+    pub tombstone_count: Option<u64>,
+    pub file_count: Option<u64>,
+    pub directory_count: Option<u64>,
+    /// `None` if it is unknown, or if there is no other site.
+    pub potential_loss: Option<LossReport>,
+    pub lag: Vec<LagReport>,
+    pub unavailable_shards: Vec<ShardId>,
+    /// The shards that have a leader, but would lose it with one more replica.
+    pub degraded_shards: Vec<ShardId>,
+    /// The sites from which no message has arrived directly for some seconds.
+    pub silent_sites: Option<Vec<String>>,
+    /// The sites whose acknowledgement garbage collection has awaited for some seconds.
+    pub blocking_sites: Option<Vec<String>>,
+    /// The sites that were found to have lost history. Nothing is exchanged with them.
+    pub restored_sites: Option<Vec<String>>,
+    pub nodes: Vec<NodeReport>,
+}
+
+/// An upper bound on the writes of a site that no other site holds completely.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct LossReport {
+    /// The age of the oldest one.
+    pub seconds: f64,
+    /// `None` if the site does not answer. `seconds` then comes from the other sites, and includes clock skew.
+    pub bytes: Option<u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct LagReport {
+    pub to: String,
+    pub metadata_seconds: Option<f64>,
+    pub data_seconds: Option<f64>,
+    pub data_bytes: Option<u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub state: NodeState,
+    /// The state in the site's map.
+    pub membership: pandofs_transport::NodeState,
+    pub replica_count: usize,
+    pub data: Option<ChunkStatus>,
+    pub disk: Option<DiskUsage>,
+    /// Seconds since the Unix epoch.
+    pub certificate_expires_at: Option<u64>,
+    #[serde(skip)]
+    pub(crate) status: Option<NodeStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    /// It started with an empty or old disk, and does not vote yet.
+    CatchingUp,
+    DiskFull,
+    /// A disk error has stopped it.
+    Failed,
+    Unreachable,
+}
+
+impl ClusterReport {
+    pub fn new(
+        collected_at: f64,
+        sites: Vec<SiteReport>,
+        retired_sites: Vec<String>,
+        unimported_sites: Vec<String>,
+    ) -> Self {
+        let problems = list_problems(&sites, &unimported_sites, collected_at);
+        let verdict = problems.first().map_or(Verdict::Healthy, |problem| problem.severity);
+        let summary = format!("{}; {}.", describe_verdict(verdict, &sites, &problems), describe_lag(&sites));
+        Self { verdict, summary, problems, collected_at, sites, retired_sites, unimported_sites }
+    }
+
+    pub(crate) fn list_nodes(&self) -> impl Iterator<Item = (&SiteReport, &NodeReport)> {
+        self.sites.iter().flat_map(|site| site.nodes.iter().map(move |node| (site, node)))
+    }
+}
+
+impl SiteReport {
+    pub fn list_nodes_in_state(&self, state: NodeState) -> impl Iterator<Item = &NodeReport> {
+        self.nodes.iter().filter(move |node| node.state == state)
+    }
+
+    /// `None` if the lag to any site is unknown.
+    pub fn get_largest_lag(&self) -> Option<f64> {
+        self.lag.iter().try_fold(0.0, |largest, lag| Some(lag.data_seconds?.max(lag.metadata_seconds?).max(largest)))
+    }
+}
+
+impl NodeReport {
+    /// The used share of the disk, from 0 to 1.
+    pub fn get_disk_utilization(&self) -> Option<f64> {
+        let disk = self.disk.filter(|disk| disk.total_bytes > 0)?;
+        Some(1.0 - disk.available_bytes as f64 / disk.total_bytes as f64)
+    }
+}
+
+fn describe_verdict(verdict: Verdict, sites: &[SiteReport], problems: &[Problem]) -> String {
+    let is_affected =
+        |name: &&String| problems.iter().any(|problem| problem.severity == verdict && problem.sites.contains(name));
+    let names = format_names(sites.iter().map(|site| &site.name).filter(is_affected));
+    match verdict {
+        Verdict::Healthy => "every node and link is up".into(),
+        Verdict::Degraded => format!("every site serves calls, but redundancy is reduced at {names}"),
+        Verdict::Unavailable => format!("shards have no reachable leader at {names}"),
+    }
+}
+
+fn describe_lag(sites: &[SiteReport]) -> String {
+    let largest_lag = sites.iter().try_fold(0.0, |largest, site| Some(site.get_largest_lag()?.max(largest)));
+    format!("the largest lag is {}", largest_lag.map_or("unknown".into(), format_duration))
+}

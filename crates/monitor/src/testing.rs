@@ -1,0 +1,92 @@
+//! Sample reports.
+
+use std::time::Duration;
+
+use pandofs_runtime::disk::DiskUsage;
+use pandofs_server::{CallLatencies, ChunkStatus, ConsensusStatus, NodeStatus};
+use pandofs_transport::{NodeState as Membership, ShardId};
+
+use crate::collection::find_smallest_lag;
+use crate::{LagReport, LossReport, NodeReport, NodeState, SiteReport};
+
+const SITE_NAMES: [&str; 5] = ["austin", "munich", "bengaluru", "hsinchu", "sydney"];
+const ISOLATION_SECONDS: f64 = 300.0;
+
+/// Healthy sites that lag by 0.25 s and 2 KiB.
+pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
+    let names = &SITE_NAMES[..site_count];
+    let create_lag = |to: &&str| LagReport {
+        to: to.to_string(),
+        metadata_seconds: Some(0.125),
+        data_seconds: Some(0.25),
+        data_bytes: Some(2048),
+    };
+    let create_site = |name: &&str| {
+        let lag = Vec::from_iter(names.iter().filter(|to| *to != name).map(create_lag));
+        SiteReport {
+            name: name.to_string(),
+            healthy: true,
+            tombstone_count: Some(7),
+            file_count: Some(1200),
+            directory_count: Some(30),
+            potential_loss: find_smallest_lag(&lag),
+            lag,
+            unavailable_shards: Vec::new(),
+            degraded_shards: Vec::new(),
+            silent_sites: Some(Vec::new()),
+            blocking_sites: Some(Vec::new()),
+            restored_sites: Some(Vec::new()),
+            nodes: (0..node_count).map(|index| create_node(format!("{name}-{index}"))).collect(),
+        }
+    };
+    names.iter().map(create_site).collect()
+}
+
+fn create_node(name: String) -> NodeReport {
+    let data = Some(ChunkStatus { stored_bytes: 4096, is_balanced: true, ..ChunkStatus::default() });
+    let disk = Some(DiskUsage { total_bytes: 1000, available_bytes: 750 });
+    let certificate_expires_at = Some(u32::MAX.into());
+    let status = Some(NodeStatus {
+        program_version: "1.0.0".into(),
+        uptime: Duration::from_secs(10),
+        site_count: SITE_NAMES.len(),
+        consensus: ConsensusStatus::default(),
+        disk_usage: disk,
+        chunks: data,
+        latencies: CallLatencies::default(),
+        certificate_expires_at,
+    });
+    let (state, membership) = (NodeState::Up, Membership::Active);
+    NodeReport { name, state, membership, replica_count: 13, data, disk, certificate_expires_at, status }
+}
+
+/// Cuts `isolated_names` off from the other sites, for five minutes.
+pub fn isolate_sites(sites: &mut [SiteReport], isolated_names: &[&str]) {
+    for site in sites {
+        let is_isolated = |name: &str| isolated_names.contains(&name);
+        let mut silent_sites = Vec::new();
+        for lag in site.lag.iter_mut().filter(|lag| is_isolated(&lag.to) != is_isolated(&site.name)) {
+            (lag.metadata_seconds, lag.data_seconds) = (Some(ISOLATION_SECONDS), Some(ISOLATION_SECONDS));
+            silent_sites.push(lag.to.clone());
+        }
+        site.potential_loss = find_smallest_lag(&site.lag);
+        (site.silent_sites, site.blocking_sites) = (Some(silent_sites.clone()), Some(silent_sites));
+    }
+}
+
+pub fn stop_node(node: &mut NodeReport) {
+    (node.state, node.data, node.disk) = (NodeState::Unreachable, None, None);
+    (node.certificate_expires_at, node.status) = (None, None);
+}
+
+/// Makes `site` unreachable since five minutes ago.
+pub fn stop_site(site: &mut SiteReport) {
+    site.nodes.iter_mut().for_each(stop_node);
+    for lag in &mut site.lag {
+        (lag.metadata_seconds, lag.data_seconds, lag.data_bytes) = (None, None, None);
+    }
+    (site.healthy, site.unavailable_shards) = (false, (0..13).map(ShardId).collect());
+    (site.tombstone_count, site.file_count, site.directory_count) = (None, None, None);
+    (site.silent_sites, site.blocking_sites, site.restored_sites) = (None, None, None);
+    site.potential_loss = Some(LossReport { seconds: ISOLATION_SECONDS, bytes: None });
+}

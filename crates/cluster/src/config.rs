@@ -5,7 +5,6 @@
 //! data_shard_count = 12               # optional
 //!
 //! [tuning]                            # optional, as is each of its keys
-//! cache_mib = 256
 //! write_buffer_mib = 64
 //! dead_node_seconds = 300
 //! snapshot_mib_per_second = 64
@@ -58,8 +57,6 @@ fn get_default_data_shard_count() -> u16 {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The read cache of the storage engine.
-    pub cache_mib: u32,
     /// The amount of changed metadata that triggers a checkpoint.
     pub write_buffer_mib: u32,
     /// How long a node may be unreachable before its replicas are rebuilt on the other nodes of its site.
@@ -70,7 +67,7 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { cache_mib: 256, write_buffer_mib: 64, dead_node_seconds: 300, snapshot_mib_per_second: 64 }
+        Self { write_buffer_mib: 64, dead_node_seconds: 300, snapshot_mib_per_second: 64 }
     }
 }
 

@@ -134,7 +134,6 @@ impl Validator {
     fn check_cluster(&mut self, config: &ClusterConfig) -> Result<(), Violation> {
         for (path, value, range) in [
             ("data_shard_count", config.data_shard_count.into(), DATA_SHARD_COUNTS),
-            ("tuning.cache_mib", config.tuning.cache_mib as usize, MEMORY_SIZES_MIB),
             ("tuning.write_buffer_mib", config.tuning.write_buffer_mib as usize, MEMORY_SIZES_MIB),
             ("tuning.dead_node_seconds", config.tuning.dead_node_seconds as usize, DEAD_NODE_SECONDS),
             ("tuning.snapshot_mib_per_second", config.tuning.snapshot_mib_per_second as usize, MEMORY_SIZES_MIB),

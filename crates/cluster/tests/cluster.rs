@@ -15,7 +15,7 @@ const SAMPLE: &str = include_str!("sample.toml");
 fn sample_is_parsed_however_it_was_saved() {
     let config = ClusterConfig::parse(SAMPLE).unwrap();
     assert_eq!(config.to_layout(), Layout::create_uniform(&["austin"], 3, DEFAULT_DATA_SHARD_COUNT));
-    assert_eq!((config.tuning.cache_mib, config.tuning.write_buffer_mib), (512, 64));
+    assert_eq!((config.tuning.write_buffer_mib, config.tuning.dead_node_seconds), (512, 300));
     for text in [config.to_toml(), SAMPLE.replace('\n', " \r\n"), format!("\u{feff}{SAMPLE}")] {
         assert_eq!(ClusterConfig::parse(&text).as_ref(), Ok(&config));
     }
@@ -28,8 +28,8 @@ fn errors_name_the_line_and_the_cause() {
         ("format_version = 1", "format_version = 2\nnew_key = 1", "line 1: format_version is 2"),
         ("format_version = 1", "", "line 1: missing field `format_version`"),
         ("\n\n[tuning]", "\ndata_shard_count = 0\n[tuning]", "line 2: data_shard_count is 0; expected 1 to 4096"),
-        ("cache_mib", "cache_size", "line 4: unknown field `cache_size`"),
-        ("512", "0", "line 4: tuning.cache_mib is 0"),
+        ("write_buffer_mib", "buffer_size", "line 4: unknown field `buffer_size`"),
+        ("512", "0", "line 4: tuning.write_buffer_mib is 0"),
         ("\"austin\"", "\"Austin\"", "line 7: site name \"Austin\" may contain only a-z and 0-9"),
         ("\"austin\"", "\"\"", "line 7: the length of the site name is 0"),
         ("\"austin\"", "austin", "line 7: "),
@@ -39,7 +39,7 @@ fn errors_name_the_line_and_the_cause() {
         (
             " 512",
             "\u{a0}512",
-            r#"line 4: string values must be quoted, expected literal string, in "cache_mib =\u{a0}512""#,
+            r#"line 4: string values must be quoted, expected literal string, in "write_buffer_mib =\u{a0}512""#,
         ),
         ("austin-1", "austin-0", "line 17: duplicate node name \"austin-0\""),
         ("austin-1", "../x", "line 17: node name \"../x\""),

@@ -1,4 +1,7 @@
-//! A direct-mapped cache of the engine's answers, including "absent". Its eviction never pauses the event loop.
+//! A direct-mapped cache of rows that were read from the engine.
+//!
+//! Reads consult it only for keys that no layer has changed, so writes need not invalidate it. Instead, each completed
+//! checkpoint gives the table a new *generation*, which is part of the cache key.
 
 use std::hash::BuildHasher;
 
@@ -6,21 +9,23 @@ use bytes::Bytes;
 use pandofs_transport::ShardId;
 use rustc_hash::FxBuildHasher;
 
-use crate::key::Key;
-
 const SLOT_COUNT: usize = 1 << 16;
 
 /// Larger rows are not cached, which bounds the cache to about 40 MiB.
 const MAX_ROW_BYTES: usize = 512;
 
-struct CachedRow {
-    shard: ShardId,
-    key: Key,
-    value: Option<Bytes>,
-}
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Generation(pub ShardId, pub u64);
 
-/// The hash rejects most other keys without a memory access to the row.
-type Slot = Option<(u64, Box<CachedRow>)>;
+#[derive(Default)]
+struct Slot {
+    /// Rejects most other keys without a memory access to `row`.
+    hash: u64,
+    generation: Option<Generation>,
+    key_length: usize,
+    /// The key and then the value. The allocation is reused.
+    row: Vec<u8>,
+}
 
 #[derive(Default)]
 pub(crate) struct RowCache {
@@ -28,39 +33,32 @@ pub(crate) struct RowCache {
     slots: Vec<Slot>,
 }
 
-fn locate_slot(shard: ShardId, key: &[u8]) -> (usize, u64) {
-    let hash = FxBuildHasher.hash_one((shard, key));
-    (hash as usize % SLOT_COUNT, hash)
-}
-
 impl RowCache {
-    fn find_row(&self, shard: ShardId, key: &[u8]) -> Option<(usize, &CachedRow)> {
-        let (index, hash) = locate_slot(shard, key);
-        let (row_hash, row) = self.slots.get(index)?.as_ref()?;
-        (*row_hash == hash && row.shard == shard && *row.key == *key).then_some((index, row))
-    }
-
-    pub fn get(&self, shard: ShardId, key: &[u8]) -> Option<Option<&Bytes>> {
-        self.find_row(shard, key).map(|(_, row)| row.value.as_ref())
-    }
-
-    pub fn insert(&mut self, shard: ShardId, key: &[u8], value: Option<&Bytes>) {
-        if key.len() + value.map_or(0, Bytes::len) <= MAX_ROW_BYTES {
-            let (index, hash) = locate_slot(shard, key);
-            self.slots.resize_with(SLOT_COUNT, || None);
-            self.slots[index] = Some((hash, Box::new(CachedRow { shard, key: key.into(), value: value.cloned() })));
+    /// Calls `read_row` unless the row is cached. Absence is not cached, because the engine's filters are as fast.
+    pub fn get(
+        &mut self,
+        generation: Generation,
+        key: &[u8],
+        read_row: impl FnOnce() -> Option<Bytes>,
+    ) -> Option<Bytes> {
+        let hash = FxBuildHasher.hash_one((generation.0, key));
+        let index = hash as usize % SLOT_COUNT;
+        if let Some(slot) = self.slots.get(index)
+            && (slot.hash, slot.generation) == (hash, Some(generation))
+            && slot.row[..slot.key_length] == *key
+        {
+            return Some(Bytes::copy_from_slice(&slot.row[slot.key_length..]));
         }
-    }
-
-    pub fn remove(&mut self, shard: ShardId, key: &[u8]) {
-        if let Some((index, _)) = self.find_row(shard, key) {
-            self.slots[index] = None;
+        let value = read_row()?;
+        if key.len() + value.len() <= MAX_ROW_BYTES {
+            self.slots.resize_with(SLOT_COUNT, Slot::default);
+            let slot = &mut self.slots[index];
+            (slot.hash, slot.generation, slot.key_length) = (hash, Some(generation), key.len());
+            slot.row.clear();
+            slot.row.reserve_exact(key.len() + value.len());
+            slot.row.extend_from_slice(key);
+            slot.row.extend_from_slice(&value);
         }
-    }
-
-    pub fn remove_table(&mut self, shard: ShardId) {
-        for slot in &mut self.slots {
-            slot.take_if(|(_, row)| row.shard == shard);
-        }
+        Some(value)
     }
 }

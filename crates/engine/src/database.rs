@@ -10,11 +10,10 @@ use pandofs_runtime::SharedRuntime;
 use pandofs_transport::ShardId;
 use tokio::sync::oneshot;
 
+use crate::engine::expect_read;
+use crate::layer::FrozenLayer;
 use crate::table::Context;
-use crate::{Engine, Table};
-
-/// The layers of a checkpoint up to this size serve as a cache until the next checkpoint completes.
-const MAX_FLUSHED_BYTES: usize = 128 << 20;
+use crate::{Engine, KeyRange, Table, TableChanges};
 
 /// The tables of one node.
 pub struct Database {
@@ -48,19 +47,15 @@ impl Database {
     pub fn write_checkpoint(self: &Rc<Self>) -> impl Future<Output = io::Result<()>> + use<> {
         assert!(!self.is_writing_checkpoint.replace(true), "the previous checkpoint is still in progress");
         let tables: Vec<_> = self.tables.borrow().values().filter_map(Table::freeze_changes).collect();
-        let byte_count = tables.iter().map(|table| table.layer.get_byte_count()).sum();
         let engine = self.context.engine.clone();
-        let write = self.context.runtime.run_blocking(move || match tables.as_slice() {
-            [] => Ok(()),
-            tables => engine.write_checkpoint(tables),
-        });
+        let write = self.context.runtime.run_blocking(move || write_layers(&*engine, &tables));
 
         let database = self.clone();
         let (sender, receiver) = oneshot::channel();
         self.context.runtime.spawn(async move {
             let result = write.await;
             if result.is_ok() {
-                database.retire_frozen_layers(byte_count);
+                database.retire_frozen_layers();
             }
             database.is_writing_checkpoint.set(false);
             let _ = sender.send(result);
@@ -68,12 +63,22 @@ impl Database {
         async move { receiver.await.unwrap_or_else(|_| Err(io::Error::other("the runtime stopped"))) }
     }
 
-    fn retire_frozen_layers(&self, byte_count: usize) {
-        let keep_as_cache = byte_count <= MAX_FLUSHED_BYTES;
-        let unused: Vec<_> =
-            self.tables.borrow().values().flat_map(|table| table.retire_frozen(keep_as_cache)).collect();
+    fn retire_frozen_layers(&self) {
+        let unused: Vec<_> = self.tables.borrow().values().filter_map(Table::retire_frozen).collect();
         if !unused.is_empty() {
             self.context.drop_in_background(unused);
         }
+    }
+}
+
+/// Runs on the checkpoint thread.
+fn write_layers(engine: &dyn Engine, layers: &[(ShardId, Arc<FrozenLayer>)]) -> io::Result<()> {
+    let tables = layers.iter().map(|&(shard, ref layer)| TableChanges {
+        shard,
+        layer: layer.get_view(&KeyRange::all(), &|key| expect_read(engine.get(shard, key), shard)),
+    });
+    match tables.collect::<Vec<_>>().as_slice() {
+        [] => Ok(()),
+        tables => engine.write_checkpoint(tables),
     }
 }

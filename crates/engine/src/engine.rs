@@ -8,10 +8,11 @@ use bytes::Bytes;
 use pandofs_transport::ShardId;
 
 use crate::KeyRange;
-use crate::layer::Layer;
+use crate::layer::LayerView;
 
-/// Receives the key and the value of each row of a scan.
-pub type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+/// Receives the key and the value of each row of a scan. A value of `None` only reports the cost of passing a deleted
+/// or overwritten row.
+pub type RowVisitor<'a> = dyn FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()> + 'a;
 
 /// Read access to the tables of an engine or of one of its snapshots.
 pub trait EngineReader: Send + Sync {
@@ -19,11 +20,6 @@ pub trait EngineReader: Send + Sync {
 
     /// Visits the rows in `range` in ascending key order, until `visitor` breaks. `range` is not empty.
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()>;
-
-    /// A counter of the engine's own tombstones that the scans of the calling thread have iterated over.
-    fn get_skipped_tombstone_count(&self) -> u64 {
-        0
-    }
 }
 
 /// Durable ordered tables, one per shard.
@@ -36,29 +32,35 @@ pub trait Engine: EngineReader {
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()>;
 }
 
-/// The changes to one table in a checkpoint.
-pub struct TableChanges {
-    pub(crate) shard: ShardId,
-    pub(crate) layer: Arc<Layer>,
+/// The state in which a checkpoint leaves one row.
+#[derive(Clone, Copy, Debug)]
+pub struct Change<'a> {
+    pub key: &'a [u8],
+    /// `None` is a deletion.
+    pub value: Option<&'a [u8]>,
+    /// The row was absent before, so a later deletion can cancel this change and needs no tombstone.
+    pub is_new: bool,
 }
 
-impl TableChanges {
+/// The changes to one table in a checkpoint.
+pub struct TableChanges<'a> {
+    pub(crate) shard: ShardId,
+    pub(crate) layer: LayerView<'a>,
+}
+
+impl TableChanges<'_> {
     pub fn get_shard(&self) -> ShardId {
         self.shard
     }
 
     /// Whether every row of the table is deleted before the changed rows are applied.
     pub fn is_cleared(&self) -> bool {
-        self.layer.is_cleared()
+        self.layer.is_cleared
     }
 
-    pub fn get_deletion_count(&self) -> usize {
-        self.layer.count_deleted_keys(&KeyRange::all(), usize::MAX)
-    }
-
-    /// The changed rows in ascending key order. A value of `None` is a deletion.
-    pub fn iter_rows(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> {
-        self.layer.iter_sorted_changes()
+    /// In ascending key order.
+    pub fn iter_rows(&self) -> impl Iterator<Item = Change<'_>> {
+        self.layer.sections.iter().flat_map(|section| section.iter_changes(&KeyRange::all()))
     }
 }
 

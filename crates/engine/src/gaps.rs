@@ -12,8 +12,8 @@ use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
 
-use crate::layer::Layer;
-use crate::scan::LowerRows;
+use crate::layer::LayerView;
+use crate::scan::{ChangeFinder, LowerRows};
 use crate::{KeyRange, RowVisitor};
 
 const MAX_GAP_COUNT: usize = 1024;
@@ -22,19 +22,29 @@ const MAX_GAP_COUNT: usize = 1024;
 /// scan costs no additional seek, and is recorded at any length.
 const MIN_HIDDEN_ROW_COUNT: u64 = 32;
 
+struct Gap {
+    range: KeyRange,
+    /// The rows that scans have passed in this gap. The gaps that save the least are evicted first.
+    hidden_row_count: u64,
+}
+
 /// Disjoint gaps by start key.
 #[derive(Default)]
-pub(crate) struct Gaps(BTreeMap<Bytes, KeyRange>);
+pub(crate) struct Gaps(BTreeMap<Bytes, Gap>);
 
 impl Gaps {
     /// Visits the rows of `lower` in `range`, except for some that `active` hides.
     pub fn visit_rows(
         &mut self,
-        active: &Layer,
+        active: &LayerView,
         lower: &LowerRows,
         range: &KeyRange,
         visitor: &mut RowVisitor,
     ) -> ControlFlow<()> {
+        if range.get_common_prefix().is_some() {
+            // The engine's filters make this as cheap as a point read.
+            return lower.visit_rows(range, visitor);
+        }
         let mut remainder = range.clone();
         while !remainder.is_empty() {
             let next_start = if let Some(gap) = self.find_gap(&remainder.start) {
@@ -54,68 +64,71 @@ impl Gaps {
     /// Visits a range that overlaps no known gap, and records the gaps in it.
     fn visit_segment(
         &mut self,
-        active: &Layer,
+        active: &LayerView,
         lower: &LowerRows,
         segment: &KeyRange,
         visitor: &mut RowVisitor,
     ) -> ControlFlow<()> {
         let mut gap_start = segment.start.to_vec();
-        let mut hidden_row_count = MIN_HIDDEN_ROW_COUNT;
-        let mut tombstone_count = lower.engine.get_skipped_tombstone_count();
-        let mut count_new_tombstones = || {
-            let previous_count = mem::replace(&mut tombstone_count, lower.engine.get_skipped_tombstone_count());
-            tombstone_count - previous_count
-        };
+        let (mut hidden_row_count, mut min_row_count) = (0, 0);
+        let mut finder = ChangeFinder::new(active);
         lower.visit_rows(segment, &mut |key, value| {
             let flow = visitor(key, value);
-            if flow.is_continue() && active.get(key).is_some() {
+            if flow.is_continue() && (value.is_none() || finder.is_changed(key)) {
                 hidden_row_count += 1;
                 return flow;
             }
-            if mem::take(&mut hidden_row_count) + count_new_tombstones() >= MIN_HIDDEN_ROW_COUNT {
-                self.add_gap(KeyRange::new(mem::take(&mut gap_start), Bytes::copy_from_slice(key)));
+            if hidden_row_count >= mem::replace(&mut min_row_count, MIN_HIDDEN_ROW_COUNT) {
+                self.add_gap(KeyRange::new(mem::take(&mut gap_start), Bytes::copy_from_slice(key)), hidden_row_count);
             }
+            hidden_row_count = 0;
             gap_start.clear();
             gap_start.extend_from_slice(key);
             gap_start.push(0);
             flow
         })?;
-        if hidden_row_count + count_new_tombstones() >= MIN_HIDDEN_ROW_COUNT {
-            self.add_gap(KeyRange { start: gap_start.into(), end: segment.end.clone() });
+        if hidden_row_count >= min_row_count {
+            self.add_gap(KeyRange { start: gap_start.into(), end: segment.end.clone() }, hidden_row_count);
         }
         ControlFlow::Continue(())
     }
 
     fn find_gap(&self, key: &[u8]) -> Option<&KeyRange> {
         let (_, gap) = self.0.range::<[u8], _>((Bound::Unbounded, Bound::Included(key))).next_back()?;
-        gap.ends_after(key).then_some(gap)
+        gap.range.ends_after(key).then_some(&gap.range)
     }
 
-    fn add_gap(&mut self, gap: KeyRange) {
-        if gap.is_empty() {
+    fn add_gap(&mut self, range: KeyRange, hidden_row_count: u64) {
+        if range.is_empty() {
             return;
         }
         if self.0.len() >= MAX_GAP_COUNT {
-            self.0.clear();
+            let mut counts: Vec<_> = self.0.values().map(|gap| gap.hidden_row_count).collect();
+            let median = *counts.select_nth_unstable(MAX_GAP_COUNT / 2).1;
+            self.0.retain(|_, gap| gap.hidden_row_count > median);
         }
         // The copies keep the buffers of the caller's range from being pinned.
-        let end = gap.end.as_deref().map(Bytes::copy_from_slice);
-        match self.0.range_mut::<Bytes, _>(..&gap.start).next_back() {
-            Some((_, previous)) if previous.end.as_ref() == Some(&gap.start) => previous.end = end,
+        let end = range.end.as_deref().map(Bytes::copy_from_slice);
+        match self.0.range_mut::<Bytes, _>(..&range.start).next_back() {
+            Some((_, previous)) if previous.range.end.as_ref() == Some(&range.start) => {
+                previous.range.end = end;
+                previous.hidden_row_count += hidden_row_count;
+            }
             _ => {
-                let start = Bytes::copy_from_slice(&gap.start);
-                self.0.insert(start.clone(), KeyRange { start, end });
+                let start = Bytes::copy_from_slice(&range.start);
+                self.0.insert(start.clone(), Gap { range: KeyRange { start, end }, hidden_row_count });
             }
         }
     }
 
-    /// Ends each gap at its first row in `active`, which is about to be frozen.
-    pub fn exclude_rows(&mut self, active: &Layer) {
-        self.0.retain(|_, gap| {
-            if let Some((key, _)) = active.iter_present_rows(gap).next() {
-                gap.end = Some(Bytes::copy_from_slice(key));
+    /// Ends each gap at the key that `find_end` returns for it, if any. Freezing the active layer requires that no gap
+    /// contains one of its rows.
+    pub fn truncate_gaps(&mut self, mut find_end: impl FnMut(&KeyRange) -> Option<Bytes>) {
+        self.0.retain(|_, Gap { range, .. }| {
+            if let Some(end) = find_end(range) {
+                range.end = Some(end);
             }
-            !gap.is_empty()
+            !range.is_empty()
         });
     }
 }

@@ -1,143 +1,200 @@
-//! The changes to one table during an interval.
+//! The changes to one table during an interval, divided into sections by the first byte of the key.
 //!
-//! A hash table answers point operations, so reading or overwriting a row never searches a tree. Two ordered sets
-//! index its keys: scans use the one of present rows and so never iterate over this layer's tombstones.
+//! A read indexes only the sections that it touches. The checkpoint thread indexes the others.
 
-use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::{Mutex, OnceLock};
 
-use bytes::Bytes;
-use pandofs_runtime::HashMap;
+use crate::index::Kind;
+use crate::section::{Base, DeltaCombiner, LowerReader, Section, WRITE_OVERHEAD_BYTES};
+use crate::{Change, KeyHead, KeyRange};
 
-use crate::KeyRange;
-use crate::key::Key;
+/// The indexed sections of a layer that overlap some key range, in ascending key order.
+pub(crate) struct LayerView<'a> {
+    /// Every row below the layer is deleted.
+    pub is_cleared: bool,
+    pub sections: Vec<&'a Section>,
+}
 
-/// The approximate memory of a row apart from its key and value bytes, including the containers' unused capacity.
-const ROW_OVERHEAD_BYTES: usize = 240;
+impl<'a> LayerView<'a> {
+    pub fn iter_changes(&self, range: &KeyRange) -> impl Iterator<Item = Change<'a>> {
+        self.sections.iter().flat_map(move |section| section.iter_changes(range))
+    }
+}
 
+fn get_tag_range(range: &KeyRange) -> RangeInclusive<u8> {
+    let last_tag = match range.end.as_deref() {
+        None => u8::MAX,
+        Some([]) => 0,
+        Some([tag]) => tag.saturating_sub(1),
+        Some([tag, ..]) => *tag,
+    };
+    range.start.first().copied().unwrap_or(0)..=last_tag
+}
+
+/// Sections by tag.
 #[derive(Clone)]
-struct Change {
-    /// `None` is a tombstone.
-    value: Option<Bytes>,
-    /// The key is absent below this layer, so its deletion needs no tombstone.
-    is_new: bool,
+struct Sections<S> {
+    /// Ascending.
+    tags: Vec<u8>,
+    sections: Vec<S>,
 }
 
-#[derive(Clone, Default)]
+impl<S> Default for Sections<S> {
+    fn default() -> Self {
+        Self { tags: Vec::new(), sections: Vec::new() }
+    }
+}
+
+impl<S> Sections<S> {
+    #[inline]
+    fn find_index(&self, tag: u8) -> Option<usize> {
+        self.tags.iter().position(|&each| each == tag)
+    }
+
+    fn find_indexes(&self, range: &KeyRange) -> std::ops::Range<usize> {
+        let tags = get_tag_range(range);
+        let start = self.tags.partition_point(|tag| tag < tags.start());
+        start..self.tags.partition_point(|tag| tag <= tags.end()).max(start)
+    }
+}
+
+/// A layer that accepts writes.
+#[derive(Default)]
 pub(crate) struct Layer {
-    /// Every row below this layer is deleted.
     is_cleared: bool,
-    changes: HashMap<Key, Change>,
-    present_keys: BTreeSet<Key>,
-    deleted_keys: BTreeSet<Key>,
+    sections: Sections<Section>,
     byte_count: usize,
-}
-
-fn estimate_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
-    ROW_OVERHEAD_BYTES + key.len() + value.map_or(0, Bytes::len)
 }
 
 impl Layer {
     pub fn new_cleared() -> Self {
-        Self { is_cleared: true, byte_count: ROW_OVERHEAD_BYTES, ..Self::default() }
-    }
-
-    pub fn is_cleared(&self) -> bool {
-        self.is_cleared
+        Self { is_cleared: true, byte_count: WRITE_OVERHEAD_BYTES, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        !self.is_cleared && self.changes.is_empty()
+        !self.is_cleared && self.sections.tags.is_empty()
     }
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 
+    #[inline]
+    pub fn append_write(&mut self, kind: Kind, key: &[u8], value: &[u8]) {
+        let head = KeyHead::new(key);
+        let index = self.sections.find_index(head.get_tag()).unwrap_or_else(|| {
+            let Sections { tags, sections } = &mut self.sections;
+            let index = tags.partition_point(|&tag| tag < head.get_tag());
+            tags.insert(index, head.get_tag());
+            sections.insert(index, Section::default());
+            index
+        });
+        self.sections.sections[index].append_write(head, kind, key, value);
+        self.byte_count += WRITE_OVERHEAD_BYTES + key.len() + value.len();
+    }
+
+    /// Stores `value`, or deletes the row if it is `None`.
+    pub fn append_row(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.append_write(if value.is_some() { Kind::Put } else { Kind::Delete }, key, value.unwrap_or_default());
+    }
+
+    fn index_section(&mut self, index: usize, combiner: Option<DeltaCombiner>, lower: LowerReader) {
+        let section = &mut self.sections.sections[index];
+        if !section.is_indexed() {
+            self.byte_count += section.update_index(&Base { combiner, get_value: (!self.is_cleared).then_some(lower) });
+        }
+    }
+
+    /// Prepares [`Self::get`] for the keys with `head`.
+    pub fn index_key(&mut self, head: KeyHead, combiner: Option<DeltaCombiner>, lower: LowerReader) {
+        if let Some(index) = self.sections.find_index(head.get_tag()) {
+            self.index_section(index, combiner, lower);
+        }
+    }
+
+    /// Prepares [`Self::get_view`] for `range`.
+    pub fn index_range(&mut self, range: &KeyRange, combiner: Option<DeltaCombiner>, lower: LowerReader) {
+        self.sections.find_indexes(range).for_each(|index| self.index_section(index, combiner, lower));
+    }
+
+    /// Prepares all reads of a layer that has neither deltas nor insertions.
+    pub fn index_rows(&mut self) {
+        self.index_range(&KeyRange::all(), None, &|_| unreachable!("puts and deletions read no row"));
+    }
+
+    /// Whether indexing `range` only continues what reads have started.
+    pub fn was_read(&self, range: &KeyRange) -> bool {
+        self.sections.sections[self.sections.find_indexes(range)].iter().all(Section::was_read)
+    }
+
     /// `None` if the answer is below this layer, and `Some(None)` if the row is deleted.
-    pub fn get(&self, key: &[u8]) -> Option<Option<&Bytes>> {
-        match self.changes.get(key) {
-            Some(change) => Some(change.value.as_ref()),
-            None => self.is_cleared.then_some(None),
-        }
+    pub fn get(&self, head: KeyHead, key: &[u8]) -> Option<Option<&[u8]>> {
+        let section = self.sections.find_index(head.get_tag()).map(|index| &self.sections.sections[index]);
+        section.and_then(|section| section.get(head, key)).or(self.is_cleared.then_some(None))
     }
 
-    /// Stores `value`, or deletes the row if it is `None`. `is_absent` promises that the row does not exist. Returns
-    /// whether this is the layer's first change to `key`.
-    pub fn write(&mut self, key: &[u8], value: Option<Bytes>, is_absent: bool) -> bool {
-        let Some(change) = self.changes.get_mut(key) else {
-            self.add_change(key, Change { value, is_new: is_absent || self.is_cleared });
-            return true;
-        };
-        self.byte_count -= estimate_bytes(key, change.value.as_ref());
-        if value.is_none() && change.is_new {
-            self.changes.remove(key);
-            self.present_keys.remove(key);
-            return false;
-        }
-        self.byte_count += estimate_bytes(key, value.as_ref());
-        match (&change.value, &value) {
-            (Some(_), None) => self.deleted_keys.extend(self.present_keys.take(key)),
-            (None, Some(_)) => self.present_keys.extend(self.deleted_keys.take(key)),
-            _ => {}
-        }
-        change.value = value;
-        false
+    pub fn get_view(&self, range: &KeyRange) -> LayerView<'_> {
+        let sections = self.sections.sections[self.sections.find_indexes(range)].iter().collect();
+        LayerView { is_cleared: self.is_cleared, sections }
     }
 
-    fn add_change(&mut self, key: &[u8], change: Change) {
-        let keys = match change.value {
-            Some(_) => &mut self.present_keys,
-            None if change.is_new => return,
-            None => &mut self.deleted_keys,
-        };
-        keys.insert(key.into());
-        self.byte_count += estimate_bytes(key, change.value.as_ref());
-        self.changes.insert(key.into(), change);
-    }
-
-    /// Adds the changes of `newer` to this layer, which the engine may or may not have applied.
-    pub fn merge_newer(&mut self, newer: Self) {
+    /// Adds the changes of `newer` in `range`, without relying on what is below this layer.
+    pub fn append_layer(&mut self, newer: &LayerView, range: &KeyRange) {
         if newer.is_cleared {
-            *self = newer;
-            return;
+            *self = Self::new_cleared();
         }
-        for (key, change) in newer.changes {
-            if let Some(older) = self.changes.get_mut(&key) {
-                older.is_new = self.is_cleared;
-            }
-            self.write(&key, change.value, false);
-        }
+        newer.iter_changes(range).for_each(|change| self.append_row(change.key, change.value));
+        self.index_rows();
     }
 
-    pub fn copy_range(&self, range: &KeyRange) -> Self {
-        let mut copy = if self.is_cleared { Self::new_cleared() } else { Self::default() };
-        for keys in [&self.present_keys, &self.deleted_keys] {
-            for key in keys.range::<[u8], _>(range.get_bounds()) {
-                copy.add_change(key, self.changes[key].clone());
-            }
-        }
-        copy
+    pub fn freeze(self, combiner: Option<DeltaCombiner>) -> FrozenLayer {
+        let freeze_section = |section| FrozenSection { unindexed: Mutex::new(section), indexed: OnceLock::new() };
+        let Sections { tags, sections } = self.sections;
+        let sections = Sections { tags, sections: sections.into_iter().map(freeze_section).collect() };
+        FrozenLayer { is_cleared: self.is_cleared, sections, combiner }
     }
+}
 
-    /// The number of tombstones in `range`, up to `max_count`.
-    pub fn count_deleted_keys(&self, range: &KeyRange, max_count: usize) -> usize {
-        self.deleted_keys.range::<[u8], _>(range.get_bounds()).take(max_count).count()
-    }
+/// The first thread that needs the section indexes it.
+struct FrozenSection {
+    unindexed: Mutex<Section>,
+    indexed: OnceLock<Section>,
+}
 
-    /// The rows in `range` that are not deleted, in ascending key order.
-    pub fn iter_present_rows(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], &Bytes)> + use<'_> {
-        let keys = self.present_keys.range::<[u8], _>(range.get_bounds());
-        keys.map(|key| (&**key, self.changes[key].value.as_ref().expect("a present key has a value")))
-    }
+/// The layer of a checkpoint. It is fully indexed, and so free of deltas, before the engine receives it.
+pub(crate) struct FrozenLayer {
+    is_cleared: bool,
+    sections: Sections<FrozenSection>,
+    combiner: Option<DeltaCombiner>,
+}
 
-    pub fn iter_sorted_changes(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> {
-        let mut present_rows = self.iter_present_rows(&KeyRange::all()).peekable();
-        let mut deleted_keys = self.deleted_keys.iter().map(|key| &**key).peekable();
-        std::iter::from_fn(move || {
-            match deleted_keys.next_if(|deleted| present_rows.peek().is_none_or(|(present, _)| deleted < present)) {
-                Some(key) => Some((key, None)),
-                None => present_rows.next().map(|(key, value)| (key, Some(value))),
-            }
+impl FrozenLayer {
+    fn get_section(&self, index: usize, lower: LowerReader) -> &Section {
+        let FrozenSection { unindexed, indexed } = &self.sections.sections[index];
+        indexed.get_or_init(|| {
+            let mut section = std::mem::take(&mut *unindexed.lock().expect("no thread panicked while indexing"));
+            section.update_index(&Base { combiner: self.combiner, get_value: (!self.is_cleared).then_some(lower) });
+            section
         })
+    }
+
+    /// Like [`Layer::get`].
+    pub fn get(&self, head: KeyHead, key: &[u8], lower: LowerReader) -> Option<Option<&[u8]>> {
+        let section = self.sections.find_index(head.get_tag()).map(|index| self.get_section(index, lower));
+        section.and_then(|section| section.get(head, key)).or(self.is_cleared.then_some(None))
+    }
+
+    pub fn get_view(&self, range: &KeyRange, lower: LowerReader) -> LayerView<'_> {
+        let sections = self.sections.find_indexes(range).map(|index| self.get_section(index, lower)).collect();
+        LayerView { is_cleared: self.is_cleared, sections }
+    }
+
+    /// A copy that is valid whether or not the engine has applied this layer.
+    pub fn copy_for_retry(&self, lower: LowerReader) -> Layer {
+        let mut sections: Vec<Section> = self.get_view(&KeyRange::all(), lower).sections.into_iter().cloned().collect();
+        sections.iter_mut().for_each(Section::demote_insertions);
+        let sections = Sections { tags: self.sections.tags.clone(), sections };
+        Layer { is_cleared: self.is_cleared, sections, byte_count: 0 }
     }
 }

@@ -8,30 +8,35 @@
 //!
 //! 1. the *active* layer: the writes since the last call of [`Database::write_checkpoint`];
 //! 2. the *frozen* layer: the writes of a checkpoint that is in progress or has failed;
-//! 3. the caches of clean rows;
+//! 3. the cache of clean rows;
 //! 4. the engine.
 //!
-//! A layer applied twice equals the layer applied once, so reads do not depend on the instant at which the engine
-//! starts to show the frozen layer.
+//! The deltas of the frozen layer are folded before the engine receives it. From then on, the layer applied twice equals
+//! the layer applied once, so reads do not depend on the instant at which the engine starts to show it.
 
+mod arena;
 mod cache;
 mod database;
 mod engine;
 mod gaps;
+mod index;
 mod key;
 mod layer;
 mod memory;
 mod range;
 mod scan;
+mod section;
 mod snapshot;
 mod table;
 #[cfg(feature = "testing")]
 pub mod testing;
 
 pub use database::Database;
-pub use engine::{Engine, EngineReader, RowVisitor, TableChanges};
+pub use engine::{Change, Engine, EngineReader, RowVisitor, TableChanges};
+pub use key::KeyHead;
 pub use memory::MemoryEngine;
 pub use range::KeyRange;
 pub use scan::ScanLimit;
+pub use section::DeltaCombiner;
 pub use snapshot::TableSnapshot;
 pub use table::Table;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use pandofs_transport::ShardId;
 
-use crate::{Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
+use crate::{Change, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 
 /// Snapshots share tables, which are copied on write.
 type Tables = BTreeMap<ShardId, Arc<BTreeMap<Bytes, Bytes>>>;
@@ -47,7 +47,7 @@ impl EngineReader for MemoryEngine {
 
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
         let rows = self.lock_tables().get(&shard).cloned().unwrap_or_default();
-        let _ = rows.range::<[u8], _>(range.get_bounds()).try_for_each(|(key, value)| visitor(key, value));
+        let _ = rows.range::<[u8], _>(range.get_bounds()).try_for_each(|(key, value)| visitor(key, Some(value)));
         Ok(())
     }
 }
@@ -67,11 +67,12 @@ impl Engine for MemoryEngine {
                 tables.remove(&changes.get_shard());
             }
             let rows = Arc::make_mut(tables.entry(changes.get_shard()).or_default());
-            for (key, value) in changes.iter_rows() {
-                match value {
-                    Some(value) => rows.insert(Bytes::copy_from_slice(key), value.clone()),
+            for Change { key, value, is_new } in changes.iter_rows() {
+                let previous = match value {
+                    Some(value) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
                     None => rows.remove(key),
                 };
+                assert!(!is_new || previous.is_none(), "the new row {key:02x?} exists");
             }
         }
         Ok(())

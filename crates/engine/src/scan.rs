@@ -1,5 +1,6 @@
 //! Merges layers with the rows below them, in key order.
 
+use std::mem;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -7,8 +8,8 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::expect_read;
-use crate::layer::Layer;
-use crate::{EngineReader, KeyRange, RowVisitor};
+use crate::layer::{FrozenLayer, LayerView};
+use crate::{EngineReader, KeyHead, KeyRange, RowVisitor};
 
 /// A scan stops once it has `row_count` rows, or at least `byte_count` bytes of keys and values. The last row may
 /// exceed `byte_count`, so with non-zero limits an empty result means an empty range.
@@ -44,6 +45,7 @@ pub(crate) fn collect_rows(
     let mut byte_count = 0;
     if !limit.is_reached_at(0, 0) {
         let _ = visit_rows(&mut |key, value| {
+            let Some(value) = value else { return ControlFlow::Continue(()) };
             rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
             byte_count += key.len() + value.len();
             if limit.is_reached_at(rows.len(), byte_count) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -52,36 +54,73 @@ pub(crate) fn collect_rows(
     rows
 }
 
+/// Tells which keys of an ascending sequence a layer has changed.
+pub(crate) struct ChangeFinder<'a> {
+    layer: &'a LayerView<'a>,
+    /// The lowest changed key that is at least the previous key, or `None` if there is none.
+    next_key: Option<&'a [u8]>,
+    is_started: bool,
+}
+
+impl<'a> ChangeFinder<'a> {
+    pub fn new(layer: &'a LayerView<'a>) -> Self {
+        Self { layer, next_key: None, is_started: false }
+    }
+
+    pub fn is_changed(&mut self, key: &[u8]) -> bool {
+        if !mem::replace(&mut self.is_started, true) || self.next_key.is_some_and(|next_key| next_key < key) {
+            self.next_key = self.layer.sections.iter().find_map(|section| section.find_next_key(key));
+        }
+        self.next_key == Some(key)
+    }
+}
+
 /// Visits the rows in `range` that result from applying `layer` to the rows that `visit_lower` produces.
 pub(crate) fn visit_layer(
-    layer: &Layer,
+    layer: &LayerView,
     range: &KeyRange,
     visitor: &mut RowVisitor,
     visit_lower: impl FnOnce(&mut RowVisitor) -> ControlFlow<()>,
 ) -> ControlFlow<()> {
-    let mut rows = layer.iter_present_rows(range).peekable();
-    if !layer.is_cleared() {
+    let mut rows = layer.sections.iter().flat_map(|section| section.iter_present_rows(range)).peekable();
+    if !layer.is_cleared {
+        let mut finder = ChangeFinder::new(layer);
         visit_lower(&mut |lower_key, lower_value| {
             while let Some((key, value)) = rows.next_if(|(key, _)| *key <= lower_key) {
-                visitor(key, value)?;
+                visitor(key, Some(value))?;
             }
-            if layer.get(lower_key).is_some() { ControlFlow::Continue(()) } else { visitor(lower_key, lower_value) }
+            visitor(lower_key, lower_value.filter(|_| !finder.is_changed(lower_key)))
         })?;
     }
-    rows.try_for_each(|(key, value)| visitor(key, value))
+    rows.try_for_each(|(key, value)| visitor(key, Some(value)))
 }
 
 /// The rows of one table below its active layer.
+#[derive(Clone, Copy)]
 pub(crate) struct LowerRows<'a> {
     pub shard: ShardId,
-    pub frozen: Option<&'a Layer>,
+    pub frozen: Option<&'a FrozenLayer>,
     pub engine: &'a dyn EngineReader,
 }
 
-impl LowerRows<'_> {
+impl<'a> LowerRows<'a> {
+    pub fn read_engine(&self, key: &[u8]) -> Option<Bytes> {
+        expect_read(self.engine.get(self.shard, key), self.shard)
+    }
+
+    /// The answer of the frozen layer, if it has one.
+    pub fn get_frozen(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        let value = self.frozen?.get(KeyHead::new(key), key, &|key| self.read_engine(key))?;
+        Some(value.map(Bytes::copy_from_slice))
+    }
+
+    pub fn get_frozen_view(&self, range: &KeyRange) -> Option<LayerView<'a>> {
+        Some(self.frozen?.get_view(range, &|key| self.read_engine(key)))
+    }
+
     pub fn visit_rows(&self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
-        match self.frozen {
-            Some(frozen) => visit_layer(frozen, range, visitor, |visitor| self.visit_engine(range, visitor)),
+        match self.get_frozen_view(range) {
+            Some(frozen) => visit_layer(&frozen, range, visitor, |visitor| self.visit_engine(range, visitor)),
             None => self.visit_engine(range, visitor),
         }
     }

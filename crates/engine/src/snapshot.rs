@@ -5,20 +5,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pandofs_transport::ShardId;
 
-use crate::engine::expect_read;
-use crate::layer::Layer;
+use crate::layer::{FrozenLayer, Layer, LayerView};
 use crate::scan::{LowerRows, collect_rows, visit_layer};
-use crate::{EngineReader, KeyRange, MemoryEngine, ScanLimit};
+use crate::{EngineReader, KeyHead, KeyRange, MemoryEngine, ScanLimit};
 
 const MIN_COPIED_ROW_COUNT: usize = 256;
 const MAX_COPIED_ROW_COUNT: usize = 4096;
 const MAX_COPIED_BYTES: usize = 1 << 20;
 
-/// A snapshot of a range that is smaller than this limit copies its rows. Any other has to copy the tombstones of
-/// `active`, so the limit grows with their number.
-pub(crate) fn compute_copy_limit(active: &Layer, range: &KeyRange) -> ScanLimit {
-    let row_count = active.count_deleted_keys(range, MAX_COPIED_ROW_COUNT).max(MIN_COPIED_ROW_COUNT);
-    ScanLimit { row_count, byte_count: MAX_COPIED_BYTES }
+/// A snapshot of a range that is smaller than this limit copies its rows.
+pub(crate) const MIN_COPY_LIMIT: ScanLimit =
+    ScanLimit { row_count: MIN_COPIED_ROW_COUNT, byte_count: MAX_COPIED_BYTES };
+
+/// A snapshot that does not copy its rows has to copy the tombstones of `active`, so the limit grows with their number.
+pub(crate) fn compute_copy_limit(active: &LayerView, range: &KeyRange) -> ScanLimit {
+    let tombstones = active.iter_changes(range).filter(|change| change.value.is_none());
+    ScanLimit { row_count: tombstones.take(MAX_COPIED_ROW_COUNT).count().max(MIN_COPIED_ROW_COUNT), ..MIN_COPY_LIMIT }
 }
 
 /// The rows that one range of a table had when the snapshot was created. Keys outside that range are always absent.
@@ -28,7 +30,7 @@ pub struct TableSnapshot {
     pub(crate) range: KeyRange,
     /// A copy of the active layer or of all rows, which also receives the snapshot's own writes.
     pub(crate) overlay: Layer,
-    pub(crate) frozen: Option<Arc<Layer>>,
+    pub(crate) frozen: Option<Arc<FrozenLayer>>,
     pub(crate) engine: Box<dyn EngineReader>,
 }
 
@@ -36,9 +38,8 @@ impl TableSnapshot {
     /// A snapshot of exactly `rows`, which retains nothing of the table.
     pub(crate) fn from_rows(shard: ShardId, range: &KeyRange, rows: Vec<(Bytes, Bytes)>) -> Self {
         let mut overlay = Layer::new_cleared();
-        for (key, value) in rows {
-            overlay.write(&key, Some(value), true);
-        }
+        rows.iter().for_each(|(key, value)| overlay.append_row(key, Some(value)));
+        overlay.index_rows();
         Self { shard, range: range.clone(), overlay, frozen: None, engine: Box::new(MemoryEngine::new()) }
     }
 
@@ -46,26 +47,32 @@ impl TableSnapshot {
         if !self.range.contains(key) {
             return None;
         }
-        match self.overlay.get(key).or_else(|| self.frozen.as_ref()?.get(key)) {
-            Some(value) => value.cloned(),
-            None => expect_read(self.engine.get(self.shard, key), self.shard),
+        let lower = self.get_lower_rows();
+        match self.overlay.get(KeyHead::new(key), key) {
+            Some(value) => value.map(Bytes::copy_from_slice),
+            None => lower.get_frozen(key).unwrap_or_else(|| lower.read_engine(key)),
         }
     }
 
     /// The first rows of `range`, in ascending key order.
     pub fn scan(&self, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, Bytes)> {
-        let range = &self.range.intersect(range);
-        let lower = LowerRows { shard: self.shard, frozen: self.frozen.as_deref(), engine: &*self.engine };
+        let (range, lower) = (&self.range.intersect(range), self.get_lower_rows());
         collect_rows(limit, |visitor| {
-            visit_layer(&self.overlay, range, visitor, |visitor| lower.visit_rows(range, visitor))
+            visit_layer(&self.overlay.get_view(range), range, visitor, |visitor| lower.visit_rows(range, visitor))
         })
     }
 
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
-        self.overlay.write(key.as_ref(), Some(Bytes::copy_from_slice(value.as_ref())), false);
+        self.overlay.append_row(key.as_ref(), Some(value.as_ref()));
+        self.overlay.index_rows();
     }
 
     pub fn delete(&mut self, key: impl AsRef<[u8]>) {
-        self.overlay.write(key.as_ref(), None, false);
+        self.overlay.append_row(key.as_ref(), None);
+        self.overlay.index_rows();
+    }
+
+    fn get_lower_rows(&self) -> LowerRows<'_> {
+        LowerRows { shard: self.shard, frozen: self.frozen.as_deref(), engine: &*self.engine }
     }
 }

@@ -9,26 +9,26 @@ use bytes::Bytes;
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::ShardId;
 
-use crate::cache::RowCache;
-use crate::engine::expect_read;
+use crate::cache::{Generation, RowCache};
 use crate::gaps::Gaps;
-use crate::layer::Layer;
+use crate::index::Kind;
+use crate::layer::{FrozenLayer, Layer};
 use crate::scan::{LowerRows, collect_rows, visit_layer};
-use crate::snapshot::compute_copy_limit;
-use crate::{Engine, KeyRange, ScanLimit, TableChanges, TableSnapshot};
+use crate::section::LowerReader;
+use crate::snapshot::{MIN_COPY_LIMIT, compute_copy_limit};
+use crate::{DeltaCombiner, Engine, KeyHead, KeyRange, ScanLimit, TableSnapshot};
 
 /// What the tables of a database share.
 pub(crate) struct Context {
     pub runtime: SharedRuntime,
     pub engine: Arc<dyn Engine>,
-    /// Contains no key that an active or frozen layer has changed.
     pub cache: RefCell<RowCache>,
     /// The sum of the active layers' sizes.
     pub dirty_bytes: Cell<usize>,
 }
 
 impl Context {
-    /// Frees `layers` on another thread, because that takes time in proportion to their row count.
+    /// Frees `layers` on another thread, because that takes time in proportion to their size.
     pub fn drop_in_background(&self, layers: impl Send + 'static) {
         self.runtime.spawn_blocking(Box::new(move || drop(layers)));
     }
@@ -37,9 +37,10 @@ impl Context {
 #[derive(Default)]
 struct Layers {
     active: Layer,
-    frozen: Option<Arc<Layer>>,
-    /// The layer of the last completed checkpoint, as a cache of recently written rows.
-    flushed: Option<Arc<Layer>>,
+    frozen: Option<Arc<FrozenLayer>>,
+    /// The number of completed checkpoints that changed the table.
+    checkpoint_count: u64,
+    combiner: Option<DeltaCombiner>,
     gaps: Gaps,
 }
 
@@ -58,103 +59,152 @@ impl Table {
         Self { shard, context, layers: Rc::default() }
     }
 
+    /// Must precede the first [`Table::add_delta`].
+    pub fn set_delta_combiner(&self, combiner: DeltaCombiner) {
+        self.layers.borrow_mut().combiner = Some(combiner);
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
-        let Layers { active, frozen, flushed, .. } = &*self.layers.borrow();
-        let mut cache = self.context.cache.borrow_mut();
-        let answer = (active.get(key))
-            .or_else(|| frozen.as_ref()?.get(key))
-            .or_else(|| flushed.as_ref()?.get(key))
-            .or_else(|| cache.get(self.shard, key));
-        if let Some(value) = answer {
-            return value.cloned();
-        }
-        let value = expect_read(self.context.engine.get(self.shard, key), self.shard);
-        cache.insert(self.shard, key, value.as_ref());
-        value
+        let head = KeyHead::new(key);
+        self.read_layers(|reader| {
+            reader.active.index_key(head, reader.combiner, reader.get_lower);
+            match reader.active.get(head, key) {
+                Some(value) => value.map(Bytes::copy_from_slice),
+                None => (reader.get_lower)(key),
+            }
+        })
     }
 
     pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
-        self.write_row(key.as_ref(), Some(value.as_ref()), false);
+        self.append_write(Kind::Put, key.as_ref(), value.as_ref());
     }
 
     /// Like [`Table::put`], but the caller guarantees that `key` is absent. If the row is deleted before the next
     /// checkpoint, it never reaches the engine.
     pub fn insert(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
-        let key = key.as_ref();
-        debug_assert!(self.get(key).is_none(), "inserted key {key:02x?} exists in shard {}", self.shard.0);
-        self.write_row(key, Some(value.as_ref()), true);
+        self.append_write(Kind::Insert, key.as_ref(), value.as_ref());
     }
 
     pub fn delete(&self, key: impl AsRef<[u8]>) {
-        self.write_row(key.as_ref(), None, false);
+        self.append_write(Kind::Delete, key.as_ref(), &[]);
     }
 
-    fn write_row(&self, key: &[u8], value: Option<&[u8]>, is_absent: bool) {
-        if self.update_active(|active| active.write(key, value.map(Bytes::copy_from_slice), is_absent)) {
-            self.context.cache.borrow_mut().remove(self.shard, key);
-        }
+    /// Changes a row without reading it. The table's [`DeltaCombiner`] runs at the next read or checkpoint.
+    pub fn add_delta(&self, key: impl AsRef<[u8]>, delta: impl AsRef<[u8]>) {
+        self.append_write(Kind::Delta, key.as_ref(), delta.as_ref());
+    }
+
+    fn append_write(&self, kind: Kind, key: &[u8], value: &[u8]) {
+        self.update_layers(|layers| layers.active.append_write(kind, key, value));
     }
 
     /// Deletes every row.
     pub fn clear(&self) {
-        let previous = self.update_active(|active| mem::replace(active, Layer::new_cleared()));
+        let previous = self.update_layers(|layers| mem::replace(&mut layers.active, Layer::new_cleared()));
         self.context.drop_in_background(previous);
-        self.context.cache.borrow_mut().remove_table(self.shard);
     }
 
-    fn update_active<T>(&self, update: impl FnOnce(&mut Layer) -> T) -> T {
-        let active = &mut self.layers.borrow_mut().active;
-        let other_bytes = self.context.dirty_bytes.get() - active.get_byte_count();
-        let result = update(active);
-        self.context.dirty_bytes.set(other_bytes + active.get_byte_count());
+    #[inline]
+    fn update_layers<T>(&self, update: impl FnOnce(&mut Layers) -> T) -> T {
+        let layers = &mut *self.layers.borrow_mut();
+        let other_bytes = self.context.dirty_bytes.get() - layers.active.get_byte_count();
+        let result = update(layers);
+        self.context.dirty_bytes.set(other_bytes + layers.active.get_byte_count());
         result
+    }
+
+    fn read_layers<T>(&self, read: impl FnOnce(&mut Reader) -> T) -> T {
+        self.update_layers(|Layers { active, frozen, checkpoint_count, combiner, gaps }| {
+            let lower = LowerRows { shard: self.shard, frozen: frozen.as_deref(), engine: &*self.context.engine };
+            let generation = Generation(self.shard, *checkpoint_count);
+            let get_clean =
+                |key: &[u8]| self.context.cache.borrow_mut().get(generation, key, || lower.read_engine(key));
+            let get_lower = &|key: &[u8]| lower.get_frozen(key).unwrap_or_else(|| get_clean(key));
+            read(&mut Reader { active, gaps, combiner: *combiner, lower, get_lower })
+        })
     }
 
     /// The first rows of `range`, in ascending key order.
     pub fn scan(&self, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, Bytes)> {
-        let Layers { active, frozen, gaps, .. } = &mut *self.layers.borrow_mut();
-        let lower = LowerRows { shard: self.shard, frozen: frozen.as_deref(), engine: &*self.context.engine };
-        collect_rows(limit, |visitor| {
-            visit_layer(active, range, visitor, |visitor| gaps.visit_rows(active, &lower, range, visitor))
+        self.read_layers(|reader| {
+            reader.index_range(range);
+            let Reader { active, gaps, lower, .. } = reader;
+            let active = &active.get_view(range);
+            collect_rows(limit, |visitor| {
+                visit_layer(active, range, visitor, |visitor| gaps.visit_rows(active, lower, range, visitor))
+            })
         })
     }
 
     /// The current rows of `range`. If they are few, they are copied, and the time does not depend on the number of
     /// deleted rows. Otherwise it is in proportion to the changes in `range` since the last checkpoint.
     pub fn create_snapshot(&self, range: &KeyRange) -> TableSnapshot {
-        let limit = compute_copy_limit(&self.layers.borrow().active, range);
-        let rows = self.scan(range, limit);
+        let (mut limit, mut rows) = (MIN_COPY_LIMIT, self.scan(range, MIN_COPY_LIMIT));
+        if limit.is_reached(&rows) {
+            limit = compute_copy_limit(&self.layers.borrow().active.get_view(range), range);
+            if let Some((last_key, _)) = rows.last().filter(|_| !limit.is_reached(&rows)) {
+                let remainder = ScanLimit { row_count: limit.row_count - rows.len(), ..limit };
+                rows.extend(self.scan(&range.start_after(last_key), remainder));
+            }
+        }
         if !limit.is_reached(&rows) {
             return TableSnapshot::from_rows(self.shard, range, rows);
         }
-        let layers = self.layers.borrow();
-        TableSnapshot {
-            shard: self.shard,
-            range: range.clone(),
-            overlay: layers.active.copy_range(range),
-            frozen: layers.frozen.clone(),
-            engine: self.context.engine.clone().create_snapshot(),
-        }
+        // If the frozen layer still has deltas, the engine has not received it, and so its snapshot is their base.
+        let (layers, mut overlay) = (self.layers.borrow(), Layer::default());
+        overlay.append_layer(&layers.active.get_view(range), range);
+        let engine = self.context.engine.clone().create_snapshot();
+        TableSnapshot { shard: self.shard, range: range.clone(), overlay, frozen: layers.frozen.clone(), engine }
     }
 
     /// Moves the active layer into the frozen one, and returns the changes that are not durable yet.
-    pub(crate) fn freeze_changes(&self) -> Option<TableChanges> {
-        let active = self.update_active(mem::take);
-        let Layers { frozen, gaps, .. } = &mut *self.layers.borrow_mut();
-        if !active.is_empty() {
-            gaps.exclude_rows(&active);
-            match frozen {
-                Some(failed) => Arc::make_mut(failed).merge_newer(active),
-                None => *frozen = Some(Arc::new(active)),
-            }
-        }
-        frozen.clone().map(|layer| TableChanges { shard: self.shard, layer })
+    pub(crate) fn freeze_changes(&self) -> Option<(ShardId, Arc<FrozenLayer>)> {
+        let (layer, combiner) = self.read_layers(|reader| (reader.take_changes(), reader.combiner));
+        let frozen = (!layer.is_empty()).then(|| Arc::new(layer.freeze(combiner)));
+        self.layers.borrow_mut().frozen = frozen.clone();
+        Some((self.shard, frozen?))
     }
 
-    /// Retires the frozen layer, which is durable now, and returns the layers that the table no longer needs.
-    pub(crate) fn retire_frozen(&self, keep_as_cache: bool) -> impl Iterator<Item = Arc<Layer>> + use<> {
-        let Layers { frozen, flushed, .. } = &mut *self.layers.borrow_mut();
-        let previous = mem::replace(flushed, frozen.take_if(|_| keep_as_cache));
-        previous.into_iter().chain(frozen.take())
+    /// Removes the frozen layer, which is durable now.
+    pub(crate) fn retire_frozen(&self) -> Option<Arc<FrozenLayer>> {
+        let layers = &mut *self.layers.borrow_mut();
+        layers.checkpoint_count += u64::from(layers.frozen.is_some());
+        layers.frozen.take()
+    }
+}
+
+/// A table's layers, borrowed for a read.
+struct Reader<'a> {
+    active: &'a mut Layer,
+    gaps: &'a mut Gaps,
+    combiner: Option<DeltaCombiner>,
+    lower: LowerRows<'a>,
+    get_lower: LowerReader<'a>,
+}
+
+impl Reader<'_> {
+    fn index_range(&mut self, range: &KeyRange) {
+        self.active.index_range(range, self.combiner, self.get_lower);
+    }
+
+    /// Empties the active layer, and returns its changes together with those of a failed checkpoint.
+    fn take_changes(&mut self) -> Layer {
+        let Self { active, gaps, combiner, get_lower, .. } = self;
+        gaps.truncate_gaps(|gap| {
+            if !active.was_read(gap) {
+                // The gap is not worth indexing on the event loop.
+                return Some(gap.start.clone());
+            }
+            active.index_range(gap, *combiner, *get_lower);
+            let first_row =
+                active.get_view(gap).sections.iter().find_map(|section| section.iter_present_rows(gap).next());
+            first_row.map(|(key, _)| Bytes::copy_from_slice(key))
+        });
+        let Some(failed) = self.lower.frozen else { return mem::take(self.active) };
+        let all_keys = &KeyRange::all();
+        self.index_range(all_keys);
+        let mut layer = failed.copy_for_retry(&|key| self.lower.read_engine(key));
+        layer.append_layer(&mem::take(self.active).get_view(all_keys), all_keys);
+        layer
     }
 }

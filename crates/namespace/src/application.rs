@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, Manifest};
 use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode, Topology};
-use pandofs_engine::{KeyRange, ScanLimit, Table};
+use pandofs_engine::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashSet, LocalBoxFuture};
 use pandofs_store::{
@@ -22,7 +22,7 @@ use crate::collection::retention::list_replacements;
 use crate::import;
 use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
-use crate::rows::{Header, RowKey, combine_delta, decode_stored, ranges};
+use crate::rows::{Header, HeaderDelta, RowKey, combine_deltas, decode_stored, ranges};
 use crate::{CallLatencies, NamespaceOptions};
 
 /// A longer placement stack is pruned when its record is written.
@@ -50,9 +50,7 @@ struct ReplicaState {
     table: Option<Table>,
     /// The committed `Split` rows. Exact within a job, because jobs are serial. A local call can miss a recent split.
     split_directories: HashSet<Inode>,
-    /// The directories with this home shard that a delta has left too large, until their `SplitRequest` is written.
-    oversized_directories: BTreeSet<Inode>,
-    /// The `SplitRequest` rows. They are hints, and can differ between replicas.
+    /// The `SplitRequest` rows.
     split_candidates: BTreeSet<Inode>,
 }
 
@@ -86,13 +84,20 @@ impl NodeState {
         }
     }
 
-    /// Only a live directory is split, because the record of any other refers to its partitions.
-    pub fn needs_split(&self, header: &Header) -> bool {
-        let is_too_large = header.get_entry_count() > self.options.split_threshold;
+    /// Whether `header` is too large once it has `added_count` more entries. Only a live directory is split, because
+    /// the record of any other refers to its partitions.
+    pub fn needs_split(&self, header: &Header, added_count: i64) -> bool {
+        let is_too_large = header.get_entry_count().saturating_add_signed(added_count) > self.options.split_threshold;
         is_too_large
             && !header.is_split
             && header.state == DirectoryState::Live
             && self.shards.get_partition_count() > 1
+    }
+
+    /// The write that asks for a split of `directory`, if `delta` makes that necessary.
+    pub fn request_split(&self, directory: Inode, header: &Header, delta: &HeaderDelta) -> Option<Write> {
+        self.needs_split(header, delta.file_count + delta.subdirectory_count)
+            .then(|| Write::Put { key: RowKey::SplitRequest(directory).encode(), value: Bytes::new() })
     }
 
     /// Readies `record` for a transaction with `timestamp`. Drops the stable placements that can never be effective
@@ -134,25 +139,6 @@ impl NodeState {
 
     fn get_replica(&self, shard: ShardId) -> &RefCell<ReplicaState> {
         &self.replicas[shard.to_index()]
-    }
-
-    fn observe_header(&self, directory: Inode, header: &Header) {
-        if self.needs_split(header) {
-            self.get_replica(self.shards.get_home_shard(directory))
-                .borrow_mut()
-                .oversized_directories
-                .insert(directory);
-        }
-    }
-
-    /// Runs on each replica after each transaction. The row makes a request outlive a restart.
-    fn request_splits(&self, shard: ShardId, table: &Table) {
-        let replica = &mut *self.get_replica(shard).borrow_mut();
-        while let Some(directory) = replica.oversized_directories.pop_first() {
-            if replica.split_candidates.insert(directory) {
-                table.put(RowKey::SplitRequest(directory).encode(), []);
-            }
-        }
     }
 
     fn mirror_row(&self, shard: ShardId, key: &[u8], value: Option<&[u8]>) {
@@ -203,8 +189,8 @@ pub(crate) struct NamespaceApplication {
 }
 
 impl Application for NamespaceApplication {
-    fn combine_delta(&self, key: &[u8], value: Option<&[u8]>, delta: &[u8]) -> Option<Bytes> {
-        combine_delta(key, value, delta, |directory, header| self.state.observe_header(directory, header))
+    fn get_delta_combiner(&self) -> DeltaCombiner {
+        combine_deltas
     }
 
     fn load_shard(&self, shard: ShardId, table: &Table) {
@@ -222,8 +208,7 @@ impl Application for NamespaceApplication {
         }
     }
 
-    fn observe_writes(&self, shard: ShardId, table: &Table, writes: &[Write]) {
-        self.state.request_splits(shard, table);
+    fn observe_writes(&self, shard: ShardId, writes: &[Write]) {
         for write in writes.iter().filter(|write| RowKey::is_mirrored(write.get_key())) {
             match write {
                 Write::Insert { key, value } | Write::Put { key, value } => {

@@ -1,4 +1,4 @@
-//! A node as a process: one thread per plane, on sockets, files and RocksDB.
+//! A node as a process: one thread per plane, on sockets and files.
 //!
 //! Everything acknowledged is durable, so the process can be killed at any time. SIGTERM only spares the site an election.
 
@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use pandofs_cluster::ClusterDirectory;
 use pandofs_host::{HostDisk, HostError, HostNetwork, run_on_runtime, serve_revocations};
-use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions};
+use pandofs_lsm::LsmEngine;
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::{NodeId, Plane, Role};
 use tokio::sync::oneshot;
@@ -20,9 +20,6 @@ use tokio::sync::oneshot;
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
 use crate::shutdown::shut_down_on_sigterm;
 use crate::{NodeOptions, PlaneResources, ServerError, start_data_plane, start_metadata_plane};
-
-/// The chunk index gets one part in this many of `cache_mib`.
-const CHUNK_INDEX_CACHE_DIVISOR: usize = 8;
 
 /// Runs `node` on the calling thread and one more. Succeeds after SIGTERM.
 pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerError> {
@@ -64,14 +61,9 @@ struct NodeHost<'a> {
 impl NodeHost<'_> {
     async fn open_resources(&self, runtime: SharedRuntime, plane: Plane) -> Result<PlaneResources, ServerError> {
         let [disk_path, engine_path] = self.directory.get_plane_paths(plane);
-        let cache_bytes = (self.cluster.get_config().tuning.cache_mib as usize) << 20;
-        let block_cache_bytes = match plane {
-            Plane::Metadata => cache_bytes - cache_bytes / CHUNK_INDEX_CACHE_DIVISOR,
-            Plane::Data => cache_bytes / CHUNK_INDEX_CACHE_DIVISOR,
-        };
         // `HostDisk::open` makes the engine's directory durable.
         let engine = HostDisk::open(&engine_path)
-            .and_then(|_| RocksDbEngine::open(&engine_path, &RocksDbOptions { block_cache_bytes }))
+            .and_then(|_| LsmEngine::open(&engine_path))
             .map_err(attach_path(&engine_path))?;
         Ok(PlaneResources {
             node: self.node,

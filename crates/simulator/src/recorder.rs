@@ -129,8 +129,6 @@ impl Recorder {
                 rows.extend(page.iter().map(|(key, value)| ((shard, key.clone()), value.clone())));
             }
         }
-        // Each replica writes these hints on its own, outside any transaction.
-        rows.retain(|(_, key), _| !matches!(RowKey::decode(key), Some(RowKey::SplitRequest(_))));
         self.0.borrow_mut().histories[site.to_index()].snapshots.push((snapshot.get_timestamp(), rows));
         snapshot.close().await;
         Ok(())

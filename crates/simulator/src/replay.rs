@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use pandofs_check::SiteChecker;
 use pandofs_crdt::{Entry, FileRecord, Inode, Location};
-use pandofs_namespace::rows::{RowKey, combine_delta};
+use pandofs_namespace::rows::{RowKey, combine_deltas};
 use pandofs_runtime::codec::decode;
 use pandofs_runtime::{HashMap, HashSet};
 use pandofs_store::Write;
@@ -62,7 +62,7 @@ impl SiteState {
                 Write::Insert { .. } if previous.is_some() => panic!("{context}: the inserted row {row_key:?} existed"),
                 Write::Insert { value, .. } | Write::Put { value, .. } => Some(value),
                 Write::Delete { .. } => None,
-                Write::Delta { key, delta } => combine_delta(&key, previous.as_deref(), &delta, |_, _| {}),
+                Write::Delta { key, delta } => combine_deltas(&key, previous.as_deref(), &[&delta]),
             };
             if let Some(RowKey::File(inode) | RowKey::Tombstone(inode) | RowKey::Directory(inode)) = row_key {
                 let is_purged = value.is_some() && self.purged_inodes.contains(&inode);

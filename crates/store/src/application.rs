@@ -1,7 +1,7 @@
 //! What the store needs from the layer that gives rows and operations their meaning.
 
 use bytes::Bytes;
-use pandofs_engine::Table;
+use pandofs_engine::{DeltaCombiner, Table};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
@@ -39,16 +39,15 @@ pub trait JobWorker {
 
 /// Row keys of the application must start with a byte below `0xF0`.
 pub trait Application {
-    /// Applies a [`Write::Delta`] to the current `value` of `key`. `None` as the result deletes the row. Deltas that
-    /// are written under a shared lock must commute.
-    fn combine_delta(&self, key: &[u8], value: Option<&[u8]>, delta: &[u8]) -> Option<Bytes>;
+    /// The function that applies each [`Write::Delta`]. Deltas that are written under a shared lock must commute.
+    fn get_delta_combiner(&self) -> DeltaCombiner;
 
     /// Rebuilds in-memory state. Runs on each replica at start and after `table` was replaced by a snapshot.
     fn load_shard(&self, shard: ShardId, table: &Table);
 
-    /// Runs on each replica, after one transaction's `writes` were applied to `table`. Keys from `0xF0` on can occur,
-    /// and must be ignored.
-    fn observe_writes(&self, shard: ShardId, table: &Table, writes: &[Write]);
+    /// Runs on each replica, after one transaction's `writes` were applied. Keys from `0xF0` on can occur, and must be
+    /// ignored.
+    fn observe_writes(&self, shard: ShardId, writes: &[Write]);
 
     /// Polled on the leader of `shard` many times a second.
     fn needs_maintenance(&self, shard: ShardId) -> bool;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
+use crate::Vector;
 use crate::import::ImportRequest;
-use crate::{Application, Vector};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
@@ -21,7 +21,7 @@ pub enum Write {
     Delete {
         key: Bytes,
     },
-    /// Combined with the current value by [`crate::Application::combine_delta`] when it is applied.
+    /// Combined with the current value by the function from [`crate::Application::get_delta_combiner`].
     Delta {
         key: Bytes,
         delta: Bytes,
@@ -32,19 +32,6 @@ impl Write {
     pub fn get_key(&self) -> &Bytes {
         match self {
             Self::Insert { key, .. } | Self::Put { key, .. } | Self::Delete { key } | Self::Delta { key, .. } => key,
-        }
-    }
-
-    /// The row's value after this write. Only a delta calls `get_current`.
-    pub(crate) fn compute_value(
-        &self,
-        application: &dyn Application,
-        get_current: impl FnOnce() -> Option<Bytes>,
-    ) -> Option<Bytes> {
-        match self {
-            Self::Insert { value, .. } | Self::Put { value, .. } => Some(value.clone()),
-            Self::Delete { .. } => None,
-            Self::Delta { key, delta } => application.combine_delta(key, get_current().as_deref(), delta),
         }
     }
 }

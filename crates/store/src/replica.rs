@@ -138,14 +138,14 @@ impl Replica {
             writes: writes.clone(),
         });
         for write in &writes {
-            let key = write.get_key();
-            match write.compute_value(application, || self.table.get(key)) {
-                Some(value) if matches!(write, Write::Insert { .. }) => self.table.insert(key, value),
-                Some(value) => self.table.put(key, value),
-                None => self.table.delete(key),
+            match write {
+                Write::Insert { key, value } => self.table.insert(key, value),
+                Write::Put { key, value } => self.table.put(key, value),
+                Write::Delete { key } => self.table.delete(key),
+                Write::Delta { key, delta } => self.table.add_delta(key, delta),
             }
         }
-        application.observe_writes(self.shard, &self.table, &writes);
+        application.observe_writes(self.shard, &writes);
         observer(id, timestamp, &writes);
         if !items.is_empty() {
             self.append_outbound(id, timestamp, items, clock_lead);

@@ -150,8 +150,15 @@ impl Store {
         let commits = recordings.remove(&id).into_iter().flat_map(|recording| recording.commits);
         for write in commits.filter(|&(id, timestamp, _)| is_included(id, timestamp)).flat_map(|commit| commit.2) {
             probe!("store.snapshot_write_replayed");
-            let key = write.get_key();
-            match write.compute_value(self.get_application(), || rows.get(key)) {
+            let (key, value) = match write {
+                Write::Insert { key, value } | Write::Put { key, value } => (key, Some(value)),
+                Write::Delete { key } => (key, None),
+                Write::Delta { key, delta } => {
+                    let value = self.get_application().get_delta_combiner()(&key, rows.get(&key).as_deref(), &[&delta]);
+                    (key, value)
+                }
+            };
+            match value {
                 Some(value) => rows.put(key, value),
                 None => rows.delete(key),
             }

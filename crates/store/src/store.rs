@@ -280,6 +280,7 @@ impl Store {
 impl StateMachine for Store {
     fn load_shard(&self, shard: ShardId) {
         let mut replica = self.get_replica(shard).borrow_mut();
+        replica.table.set_delta_combiner(self.get_application().get_delta_combiner());
         replica.load();
         self.get_application().load_shard(shard, &replica.table);
     }

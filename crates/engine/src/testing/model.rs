@@ -36,6 +36,11 @@ enum Operation {
         value: Option<u8>,
         prefers_insert: bool,
     },
+    AddDeltas {
+        first_key: u8,
+        key_count: u8,
+        delta: u8,
+    },
     Clear,
     Scan(KeyRange, ScanLimit),
     GetAll,
@@ -45,16 +50,31 @@ enum Operation {
     Crash,
 }
 
-/// Covers the empty key, keys that are prefixes or direct successors of others, and keys that are not stored inline.
+/// Covers the empty key, keys that are prefixes or direct successors of others, keys with equal heads, and sections
+/// with several leaves.
 fn build_key(index: u8) -> Bytes {
-    let first_byte = if index >= KEY_COUNT - 4 { u8::MAX } else { index / 4 };
-    match index % 4 {
-        0 if index == 0 => Bytes::new(),
-        0 => vec![first_byte].into(),
-        1 => vec![first_byte, 0].into(),
-        2 => vec![first_byte; 54].into(),
-        _ => vec![first_byte; 55].into(),
+    let tag = match index {
+        0 => return Bytes::new(),
+        1..8 => 0,
+        8..16 => 1,
+        16..120 => 2,
+        _ => u8::MAX,
+    };
+    let stem = [tag, index / 8];
+    match index % 8 {
+        0 => stem.to_vec(),
+        1 => [&stem[..], &[0]].concat(),
+        2 => [&stem[..], &[7; 13]].concat(),
+        suffix => [&stem[..], &[7; 13], &vec![suffix; usize::from(suffix - 2).pow(3)]].concat(),
     }
+    .into()
+}
+
+/// Appends each delta to the value, except that the delta `[0]` deletes the row.
+fn combine_deltas(_: &[u8], value: Option<&[u8]>, deltas: &[&[u8]]) -> Option<Bytes> {
+    let append =
+        |value: Option<Vec<u8>>, delta: &&[u8]| (*delta != [0]).then(|| [&value.unwrap_or_default(), *delta].concat());
+    deltas.iter().fold(value.map(<[u8]>::to_vec), append).map(Bytes::from)
 }
 
 /// Some values are so large that a snapshot of a few dozen rows does not copy them.
@@ -90,6 +110,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     );
     prop_oneof![
         30 => write,
+        10 => (key(), key(), 0..4u8).prop_map(|(first_key, key_count, delta)| Operation::AddDeltas { first_key, key_count, delta }),
         1 => Just(Operation::Clear),
         30 => (range(), limit).prop_map(|(range, limit)| Operation::Scan(range, limit)),
         8 => Just(Operation::GetAll),
@@ -171,6 +192,7 @@ impl Process {
 
     fn run_operation(&mut self, table_index: usize, operation: &Operation) {
         let table = self.database.get_table(SHARDS[table_index]);
+        table.set_delta_combiner(combine_deltas);
         let rows = &mut self.current[table_index];
         let snapshot = &mut self.snapshots[table_index];
         match *operation {
@@ -183,6 +205,13 @@ impl Process {
                         None => table.delete(&key),
                     }
                     rows.extend(value.map(|value| (key, build_value(value))));
+                }
+            }
+            Operation::AddDeltas { first_key, key_count, delta } => {
+                for key in (first_key..KEY_COUNT.min(first_key + key_count)).map(build_key) {
+                    table.add_delta(&key, [delta]);
+                    let value = combine_deltas(&key, rows.remove(&key).as_deref(), &[&[delta]]);
+                    rows.extend(value.map(|value| (key, value)));
                 }
             }
             Operation::Clear => {

@@ -60,6 +60,10 @@ pub(super) async fn apply_messages(
         }
         delta.set_xattr_horizon(|| state.get_stable_timestamps(outbox.shard).horizon);
         write_header(directory, &delta, &mut |write| step.write(write));
+        let can_grow = delta.file_count + delta.subdirectory_count > 0;
+        if can_grow && let Some(write) = state.request_split(directory, &read_header(step, directory), &delta) {
+            step.write(write);
+        }
     }
     Ok(())
 }

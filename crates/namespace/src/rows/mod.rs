@@ -27,6 +27,7 @@
 //! and can differ between sites in its partitioning. The root's header is absent until it first changes.
 //!
 //! [`DirectoryRecord`]: pandofs_crdt::DirectoryRecord
+//! [`Inode`]: pandofs_crdt::Inode
 
 mod header;
 mod key;
@@ -39,7 +40,7 @@ pub use key::ranges::list_manifest_ranges;
 pub(crate) use key::{ranges, read_entry_hash};
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{
-    DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Inode, Location, NameGroup, StateChange, Version,
+    DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Version,
 };
 use pandofs_protocol::RetainedVersion;
 use pandofs_runtime::codec::{decode, encode};
@@ -87,23 +88,17 @@ impl Counts {
     }
 }
 
-/// Applies `delta` to `value`, the current value of `key`. `observe_header` receives the result if it is a header.
-pub fn combine_delta(
-    key: &[u8],
-    value: Option<&[u8]>,
-    delta: &[u8],
-    observe_header: impl FnOnce(Inode, &Header),
-) -> Option<Bytes> {
+/// The [`pandofs_engine::DeltaCombiner`] of the namespace.
+pub fn combine_deltas(key: &[u8], value: Option<&[u8]>, deltas: &[&[u8]]) -> Option<Bytes> {
     match RowKey::decode(key) {
         Some(RowKey::Header(directory)) => {
             let mut header = Header::decode(directory, value);
-            header.apply_delta(&decode_stored(delta));
-            observe_header(directory, &header);
+            deltas.iter().for_each(|delta| header.apply_delta(&decode_stored(delta)));
             Some(encode(&header))
         }
         Some(RowKey::Counts) => {
             let mut counts: Counts = value.map(decode_stored).unwrap_or_default();
-            counts.add(decode_stored(delta));
+            deltas.iter().for_each(|delta| counts.add(decode_stored(delta)));
             Some(encode(&counts))
         }
         _ => panic!("the row {key:?} takes no deltas"),

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_engine::Table;
+use pandofs_engine::{DeltaCombiner, Table};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_store::{
@@ -106,13 +106,15 @@ struct Ledger {
 }
 
 impl Application for Ledger {
-    fn combine_delta(&self, _: &[u8], value: Option<&[u8]>, delta: &[u8]) -> Option<Bytes> {
-        Some(encode(&(decode_amount(value) + decode_amount(Some(delta)))))
+    fn get_delta_combiner(&self) -> DeltaCombiner {
+        |_, value, deltas| {
+            Some(encode(&deltas.iter().fold(decode_amount(value), |sum, delta| sum + decode_amount(Some(delta)))))
+        }
     }
 
     fn load_shard(&self, _: ShardId, _: &Table) {}
 
-    fn observe_writes(&self, _: ShardId, _: &Table, _: &[Write]) {}
+    fn observe_writes(&self, _: ShardId, _: &[Write]) {}
 
     fn needs_maintenance(&self, _: ShardId) -> bool {
         false

@@ -10,7 +10,7 @@ use std::{env, fs, thread};
 
 use pandofs_engine::testing::TestRuntime;
 use pandofs_engine::{Database, KeyRange, ScanLimit};
-use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions};
+use pandofs_lsm::LsmEngine;
 use pandofs_transport::ShardId;
 
 const SHARDS: [ShardId; 2] = [ShardId(1), ShardId(2)];
@@ -23,7 +23,7 @@ struct Writer {
 
 impl Writer {
     fn open(directory: &Path) -> Self {
-        let engine = RocksDbEngine::open(directory, &RocksDbOptions::default()).unwrap();
+        let engine = LsmEngine::open(directory).unwrap();
         let runtime = TestRuntime::new();
         Self { database: Database::new(runtime.clone(), Arc::new(engine)), runtime }
     }
@@ -84,7 +84,7 @@ fn checkpoints_resume_after_full_disk() {
     let (database_path, filler_path) = (directory.path().join("database"), directory.path().join("filler"));
     let writer = Writer::open(&database_path);
     let (mut generation, mut failure_count) = (0, 0);
-    // The amount of free space decides whether the SST file, the manifest or a compaction fails first.
+    // The amount of free space decides whether the run, the manifest or a compaction fails first.
     for free_bytes in (0..160 << 10).step_by(4 << 10) {
         let mut filler = fs::File::create(&filler_path).unwrap();
         io::copy(&mut io::repeat(1), &mut filler).unwrap_err();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use pandofs_engine::{Engine, EngineReader, TableChanges};
+use pandofs_engine::{Change, Engine, EngineReader, TableChanges};
 use rocksdb::{DB, IngestExternalFileOptions, IteratorMode, Options, ReadOptions, SstFileWriter, properties};
 
 use crate::RocksDbOptions;
@@ -108,7 +108,7 @@ impl Engine for RocksDbEngine {
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
         self.wait_for_compaction()?;
         self.ingest_rows(|writer| tables.iter().try_for_each(|table| write_table(writer, table)))?;
-        self.compactor.add_tombstones(tables.iter().map(|table| table.get_deletion_count() as u64).sum());
+        self.compactor.add_tombstones(tables.iter().map(|table| table.iter_rows().filter(|row| row.value.is_none()).count() as u64).sum());
         Ok(())
     }
 }
@@ -119,7 +119,7 @@ fn write_table(writer: &mut SstFileWriter, table: &TableChanges) -> Result<(), r
         // A range deletion does not cover the rows of its own file.
         writer.delete_range(&stored_key, &encode_table_end(table.get_shard()))?;
     }
-    table.iter_rows().try_for_each(|(key, value)| {
+    table.iter_rows().try_for_each(|Change { key, value, .. }| {
         stored_key.truncate(TABLE_PREFIX_LENGTH);
         stored_key.extend_from_slice(key);
         match value {

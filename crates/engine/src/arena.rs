@@ -1,0 +1,49 @@
+//! Append-only storage for keys and values. It allocates once per chunk, and never moves a record.
+
+const MIN_CHUNK_BYTES: usize = 512;
+const MAX_CHUNK_BYTES: usize = 256 << 10;
+
+/// A record starts with the lengths of its key and its value, as two `u32`.
+pub(crate) const RECORD_HEADER_BYTES: usize = 8;
+
+/// A later record has a greater address.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(C, packed(2))]
+pub(crate) struct Address {
+    chunk_index: u16,
+    offset: u32,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Arena {
+    chunks: Vec<Vec<u8>>,
+}
+
+impl Arena {
+    #[inline]
+    pub fn append_record(&mut self, key: &[u8], value: &[u8]) -> Address {
+        let record_bytes = RECORD_HEADER_BYTES + key.len() + value.len();
+        assert!(u32::try_from(record_bytes).is_ok(), "a row of {record_bytes} bytes is too large");
+        if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < record_bytes) {
+            let capacity = self.chunks.last().map_or(MIN_CHUNK_BYTES, |chunk| 4 * chunk.capacity());
+            self.chunks.push(Vec::with_capacity(capacity.min(MAX_CHUNK_BYTES).max(record_bytes)));
+        }
+        let chunk_index = self.chunks.len() - 1;
+        let chunk = &mut self.chunks[chunk_index];
+        let offset = chunk.len() as u32;
+        chunk.extend_from_slice(&(key.len() as u64 | (value.len() as u64) << 32).to_le_bytes());
+        chunk.extend_from_slice(key);
+        chunk.extend_from_slice(value);
+        Address { chunk_index: chunk_index.try_into().expect("checkpoints bound the size of a layer"), offset }
+    }
+
+    /// The key and the value.
+    #[inline]
+    pub fn get_record(&self, Address { chunk_index, offset }: Address) -> (&[u8], &[u8]) {
+        let record = &self.chunks[usize::from(chunk_index)][offset as usize..];
+        let (header, body) = record.split_first_chunk().expect("a record starts at the address");
+        let lengths = u64::from_le_bytes(*header);
+        let (key, rest) = body.split_at(lengths as u32 as usize);
+        (key, &rest[..(lengths >> 32) as usize])
+    }
+}

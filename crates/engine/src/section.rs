@@ -1,0 +1,171 @@
+//! The writes to the keys with one first byte, during an interval.
+//!
+//! A write only appends. [`Section::update_index`] sorts the writes, keeps the last one of each key and folds deltas, so
+//! a section that is never read costs the event loop one copy per write. All reads require an up-to-date index.
+
+use std::mem;
+
+use bytes::Bytes;
+
+use crate::arena::{Arena, RECORD_HEADER_BYTES};
+use crate::index::{Index, Kind, Position, Slot};
+use crate::{Change, KeyHead, KeyRange};
+
+/// Applies `deltas`, in order, to the `value` of `key`. A result of `None` deletes the row. It runs on any thread, and
+/// must depend only on its arguments.
+pub type DeltaCombiner = fn(key: &[u8], value: Option<&[u8]>, deltas: &[&[u8]]) -> Option<Bytes>;
+
+/// The memory of a write apart from its key and value: a slot before indexing, and one in a leaf.
+pub(crate) const WRITE_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + 2 * size_of::<Slot>();
+
+/// After indexing, a larger buffer of unindexed writes is freed instead of reused.
+const MAX_IDLE_SLOT_COUNT: usize = 4096;
+
+/// Reads a row below a layer.
+pub(crate) type LowerReader<'a> = &'a dyn Fn(&[u8]) -> Option<Bytes>;
+
+/// What indexing needs to know about the rows below a section.
+pub(crate) struct Base<'a> {
+    pub combiner: Option<DeltaCombiner>,
+    /// `None` if there are no rows below.
+    pub get_value: Option<LowerReader<'a>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Section {
+    arena: Arena,
+    /// In the order of writing.
+    unindexed: Vec<Slot>,
+    index: Index,
+}
+
+impl Section {
+    #[inline]
+    pub fn append_write(&mut self, head: KeyHead, kind: Kind, key: &[u8], value: &[u8]) {
+        self.unindexed.push(Slot { head, address: self.arena.append_record(key, value), kind });
+    }
+
+    pub fn is_indexed(&self) -> bool {
+        self.unindexed.is_empty()
+    }
+
+    pub fn was_read(&self) -> bool {
+        !self.index.is_empty()
+    }
+
+    /// Returns the number of bytes that the results of deltas have added.
+    pub fn update_index(&mut self, base: &Base) -> usize {
+        let mut writes = mem::take(&mut self.unindexed);
+        writes.sort_unstable_by(|left, right| self.compare_slots(left, right).then(left.address.cmp(&right.address)));
+        let (mut remainder, mut added_bytes) = (writes.as_slice(), 0);
+        while let Some((first, later)) = remainder.split_first() {
+            let count = 1 + later.iter().take_while(|slot| self.compare_slots(first, slot).is_eq()).count();
+            added_bytes += self.index_key(&remainder[..count], base);
+            remainder = &remainder[count..];
+        }
+        if writes.capacity() <= MAX_IDLE_SLOT_COUNT {
+            writes.clear();
+            self.unindexed = writes;
+        }
+        added_bytes
+    }
+
+    #[inline]
+    fn compare_slots(&self, left: &Slot, right: &Slot) -> std::cmp::Ordering {
+        left.compare_key(&self.arena, right.head, || self.arena.get_record(right.address).0)
+    }
+
+    /// Indexes the result of `writes`, which have the same key.
+    fn index_key(&mut self, writes: &[Slot], base: &Base) -> usize {
+        let (first, mut result) = (writes[0], writes[writes.len() - 1]);
+        let get_key = || self.arena.get_record(first.address).0;
+        let (position, previous) = self.index.search(&self.arena, first.head, get_key);
+        let get_lower = || base.get_value.and_then(|get_value| get_value(get_key()));
+        debug_assert!(
+            (first.kind != Kind::Insert
+                || previous.map_or_else(|| get_lower().is_none(), |slot| !slot.kind.is_present()))
+                && writes.windows(2).all(|pair| pair[1].kind != Kind::Insert || !pair[0].kind.is_present()),
+            "inserted key {:02x?} exists",
+            get_key()
+        );
+        let mut is_absent_below = match previous {
+            Some(slot) => matches!(slot.kind, Kind::Insert | Kind::Cancel),
+            None => first.kind == Kind::Insert || base.get_value.is_none(),
+        };
+        let mut added_bytes = 0;
+        if result.kind == Kind::Delta {
+            let start = writes.iter().rposition(|slot| slot.kind != Kind::Delta).map_or(0, |index| index + 1);
+            let deltas: Vec<_> = writes[start..].iter().map(|slot| self.arena.get_record(slot.address).1).collect();
+            let combine = base.combiner.expect("a table with deltas has a combiner");
+            let value = match writes[..start].last().or(previous.as_ref()) {
+                Some(slot) => combine(get_key(), self.get_change(slot).value, &deltas),
+                None => {
+                    let lower = get_lower();
+                    is_absent_below = lower.is_none();
+                    combine(get_key(), lower.as_deref(), &deltas)
+                }
+            };
+            result.kind = if value.is_some() { Kind::Put } else { Kind::Delete };
+            if let Some(value) = value {
+                let key = get_key().to_vec();
+                result.address = self.arena.append_record(&key, &value);
+                added_bytes = RECORD_HEADER_BYTES + key.len() + value.len();
+            }
+        }
+        result.kind = match (result.kind.is_present(), is_absent_below) {
+            (true, true) => Kind::Insert,
+            (true, false) => Kind::Put,
+            (false, true) => Kind::Cancel,
+            (false, false) => Kind::Delete,
+        };
+        match previous {
+            Some(_) => self.index.replace_slot(position, result),
+            None => self.index.insert_slot(position, result),
+        }
+        added_bytes
+    }
+
+    /// Forgets that present rows are absent below.
+    pub fn demote_insertions(&mut self) {
+        self.index.demote_insertions();
+    }
+
+    #[inline]
+    fn get_change(&self, slot: &Slot) -> Change<'_> {
+        let (key, value) = self.arena.get_record(slot.address);
+        Change { key, value: slot.kind.is_present().then_some(value), is_new: slot.kind == Kind::Insert }
+    }
+
+    /// `None` if the answer is below this section, and `Some(None)` if the row is deleted.
+    pub fn get(&self, head: KeyHead, key: &[u8]) -> Option<Option<&[u8]>> {
+        let slot = self.index.search(&self.arena, head, || key).1?;
+        Some(slot.kind.is_present().then(|| self.arena.get_record(slot.address).1))
+    }
+
+    fn find_position(&self, key: &[u8]) -> Position {
+        debug_assert!(self.is_indexed());
+        self.index.search(&self.arena, KeyHead::new(key), || key).0
+    }
+
+    fn iter_slots(&self, range: &KeyRange, skips_deleted_leaves: bool) -> impl Iterator<Item = &Slot> + use<'_> {
+        let end = range.end.as_deref().map_or(self.index.get_end(), |end| self.find_position(end));
+        self.index.iter_slots(self.find_position(&range.start), end, skips_deleted_leaves)
+    }
+
+    /// The lowest written key that is at least `key`.
+    pub fn find_next_key(&self, key: &[u8]) -> Option<&[u8]> {
+        let slot = self.index.iter_slots(self.find_position(key), self.index.get_end(), false).next()?;
+        Some(self.arena.get_record(slot.address).0)
+    }
+
+    /// The rows in `range` that are not deleted, in ascending key order.
+    pub fn iter_present_rows(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], &[u8])> + use<'_> {
+        let slots = self.iter_slots(range, true).filter(|slot| slot.kind.is_present());
+        slots.map(|slot| self.arena.get_record(slot.address))
+    }
+
+    /// What this section changes in `range`, in ascending key order.
+    pub fn iter_changes(&self, range: &KeyRange) -> impl Iterator<Item = Change<'_>> + use<'_> {
+        self.iter_slots(range, false).filter(|slot| slot.kind != Kind::Cancel).map(|slot| self.get_change(slot))
+    }
+}

@@ -1,0 +1,92 @@
+//! The encoding of the rows in a block.
+//!
+//! A row is three LEB128 integers, a key suffix and a value. The integers are the number of key bytes shared with the
+//! previous row of the block, the length of the suffix, and four times the length of the value plus the flags.
+
+use std::ops::Range;
+
+use pandofs_engine::Change;
+
+const DELETION_FLAG: usize = 1;
+const NEW_FLAG: usize = 2;
+const FLAG_BITS: u32 = 2;
+
+#[inline]
+fn append_integer(buffer: &mut Vec<u8>, mut value: usize) {
+    while value >= 0x80 {
+        buffer.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    buffer.push(value as u8);
+}
+
+#[inline]
+fn read_integer(buffer: &[u8], offset: &mut usize) -> Option<usize> {
+    let mut value = 0;
+    for shift in (0..usize::BITS).step_by(7) {
+        let byte = *buffer.get(*offset)?;
+        *offset += 1;
+        value |= usize::from(byte & 0x7F) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+#[inline]
+pub(crate) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+    let mut count = 0;
+    for (left, right) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
+        let difference = u64::from_le_bytes(*left) ^ u64::from_le_bytes(*right);
+        if difference != 0 {
+            return count + difference.trailing_zeros() as usize / 8;
+        }
+        count += 8;
+    }
+    count + left[count..].iter().zip(&right[count..]).take_while(|(left, right)| left == right).count()
+}
+
+#[inline]
+pub(crate) fn append_row(buffer: &mut Vec<u8>, previous_key: &[u8], Change { key, value, is_new }: Change) {
+    let shared_length = count_shared_bytes(previous_key, key);
+    let flags = usize::from(value.is_none()) * DELETION_FLAG + usize::from(is_new) * NEW_FLAG;
+    let value = value.unwrap_or_default();
+    append_integer(buffer, shared_length);
+    append_integer(buffer, key.len() - shared_length);
+    append_integer(buffer, value.len() << FLAG_BITS | flags);
+    buffer.extend_from_slice(&key[shared_length..]);
+    buffer.extend_from_slice(value);
+}
+
+/// The location of a row in a buffer.
+#[derive(Default)]
+pub(crate) struct EncodedRow {
+    pub shared_length: usize,
+    pub suffix: Range<usize>,
+    /// The next row starts here.
+    pub end: usize,
+    flags: usize,
+}
+
+impl EncodedRow {
+    /// `None` unless a whole row starts at `offset`.
+    #[inline]
+    pub fn parse(buffer: &[u8], mut offset: usize) -> Option<Self> {
+        let shared_length = read_integer(buffer, &mut offset)?;
+        let suffix_length = read_integer(buffer, &mut offset)?;
+        let flags = read_integer(buffer, &mut offset)?;
+        let suffix = offset..offset.checked_add(suffix_length)?;
+        let end = suffix.end.checked_add(flags >> FLAG_BITS).filter(|&end| end <= buffer.len())?;
+        Some(Self { shared_length, suffix, end, flags })
+    }
+
+    #[inline]
+    pub fn get_value<'a>(&self, buffer: &'a [u8]) -> Option<&'a [u8]> {
+        (self.flags & DELETION_FLAG == 0).then(|| &buffer[self.suffix.end..self.end])
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.flags & NEW_FLAG != 0
+    }
+}

@@ -1,0 +1,21 @@
+//! Every stored unit ends with the little-endian CRC-32 of its other bytes.
+
+use std::io;
+
+pub(crate) const CHECKSUM_BYTES: usize = 4;
+
+/// Appends the checksum of `buffer[start..]`.
+pub(crate) fn append_checksum(buffer: &mut Vec<u8>, start: usize) {
+    let checksum = crc32fast::hash(&buffer[start..]);
+    buffer.extend_from_slice(&checksum.to_le_bytes());
+}
+
+/// The bytes of `unit` before its checksum, unless they do not match it.
+pub(crate) fn verify_checksum(unit: &[u8]) -> Option<&[u8]> {
+    let (content, checksum) = unit.split_last_chunk::<CHECKSUM_BYTES>()?;
+    (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then_some(content)
+}
+
+pub(crate) fn create_corruption_error(subject: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("{subject} is corrupt"))
+}

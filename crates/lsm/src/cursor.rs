@@ -1,0 +1,143 @@
+//! Reads runs in key order, and merges them.
+
+use std::cmp::Ordering;
+use std::io;
+use std::ops::{ControlFlow, Range};
+
+use pandofs_engine::{Change, KeyHead, KeyRange};
+
+use crate::block::EncodedRow;
+use crate::checksum::{CHECKSUM_BYTES, verify_checksum};
+use crate::run::Run;
+
+/// Each read of a cursor is twice as long as its previous one, up to this size or one block.
+const MAX_READ_BYTES: u64 = 256 << 10;
+
+struct Cursor<'a> {
+    run: &'a Run,
+    /// A newer run has a lower age.
+    age: usize,
+    /// The blocks that are left to visit.
+    remaining_blocks: Range<usize>,
+    buffer: Vec<u8>,
+    buffered_blocks: Range<usize>,
+    /// The end of the current block's rows in `buffer`.
+    block_end: usize,
+    row: EncodedRow,
+    key: Vec<u8>,
+    head: KeyHead,
+}
+
+impl<'a> Cursor<'a> {
+    /// A cursor at the first row from the start of `range` on, if there is one.
+    fn open(run: &'a Run, age: usize, range: &KeyRange) -> io::Result<Option<Box<Self>>> {
+        let index = &run.summary.index;
+        let start = index.find_block(&range.start);
+        let mut cursor = Box::new(Self {
+            run,
+            age,
+            remaining_blocks: start..index.get_block_count(),
+            buffer: Vec::new(),
+            buffered_blocks: start..start,
+            block_end: 0,
+            row: EncodedRow::default(),
+            key: Vec::new(),
+            head: KeyHead::default(),
+        });
+        let start_head = KeyHead::new(&range.start);
+        while cursor.advance()? {
+            if cursor.compare_key(start_head, &range.start).is_ge() {
+                return Ok(Some(cursor));
+            }
+        }
+        Ok(None)
+    }
+
+    #[inline]
+    fn compare_key(&self, head: KeyHead, key: &[u8]) -> Ordering {
+        self.head.cmp(&head).then_with(|| KeyHead::get_tail(&self.key).cmp(KeyHead::get_tail(key)))
+    }
+
+    #[inline]
+    fn precedes(&self, other: &Self) -> bool {
+        self.compare_key(other.head, &other.key).then(self.age.cmp(&other.age)).is_lt()
+    }
+
+    /// Moves to the next row, and returns whether there is one.
+    #[inline]
+    fn advance(&mut self) -> io::Result<bool> {
+        let mut offset = self.row.end;
+        if offset == self.block_end {
+            let Some(block_index) = self.remaining_blocks.next() else { return Ok(false) };
+            offset = self.enter_block(block_index)?;
+        }
+        let row = EncodedRow::parse(&self.buffer[..self.block_end], offset);
+        self.row = row.ok_or_else(|| self.run.create_block_error(self.remaining_blocks.start - 1))?;
+        self.key.truncate(self.row.shared_length);
+        self.key.extend_from_slice(&self.buffer[self.row.suffix.clone()]);
+        self.head = KeyHead::new(&self.key);
+        Ok(true)
+    }
+
+    /// Returns the offset of the block in `buffer`.
+    fn enter_block(&mut self, block_index: usize) -> io::Result<usize> {
+        let index = &self.run.summary.index;
+        if block_index == self.buffered_blocks.end {
+            let max_offset = index.get_offset(block_index) + MAX_READ_BYTES.min(2 * self.buffer.len() as u64);
+            let ends = block_index + 2..=self.remaining_blocks.end;
+            let end = ends.take_while(|&end| index.get_offset(end) <= max_offset).last().unwrap_or(block_index + 1);
+            self.buffered_blocks = block_index..end;
+            self.run.read_blocks(block_index..end, &mut self.buffer)?;
+        }
+        let buffer_offset = index.get_offset(self.buffered_blocks.start);
+        let [start, end] = [block_index, block_index + 1].map(|each| (index.get_offset(each) - buffer_offset) as usize);
+        verify_checksum(&self.buffer[start..end]).ok_or_else(|| self.run.create_block_error(block_index))?;
+        self.block_end = end - CHECKSUM_BYTES;
+        Ok(start)
+    }
+}
+
+/// Visits the net change that `runs`, newest first, make to each key in `range`, until `visitor` breaks.
+pub(crate) fn visit_changes<'a>(
+    runs: impl Iterator<Item = &'a Run>,
+    range: &KeyRange,
+    mut visitor: impl FnMut(Change) -> io::Result<ControlFlow<()>>,
+) -> io::Result<()> {
+    // Ordered by `Cursor::precedes`. For a few runs, this is faster than a heap.
+    let mut cursors = Vec::new();
+    for (age, run) in runs.enumerate() {
+        if let Some(cursor) = Cursor::open(run, age, range)? {
+            cursors.insert(0, cursor);
+            sink_cursor(&mut cursors);
+        }
+    }
+    let end = range.end.as_deref().map(|end| (KeyHead::new(end), end));
+    while let Some((newest, others)) = cursors.split_first()
+        && end.is_none_or(|(head, key)| newest.compare_key(head, key).is_lt())
+    {
+        let last_index = others.iter().take_while(|other| newest.compare_key(other.head, &other.key).is_eq()).count();
+        let (value, is_new) = (newest.row.get_value(&newest.buffer), cursors[last_index].row.is_new());
+        if visitor(Change { key: &newest.key, value, is_new })?.is_break() {
+            break;
+        }
+        for index in (0..=last_index).rev() {
+            if cursors[index].advance()? {
+                sink_cursor(&mut cursors[index..]);
+            } else {
+                cursors.remove(index);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Moves the first of `cursors` to its position among the others, which are ordered.
+#[inline]
+fn sink_cursor(cursors: &mut [Box<Cursor>]) {
+    for index in 1..cursors.len() {
+        if cursors[index - 1].precedes(&cursors[index]) {
+            break;
+        }
+        cursors.swap(index - 1, index);
+    }
+}

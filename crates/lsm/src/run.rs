@@ -1,0 +1,169 @@
+//! An immutable file of rows in ascending key order.
+//!
+//! | Part | Content |
+//! |---|---|
+//! | Each block | rows (see `block`), checksum |
+//! | Summary | the encoded [`Summary`], checksum |
+//! | Footer | the offset of the summary, as a little-endian `u64` |
+
+use std::cmp::Ordering;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+use pandofs_engine::KeyHead;
+use pandofs_runtime::codec::decode;
+use serde::{Deserialize, Serialize};
+
+use crate::block::{EncodedRow, count_shared_bytes};
+use crate::checksum::{create_corruption_error, verify_checksum};
+use crate::directory::RunId;
+use crate::filter::Filter;
+
+const FOOTER_BYTES: u64 = 8;
+
+/// The rows of a run whose keys have one first byte. Such rows have similar sizes.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct TagStatistics {
+    pub tag: u8,
+    pub row_count: u64,
+    pub row_bytes: u64,
+    pub tombstone_count: u64,
+    pub tombstone_bytes: u64,
+}
+
+/// The end offset and the last key of each block.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct BlockIndex {
+    heads: Vec<KeyHead>,
+    /// The ends of the block in the file, and of its last key's tail in `tails`.
+    ends: Vec<(u64, usize)>,
+    /// The bytes that the heads omit.
+    tails: Vec<u8>,
+}
+
+impl BlockIndex {
+    pub fn add_block(&mut self, last_key: &[u8], end_offset: u64) {
+        self.heads.push(KeyHead::new(last_key));
+        self.tails.extend_from_slice(KeyHead::get_tail(last_key));
+        self.ends.push((end_offset, self.tails.len()));
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.heads.shrink_to_fit();
+        self.ends.shrink_to_fit();
+        self.tails.shrink_to_fit();
+    }
+
+    pub fn get_block_count(&self) -> usize {
+        self.heads.len()
+    }
+
+    fn get_starts(&self, block_index: usize) -> (u64, usize) {
+        block_index.checked_sub(1).map_or((0, 0), |previous| self.ends[previous])
+    }
+
+    /// `block_index` can equal the block count.
+    pub fn get_offset(&self, block_index: usize) -> u64 {
+        self.get_starts(block_index).0
+    }
+
+    /// The first block whose last key is at least `key`, or the block count.
+    pub fn find_block(&self, key: &[u8]) -> usize {
+        let head = KeyHead::new(key);
+        let mut start = self.heads.partition_point(|each| *each < head);
+        if self.heads.get(start) != Some(&head) {
+            return start;
+        }
+        let mut end = self.heads.partition_point(|each| *each <= head);
+        while start < end {
+            let middle = start.midpoint(end);
+            if self.tails[self.get_starts(middle).1..self.ends[middle].1] < *KeyHead::get_tail(key) {
+                start = middle + 1;
+            } else {
+                end = middle;
+            }
+        }
+        start
+    }
+}
+
+/// The part of a run that stays in memory.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub index: BlockIndex,
+    pub filter: Filter,
+    pub tags: Vec<TagStatistics>,
+}
+
+pub(crate) struct Run {
+    pub id: RunId,
+    pub file: File,
+    pub summary: Summary,
+}
+
+impl Run {
+    pub fn load(id: RunId, file: File) -> io::Result<Self> {
+        let corrupt = || create_corruption_error(format_args!("the summary of {id}"));
+        let end = file.metadata()?.len().checked_sub(FOOTER_BYTES).ok_or_else(corrupt)?;
+        let mut footer = [0; FOOTER_BYTES as usize];
+        file.read_exact_at(&mut footer, end)?;
+        let start = u64::from_le_bytes(footer);
+        let mut bytes = vec![0; end.checked_sub(start).ok_or_else(corrupt)? as usize];
+        file.read_exact_at(&mut bytes, start)?;
+        let mut summary: Summary = verify_checksum(&bytes).and_then(|bytes| decode(bytes).ok()).ok_or_else(corrupt)?;
+        summary.index.shrink_to_fit();
+        Ok(Self { id, file, summary })
+    }
+
+    /// The size of all blocks.
+    pub fn get_byte_count(&self) -> u64 {
+        self.summary.index.get_offset(self.summary.index.get_block_count())
+    }
+
+    /// Replaces the content of `buffer` by `blocks`, without verifying them.
+    pub fn read_blocks(&self, blocks: Range<usize>, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let [start, end] = [blocks.start, blocks.end].map(|index| self.summary.index.get_offset(index));
+        buffer.resize((end - start) as usize, 0);
+        self.file.read_exact_at(buffer, start)
+    }
+
+    pub fn create_block_error(&self, block_index: usize) -> io::Error {
+        create_corruption_error(format_args!("block {block_index} of {}", self.id))
+    }
+
+    /// `None` if the answer is in an older run, and `Some(None)` if the row is deleted.
+    pub fn get(&self, key: &[u8]) -> io::Result<Option<Option<Bytes>>> {
+        let block_index = self.summary.index.find_block(key);
+        if block_index == self.summary.index.get_block_count() {
+            return Ok(None);
+        }
+        let mut buffer = Vec::new();
+        self.read_blocks(block_index..block_index + 1, &mut buffer)?;
+        let answer = verify_checksum(&buffer).and_then(|block| search_block(block, key));
+        answer.ok_or_else(|| self.create_block_error(block_index))
+    }
+}
+
+/// Like [`Run::get`], without restoring any key. `None` if the block is malformed or ends below `key`.
+fn search_block(block: &[u8], key: &[u8]) -> Option<Option<Option<Bytes>>> {
+    // The previous row is below `key`, and has `matched_length` bytes in common with it.
+    let (mut offset, mut matched_length) = (0, 0);
+    loop {
+        let row = EncodedRow::parse(block, offset)?;
+        offset = row.end;
+        if row.shared_length > matched_length {
+            continue;
+        }
+        let (suffix, remainder) = (&block[row.suffix.clone()], &key[row.shared_length..]);
+        let shared_length = count_shared_bytes(suffix, remainder);
+        matched_length = row.shared_length + shared_length;
+        match suffix.get(shared_length).cmp(&remainder.get(shared_length)) {
+            Ordering::Less => {}
+            Ordering::Equal => return Some(Some(row.get_value(block).map(Bytes::copy_from_slice))),
+            Ordering::Greater => return Some(None),
+        }
+    }
+}

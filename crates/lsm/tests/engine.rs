@@ -1,0 +1,152 @@
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pandofs_engine::testing::{TestRuntime, check_against_model};
+use pandofs_engine::{Database, EngineReader, KeyRange, ScanLimit};
+use pandofs_lsm::LsmEngine;
+use pandofs_transport::ShardId;
+use tempfile::tempdir;
+
+fn list_run_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "run")).collect()
+}
+
+#[test]
+fn database_matches_model_across_restarts() {
+    check_against_model(24, || {
+        let directory = tempdir().unwrap();
+        move || Arc::new(LsmEngine::open(directory.path()).unwrap())
+    });
+}
+
+#[test]
+fn checkpoint_is_retried_after_write_error() {
+    let directory = tempdir().unwrap();
+    let runtime = TestRuntime::new();
+    let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    database.get_table(ShardId(1)).put("key", "value");
+
+    let staging_path = directory.path().join("manifest.new");
+    fs::create_dir(&staging_path).unwrap();
+    runtime.run_to_completion(database.write_checkpoint()).unwrap_err();
+    assert_eq!(list_run_files(directory.path()), [] as [PathBuf; 0]);
+    fs::remove_dir(&staging_path).unwrap();
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+    drop(database);
+
+    assert_eq!(LsmEngine::open(directory.path()).unwrap().get(ShardId(1), b"key").unwrap().unwrap(), "value");
+}
+
+/// Checkpoints the rows with the indexes below `row_count`, and then the deletion of `deleted_indexes`.
+fn write_and_delete_rows(database: &Rc<Database>, runtime: &TestRuntime, row_count: u32, deleted_indexes: &[u32]) {
+    let table = database.get_table(ShardId(1));
+    (0..row_count).for_each(|index| table.insert(index.to_be_bytes(), "value"));
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+    deleted_indexes.iter().for_each(|index| table.delete(index.to_be_bytes()));
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+}
+
+#[test]
+fn merges_preserve_rows_with_long_common_prefixes() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let open_database = || Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    let build_key = |index: u64| [&[index as u8 % 2; 20][..], &index.to_be_bytes()].concat();
+    let (mut database, mut expected, mut random) = (open_database(), BTreeMap::new(), 1u64);
+    for round in 0..60u8 {
+        let table = database.get_table(ShardId(1));
+        for _ in 0..if round == 0 { 20_000 } else { 500 } {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let (key, value) = (build_key((random >> 32) % 8000), vec![round; usize::from((random >> 24) as u8)]);
+            match expected.insert(key.clone(), value.clone()) {
+                None => table.insert(&key, value),
+                Some(_) if random >> 63 == 0 => table.put(&key, value),
+                Some(_) => table.delete(expected.remove_entry(&key).unwrap().0),
+            }
+        }
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+        if round % 20 == 19 {
+            drop((table, database));
+            database = open_database();
+        }
+        let table = database.get_table(ShardId(1));
+        let rows = table.scan(&KeyRange::all(), ScanLimit::UNLIMITED);
+        assert!(
+            rows.iter()
+                .map(|(key, value)| (&**key, &**value))
+                .eq(expected.iter().map(|(key, value)| (&**key, &**value)))
+        );
+        for key in (u64::from(round)..8000).step_by(7).map(build_key) {
+            assert_eq!(table.get(&key).as_deref(), expected.get(&key).map(Vec::as_slice));
+        }
+    }
+    assert!(list_run_files(directory.path()).len() <= 41);
+}
+
+#[test]
+fn every_corrupt_byte_is_detected() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    write_and_delete_rows(&database, &runtime, 3, &[]);
+    drop(database);
+    for path in [list_run_files(directory.path()).remove(0), directory.path().join("manifest")] {
+        let original = fs::read(&path).unwrap();
+        for index in 0..original.len() {
+            let mut bytes = original.clone();
+            bytes[index] ^= 0x10;
+            fs::write(&path, bytes).unwrap();
+            let errors = match LsmEngine::open(directory.path()) {
+                Ok(engine) => vec![
+                    engine.get(ShardId(1), &[0; 4]).unwrap_err(),
+                    engine.scan(ShardId(1), &KeyRange::all(), &mut |_, _| ControlFlow::Continue(())).unwrap_err(),
+                ],
+                Err(error) => vec![error],
+            };
+            assert!(errors.iter().all(|error| error.kind() == ErrorKind::InvalidData), "{errors:?}");
+        }
+        fs::write(&path, original).unwrap();
+    }
+}
+
+#[test]
+fn deleted_rows_leave_the_disk_without_further_writes() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    write_and_delete_rows(&database, &runtime, 50_000, &Vec::from_iter(1..50_000));
+    let sum_table_bytes = || -> u64 {
+        list_run_files(directory.path()).iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum()
+    };
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while sum_table_bytes() > 8 << 10 {
+        assert!(Instant::now() < deadline, "the table files still have {} bytes", sum_table_bytes());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(database.get_table(ShardId(1)).scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 1);
+}
+
+#[test]
+fn open_rejects_unsupported_format() {
+    let version = 2u32.to_le_bytes();
+    let manifest = [version, crc32fast::hash(&version).to_le_bytes()].concat();
+    for (name, expected_message) in [("manifest", "format version 2"), ("0.run", "cannot read the file manifest")] {
+        let directory = tempdir().unwrap();
+        fs::write(directory.path().join(name), &manifest).unwrap();
+        let error = LsmEngine::open(directory.path()).err().unwrap();
+        assert!(error.to_string().contains(expected_message), "{error}");
+        assert!(directory.path().join(name).exists());
+    }
+}
+
+#[test]
+fn open_rejects_database_in_use() {
+    let directory = tempdir().unwrap();
+    let _engine = LsmEngine::open(directory.path()).unwrap();
+    let error = LsmEngine::open(directory.path()).err().unwrap();
+    assert!(error.to_string().contains("lock"), "{error}");
+}

@@ -12,7 +12,7 @@ use pandofs_engine::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashSet, LocalBoxFuture};
 use pandofs_store::{
-    Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, StableTimestamps, Store, Write,
+    Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, StableTimestamps, Store, Write, WriteBatch,
 };
 use pandofs_transport::{ShardId, SiteId};
 
@@ -208,7 +208,7 @@ impl Application for NamespaceApplication {
         }
     }
 
-    fn observe_writes(&self, shard: ShardId, writes: &[Write]) {
+    fn observe_writes(&self, shard: ShardId, writes: &WriteBatch) {
         for write in writes.iter().filter(|write| RowKey::is_mirrored(write.get_key())) {
             match write {
                 Write::Insert { key, value } | Write::Put { key, value } => {

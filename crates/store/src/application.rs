@@ -6,7 +6,7 @@ use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobAborted, JobStep, Write};
+use crate::{JobAborted, JobStep, WriteBatch};
 
 /// Bulk data that a published operation refers to, and that each receiving site must fetch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub trait JobWorker {
 
 /// Row keys of the application must start with a byte below `0xF0`.
 pub trait Application {
-    /// The function that applies each [`Write::Delta`]. Deltas that are written under a shared lock must commute.
+    /// The function that applies each [`crate::Write::Delta`]. Deltas that are written under a shared lock must commute.
     fn get_delta_combiner(&self) -> DeltaCombiner;
 
     /// Rebuilds in-memory state. Runs on each replica at start and after `table` was replaced by a snapshot.
@@ -47,7 +47,7 @@ pub trait Application {
 
     /// Runs on each replica, after one transaction's `writes` were applied. Keys from `0xF0` on can occur, and must be
     /// ignored.
-    fn observe_writes(&self, shard: ShardId, writes: &[Write]);
+    fn observe_writes(&self, shard: ShardId, writes: &WriteBatch);
 
     /// Polled on the leader of `shard` many times a second.
     fn needs_maintenance(&self, shard: ShardId) -> bool;

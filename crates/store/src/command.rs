@@ -4,37 +4,8 @@ use bytes::Bytes;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::Vector;
 use crate::import::ImportRequest;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Write {
-    /// Like `Put`, for a key that is known to be absent. If the row is deleted soon, it never reaches the disk.
-    Insert {
-        key: Bytes,
-        value: Bytes,
-    },
-    Put {
-        key: Bytes,
-        value: Bytes,
-    },
-    Delete {
-        key: Bytes,
-    },
-    /// Combined with the current value by the function from [`crate::Application::get_delta_combiner`].
-    Delta {
-        key: Bytes,
-        delta: Bytes,
-    },
-}
-
-impl Write {
-    pub fn get_key(&self) -> &Bytes {
-        match self {
-            Self::Insert { key, .. } | Self::Put { key, .. } | Self::Delete { key } | Self::Delta { key, .. } => key,
-        }
-    }
-}
+use crate::{Vector, WriteBatch};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TransactionId {
@@ -46,7 +17,7 @@ pub(crate) struct TransactionId {
 /// What one transaction does on one shard.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Effects {
-    pub writes: Vec<Write>,
+    pub writes: WriteBatch,
     /// Encoded items for the shard's outbound stream.
     pub items: Bytes,
     /// How far the timestamp was ahead of the wall clock, which makes the items look younger than they are.

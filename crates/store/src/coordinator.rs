@@ -361,7 +361,7 @@ impl Coordinator {
         let timestamp = clock.generate_timestamp();
         let items = if needs_record { Item::encode_merge_record(timestamp, &state.merged) } else { Bytes::new() };
         state.complete.raise_all(&self.directive.complete);
-        let writes = vec![Write::Put { key: Bytes::from_static(MERGE_STATE_KEY), value: encode(&state) }];
+        let writes = [Write::Put { key: MERGE_STATE_KEY, value: &encode(&state) }].into_iter().collect();
         let mut branches: Vec<_> = tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
         branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, clock_lead: 0 };
         self.store.commit_branches(id, timestamp, branches).await

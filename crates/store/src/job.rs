@@ -15,7 +15,7 @@ use crate::command::TransactionId;
 use crate::leader::{Leader, Token};
 use crate::log::read_segment;
 use crate::time_slice::TimeSlice;
-use crate::{JobKind, JobWorker, LockId, LockMode, Store, StoreError, Vector, Write};
+use crate::{JobKind, JobWorker, LockId, LockMode, Store, StoreError, Vector, Write, WriteBatch};
 
 const CALLS_PER_CLOCK_READ: u32 = 16;
 
@@ -43,7 +43,7 @@ pub struct JobStep {
     id: TransactionId,
     timestamp: u64,
     leader: Rc<Leader>,
-    writes: Vec<Write>,
+    writes: WriteBatch,
     outbound: Vec<(ShardId, Bytes)>,
     slice: Rc<TimeSlice>,
     call_count: u32,
@@ -76,7 +76,7 @@ impl JobStep {
     }
 
     /// Writes are applied in the order given, when the job commits.
-    pub fn write(&mut self, write: Write) {
+    pub fn write(&mut self, write: Write<impl AsRef<[u8]>>) {
         self.writes.push(write);
     }
 
@@ -130,7 +130,7 @@ pub(crate) struct JobState {
     /// Steps below this index have started, so a duplicated request is refused.
     next_index: u32,
     worker: Option<Box<dyn JobWorker>>,
-    pub writes: Vec<Write>,
+    pub writes: WriteBatch,
 }
 
 /// Messages of one step by destination.
@@ -156,7 +156,7 @@ impl Store {
             id: job.id,
             timestamp: self.router.clock.generate_timestamp(),
             leader: leader.clone(),
-            writes: Vec::new(),
+            writes: WriteBatch::default(),
             outbound: Vec::new(),
             slice: self.job_slice.clone(),
             call_count: 0,
@@ -164,7 +164,7 @@ impl Store {
         worker.run_step(&mut step).await.map_err(|JobAborted| StoreError::Aborted)?;
         leader.update_job(job.id, |state| {
             state.worker = Some(worker);
-            state.writes.append(&mut step.writes);
+            state.writes.append(step.writes);
         })?;
         Ok(StepReply { token, outbound: step.outbound })
     }

@@ -40,10 +40,10 @@ mod store;
 mod stream;
 mod time_slice;
 mod transaction;
+mod write;
 
 pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, JobWorker};
 pub use attachment_epoch::{ShardEpoch, UnmergedOperations};
-pub use command::Write;
 pub use cut::Vector;
 pub use job::{JobAborted, JobStep, RemoteOperations};
 pub use lock::{LockId, LockMode};
@@ -55,3 +55,4 @@ pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
 pub use stability::{MAX_GENERATION_COUNT, StableTimestamps};
 pub use store::{Store, StoreError, StoreOptions};
 pub use transaction::{Interrupt, Row, Transaction};
+pub use write::{Write, WriteBatch};

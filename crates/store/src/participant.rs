@@ -191,7 +191,7 @@ async fn prepare(
         let participant = transactions.participants.get_mut(&id).expect("the transaction has joined");
         if let Some(job) = participant.job.take() {
             let coordinator_writes = std::mem::replace(&mut effects.writes, job.writes);
-            effects.writes.extend(coordinator_writes);
+            effects.writes.append(coordinator_writes);
         }
         let (command, phase, reply) = if proposal.shards.len() == 1 {
             (Command::Commit { id, timestamp, effects }, Phase::Committing, ParticipantReply::Committed)

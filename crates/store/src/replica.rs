@@ -4,7 +4,7 @@
 //! The locks of the transaction keep conflicting entries behind that entry, so all replicas reach the same rows. Until
 //! the entry is applied, both the intent row and the decision row exist; a new leader that finds both logs it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pandofs_engine::{ScanLimit, Table};
@@ -20,13 +20,13 @@ use crate::rows::{
 };
 use crate::session::delete_sessions;
 use crate::transaction::scan_prefix;
-use crate::{Application, Vector, Write};
+use crate::{Application, Vector, Write, WriteBatch};
 
 /// The most rows that one `Trim` deletes from one series.
 const TRIM_ROW_COUNT: usize = 4096;
 
 /// Receives the id, timestamp and writes of each transaction that is applied.
-pub(crate) type CommitObserver<'a> = &'a mut dyn FnMut(TransactionId, u64, &[Write]);
+pub(crate) type CommitObserver<'a> = &'a mut dyn FnMut(TransactionId, u64, &WriteBatch);
 
 /// The value of the probe `store.commit_applied`: one shard's part of a transaction, as one replica applies it.
 #[derive(Clone, Debug)]
@@ -45,11 +45,21 @@ pub(crate) struct Replica {
     pub state: ShardState,
     pub marks: Marks,
     pub intents: BTreeMap<TransactionId, Intent>,
+    /// The intents that have a decision row.
+    committed_intents: BTreeSet<TransactionId>,
 }
 
 impl Replica {
     pub fn new(site: SiteId, shard: ShardId, table: Table) -> Self {
-        Self { site, shard, table, state: ShardState::default(), marks: Marks::default(), intents: BTreeMap::new() }
+        Self {
+            site,
+            shard,
+            table,
+            state: ShardState::default(),
+            marks: Marks::default(),
+            intents: BTreeMap::new(),
+            committed_intents: BTreeSet::new(),
+        }
     }
 
     pub fn load(&mut self) {
@@ -60,6 +70,8 @@ impl Replica {
             command => panic!("an intent row of {} holds {command:?}", self.shard),
         };
         self.intents = scan_prefix(&self.table, INTENT_PREFIX).into_iter().map(decode_intent).collect();
+        let committed = self.intents.iter().filter(|&(&id, intent)| self.has_committed(id, intent.proposal.timestamp));
+        self.committed_intents = committed.map(|(&id, _)| id).collect();
     }
 
     pub fn apply_entry(&mut self, application: &dyn Application, entry: &Bytes) {
@@ -88,6 +100,7 @@ impl Replica {
                     self.commit_intent(application, id, observer);
                 }
                 if self.intents.remove(&id).is_some() {
+                    self.committed_intents.remove(&id);
                     self.table.delete(encode_intent_key(id));
                 }
                 return;
@@ -115,7 +128,7 @@ impl Replica {
     /// Applies the effects of a prepared transaction, unless they were applied already. The intent remains.
     pub fn commit_intent(&mut self, application: &dyn Application, id: TransactionId, observer: CommitObserver) {
         let Some(timestamp) = self.intents.get(&id).map(|intent| intent.proposal.timestamp) else { return };
-        if !self.has_committed(id, timestamp) {
+        if self.committed_intents.insert(id) {
             self.table.insert(Series::Decisions.encode_key(timestamp, Some(id)), []);
             let effects = std::mem::take(&mut self.intents.get_mut(&id).expect("the intent exists").effects);
             self.apply_effects(application, id, timestamp, effects, observer);
@@ -135,9 +148,9 @@ impl Replica {
             shard: self.shard,
             transaction: (id.process, id.sequence),
             timestamp,
-            writes: writes.clone(),
+            writes: writes.iter().map(|write| write.map(Bytes::copy_from_slice)).collect(),
         });
-        for write in &writes {
+        for write in writes.iter() {
             match write {
                 Write::Insert { key, value } => self.table.insert(key, value),
                 Write::Put { key, value } => self.table.put(key, value),

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::TransactionId;
 use crate::leader::Leader;
-use crate::{Row, Store, StoreError, Write};
+use crate::{Row, Store, StoreError, Write, WriteBatch};
 
 const MAX_OPEN_SNAPSHOTS: usize = 1024;
 const UNSEALED_TIMEOUT: Duration = Duration::from_secs(15);
@@ -35,7 +35,7 @@ struct Snapshot {
 
 struct Recording {
     range: KeyRange,
-    commits: Vec<(TransactionId, u64, Vec<Write>)>,
+    commits: Vec<(TransactionId, u64, WriteBatch)>,
 }
 
 #[derive(Default)]
@@ -46,9 +46,9 @@ pub(crate) struct OpenSnapshots {
 }
 
 impl OpenSnapshots {
-    pub fn record_commit(&mut self, id: TransactionId, timestamp: u64, writes: &[Write]) {
+    pub fn record_commit(&mut self, id: TransactionId, timestamp: u64, writes: &WriteBatch) {
         for Recording { range, commits } in self.recordings.values_mut() {
-            let writes: Vec<_> = writes.iter().filter(|write| range.contains(write.get_key())).cloned().collect();
+            let writes: WriteBatch = writes.iter().filter(|write| range.contains(write.get_key())).collect();
             if !writes.is_empty() {
                 commits.push((id, timestamp, writes));
             }
@@ -147,20 +147,19 @@ impl Store {
     ) -> Result<(), StoreError> {
         let OpenSnapshots { snapshots, recordings } = &mut *leader.snapshots.borrow_mut();
         let rows = &mut snapshots.get_mut(&id).ok_or(StoreError::SnapshotExpired)?.rows;
-        let commits = recordings.remove(&id).into_iter().flat_map(|recording| recording.commits);
-        for write in commits.filter(|&(id, timestamp, _)| is_included(id, timestamp)).flat_map(|commit| commit.2) {
+        let commits = recordings.remove(&id).map_or_else(Vec::new, |recording| recording.commits);
+        let included = commits.iter().filter(|&&(id, timestamp, _)| is_included(id, timestamp));
+        for write in included.flat_map(|(_, _, writes)| writes.iter()) {
             probe!("store.snapshot_write_replayed");
-            let (key, value) = match write {
-                Write::Insert { key, value } | Write::Put { key, value } => (key, Some(value)),
-                Write::Delete { key } => (key, None),
+            match write {
+                Write::Insert { key, value } | Write::Put { key, value } => rows.put(key, value),
+                Write::Delete { key } => rows.delete(key),
                 Write::Delta { key, delta } => {
-                    let value = self.get_application().get_delta_combiner()(&key, rows.get(&key).as_deref(), &[&delta]);
-                    (key, value)
+                    match self.get_application().get_delta_combiner()(key, rows.get(key).as_deref(), &[delta]) {
+                        Some(value) => rows.put(key, value),
+                        None => rows.delete(key),
+                    }
                 }
-            };
-            match value {
-                Some(value) => rows.put(key, value),
-                None => rows.delete(key),
             }
         }
         Ok(())

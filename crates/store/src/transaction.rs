@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::TransactionId;
 use crate::leader::{Leader, Token};
 use crate::log::Item;
-use crate::{Attachment, LockId, LockMode, Store, Write};
+use crate::{Attachment, LockId, LockMode, Store, Write, WriteBatch};
 
 /// A key and its value.
 pub type Row = (Bytes, Bytes);
@@ -59,7 +59,7 @@ pub(crate) struct Branch {
     pub token: Option<Token>,
     pub missing: Vec<Access>,
     pub fetched: HashMap<Access, Vec<Row>>,
-    pub writes: Vec<Write>,
+    pub writes: WriteBatch,
     pub items: Vec<u8>,
 }
 
@@ -119,7 +119,7 @@ impl Transaction<'_> {
     }
 
     /// The transaction must hold a lock on `shard`. Writes are applied in the order given.
-    pub fn write(&mut self, shard: ShardId, write: Write) {
+    pub fn write(&mut self, shard: ShardId, write: Write<impl AsRef<[u8]>>) {
         self.get_locked_branch(shard).writes.push(write);
     }
 
@@ -143,7 +143,7 @@ impl Transaction<'_> {
                 token: None,
                 missing: Vec::new(),
                 fetched: HashMap::default(),
-                writes: Vec::new(),
+                writes: WriteBatch::default(),
                 items: Vec::new(),
             });
             self.branches.len() - 1

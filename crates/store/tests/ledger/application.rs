@@ -9,7 +9,7 @@ use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_store::{
     Application, Attachment, AttachmentUnavailable, Interrupt, JobAborted, JobKind, JobStep, JobWorker, LockId,
-    LockMode, RequestId, Store, Transaction, Write,
+    LockMode, RequestId, Store, Transaction, Write, WriteBatch,
 };
 use pandofs_transport::{Service, ShardId, ShardRequest, SiteId, register_shard_service};
 use serde::{Deserialize, Serialize};
@@ -114,7 +114,7 @@ impl Application for Ledger {
 
     fn load_shard(&self, _: ShardId, _: &Table) {}
 
-    fn observe_writes(&self, _: ShardId, _: &[Write]) {}
+    fn observe_writes(&self, _: ShardId, _: &WriteBatch) {}
 
     fn needs_maintenance(&self, _: ShardId) -> bool {
         false

@@ -1,17 +1,25 @@
 //! Append-only storage for keys and values. It allocates once per chunk, and never moves a record.
 
+const CACHE_LINE_BYTES: usize = 64;
 const MIN_CHUNK_BYTES: usize = 512;
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 
 /// A record starts with the lengths of its key and its value, as two `u32`.
 pub(crate) const RECORD_HEADER_BYTES: usize = 8;
 
-/// A later record has a greater address.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 #[repr(C, packed(2))]
 pub(crate) struct Address {
-    chunk_index: u16,
     offset: u32,
+    chunk_index: u16,
+}
+
+impl Address {
+    /// A later record has a greater sequence.
+    #[inline]
+    pub fn get_sequence(self) -> u64 {
+        u64::from(self.chunk_index) << 32 | u64::from(self.offset)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -35,6 +43,15 @@ impl Arena {
         chunk.extend_from_slice(key);
         chunk.extend_from_slice(value);
         Address { chunk_index: chunk_index.try_into().expect("checkpoints bound the size of a layer"), offset }
+    }
+
+    /// Loads the start of each record into the CPU cache. The misses overlap, unlike those of the code that uses them.
+    pub fn preload_records(&self, addresses: impl Iterator<Item = Address>) {
+        let read_bytes = |Address { chunk_index, offset }| {
+            let chunk = &self.chunks[usize::from(chunk_index)];
+            chunk[offset as usize] ^ chunk[(offset as usize + CACHE_LINE_BYTES).min(chunk.len() - 1)]
+        };
+        std::hint::black_box(addresses.fold(0, |sum, address| sum ^ read_bytes(address)));
     }
 
     /// The key and the value.

@@ -141,21 +141,19 @@ impl Index {
         self.leaves.insert(leaf_index + 1, upper);
     }
 
-    /// The slots in `start..end`. With `skips_deleted_leaves`, it can omit any that are not present.
-    pub fn iter_slots(
+    /// The slots in `start..end`, leaf by leaf. With `skips_deleted_leaves`, it can omit any that are not present.
+    pub fn iter_leaves(
         &self,
         start: Position,
         end: Position,
         skips_deleted_leaves: bool,
-    ) -> impl Iterator<Item = &Slot> {
+    ) -> impl Iterator<Item = &[Slot]> {
         let leaves = self.leaves.get(start.leaf_index..=end.leaf_index).filter(|_| start < end).unwrap_or_default();
         let leaves = leaves.iter().zip(start.leaf_index..);
-        leaves.filter(move |(leaf, _)| !skips_deleted_leaves || leaf.present_count > 0).flat_map(
-            move |(leaf, index)| {
-                let first = if index == start.leaf_index { start.slot_index } else { 0 };
-                &leaf.slots[first..if index == end.leaf_index { end.slot_index } else { leaf.slots.len() }]
-            },
-        )
+        leaves.filter(move |(leaf, _)| !skips_deleted_leaves || leaf.present_count > 0).map(move |(leaf, index)| {
+            let first = if index == start.leaf_index { start.slot_index } else { 0 };
+            &leaf.slots[first..if index == end.leaf_index { end.slot_index } else { leaf.slots.len() }]
+        })
     }
 
     /// Turns each insertion into a put.

@@ -20,6 +20,7 @@ pub(crate) const WRITE_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + 2 * size_of
 
 /// After indexing, a larger buffer of unindexed writes is freed instead of reused.
 const MAX_IDLE_SLOT_COUNT: usize = 4096;
+const PRELOAD_COUNT: usize = 32;
 
 /// Reads a row below a layer.
 pub(crate) type LowerReader<'a> = &'a dyn Fn(&[u8]) -> Option<Bytes>;
@@ -56,12 +57,17 @@ impl Section {
     /// Returns the number of bytes that the results of deltas have added.
     pub fn update_index(&mut self, base: &Base) -> usize {
         let mut writes = mem::take(&mut self.unindexed);
-        writes.sort_unstable_by(|left, right| self.compare_slots(left, right).then(left.address.cmp(&right.address)));
-        let (mut remainder, mut added_bytes) = (writes.as_slice(), 0);
-        while let Some((first, later)) = remainder.split_first() {
-            let count = 1 + later.iter().take_while(|slot| self.compare_slots(first, slot).is_eq()).count();
-            added_bytes += self.index_key(&remainder[..count], base);
-            remainder = &remainder[count..];
+        writes.sort_unstable_by_key(|slot| (slot.head, slot.address.get_sequence()));
+        let (mut added_bytes, mut visited_count, mut preloaded_count) = (0, 0, 0);
+        while let Some(&Slot { head, kind, .. }) = writes.get(visited_count) {
+            let count = writes[visited_count..].iter().take_while(|slot| slot.head == head).count();
+            let reads_records = kind == Kind::Delta || count > 1 && !head.is_complete();
+            if reads_records && visited_count + count > preloaded_count {
+                preloaded_count = writes.len().min(visited_count + count + PRELOAD_COUNT);
+                self.arena.preload_records(writes[visited_count..preloaded_count].iter().map(|slot| slot.address));
+            }
+            added_bytes += self.index_head(&mut writes[visited_count..][..count], base);
+            visited_count += count;
         }
         if writes.capacity() <= MAX_IDLE_SLOT_COUNT {
             writes.clear();
@@ -70,15 +76,30 @@ impl Section {
         added_bytes
     }
 
+    /// Indexes `writes`, which have the same head.
+    fn index_head(&mut self, writes: &mut [Slot], base: &Base) -> usize {
+        if writes.len() == 1 || writes[0].head.is_complete() {
+            return self.index_key(writes, base);
+        }
+        writes.sort_by_key(|slot| self.get_key(slot));
+        let (mut remainder, mut added_bytes) = (&*writes, 0);
+        while let Some((first, later)) = remainder.split_first() {
+            let count = 1 + later.iter().take_while(|slot| self.get_key(slot) == self.get_key(first)).count();
+            added_bytes += self.index_key(&remainder[..count], base);
+            remainder = &remainder[count..];
+        }
+        added_bytes
+    }
+
     #[inline]
-    fn compare_slots(&self, left: &Slot, right: &Slot) -> std::cmp::Ordering {
-        left.compare_key(&self.arena, right.head, || self.arena.get_record(right.address).0)
+    fn get_key(&self, slot: &Slot) -> &[u8] {
+        self.arena.get_record(slot.address).0
     }
 
     /// Indexes the result of `writes`, which have the same key.
     fn index_key(&mut self, writes: &[Slot], base: &Base) -> usize {
         let (first, mut result) = (writes[0], writes[writes.len() - 1]);
-        let get_key = || self.arena.get_record(first.address).0;
+        let get_key = || self.get_key(&first);
         let (position, previous) = self.index.search(&self.arena, first.head, get_key);
         let get_lower = || base.get_value.and_then(|get_value| get_value(get_key()));
         debug_assert!(
@@ -149,13 +170,14 @@ impl Section {
 
     fn iter_slots(&self, range: &KeyRange, skips_deleted_leaves: bool) -> impl Iterator<Item = &Slot> + use<'_> {
         let end = range.end.as_deref().map_or(self.index.get_end(), |end| self.find_position(end));
-        self.index.iter_slots(self.find_position(&range.start), end, skips_deleted_leaves)
+        let leaves = self.index.iter_leaves(self.find_position(&range.start), end, skips_deleted_leaves);
+        leaves.inspect(|slots| self.arena.preload_records(slots.iter().map(|slot| slot.address))).flatten()
     }
 
     /// The lowest written key that is at least `key`.
     pub fn find_next_key(&self, key: &[u8]) -> Option<&[u8]> {
-        let slot = self.index.iter_slots(self.find_position(key), self.index.get_end(), false).next()?;
-        Some(self.arena.get_record(slot.address).0)
+        let slot = self.index.iter_leaves(self.find_position(key), self.index.get_end(), false).flatten().next()?;
+        Some(self.get_key(slot))
     }
 
     /// The rows in `range` that are not deleted, in ascending key order.

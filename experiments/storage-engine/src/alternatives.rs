@@ -1,11 +1,11 @@
-//! The rejected designs, with the product's RocksDB options.
+//! The rejected designs, with the options of the ingesting engine.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_engine::{Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
+use pandofs_engine::{Change, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 use pandofs_transport::ShardId;
 use rocksdb::{DB, ReadOptions, WriteBatch, WriteOptions};
 
@@ -53,7 +53,7 @@ impl Engine for MemtableEngine {
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
         let mut batch = WriteBatch::default();
         for table in tables {
-            for (key, value) in table.iter_rows() {
+            for Change { key, value, .. } in table.iter_rows() {
                 match value {
                     Some(value) => batch.put(encode_key(table.get_shard(), key), value),
                     None => batch.delete(encode_key(table.get_shard(), key)),

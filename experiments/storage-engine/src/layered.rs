@@ -1,6 +1,6 @@
 //! Drives a `Database` and its checkpoints.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Waker};
@@ -14,7 +14,6 @@ use pandofs_transport::ShardId;
 use crate::{Rows, SHARD_COUNT};
 
 const CHECKPOINT_BYTES: usize = 64 << 20;
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs each blocking job on a thread of its own.
 #[derive(Default)]
@@ -55,8 +54,7 @@ impl Runtime for ThreadRuntime {
 pub struct LayeredRows {
     runtime: Rc<ThreadRuntime>,
     database: Rc<Database>,
-    tables: Vec<Table>,
-    checkpoint_start: Cell<Instant>,
+    pub tables: Vec<Table>,
     checkpoint_durations: Rc<RefCell<Vec<Duration>>>,
 }
 
@@ -65,7 +63,7 @@ impl LayeredRows {
         let runtime = Rc::new(ThreadRuntime::default());
         let database = Database::new(runtime.clone(), engine);
         let tables = (0..SHARD_COUNT).map(|shard| database.get_table(ShardId(shard as u16))).collect();
-        Self { runtime, database, tables, checkpoint_start: Instant::now().into(), checkpoint_durations: Rc::default() }
+        Self { runtime, database, tables, checkpoint_durations: Rc::default() }
     }
 
     fn poll_tasks(&self) {
@@ -105,11 +103,12 @@ impl Rows for LayeredRows {
 
     fn run_maintenance(&self) {
         self.poll_tasks();
-        let is_due = self.database.get_dirty_bytes() >= CHECKPOINT_BYTES
-            || self.checkpoint_start.get().elapsed() >= CHECKPOINT_INTERVAL;
+        if self.database.get_dirty_bytes() >= 2 * CHECKPOINT_BYTES {
+            self.wait_for_checkpoint();
+        }
+        let is_due = self.database.get_dirty_bytes() >= CHECKPOINT_BYTES;
         if is_due && self.runtime.tasks.borrow().is_empty() {
             let (start, durations) = (Instant::now(), self.checkpoint_durations.clone());
-            self.checkpoint_start.set(start);
             let checkpoint = self.database.write_checkpoint();
             self.runtime.spawn_boxed(Box::pin(async move {
                 checkpoint.await.unwrap();

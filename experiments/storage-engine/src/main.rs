@@ -1,11 +1,13 @@
-//! Usage: `cargo run --release -- ingest|batch|direct LIVE_FILE_COUNT FILE_COUNT NEW_DIRECTORY`
+//! Usage: `cargo run --release -- lsm|ingest|batch|direct LIVE_FILE_COUNT|leader|follower FILE_COUNT NEW_DIRECTORY`
 //!
 //! Creates `FILE_COUNT` files, and unlinks the oldest one whenever more than `LIVE_FILE_COUNT` exist. A create reads
-//! 2 rows and writes 3; an unlink reads 3 and writes 3. Every read is checked.
+//! 2 rows and writes 3; an unlink reads 3 and writes 3. Every read is checked. With `leader` or `follower`, it runs
+//! `FILE_COUNT` operations of the workload in `apply` instead. The build compiles RocksDB, which needs libclang.
 
 mod alternatives;
+mod apply;
 mod layered;
-#[path = "../../../crates/rocksdb/src/options.rs"]
+#[path = "../rocksdb/src/options.rs"]
 mod options;
 
 use std::path::Path;
@@ -15,13 +17,14 @@ use std::time::{Duration, Instant};
 use alternatives::MemtableEngine;
 use bytes::Bytes;
 use layered::LayeredRows;
+use pandofs_lsm::LsmEngine;
 use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions};
 use pandofs_transport::ShardId;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SHARD_COUNT: u64 = 8;
+const SHARD_COUNT: u64 = 12;
 const DIRECTORY_COUNT: u64 = 1024;
 const FILES_PER_BATCH: u64 = 64;
 
@@ -103,11 +106,14 @@ fn run_workload(rows: &dyn Rows, live_file_count: u64, file_count: u64) {
 fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [design, live_file_count, file_count, directory] = arguments.as_slice() else {
-        panic!("expected the arguments ingest|batch|direct LIVE_FILE_COUNT FILE_COUNT NEW_DIRECTORY");
+        panic!(
+            "expected the arguments lsm|ingest|batch|direct LIVE_FILE_COUNT|leader|follower FILE_COUNT NEW_DIRECTORY"
+        );
     };
     let run = |rows: &dyn Rows| run_workload(rows, live_file_count.parse().unwrap(), file_count.parse().unwrap());
     let directory = Path::new(directory);
     let rows = match design.as_str() {
+        "lsm" => LayeredRows::new(Arc::new(LsmEngine::open(directory).unwrap())),
         "ingest" => LayeredRows::new(Arc::new(RocksDbEngine::open(directory, &RocksDbOptions::default()).unwrap())),
         "batch" => LayeredRows::new(Arc::new(MemtableEngine::open(directory))),
         "direct" => {
@@ -116,7 +122,10 @@ fn main() {
         }
         _ => panic!("unknown design {design}"),
     };
-    run(&rows);
+    match live_file_count.as_str() {
+        role @ ("leader" | "follower") => apply::run_workload(&rows, role == "leader", file_count.parse().unwrap()),
+        _ => run(&rows),
+    }
     println!(", median checkpoint {:.0?}", rows.get_median_checkpoint_duration());
     rows.wait_for_checkpoint();
 }

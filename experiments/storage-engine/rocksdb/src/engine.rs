@@ -108,7 +108,9 @@ impl Engine for RocksDbEngine {
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
         self.wait_for_compaction()?;
         self.ingest_rows(|writer| tables.iter().try_for_each(|table| write_table(writer, table)))?;
-        self.compactor.add_tombstones(tables.iter().map(|table| table.iter_rows().filter(|row| row.value.is_none()).count() as u64).sum());
+        self.compactor.add_tombstones(
+            tables.iter().map(|table| table.iter_rows().filter(|row| row.value.is_none()).count() as u64).sum(),
+        );
         Ok(())
     }
 }

@@ -6,18 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pandofs_engine::{EngineReader, KeyRange, RowVisitor};
 use pandofs_transport::ShardId;
-use rocksdb::perf::set_perf_stats;
-use rocksdb::{DB, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions, Snapshot};
+use rocksdb::{DB, ReadOptions, Snapshot};
 
 use crate::RocksDbEngine;
 use crate::format::{TABLE_PREFIX_LENGTH, encode_key, encode_table_end};
-
-thread_local! {
-    static PERF_CONTEXT: PerfContext = {
-        set_perf_stats(PerfStatsLevel::EnableCount);
-        PerfContext::default()
-    };
-}
 
 fn get_row(database: &DB, options: &ReadOptions, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
     let value = database.get_pinned_opt(encode_key(shard, key), options).map_err(io::Error::other)?;
@@ -37,7 +29,7 @@ fn scan_rows(
     let mut iterator = database.raw_iterator_opt(options);
     iterator.seek(encode_key(shard, &range.start));
     while let Some((key, value)) = iterator.item()
-        && visitor(&key[TABLE_PREFIX_LENGTH..], value).is_continue()
+        && visitor(&key[TABLE_PREFIX_LENGTH..], Some(value)).is_continue()
     {
         iterator.next();
     }
@@ -51,10 +43,6 @@ impl EngineReader for RocksDbEngine {
 
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
         scan_rows(&self.database, ReadOptions::default(), shard, range, visitor)
-    }
-
-    fn get_skipped_tombstone_count(&self) -> u64 {
-        PERF_CONTEXT.with(|context| context.metric(PerfMetric::InternalDeleteSkippedCount))
     }
 }
 

@@ -6,7 +6,7 @@
 //! encoding, and no peer's bytes reach its `protobuf` parser.
 
 use bytes::Bytes;
-use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::codec::{decode_shared, encode, share_bytes};
 use pandofs_transport::ShardId;
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{self, MessageType};
@@ -21,13 +21,13 @@ pub fn encode_versioned<T: Serialize>(value: &T) -> Bytes {
     encode(&(WIRE_VERSION, value))
 }
 
-pub fn decode_versioned<T: DeserializeOwned>(payload: &[u8]) -> Option<T> {
-    let (&version, body) = payload.split_first()?;
+pub fn decode_versioned<T: DeserializeOwned>(payload: &Bytes) -> Option<T> {
+    let &version = payload.first()?;
     if version != WIRE_VERSION {
         tracing::warn!("a peer sent consensus wire version {version}, but only version {WIRE_VERSION} is supported");
         return None;
     }
-    decode(body).ok()
+    decode_shared::<(u8, T)>(payload).ok().map(|(_, body)| body)
 }
 
 /// Identifies an entry. Of two logs, the one whose last entry is greater is more up to date.
@@ -47,6 +47,7 @@ impl EntryId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub term: u64,
+    #[serde(deserialize_with = "share_bytes")]
     pub data: Bytes,
 }
 

@@ -22,7 +22,9 @@ use crate::send_queue::SendQueue;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const SILENT_TICK_LIMIT: u32 = 7;
-const READ_BUFFER_BYTES: usize = 32 << 10;
+/// The input buffer grows with the input of one poll, so that it stays small for a mostly idle client.
+const MINIMUM_READ_BYTES: usize = 1 << 10;
+const MAXIMUM_READ_BYTES: usize = 32 << 10;
 /// The input after which a connection lets other tasks run.
 const READ_BUDGET_BYTES: usize = 256 << 10;
 
@@ -47,11 +49,12 @@ struct Connection<'a, F> {
 
 /// Writes the frames of `queue` and passes incoming frames to `handle_frame`, until the connection fails.
 pub(crate) async fn run_connection(
-    stream: Stream,
+    mut stream: Stream,
     side: Side<'_>,
     queue: &SendQueue,
     handle_frame: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Error {
+    stream.get_mut().0.enable_delegation();
     let mut connection = Connection {
         stream,
         side,
@@ -96,7 +99,7 @@ impl<F: FnMut(Frame) -> io::Result<()>> Connection<'_, F> {
         while byte_count < READ_BUDGET_BYTES {
             // `Frame::decode` has reserved the space for a frame whose header is complete.
             if self.input.is_empty() || self.input.len() == self.input.capacity() {
-                self.input.reserve(READ_BUFFER_BYTES);
+                self.input.reserve(byte_count.clamp(MINIMUM_READ_BYTES, MAXIMUM_READ_BYTES));
             }
             match pin!(self.stream.read_buf(&mut self.input)).poll(context)? {
                 Poll::Pending => return Ok(()),

@@ -72,8 +72,13 @@ impl Frame {
             return Ok(None);
         }
         input.advance(HEADER_BYTES);
-        let payload = input.split_to(length);
-        let payload = if length < ZERO_COPY_BYTES { Bytes::copy_from_slice(&payload) } else { payload.freeze() };
+        let payload = if length < ZERO_COPY_BYTES {
+            let payload = Bytes::copy_from_slice(&input[..length]);
+            input.advance(length);
+            payload
+        } else {
+            input.split_to(length).freeze()
+        };
         let frame = match (kind, detail, call) {
             (KIND_PING, 0, None) => Some(Self::Ping),
             (KIND_REQUEST, ..) => decode(&[detail]).ok().map(|service| Self::Request { call, service, payload }),

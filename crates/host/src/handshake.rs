@@ -28,11 +28,12 @@ use crate::HostError;
 use crate::frame::create_protocol_error;
 use crate::peer_certificate::PeerCertificate;
 use crate::reloading_key::ReloadingKey;
+use crate::socket::Socket;
 
 /// Covers the frames and the messages of all services.
 const PROTOCOL_VERSION: u16 = 1;
 
-pub(crate) type Stream = TlsStream<TcpStream>;
+pub(crate) type Stream = TlsStream<Socket>;
 type LayoutHash = [u8; 16];
 
 pub(crate) struct Handshaker {
@@ -79,7 +80,7 @@ impl Handshaker {
 
     /// Fails unless the other end of `socket` is `node`.
     pub async fn connect_stream(&self, socket: TcpStream, node: NodeId) -> io::Result<Stream> {
-        socket.set_nodelay(true)?;
+        let socket = Socket::new(socket)?;
         let mut stream = self.connector.connect(get_server_name(Role::Node(node)), socket).await?.into();
         self.get_peer_certificate(&stream).check_revocation()?;
         write_greeting(&mut stream, &(self.role, &self.layout_hashes)).await?;
@@ -91,7 +92,7 @@ impl Handshaker {
 
     /// Also returns the authenticated role of the dialer.
     pub async fn accept_stream(&self, socket: TcpStream) -> io::Result<(Stream, Role)> {
-        socket.set_nodelay(true)?;
+        let socket = Socket::new(socket)?;
         let mut stream = self.acceptor.accept(socket).await?.into();
         let role = self.authenticate_dialer(&mut stream).await;
         write_greeting(&mut stream, &role.as_ref().err().map(io::Error::to_string)).await?;

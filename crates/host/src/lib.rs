@@ -18,6 +18,7 @@ mod frame;
 mod gateway;
 mod handshake;
 mod listener;
+mod load;
 mod network;
 mod peer;
 mod peer_certificate;
@@ -25,6 +26,8 @@ mod reloading_key;
 mod revocation;
 mod runtime;
 mod send_queue;
+mod socket;
+mod socket_writer;
 
 use std::rc::Rc;
 

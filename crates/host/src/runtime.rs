@@ -12,6 +12,8 @@ use pandofs_runtime::{LocalBoxFuture, Runtime, SharedRuntime};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
 
+use crate::load;
+
 /// Threads are started on demand, up to this number.
 const BLOCKING_THREAD_LIMIT: usize = 16;
 
@@ -27,6 +29,8 @@ pub fn run_on_runtime<T>(main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
         .enable_all()
         .max_blocking_threads(BLOCKING_THREAD_LIMIT)
         .thread_name("blocking")
+        .on_thread_park(load::record_park)
+        .on_thread_unpark(load::record_unpark)
         .build_local(LocalOptions::default())
         .expect("the process has file descriptors for an event loop");
     let (panic_sender, mut panic_receiver) = mpsc::channel(1);
@@ -50,6 +54,10 @@ impl Runtime for HostRuntime {
 
     fn generate_random(&self) -> u64 {
         rand::random()
+    }
+
+    fn get_utilization(&self) -> f32 {
+        load::get_utilization()
     }
 
     fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {

@@ -3,8 +3,21 @@
 //! The encoding is positional: appending an enum variant is compatible, and any other change to a serialized type
 //! needs a new version of the format that contains it.
 
+use std::cell::{Cell, RefCell};
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// A value up to this size is serialized once and copied. A larger one is measured first, and is not copied.
+const SCRATCH_BYTES: usize = 32 << 10;
+/// Copying the fields of a shorter input costs less than sharing it.
+const MINIMUM_SHARED_BYTES: usize = 1 << 10;
+
+thread_local! {
+    static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    /// The input of the innermost [`decode_shared`].
+    static SHARED_INPUT: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("cannot decode {byte_count} bytes as {type_name}")]
@@ -14,13 +27,72 @@ pub struct DecodeError {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let size = postcard::serialized_size(value).expect("value has a known length");
-    let mut buffer = vec![0; size];
-    postcard::to_slice(value, &mut buffer).expect("buffer has the serialized size");
-    buffer.into()
+    let mut scratch = SCRATCH.take();
+    scratch.resize(SCRATCH_BYTES, 0);
+    let encoded = postcard::to_slice(value, &mut scratch).ok().map(|encoded| Bytes::copy_from_slice(encoded));
+    SCRATCH.set(scratch);
+    encoded.unwrap_or_else(|| {
+        let mut buffer = Vec::with_capacity(postcard::serialized_size(value).expect("value has a known length"));
+        encode_into(value, &mut buffer);
+        buffer.into()
+    })
+}
+
+/// Appends the encoding of `value` to `output`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
+    postcard::to_extend(value, output).expect("value has a known length");
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     postcard::from_bytes_exact(bytes)
         .map_err(|_| DecodeError { byte_count: bytes.len(), type_name: std::any::type_name::<T>() })
+}
+
+/// Like [`decode`], but the fields that use [`share_bytes`] can refer to `bytes`, and so keep all of it allocated.
+pub fn decode_shared<'a, T: Deserialize<'a>>(bytes: &'a Bytes) -> Result<T, DecodeError> {
+    if bytes.len() < MINIMUM_SHARED_BYTES {
+        return decode(bytes);
+    }
+    let outer_input = SHARED_INPUT.replace(bytes.clone());
+    let result = decode(bytes);
+    SHARED_INPUT.set(outer_input);
+    result
+}
+
+/// For `#[serde(deserialize_with)]` on a [`Bytes`] field, which [`decode_shared`] then does not copy.
+pub fn share_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    let field = <&[u8]>::deserialize(deserializer)?;
+    Ok(SHARED_INPUT.with_borrow(|input| {
+        if input.as_ptr_range().contains(&field.as_ptr()) {
+            input.slice_ref(field)
+        } else {
+            Bytes::copy_from_slice(field)
+        }
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Message {
+        number: u64,
+        #[serde(deserialize_with = "share_bytes")]
+        payload: Bytes,
+    }
+
+    #[test]
+    fn only_decode_shared_refers_to_its_input() {
+        for length in [MINIMUM_SHARED_BYTES, SCRATCH_BYTES - 4, SCRATCH_BYTES, 3 * SCRATCH_BYTES] {
+            let expected = Message { number: 7, payload: vec![9; length].into() };
+            let encoded = encode(&expected);
+            let decoded: [Message; 2] = [decode_shared(&encoded).unwrap(), decode(&encoded).unwrap()];
+            assert!(decoded.iter().all(|message| *message == expected));
+            assert_eq!(
+                decoded.map(|message| encoded.as_ptr_range().contains(&message.payload.as_ptr())),
+                [true, false]
+            );
+        }
+    }
 }

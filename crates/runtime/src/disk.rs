@@ -33,6 +33,13 @@ pub trait File: Send + Sync {
     fn set_length(&self, length: u64) -> io::Result<()>;
 
     fn sync_data(&self) -> io::Result<()>;
+
+    /// Writes all of `buffer`, and makes these bytes durable. It is fastest if `offset` and the length are multiples of
+    /// 512, and the bytes are not read back soon.
+    fn write_durably(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        self.write_at(buffer, offset)?;
+        self.sync_data()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

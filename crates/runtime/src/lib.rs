@@ -32,6 +32,12 @@ pub trait Runtime {
     /// A uniformly distributed value. Different processes draw different sequences.
     fn generate_random(&self) -> u64;
 
+    /// The recent share of time, from 0 to 1, in which this thread was not waiting for events. Work is batched in
+    /// proportion to it.
+    fn get_utilization(&self) -> f32 {
+        0.0
+    }
+
     fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()>;
 
     /// Resumes after the other runnable tasks and pending network input have had a turn.

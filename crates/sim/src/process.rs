@@ -121,6 +121,11 @@ impl Runtime for Process {
         self.0.world.executor.borrow_random().generate()
     }
 
+    /// Varies with time and between processes, so that batching is tested in all its settings.
+    fn get_utilization(&self) -> f32 {
+        ((self.get_monotonic_time().as_secs() + self.0.id as u64) % 5) as f32 / 4.0
+    }
+
     fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
         Box::pin(self.0.world.executor.sleep(duration))
     }

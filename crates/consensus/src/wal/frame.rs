@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::{Buf, BufMut};
-use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::codec::{decode, encode_into};
 use pandofs_runtime::disk::File;
 use pandofs_transport::{ShardId, SiteMap};
 use serde::{Deserialize, Serialize};
@@ -98,19 +98,22 @@ impl Header {
     }
 }
 
-pub fn encode_frame(segment: u64, offset: u64, batch: &Batch) -> Vec<u8> {
-    let payload = encode(batch);
-    let frame_length = (HEADER_BYTES + payload.len()).next_multiple_of(ALIGNMENT);
-    let mut frame = Vec::with_capacity(frame_length);
-    frame.put_u32_le(MAGIC);
-    frame.put_u32_le(FORMAT_VERSION);
-    frame.put_u64_le(segment);
-    frame.put_u64_le(offset);
-    frame.put_u64_le(payload.len() as u64);
-    frame.put_u32_le(crc32fast::hash(&payload));
-    frame.put_u32_le(crc32fast::hash(&frame));
-    frame.put_slice(&payload);
-    frame.resize(frame_length, 0);
+/// `entry_bytes` is an estimate of the payload length.
+pub fn encode_frame(segment: u64, offset: u64, batch: &Batch, entry_bytes: usize) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(entry_bytes + 4 * ALIGNMENT);
+    frame.resize(HEADER_BYTES, 0);
+    encode_into(batch, &mut frame);
+    let (header, payload) = frame.split_at_mut(HEADER_BYTES);
+    let (checked_bytes, mut checksum) = header.split_at_mut(HEADER_BYTES - size_of::<u32>());
+    let mut fields = &mut *checked_bytes;
+    fields.put_u32_le(MAGIC);
+    fields.put_u32_le(FORMAT_VERSION);
+    fields.put_u64_le(segment);
+    fields.put_u64_le(offset);
+    fields.put_u64_le(payload.len() as u64);
+    fields.put_u32_le(crc32fast::hash(payload));
+    checksum.put_u32_le(crc32fast::hash(checked_bytes));
+    frame.resize(frame.len().next_multiple_of(ALIGNMENT), 0);
     frame
 }
 

@@ -53,8 +53,7 @@ impl SegmentFile {
             self.length = (offset + frame_length).next_multiple_of(extension_bytes.max(1));
             frame.resize((self.length - offset) as usize, 0);
         }
-        self.file.write_at(&frame, offset)?;
-        self.file.sync_data()?;
+        self.file.write_durably(&frame, offset)?;
         Ok(frame_length)
     }
 }
@@ -157,6 +156,11 @@ impl Wal {
         excluded.map_or(0, |segment| segment.number + 1)
     }
 
+    /// Whether records wait for nothing but a call of [`Self::start_write`].
+    pub fn is_write_due(&self) -> bool {
+        !self.is_writing && !self.batch.records.is_empty()
+    }
+
     /// The next write, if none is in progress and there are records. With `include_metadata`, changed positions or
     /// trimming also cause a write. The caller passes its result to [`Self::complete_write`]. It can be repeated after
     /// an error, because it writes every byte again before it synchronizes.
@@ -172,7 +176,8 @@ impl Wal {
         let excess_count = self.spare_file_numbers.len().saturating_sub(retained_count);
         let excess_file_numbers: Vec<_> = self.spare_file_numbers.drain(..excess_count).collect();
         let &Segment { number: segment, file_number, byte_count: offset } = self.segments.back()?;
-        if offset + mem::take(&mut self.buffered_bytes) >= self.segment_bytes {
+        let entry_bytes = mem::take(&mut self.buffered_bytes);
+        if offset + entry_bytes >= self.segment_bytes {
             self.batch_segment += 1;
         }
         let (map, records) = (self.batch.map.take(), mem::take(&mut self.batch.records));
@@ -184,7 +189,8 @@ impl Wal {
         let extension_bytes = self.segment_bytes / EXTENSIONS_PER_SEGMENT;
         Some(move || {
             let mut file = open_file.clone().map_or_else(|| SegmentFile::open(&*disk, file_number), Ok)?;
-            let byte_count = file.write_frame(encode_frame(segment, offset, &batch), offset, extension_bytes)?;
+            let frame = encode_frame(segment, offset, &batch, entry_bytes as usize);
+            let byte_count = file.write_frame(frame, offset, extension_bytes)?;
             if is_new_file {
                 disk.sync_directory()?;
             }

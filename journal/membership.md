@@ -42,5 +42,4 @@ rank, and its number matched one of the new rank. The two transfers then restart
   cluster file.
 - If the three founding holders of a shard all start with empty disks, and reach each other before any node with a newer map,
   they form an empty group until they learn that map.
-- Two replicas that catch up at once still elect no leader if one of them was answered by a replica without state.
 - The balancer's timers restart with each topology leader, which delays a rebuild.

@@ -179,6 +179,12 @@ impl Node {
         GreetingReply { session: self.peers.own_session, caller_position: self.wal.get_peer_position(node_index) }
     }
 
+    pub fn handle_refused_greeting(&mut self, node_index: u16) {
+        if self.peers.is_silent(node_index) {
+            self.groups.iter_mut().for_each(|group| group.handle_peer_exit(node_index));
+        }
+    }
+
     pub fn complete_greeting(&mut self, node_index: u16, reply: Option<GreetingReply>) {
         let reply = reply.filter(|reply| reply.caller_position < NUMBER_LIMIT);
         let change = self.peers.complete_greeting(node_index, reply.map(|reply| reply.session));
@@ -199,6 +205,9 @@ impl Node {
             if change != SessionChange::Unchanged {
                 group.handle_new_session(node_index);
             }
+            if change == SessionChange::Replaced {
+                group.handle_peer_exit(node_index);
+            }
             group.start_if_ready(&self.peers);
         }
     }
@@ -210,7 +219,7 @@ impl Node {
     }
 
     pub fn handle_tick(&mut self) {
-        self.peers.retry_greetings();
+        self.peers.handle_tick();
         self.write_ticks += usize::from(self.wal.is_writing);
         let disk_state = match self.write_ticks {
             _ if self.disk_space.is_full() => DiskState::Full,

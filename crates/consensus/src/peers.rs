@@ -15,11 +15,15 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 
 use crate::message::{Body, Message, Packet};
 
 /// A packet exceeds this many bytes of entries only if it holds a single message.
 const MAX_PACKET_ENTRY_BYTES: usize = 8 << 20;
+
+/// From a whole tick of silence until election timeouts take over.
+const SUSPECT_TICKS: Range<usize> = 2..7;
 
 #[derive(Default)]
 struct Peer {
@@ -28,6 +32,8 @@ struct Peer {
     needs_greeting: bool,
     is_greeting: bool,
     was_consulted: bool,
+    /// The ticks since the last message of the current session.
+    silent_ticks: usize,
     outbox: Vec<Message>,
     /// Messages with the log positions that must be durable before they are sent.
     held_messages: VecDeque<(u64, Message)>,
@@ -100,14 +106,25 @@ impl Peers {
     /// Returns whether `session` is the peer's current one, and schedules a greeting if it is not.
     pub fn verify_session(&mut self, node_index: u16, session: u64) -> bool {
         let Some(peer) = self.find_peer(node_index) else { return false };
-        peer.needs_greeting |= peer.session != Some(session);
+        if peer.session == Some(session) {
+            peer.silent_ticks = 0;
+        } else {
+            peer.needs_greeting = true;
+        }
         peer.session == Some(session)
     }
 
-    pub fn retry_greetings(&mut self) {
+    /// A peer that has just become silent is greeted too, which reveals whether its process has ended.
+    pub fn handle_tick(&mut self) {
         for peer in &mut self.peers {
-            peer.needs_greeting |= peer.session.is_none();
+            peer.silent_ticks += 1;
+            peer.needs_greeting |= peer.session.is_none() || SUSPECT_TICKS.contains(&peer.silent_ticks);
         }
+    }
+
+    /// Whether nothing has arrived from the peer for a whole tick, although it sends a packet in each.
+    pub fn is_silent(&self, node_index: u16) -> bool {
+        self.peers.iter().any(|peer| peer.node_index == node_index && peer.silent_ticks >= SUSPECT_TICKS.start)
     }
 
     /// A peer to greet now. The caller passes the outcome to [`Self::complete_greeting`].

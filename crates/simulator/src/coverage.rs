@@ -8,6 +8,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("client.open_file_revived", 200),
     ("consensus.append_dropped", 200),
     ("consensus.checkpoint_recovered", 200),
+    ("consensus.leader_exit_detected", 200),
     ("consensus.leadership_handed_over", 200),
     ("consensus.log_suffix_replaced", 200),
     ("consensus.old_disk_detected", 200),
@@ -50,4 +51,5 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.reply_repeated", 200),
     ("store.snapshot_write_replayed", 200),
     ("store.stream_gap_found", 200),
+    ("transport.calls_forwarded", 200),
 ];

@@ -1,4 +1,5 @@
-//! Ends a call to a silent leader as soon as another replica leads, rather than after the call's timeout.
+//! Ends a call to a silent leader as soon as another replica leads or a forwarder reaches it, rather than after the
+//! call's timeout.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -11,6 +12,8 @@ use crate::{Envelope, NodeId, RouteError, Service, ShardId, ShardRouter, SiteId}
 
 /// How often a call without a reply makes the router ask the other replicas.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// When a call from a node to another site is overdue. It exceeds the round-trip time between continents.
+const REMOTE_PROBE_DELAY: Duration = Duration::from_millis(600);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
@@ -25,17 +28,29 @@ struct Probe {
 pub(crate) struct Probes(RefCell<HashMap<(SiteId, ShardId), Probe>>);
 
 impl ShardRouter {
-    /// Completes with a replica other than `node` that has led `shard` since this future was first polled.
-    pub(crate) async fn wait_for_successor(self: &Rc<Self>, shard: ShardId, node: NodeId) -> NodeId {
+    /// Completes with a replica other than `node` that has led `shard` since this future was first polled, or with
+    /// `node` if it has a forwarder other than `used_forwarder`.
+    pub(crate) async fn wait_for_new_route(
+        self: &Rc<Self>,
+        shard: ShardId,
+        node: NodeId,
+        service: Service,
+        used_forwarder: Option<NodeId>,
+    ) -> NodeId {
         let start = self.runtime.get_monotonic_time();
-        self.runtime.sleep(PROBE_INTERVAL).await;
+        let is_remote = self.forwarding.own_site.get().is_some_and(|site| site != node.site);
+        self.runtime.sleep(if is_remote { REMOTE_PROBE_DELAY } else { PROBE_INTERVAL }).await;
         loop {
             let now = self.runtime.get_monotonic_time();
             let probe = self.update_probe(node.site, shard, |probe| *probe);
             if let Some((leader, _)) = probe.leader.filter(|&(leader, asked_at)| leader != node && asked_at >= start) {
                 return leader;
             }
+            if self.forwarding.find_forwarder(node, service).is_some_and(|current| Some(current) != used_forwarder) {
+                return node;
+            }
             if now >= probe.sent_at + PROBE_INTERVAL {
+                self.check_route(shard, node);
                 self.update_probe(node.site, shard, |probe| probe.sent_at = now);
                 let others = self.list_replicas(node.site, shard).into_iter().filter(|&replica| replica != node);
                 others.for_each(|replica| self.runtime.spawn(self.clone().probe_replica(shard, replica, now)));
@@ -46,7 +61,9 @@ impl ShardRouter {
 
     async fn probe_replica(self: Rc<Self>, shard: ShardId, replica: NodeId, now: Duration) {
         let payload = encode(&Envelope { shard, timestamp: 0, body: () });
-        let Ok(reply) = self.network.call(replica, Service::Leadership, payload, PROBE_TIMEOUT).await else { return };
+        let forwarder = self.forwarding.find_forwarder(replica, Service::Leadership);
+        let reply = self.call_through(forwarder, replica, Service::Leadership, payload, PROBE_TIMEOUT);
+        let Ok(reply) = reply.await else { return };
         if decode::<Envelope<Result<(), RouteError>>>(&reply).is_ok_and(|envelope| envelope.body.is_ok()) {
             self.update_probe(replica.site, shard, |probe| probe.leader = Some((replica, now)));
         }

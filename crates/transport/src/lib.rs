@@ -1,6 +1,7 @@
 //! The network interface, cluster layout, site maps and routing to shard leaders.
 
 mod failover;
+mod forwarding;
 mod layout;
 mod membership;
 mod network;

@@ -59,6 +59,8 @@ pub enum Service {
     Leadership,
     /// The exchange of certificate revocation lists.
     Revocation,
+    /// A call that the receiver passes on to another node of its site.
+    Forward,
 }
 
 impl Service {
@@ -69,13 +71,19 @@ impl Service {
         }
     }
 
+    /// The handler of a forwarded call sees the forwarder as its caller, so it must treat all nodes of a site alike.
+    pub(crate) fn can_be_forwarded(self) -> bool {
+        self.get_plane() == Plane::Metadata
+            && !matches!(self, Self::Raft | Self::RaftTransfer | Self::Membership | Self::Forward)
+    }
+
     pub fn is_allowed_for(self, role: Role) -> bool {
         match self {
             Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap | Self::Leadership => true,
             // A list carries the signature of the authority.
             Self::Revocation => true,
             Self::Retirement | Self::Import => role == Role::Administrator,
-            Self::AttachmentEpoch => matches!(role, Role::Node(_)),
+            Self::AttachmentEpoch | Self::Forward => matches!(role, Role::Node(_)),
             Self::Snapshot | Self::NodeStatus | Self::Membership => !matches!(role, Role::Client { .. }),
             Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {
                 matches!(role, Role::Node(_))

@@ -7,12 +7,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::codec::{decode_shared, encode};
 use pandofs_runtime::{HashMap, HybridClock, SharedRuntime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::failover::Probes;
+use crate::forwarding::Forwarding;
 use crate::{
     CallError, Caller, Layout, Membership, NodeId, REPLICA_COUNT, Request, Role, Service, ShardId, SharedNetwork,
     SiteId,
@@ -51,6 +52,7 @@ pub struct ShardRouter {
     pub membership: Membership,
     pub clock: Rc<HybridClock>,
     pub(crate) probes: Probes,
+    pub(crate) forwarding: Forwarding,
     leaders: RefCell<HashMap<(SiteId, ShardId), NodeId>>,
 }
 
@@ -65,6 +67,7 @@ impl ShardRouter {
             membership,
             clock,
             probes: Probes::default(),
+            forwarding: Forwarding::default(),
             leaders: RefCell::default(),
         })
     }
@@ -91,18 +94,24 @@ impl ShardRouter {
     ) -> impl Future<Output = Result<R, RouteError>> + use<Q, R> {
         let node = self.get_leader(site, shard);
         let payload = encode(&Envelope { shard, timestamp: self.clock.get_highest_timestamp(), body });
-        let reply = self.network.call(node, service, payload, timeout);
+        let forwarder = self.forwarding.find_forwarder(node, service);
+        let reply = self.call_through(forwarder, node, service, payload, timeout);
         let router = self.clone();
         async move {
-            let reply = match select(reply, pin!(router.wait_for_successor(shard, node))).await {
+            let reply = match select(reply, pin!(router.wait_for_new_route(shard, node, service, forwarder))).await {
                 Either::Left((reply, _)) => reply,
-                Either::Right((successor, _)) => {
-                    router.replace_silent_node(node, successor);
-                    router.leaders.borrow_mut().insert((site, shard), successor);
+                Either::Right((leader, _)) => {
+                    if leader != node {
+                        router.replace_silent_node(node, leader);
+                        router.leaders.borrow_mut().insert((site, shard), leader);
+                    }
                     return Err(RouteError::NoReply);
                 }
             };
-            let result = match reply.map(|payload| decode::<Envelope<Result<R, RouteError>>>(&payload)) {
+            if reply.is_err() {
+                router.check_route(shard, node);
+            }
+            let result = match reply.map(|payload| decode_shared::<Envelope<Result<R, RouteError>>>(&payload)) {
                 Ok(Ok(envelope)) => {
                     router.clock.observe_timestamp(envelope.timestamp);
                     envelope.body
@@ -208,7 +217,7 @@ pub fn register_shard_service<Q, R, F>(
 {
     let (runtime, clock, last_shard) = (router.runtime.clone(), router.clock.clone(), router.layout.data_shard_count);
     let handler = move |Request { caller, payload, responder }| {
-        let Envelope { shard, timestamp, body } = match decode::<Envelope<Q>>(&payload) {
+        let Envelope { shard, timestamp, body } = match decode_shared::<Envelope<Q>>(&payload) {
             Ok(envelope) if envelope.shard.0 <= last_shard && envelope.timestamp < TIMESTAMP_LIMIT => envelope,
             _ => return responder(Err(CallError::Rejected)),
         };

@@ -2,6 +2,7 @@
 
 mod disk_space;
 mod resignation;
+mod pacing;
 
 use std::cell::{Cell, RefCell};
 use std::mem;
@@ -16,8 +17,9 @@ use pandofs_transport::{CallError, NodeId, Request, Role, Service, ShardId, Shar
 use tokio::sync::Notify;
 
 use self::disk_space::is_out_of_space;
+use self::pacing::Pacing;
 use crate::commands::unpack_commands;
-use crate::group::Event;
+use crate::group::{Event, Group};
 use crate::message::{Call, Packet, decode_versioned, encode_versioned};
 use crate::node::Node;
 use crate::transfer::Transfer;
@@ -35,6 +37,7 @@ pub struct Consensus {
     disk: Arc<dyn Disk>,
     node: RefCell<Node>,
     next_page_time: Cell<Duration>,
+    pacing: Pacing,
     is_turn_scheduled: Cell<bool>,
     is_tick_due: Cell<bool>,
     turn_scheduled: Notify,
@@ -57,6 +60,7 @@ impl Consensus {
             node: RefCell::new(recovered),
             disk,
             next_page_time: Cell::default(),
+            pacing: Pacing::default(),
             router,
             site: node.site,
             options,
@@ -78,6 +82,7 @@ impl Consensus {
         self.register_handler(Service::RaftTransfer, Self::handle_call);
         self.router.runtime.spawn(self.clone().run_turns(state_machine));
         self.router.membership.serve_map(self.site);
+        self.router.enable_forwarding(self.site);
         self.router.runtime.spawn(self.clone().run_ticks());
         self.router.runtime.spawn(self.clone().watch_map());
         self.router.runtime.spawn(self.clone().watch_disk_space());
@@ -173,7 +178,7 @@ impl Consensus {
     }
 
     /// `handle` receives the node index of the authenticated caller, and returns the reply.
-    fn register_handler(self: &Rc<Self>, service: Service, handle: fn(&Self, u16, &[u8]) -> Option<Bytes>) {
+    fn register_handler(self: &Rc<Self>, service: Service, handle: fn(&Self, u16, &Bytes) -> Option<Bytes>) {
         let consensus = Rc::downgrade(self);
         let handler = move |Request { caller, payload, responder }| {
             let Some(consensus) = consensus.upgrade().filter(|consensus| !consensus.has_failed()) else { return };
@@ -187,7 +192,7 @@ impl Consensus {
         self.router.network.register_handler(service, Rc::new(handler));
     }
 
-    fn handle_packet(&self, node_index: u16, payload: &[u8]) -> Option<Bytes> {
+    fn handle_packet(&self, node_index: u16, payload: &Bytes) -> Option<Bytes> {
         let packet: Packet = decode_versioned(payload)?;
         if packet.map_version > self.node.borrow().map.version {
             self.router.membership.request_map(NodeId { site: self.site, index: node_index });
@@ -196,7 +201,7 @@ impl Consensus {
         Some(Bytes::new())
     }
 
-    fn handle_call(&self, node_index: u16, payload: &[u8]) -> Option<Bytes> {
+    fn handle_call(&self, node_index: u16, payload: &Bytes) -> Option<Bytes> {
         let mut node = self.node.borrow_mut();
         Some(match decode_versioned(payload)? {
             Call::Greeting { session } => encode_versioned(&node.handle_greeting(node_index, session)),
@@ -222,6 +227,7 @@ impl Consensus {
     }
 
     async fn run_turns(self: Rc<Self>, state_machine: Rc<dyn StateMachine>) {
+        let mut is_deferring = false;
         loop {
             self.turn_scheduled.notified().await;
             self.router.runtime.yield_now().await;
@@ -229,16 +235,15 @@ impl Consensus {
                 break;
             }
             self.is_turn_scheduled.set(false);
-            self.flush_node(&mut self.node.borrow_mut(), self.is_tick_due.take());
+            let has_sent_packet = self.flush_node(&mut self.node.borrow_mut(), self.is_tick_due.take());
             let dropped_group_events = mem::take(&mut self.node.borrow_mut().dropped_group_events);
             for (shard, event) in dropped_group_events {
                 self.dispatch_event(shard, event, &*state_machine);
             }
-            let group_count = self.node.borrow().groups.len();
-            let backlog_count = self.node.borrow().groups.iter().filter(|group| group.has_unapplied_entries()).count();
-            for group_index in 0..group_count {
-                self.dispatch_events(group_index, APPLY_BYTES_PER_TURN / backlog_count.max(1), &*state_machine);
-            }
+            // Packets and replies leave only after the turn. Nothing waits for a follower's table, so it can be one turn late.
+            let is_answering = has_sent_packet || self.node.borrow().groups.iter().any(Group::has_unapplied_proposals);
+            is_deferring = is_answering && !is_deferring;
+            self.apply_entries(is_deferring, &*state_machine);
             self.end_turn(&mut self.node.borrow_mut());
         }
         let group_count = self.node.borrow().groups.len();
@@ -251,7 +256,8 @@ impl Consensus {
         self.failed.notify_waiters();
     }
 
-    fn flush_node(self: &Rc<Self>, node: &mut Node, is_tick: bool) {
+    /// Returns whether it has sent a packet.
+    fn flush_node(self: &Rc<Self>, node: &mut Node, is_tick: bool) -> bool {
         let map = self.router.membership.get_map(self.site);
         let is_map_new = map.version > node.map.version;
         if is_map_new {
@@ -259,6 +265,9 @@ impl Consensus {
         }
         if is_tick {
             node.handle_tick();
+        }
+        if node.groups.iter().any(Group::has_proposals) && self.admit_batch(&self.pacing.last_append_time) {
+            node.groups.iter_mut().for_each(Group::append_queued_proposals);
         }
         let mut transfers = Vec::new();
         for group in &mut node.groups {
@@ -274,14 +283,19 @@ impl Consensus {
         if is_tick {
             node.trim_log();
         }
-        if let Some(write) = node.wal.start_write(is_tick || is_map_new) {
+        let is_urgent = is_tick || is_map_new;
+        if (is_urgent || node.wal.is_write_due() && self.admit_batch(&self.pacing.last_write_time))
+            && let Some(write) = node.wal.start_write(is_urgent)
+        {
             self.spawn_task(self.clone().write_log(write), |node, result| match result {
                 Ok(written) => node.complete_write(written),
                 Err(error) => record_failure(node, format!("cannot write the log: {error}")),
             });
         }
         self.start_greetings(node);
-        node.peers.send_packets(node.wal.durable_position, node.map.version, is_tick || is_map_new, |index, packet| {
+        let mut has_sent_packet = false;
+        node.peers.send_packets(node.wal.durable_position, node.map.version, is_urgent, |index, packet| {
+            has_sent_packet = true;
             self.router.network.send_message(
                 NodeId { site: self.site, index },
                 Service::Raft,
@@ -291,6 +305,17 @@ impl Consensus {
         self.start_fetches(node);
         for transfer in transfers {
             self.router.runtime.spawn(self.clone().run_transfer(transfer));
+        }
+        has_sent_packet
+    }
+
+    fn apply_entries(&self, is_deferring: bool, state_machine: &dyn StateMachine) {
+        let group_count = self.node.borrow().groups.len();
+        let backlog_count = self.node.borrow().groups.iter().filter(|group| group.has_unapplied_entries()).count();
+        for group_index in 0..group_count {
+            if !(is_deferring && self.node.borrow().groups[group_index].can_defer_entries()) {
+                self.dispatch_events(group_index, APPLY_BYTES_PER_TURN / backlog_count.max(1), state_machine);
+            }
         }
     }
 
@@ -325,7 +350,8 @@ impl Consensus {
 
     fn end_turn(&self, node: &mut Node) {
         node.release_entries();
-        if node.is_checkpoint_due() || node.groups.iter().any(|group| group.has_backlog || group.is_waiting_for_flush())
+        if node.is_checkpoint_due()
+            || node.groups.iter().any(|group| group.has_unapplied_entries() || group.is_waiting_for_flush())
         {
             self.schedule_turn();
         }
@@ -355,6 +381,9 @@ impl Consensus {
             let reply =
                 self.router.network.call(NodeId { site: self.site, index }, Service::RaftTransfer, payload, timeout);
             self.spawn_task(reply, move |node, reply| {
+                if reply == Err(CallError::NotSent) {
+                    node.handle_refused_greeting(index);
+                }
                 node.complete_greeting(index, reply.ok().and_then(|payload| decode_versioned(&payload)));
             });
         }

@@ -9,6 +9,7 @@
 //! 2. *Catching up*: it adopts the higher term and treats its vote in that term as cast, so it cannot vote twice or
 //!    follow a deposed leader. It acknowledges the entries that it stores, but neither campaigns nor confirms a read
 //!    barrier. If neither peer had lost its own state, it votes for a candidate that has reached both answers.
+//!    It keeps asking a peer that had, until that peer has recovered.
 //! 3. *Voter*: its log is at least as up to date as both answers, so it has every entry that it helped to commit.
 //!
 //! Only the last state is durable. A new group needs no special case: both answers are empty logs. Therefore a new
@@ -18,6 +19,8 @@
 //! The answer of the rank's predecessor, which has durably stopped, replaces both others, and includes the end of its
 //! log. So a planned move survives the loss of a peer. That answer is valid only for the rank's first admission, which
 //! the map ensures by naming the one process that may use it.
+
+use std::mem;
 
 use pandofs_runtime::probe;
 use pandofs_transport::{REPLICA_COUNT, ReplicaMove};
@@ -41,7 +44,8 @@ pub enum Admission {
     },
     CatchingUp {
         target: EntryId,
-        is_complete: bool,
+        /// By rank, the peers that have yet to give a complete answer.
+        is_incomplete: [bool; REPLICA_COUNT],
     },
     Voter,
 }
@@ -60,7 +64,9 @@ impl Group {
     pub(super) fn can_vote_for(&self, candidate_last: EntryId) -> bool {
         match self.admission {
             Admission::Querying { .. } => false,
-            Admission::CatchingUp { target, is_complete } => is_complete && candidate_last >= target,
+            Admission::CatchingUp { target, is_incomplete } => {
+                !is_incomplete.contains(&true) && candidate_last >= target
+            }
             Admission::Voter => true,
         }
     }
@@ -85,12 +91,14 @@ impl Group {
     }
 
     pub fn query_peers(&mut self) {
-        let Admission::Querying { answers } = self.admission else { return };
-        if self.raft.id == EXTRA_ID {
-            return;
-        }
-        let predecessor_id = self.is_successor(self.raft.id).then_some(EXTRA_ID);
-        for id in self.list_peer_ids().filter(|&id| answers[get_rank(id)].is_none()).chain(predecessor_id) {
+        let (is_missing, predecessor_id) = match self.admission {
+            Admission::Querying { answers } if self.raft.id != EXTRA_ID => {
+                (answers.map(|answer| answer.is_none()), self.is_successor(self.raft.id).then_some(EXTRA_ID))
+            }
+            Admission::CatchingUp { is_incomplete, .. } if self.raft.id != EXTRA_ID => (is_incomplete, None),
+            _ => return,
+        };
+        for id in self.list_peer_ids().filter(|&id| is_missing[get_rank(id)]).chain(predecessor_id) {
             self.send_message(
                 id,
                 self.raft.term,
@@ -108,8 +116,8 @@ impl Group {
             }
             _ if self.raft.id == EXTRA_ID => return,
             Admission::Voter => Body::LastEntryReply { last, is_complete: true },
-            Admission::CatchingUp { target, is_complete } => {
-                Body::LastEntryReply { last: last.max(target), is_complete }
+            Admission::CatchingUp { target, is_incomplete } => {
+                Body::LastEntryReply { last: last.max(target), is_complete: !is_incomplete.contains(&true) }
             }
             Admission::Querying { .. } if self.placement.get_generation() == 0 => {
                 Body::LastEntryReply { last, is_complete: false }
@@ -121,16 +129,23 @@ impl Group {
     }
 
     pub(super) fn handle_query_reply(&mut self, from: u64, answer: Answer) {
-        let Admission::Querying { answers } = &mut self.admission else { return };
-        let Some(slot) = answers.get_mut(get_rank(from)).filter(|_| self.raft.id != EXTRA_ID) else { return };
-        *slot = Some(answer);
-        let answers: Vec<_> = answers.iter().flatten().copied().collect();
-        if let [first, second] = answers[..] {
-            self.start_catching_up(Answer {
-                term: first.term.max(second.term),
-                last: first.last.max(second.last),
-                is_complete: first.is_complete && second.is_complete,
-            });
+        if from == EXTRA_ID || self.raft.id == EXTRA_ID {
+            return;
+        }
+        match &mut self.admission {
+            Admission::Querying { answers } => {
+                answers[get_rank(from)] = Some(answer);
+                let is_incomplete = answers.map(|answer| answer.is_some_and(|answer| !answer.is_complete));
+                if let [first, second] = answers.iter().flatten().copied().collect::<Vec<_>>()[..] {
+                    self.start_catching_up(first.term.max(second.term), first.last.max(second.last), is_incomplete);
+                }
+            }
+            &mut Admission::CatchingUp { target, mut is_incomplete } => {
+                if answer.is_complete && mem::take(&mut is_incomplete[get_rank(from)]) {
+                    self.start_catching_up(answer.term, target.max(answer.last), is_incomplete);
+                }
+            }
+            Admission::Voter => {}
         }
     }
 
@@ -146,7 +161,7 @@ impl Group {
         if !is_querying || !self.is_successor(self.raft.id) || successor_session != own_session {
             return;
         }
-        self.start_catching_up(answer);
+        self.start_catching_up(answer.term, answer.last, Default::default());
         // This replica has promised nothing about its own entries, so a more up-to-date log may replace them.
         let append = self.create_message(self.raft.term, Body::Append { previous, commit_index: 0, entries });
         if let Some(append) = append.into_raft(EXTRA_ID)
@@ -158,8 +173,8 @@ impl Group {
         }
     }
 
-    fn start_catching_up(&mut self, Answer { term, last, is_complete }: Answer) {
-        self.admission = Admission::CatchingUp { target: last, is_complete };
+    fn start_catching_up(&mut self, term: u64, target: EntryId, is_incomplete: [bool; REPLICA_COUNT]) {
+        self.admission = Admission::CatchingUp { target, is_incomplete };
         self.raft.become_follower(term.max(self.raft.term), INVALID_ID);
         self.raft.vote = self.raft.id;
     }

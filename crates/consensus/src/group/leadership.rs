@@ -98,6 +98,28 @@ impl Group {
         self.raft.bcast_append();
     }
 
+    /// Whether there are proposals for [`Self::append_queued_proposals`].
+    pub fn has_proposals(&self) -> bool {
+        self.is_leading() && self.leadership.as_ref().is_some_and(|leadership| !leadership.proposals.is_empty())
+    }
+
+    pub fn append_queued_proposals(&mut self) {
+        if let Some(leadership) = self.get_leadership().filter(|leadership| !leadership.proposals.is_empty()) {
+            let data = leadership.proposals.pack_entries();
+            self.append_proposals(data);
+        }
+    }
+
+    /// Whether a proposer waits for a committed entry to be applied.
+    pub fn has_unapplied_proposals(&self) -> bool {
+        self.leadership.is_some() && self.has_unapplied_entries()
+    }
+
+    /// Whether this is a follower with entries to apply, which therefore gets another turn.
+    pub fn can_defer_entries(&self) -> bool {
+        self.leadership.is_none() && !self.is_raft_leader() && self.has_unapplied_entries()
+    }
+
     pub fn get_unapplied_bytes(&self) -> u64 {
         self.leadership.as_ref().map_or(0, |leadership| leadership.unapplied_bytes)
     }
@@ -128,10 +150,6 @@ impl Group {
         let (applied_index, commit_index) = (self.applied.index, self.raft.raft_log.committed);
         let Some(leadership) = self.get_leadership() else { return };
         let round = leadership.barrier.advance_round(applied_index, commit_index);
-        if !leadership.proposals.is_empty() {
-            let data = leadership.proposals.pack_entries();
-            self.append_proposals(data);
-        }
         if let Some(round) = round {
             self.request_confirmation(round);
         }

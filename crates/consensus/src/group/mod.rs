@@ -12,6 +12,7 @@ mod leadership;
 mod log;
 mod placement;
 mod retention;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -30,8 +31,9 @@ use pandofs_transport::{Placement, REPLICA_COUNT, ShardId, SiteMap};
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 pub use retention::{get_replicated_keys, load_applied_entry};
+use succession::get_election_ticks;
 
-use crate::message::{Body, Entry, EntryId, Message, NUMBER_LIMIT};
+use crate::message::{Body, Entry, EntryId, Message, NUMBER_LIMIT, VoteKind};
 use crate::peers::Peers;
 use crate::transfer::Transfer;
 use crate::wal::{HardState, LogChange, Record, Wal};
@@ -42,8 +44,6 @@ const EXTRA_ID: u64 = REPLICA_COUNT as u64 + 1;
 /// A follower refuses votes for this long after a message from its leader, and a leader steps down after one to two
 /// times this long without a message from a follower.
 const LEASE_TICKS: usize = 6;
-/// The election timeout of each replica. Two ticks lie between them, because the ticks of two nodes are not in phase.
-const ELECTION_TICKS: [usize; REPLICA_COUNT + 1] = [7, 9, 11, 13];
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPEND_COUNT: usize = 64;
 
@@ -83,6 +83,8 @@ pub struct Group {
     /// False until both peers have had the opportunity to report that this node's disk is old.
     is_started: bool,
     has_seen_leader: bool,
+    /// Set in the first successor from the exit of the leader's process until a leader is known or an election starts.
+    is_campaigning: bool,
     disk_state: DiskState,
     leadership: Option<Leadership>,
     /// By rank. Meaningful while Raft is the leader.
@@ -104,14 +106,14 @@ fn get_id(rank: usize) -> u64 {
     rank as u64 + 1
 }
 
-fn create_raft(id: u64, log: GroupLog, state: HardState, applied_index: u64) -> Raft<GroupLog> {
+fn create_raft(shard: ShardId, id: u64, log: GroupLog, state: HardState, applied_index: u64) -> Raft<GroupLog> {
     let config = raft::Config {
         id,
         heartbeat_tick: 1,
         election_tick: LEASE_TICKS,
         // A range of one value keeps the crate's unseeded generator from having any effect.
-        min_election_tick: ELECTION_TICKS[get_rank(id)],
-        max_election_tick: ELECTION_TICKS[get_rank(id)] + 1,
+        min_election_tick: get_election_ticks(shard, id),
+        max_election_tick: get_election_ticks(shard, id) + 1,
         max_size_per_msg: MAX_APPEND_BYTES,
         max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
         check_quorum: true,
@@ -157,7 +159,7 @@ impl Group {
         let mut group = Self {
             shard,
             placement,
-            raft: create_raft(get_id(rank), log, state, applied.index),
+            raft: create_raft(shard, get_id(rank), log, state, applied.index),
             table,
             applied,
             needs_load: true,
@@ -169,6 +171,7 @@ impl Group {
             admission: if state.is_voter { Admission::Voter } else { Admission::default() },
             is_started: false,
             has_seen_leader: false,
+            is_campaigning: false,
             disk_state: DiskState::Healthy,
             leadership: None,
             followers: Default::default(),
@@ -257,20 +260,10 @@ impl Group {
     }
 
     fn step_raft(&mut self, message: eraftpb::Message) {
+        let term = self.raft.term;
         self.raft.step(message).expect("only proposals can fail");
         self.has_seen_leader |= self.raft.leader_id != INVALID_ID;
-    }
-
-    /// Lets the preferred replica of a group that has just started skip its election timeout. A pre-vote disturbs no
-    /// existing leader.
-    fn campaign_at_start(&mut self) {
-        if self.raft.id == self.get_preferred_id()
-            && !self.has_seen_leader
-            && self.can_campaign()
-            && self.raft.state != StateRole::Candidate
-        {
-            self.step_raft(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
-        }
+        self.is_campaigning &= self.raft.leader_id == INVALID_ID && self.raft.term == term;
     }
 
     pub fn start_if_ready(&mut self, peers: &Peers) {
@@ -287,6 +280,7 @@ impl Group {
         if self.can_campaign() {
             self.raft.tick();
             self.campaign_at_start();
+            self.campaign_after_exit();
         } else {
             self.raft.election_elapsed += 1;
         }
@@ -327,6 +321,7 @@ impl Group {
             }
             Body::BarrierReply { round } => return self.handle_barrier_reply(term, round),
             Body::VoteRequest { last, .. } if !self.can_vote_for(last) => return,
+            Body::VoteRequest { kind: VoteKind::PreVote, last } => self.campaign_if_ahead(last),
             Body::TimeoutNow if !self.can_campaign() => return,
             // Raft asserts that a new leader's log is durable, and that a follower has only the leader's entries.
             Body::VoteReply { is_pre_vote: false, is_granted: true } if !is_durable => return,

@@ -9,7 +9,7 @@ use pandofs_transport::{Layout, SiteId};
 
 use super::*;
 use crate::ConsensusOptions;
-use crate::message::{SnapshotReply, SnapshotRequest, SnapshotStep, VoteKind};
+use crate::message::{SnapshotReply, SnapshotRequest, SnapshotStep};
 
 const SHARD: ShardId = ShardId(1);
 
@@ -166,6 +166,7 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
                     group.handle_snapshot_request(node_index, request, true, &mut wal);
                 }
                 3..12 => {
+                    group.append_queued_proposals();
                     group.flush_output(&mut wal, &mut Peers::new(0), &mut Vec::new());
                     while let Some(event) = group.take_event(true) {
                         leadership_count += u32::from(matches!(event, Event::StartLeading(_)));

@@ -262,3 +262,28 @@ fn an_idle_node_writes_one_checkpoint_and_keeps_one_log_file() {
         assert!(cluster.get_command_count() >= 40);
     });
 }
+
+#[test]
+fn a_replica_that_was_answered_by_an_empty_peer_votes_once_that_peer_has_recovered() {
+    for seed in 0..5 {
+        Simulation::run(seed, async |simulation| {
+            let options = ConsensusOptions { snapshot_bytes_per_second: 1 << 20, ..create_tiny_options() };
+            let mut cluster = Cluster::start(simulation, options).await;
+            cluster.run_load(1000, from_millis(3000)).await;
+            cluster.check_convergence().await;
+            (1..3).for_each(|index| cluster.wipe_node(index));
+            cluster.start_stopped_nodes();
+            simulation
+                .wait_until(from_millis(500), || (1..3).all(|index| cluster.get_group_status(index).term > 0))
+                .await;
+            simulation.cut_link(get_node_id(0), get_node_id(2));
+            simulation.wait_until(from_millis(10_000), || cluster.get_group_status(1).is_voter).await;
+            assert!(!cluster.get_group_status(2).is_voter);
+
+            cluster.cut_power(0);
+            let command_count = cluster.get_command_count();
+            cluster.commit_command(1, 100).await;
+            assert!(cluster.get_machine(1).get_command_count(SHARD) > Some(command_count));
+        });
+    }
+}

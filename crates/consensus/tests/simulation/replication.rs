@@ -300,3 +300,24 @@ fn malformed_input_is_rejected_without_a_panic() {
         cluster.check_convergence().await;
     });
 }
+
+#[test]
+fn the_leaderships_of_a_lost_node_are_divided_evenly_and_sooner_if_its_process_has_ended() {
+    for (seed, has_exited) in (0..20).zip([true, false].into_iter().cycle()) {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::new(simulation, 3, 11, ConsensusOptions::default());
+            cluster.start_stopped_nodes();
+            cluster.check_convergence().await;
+            simulation.sleep(from_millis(simulation.generate_random_below(300))).await;
+            if has_exited {
+                cluster.kill_node(0);
+            } else {
+                cluster.get_process(0).pause();
+            }
+            let count_leaders =
+                |index| cluster.get_status(index).groups.iter().filter(|group| group.is_leading).count();
+            let timeout = from_millis(if has_exited { 350 } else { 1000 });
+            simulation.wait_until(timeout, || (1..3).all(|index| count_leaders(index) == 6)).await;
+        });
+    }
+}

@@ -157,6 +157,11 @@ impl Message {
         )
     }
 
+    /// Other messages wait for the next packet, which follows within a tick.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(self.body, Body::HeartbeatReply { .. })
+    }
+
     /// Whether a learner can send the message.
     pub fn is_acknowledgement(&self) -> bool {
         matches!(self.body, Body::AppendAccepted { .. } | Body::AppendRejected { .. } | Body::HeartbeatReply { .. })

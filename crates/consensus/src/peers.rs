@@ -166,7 +166,7 @@ impl Peers {
         }
     }
 
-    /// Passes the queued messages to `send`. With `include_idle`, a peer without messages receives an empty packet.
+    /// Passes the queued messages to `send`. Without `include_idle`, only a peer with an urgent one receives a packet.
     pub fn send_packets(
         &mut self,
         position: u64,
@@ -174,7 +174,7 @@ impl Peers {
         include_idle: bool,
         mut send: impl FnMut(u16, &Packet),
     ) {
-        for peer in self.peers.iter_mut().filter(|peer| include_idle || !peer.outbox.is_empty()) {
+        for peer in self.peers.iter_mut().filter(|peer| include_idle || peer.outbox.iter().any(Message::is_urgent)) {
             let Some(receiver_session) = peer.session else { continue };
             let mut packet = Packet {
                 sender_session: self.own_session,

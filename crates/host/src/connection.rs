@@ -8,12 +8,13 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::calls::PendingCalls;
 use crate::frame::Frame;
@@ -67,8 +68,15 @@ pub(crate) async fn run_connection(
         has_written_since_read: false,
         silent_tick_count: 0,
     };
-    let mut timer = pin!(sleep(TICK_INTERVAL));
+    let mut timer = pin!(sleep_until(get_next_tick_time()));
     poll_fn(|context| connection.make_progress(context, timer.as_mut()).err().map_or(Poll::Pending, Poll::Ready)).await
+}
+
+/// All connections tick together, so they wake the event loop once. The first tick lasts half to one and a half intervals.
+fn get_next_tick_time() -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let tick_number = ORIGIN.elapsed().div_duration_f64(TICK_INTERVAL).round() + 1.0;
+    *ORIGIN + TICK_INTERVAL.mul_f64(tick_number)
 }
 
 impl<F: FnMut(Frame) -> io::Result<()>> Connection<'_, F> {
@@ -88,7 +96,7 @@ impl<F: FnMut(Frame) -> io::Result<()>> Connection<'_, F> {
         }
         if !self.is_ticking && (self.has_read_in_tick || self.has_written_in_tick || self.is_expecting_input()) {
             self.is_ticking = true;
-            timer.reset(Instant::now() + TICK_INTERVAL);
+            timer.reset(get_next_tick_time());
             context.waker().wake_by_ref();
         }
         Ok(())

@@ -3,6 +3,7 @@
 mod failover;
 mod forwarding;
 mod layout;
+mod map_polling;
 mod membership;
 mod network;
 mod router;

@@ -1,12 +1,11 @@
 //! The newest [`SiteMap`] of each site that a process knows, and how it learns newer ones.
 //!
-//! Every node answers [`Service::SiteMap`] from its own copy, with or without a quorum. A process asks all nodes of a
-//! site when it first uses that site, then one node per [`POLL_INTERVAL`], and any node that seems to know better. So
-//! it follows the site for as long as one node that it knows is running.
+//! Every node answers [`Service::SiteMap`] from its own copy, with or without a quorum. A process polls a few nodes of
+//! each site that it uses (see `map_polling`), and asks any node that seems to know better.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -16,25 +15,29 @@ use pandofs_runtime::codec::{decode, encode};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use crate::map_polling::{PollState, poll_map};
 use crate::{
-    CallError, Layout, Network, NodeAddresses, NodeId, Request, RouteError, Service, ShardId, ShardRouter,
-    SharedNetwork, SiteId, SiteMap,
+    CallError, Layout, NodeAddresses, NodeId, Request, RouteError, Service, ShardId, ShardRouter, SharedNetwork,
+    SiteId, SiteMap,
 };
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const CHANGE_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The state that all [`Membership`] handles of one [`Network`] share.
+/// The state that all [`Membership`] handles of one network share.
 #[derive(Default)]
 pub struct MapCache {
-    maps: RefCell<BTreeMap<SiteId, Rc<SiteMap>>>,
+    sites: RefCell<BTreeMap<SiteId, KnownSite>>,
     /// The nodes of the cluster file, which may include some that are in no known map.
     listed_nodes: RefCell<Vec<NodeId>>,
     /// The nodes that [`Membership::request_map`] is waiting for.
     fetching_nodes: RefCell<BTreeSet<NodeId>>,
-    is_polling: Cell<bool>,
     changed: Notify,
+}
+
+struct KnownSite {
+    map: Rc<SiteMap>,
+    polling: Rc<PollState>,
 }
 
 impl MapCache {
@@ -43,7 +46,7 @@ impl MapCache {
     }
 
     pub fn find_addresses(&self, node: NodeId) -> Option<NodeAddresses> {
-        self.maps.borrow().get(&node.site)?.find_node(node.index)?.addresses.clone()
+        self.sites.borrow().get(&node.site)?.map.find_node(node.index)?.addresses.clone()
     }
 }
 
@@ -90,21 +93,29 @@ impl Membership {
 
     /// The newest known map of `site`. In a new process that is version 0 until a node has answered.
     pub fn get_map(&self, site: SiteId) -> Rc<SiteMap> {
-        let cache = self.network.get_map_cache();
-        if let Some(map) = cache.maps.borrow().get(&site) {
-            return map.clone();
-        }
-        let map = Rc::new(SiteMap::create_initial(&self.layout, site));
-        cache.maps.borrow_mut().insert(site, map.clone());
-        self.list_sources(site).into_iter().for_each(|node| self.request_map(node));
-        if !cache.is_polling.replace(true) {
-            self.runtime.spawn(poll_maps(self.runtime.clone(), Rc::downgrade(&self.network), self.layout.clone()));
-        }
-        map
+        self.access_site(site, |known| {
+            known.polling.is_used.set(true);
+            known.map.clone()
+        })
+    }
+
+    /// Like [`Self::get_map`], but does not count as a use, which would make polls more frequent.
+    pub(crate) fn peek_map(&self, site: SiteId) -> Rc<SiteMap> {
+        self.access_site(site, |known| known.map.clone())
+    }
+
+    /// Starts to poll `site` on the first access.
+    fn access_site<T>(&self, site: SiteId, access: impl FnOnce(&mut KnownSite) -> T) -> T {
+        access(self.network.get_map_cache().sites.borrow_mut().entry(site).or_insert_with(|| {
+            let (network, polling) = (Rc::downgrade(&self.network), Rc::<PollState>::default());
+            self.runtime.spawn(poll_map(self.runtime.clone(), network, self.layout.clone(), site, polling.clone()));
+            KnownSite { map: Rc::new(SiteMap::create_initial(&self.layout, site)), polling }
+        }))
     }
 
     /// The first known map of `site` whose version is above `version`.
     pub async fn wait_for_newer_map(&self, site: SiteId, version: u64) -> Rc<SiteMap> {
+        let _token = self.access_site(site, |known| known.polling.waiter_token.clone());
         loop {
             match self.get_map(site) {
                 map if map.version > version => return map,
@@ -136,14 +147,14 @@ impl Membership {
     /// Adopts `map`, which `site` has committed, if it is newer than the known one.
     pub fn publish_map(&self, site: SiteId, map: Rc<SiteMap>) {
         if map.version > self.get_map(site).version && map.is_valid(&self.layout) {
-            let cache = self.network.get_map_cache();
-            cache.maps.borrow_mut().insert(site, map);
-            cache.changed.notify_waiters();
+            self.access_site(site, |known| known.map = map);
+            self.network.get_map_cache().changed.notify_waiters();
         }
     }
 
     /// Serves the map of `site`. The request is the caller's version, and the reply is a newer map, if there is one.
     pub fn serve_map(&self, site: SiteId) {
+        self.access_site(site, |known| known.polling.is_member.set(true));
         let membership = self.clone();
         let handler = move |Request { payload, responder, .. }| {
             let map = membership.get_map(site);
@@ -155,33 +166,21 @@ impl Membership {
 
     /// Returns whether `node` has answered.
     async fn fetch_map(&self, node: NodeId) -> bool {
-        let version = self.get_map(node.site).version;
+        let version = self.peek_map(node.site).version;
         let reply = self.network.call(node, Service::SiteMap, encode(&version), FETCH_TIMEOUT).await;
         let Some(newer) = reply.ok().and_then(|payload| decode::<Option<SiteMap>>(&payload).ok()) else { return false };
         newer.into_iter().for_each(|map| self.publish_map(node.site, Rc::new(map)));
+        self.access_site(node.site, |known| known.polling.has_answer.set(true));
         true
     }
 
     /// The nodes that can be asked for the map of `site`.
-    fn list_sources(&self, site: SiteId) -> Vec<NodeId> {
-        let map = self.get_map(site);
+    pub(crate) fn list_sources(&self, site: SiteId) -> Vec<NodeId> {
+        let map = self.peek_map(site);
         let listed_nodes = self.network.get_map_cache().listed_nodes.borrow();
         let unknown_nodes =
             listed_nodes.iter().copied().filter(|node| node.site == site && map.find_node(node.index).is_none());
         map.list_members().map(|index| NodeId { site, index }).chain(unknown_nodes).collect()
-    }
-}
-
-/// Holds the network weakly, because dropping a network must close its connections.
-async fn poll_maps(runtime: SharedRuntime, network: Weak<dyn Network>, layout: Rc<Layout>) {
-    for round in runtime.generate_random() as u32 as usize.. {
-        runtime.sleep(POLL_INTERVAL).await;
-        let Some(network) = network.upgrade() else { return };
-        let sites: Vec<_> = network.get_map_cache().maps.borrow().keys().copied().collect();
-        let membership = Membership::new(runtime.clone(), network, layout.clone());
-        for sources in sites.into_iter().map(|site| membership.list_sources(site)).filter(|nodes| !nodes.is_empty()) {
-            membership.request_map(sources[round % sources.len()]);
-        }
     }
 }
 

@@ -1,8 +1,8 @@
 //! The public handle, the turn, and the tasks that wait for time, disk and network.
 
 mod disk_space;
-mod resignation;
 mod pacing;
+mod resignation;
 
 use std::cell::{Cell, RefCell};
 use std::mem;
@@ -27,6 +27,8 @@ use crate::{ConsensusError, ConsensusOptions, ConsensusStatus, MAX_COMMAND_BYTES
 
 /// A turn stops applying entries after this many bytes, so that a backlog does not stall the event loop.
 const APPLY_BYTES_PER_TURN: usize = 1 << 20;
+/// A node without replicas skips this many ticks after each one.
+const VACANT_TICKS: u32 = 9;
 const GREETING_TIMEOUT_TICKS: u32 = 5;
 
 /// The replicas of one node.
@@ -212,6 +214,11 @@ impl Consensus {
     /// A stalled event loop loses ticks instead of accumulating them, so its own stall causes no election.
     async fn run_ticks(self: Rc<Self>) {
         while !self.has_failed() {
+            let (is_vacant, version) = (self.node.borrow().groups.is_empty(), self.node.borrow().map.version);
+            if is_vacant {
+                let new_map = self.router.membership.wait_for_newer_map(self.site, version);
+                let _ = self.router.runtime.run_with_timeout(self.options.tick_interval * VACANT_TICKS, new_map).await;
+            }
             self.router.runtime.sleep(self.options.tick_interval).await;
             self.is_tick_due.set(true);
             self.schedule_turn();

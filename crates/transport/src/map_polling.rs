@@ -1,0 +1,69 @@
+//! Whom a process asks for the map of a site, and how often.
+//!
+//! It asks the same [`SOURCE_COUNT`] nodes in turn, so connections grow linearly with the number of processes. For a
+//! node of that site they are the replicas of the topology shard, which learn each map from its log. Any other process
+//! picks them at random. While none answers it tries the others, so it follows the site while one node that it knows runs.
+
+use std::cell::Cell;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use pandofs_runtime::SharedRuntime;
+
+use crate::{Layout, Membership, Network, NodeId, REPLICA_COUNT, ShardId, SiteId};
+
+const SOURCE_COUNT: usize = REPLICA_COUNT;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A map that nobody reads is polled once in this many intervals.
+const UNUSED_INTERVAL_COUNT: usize = 10;
+
+#[derive(Default)]
+pub(crate) struct PollState {
+    /// Whether this process serves the map.
+    pub is_member: Cell<bool>,
+    /// Whether the map was read since the last poll.
+    pub is_used: Cell<bool>,
+    /// Whether a node has answered since the last poll.
+    pub has_answer: Cell<bool>,
+    /// Each waiter for a newer map holds a clone.
+    pub waiter_token: Rc<()>,
+}
+
+/// Holds the network weakly, because dropping a network must close its connections.
+pub(crate) async fn poll_map(
+    runtime: SharedRuntime,
+    network: Weak<dyn Network>,
+    layout: Rc<Layout>,
+    site: SiteId,
+    state: Rc<PollState>,
+) {
+    let (mut offset, mut failure_count) = (runtime.generate_random() as u32 as usize, 0);
+    for round in 0.. {
+        let Some(network) = network.upgrade() else { return };
+        let membership = Membership::new(runtime.clone(), network, layout.clone());
+        failure_count = if state.has_answer.take() || round == 0 { 0 } else { failure_count + 1 };
+        let mut sources = Vec::new();
+        if state.is_member.get() {
+            let voters = membership.peek_map(site).get_placement(ShardId::TOPOLOGY).list_voters();
+            sources.extend(voters.map(|index| NodeId { site, index }));
+        }
+        let is_searching = failure_count >= SOURCE_COUNT || failure_count == round;
+        offset += if is_searching { SOURCE_COUNT } else { 0 };
+        if sources.is_empty() || is_searching {
+            let nodes = membership.list_sources(site);
+            sources.extend(nodes.iter().cycle().skip(offset % nodes.len().max(1)).take(SOURCE_COUNT));
+        }
+        let asked = sources.into_iter().enumerate().filter(|(index, _)| is_searching || *index == round % SOURCE_COUNT);
+        asked.for_each(|(_, node)| membership.request_map(node));
+        drop(membership);
+
+        runtime.sleep(POLL_INTERVAL).await;
+        for _ in 1..UNUSED_INTERVAL_COUNT {
+            if state.is_used.get() || !state.has_answer.get() || Rc::strong_count(&state.waiter_token) > 1 {
+                break;
+            }
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+        state.is_used.set(false);
+    }
+}

@@ -18,5 +18,6 @@ fetched it. The first version looked up the copied row again, and took a missing
 needed. But a conflict or a deletion moves a version to another row, so a failed fetch could have been skipped for data
 that was still needed. The lookup now covers all versions of the file.
 
-**Known limit.** While its transfer runs, the new site records an overwritten version as complete without checking that
-it has fetched it. If another site is lost in that time, a file can fall back to a version whose data is gone.
+**Fallback versions are imported too.** The first version left out the rows that retain a file's last complete version.
+If the source lacked a file's newest data and was then lost, the new site had nothing to fall back to, and `site retire`
+never finished. The rows are now copied, and a shard counts no version as complete until it has the data of its rows.

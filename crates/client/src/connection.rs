@@ -61,6 +61,8 @@ pub(crate) struct Connection {
     /// For each shard, the end of the last [`REPEATED_CALL_INTERVAL`].
     unavailable_until: Vec<Cell<Duration>>,
     clock_recovery: Rc<ClockRecovery>,
+    /// Set when a node has refused a start time, which shows that this host's wall time is far from the site's.
+    is_wall_time_wrong: Cell<bool>,
 }
 
 impl Connection {
@@ -72,6 +74,7 @@ impl Connection {
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
             unavailable_until: router.layout.list_shards().map(|_| Cell::default()).collect(),
             clock_recovery: Rc::default(),
+            is_wall_time_wrong: Cell::new(false),
             router,
         }
     }
@@ -95,20 +98,20 @@ impl Connection {
         };
         for _ in 0..MAX_REDIRECT_COUNT {
             if call.request.call.is_mutation() {
-                // This host's wall time stays out of the clock, which carries only timestamps of nodes.
-                let get_time = || runtime.get_wall_time().max(self.router.clock.get_highest_timestamp());
-                let acquire_slot = || self.slots.acquire_slot(shard, get_time());
+                let acquire_slot = || self.slots.acquire_slot(shard, self.get_start_time());
                 call.request.request_id = Some(call.slot.get_or_insert_with(acquire_slot).request_id);
             }
             match self.send_to_shard(call, shard, start + timeout).await? {
                 Some(Response::Reply(reply)) => return Ok(reply),
-                Some(Response::Error(NamespaceError::RequestExpired | NamespaceError::SiteRefused))
-                    if call.may_have_executed =>
-                {
-                    return Err(call.create_timeout_error(shard));
+                Some(Response::Error(error @ (NamespaceError::RequestExpired | NamespaceError::SiteRefused))) => {
+                    self.is_wall_time_wrong.update(|is_wrong| is_wrong || error == NamespaceError::RequestExpired);
+                    match error {
+                        _ if call.may_have_executed => return Err(call.create_timeout_error(shard)),
+                        // The reply has brought this client's clock up to date.
+                        NamespaceError::RequestExpired => call.slot = None,
+                        _ => return Err(error.into()),
+                    }
                 }
-                // This client's clock was far behind, and the reply has raised it.
-                Some(Response::Error(NamespaceError::RequestExpired)) => call.slot = None,
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
                 Some(Response::Redirect(Redirect::Topology)) => call.needs_topology = true,
@@ -117,14 +120,18 @@ impl Connection {
                         let end = runtime.get_monotonic_time() + REPEATED_CALL_INTERVAL;
                         self.unavailable_until[shard.to_index()].set(end);
                     }
-                    // The cause can be that the nodes refuse this client's timestamp.
-                    self.clock_recovery.start_recovery(&self.router, self.site, &call.request.credentials);
                     return Err(call.create_timeout_error(shard));
                 }
             }
             shard = self.select_shard(call);
         }
         Err(Error::UnexpectedReply)
+    }
+
+    /// This host's wall time stays out of the clock, which carries only timestamps of nodes.
+    fn get_start_time(&self) -> u64 {
+        let wall_time = if self.is_wall_time_wrong.get() { 0 } else { self.get_runtime().get_wall_time() };
+        wall_time.max(self.router.clock.get_highest_timestamp())
     }
 
     fn select_shard(&self, call: &PendingCall) -> ShardId {
@@ -161,6 +168,10 @@ impl Connection {
                 Err(RouteError::Rejected) => return Err(Error::Rejected),
                 Err(RouteError::NoReply) => call.may_have_executed |= call.slot.is_some(),
                 Err(RouteError::NotLeader { .. }) => {}
+            }
+            // Nodes that have not learnt this client's timestamp from each other by now have forgotten it.
+            if self.router.is_timestamp_refused.take() && now - start >= ATTEMPT_TIMEOUT {
+                self.clock_recovery.start_recovery(&self.router, self.site, &call.request.credentials);
             }
             attempt_count += 1;
             if attempt_count % REPLICA_COUNT == 0 {

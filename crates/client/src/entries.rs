@@ -5,7 +5,7 @@ use pandofs_chunks::{ChunkEpochs, Manifest};
 use pandofs_protocol::{Call, Create, Entry, NewContent, NewFile, OpenFile, RemovedLink};
 
 use crate::error::expect_reply;
-use crate::{AccessMask, Attributes, Client, Error, FileKind, Inode, NamespaceError, Rename, TimeUpdate};
+use crate::{AccessMask, Attributes, ChangeToken, Client, Error, FileKind, Inode, NamespaceError, Rename, TimeUpdate};
 
 /// How often a lookup is repeated if the entry's inode is deleted before its attributes are read.
 const MAX_LOOKUP_ATTEMPTS: usize = 64;
@@ -153,6 +153,14 @@ impl Client {
 
     pub async fn remove_file(&self, parent: Inode, name: &[u8]) -> Result<(), Error> {
         self.remove_link(Call::Unlink { parent, name: Bytes::copy_from_slice(name) }).await
+    }
+
+    /// Fails with [`NamespaceError::FileChanged`] unless `name` is still as it was in the attributes behind `expected`.
+    pub async fn remove_unchanged_file(&self, parent: Inode, name: &[u8], expected: ChangeToken) -> Result<(), Error> {
+        if self.shared.files.get_state(expected.inode).is_some_and(|state| state.writer_count.get() > 0) {
+            return Err(NamespaceError::FileChanged.into());
+        }
+        self.remove_link(Call::UnlinkUnchanged { parent, name: Bytes::copy_from_slice(name), expected }).await
     }
 
     pub async fn remove_directory(&self, parent: Inode, name: &[u8]) -> Result<(), Error> {

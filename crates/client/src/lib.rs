@@ -46,7 +46,7 @@ pub use listing::Listing;
 pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
 pub use pandofs_chunks::ChunkError;
 pub use pandofs_protocol::{
-    AccessMask, AttributeChanges, Attributes, ConflictKind, Credentials, DirectoryEntry, Error as NamespaceError,
-    FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, NameHash, PathComponent, Rename, Statistics, TimeUpdate,
-    XattrMode, limits,
+    AccessMask, AttributeChanges, Attributes, ChangeToken, ConflictKind, Credentials, DirectoryEntry,
+    Error as NamespaceError, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, NameHash, PathComponent,
+    Rename, Statistics, TimeUpdate, XattrMode, limits,
 };

@@ -30,7 +30,8 @@ impl Client {
         Ok(inode)
     }
 
-    /// From a child of the root down to `directory`. For a deleted directory, its last path.
+    /// From a child of the root down to `directory`. For a deleted directory, its last path. A name is empty
+    /// unless the user may search every directory above it.
     pub async fn get_path(&self, directory: Inode) -> Result<Vec<PathComponent>, Error> {
         expect_reply!(self.send_call(Call::GetPath { directory }).await?, Path)
     }

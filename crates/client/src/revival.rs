@@ -115,6 +115,7 @@ impl Client {
         let site_name = self.get_router().layout.get_site_name(self.get_site());
         let conflict_names = (1..MAX_NAME_ATTEMPTS)
             .map(move |attempt| pandofs_crdt::format_conflict_name(name, site_name, inode, attempt).to_vec());
-        std::iter::once(name.to_vec()).chain(conflict_names)
+        // The name of an ancestor is empty if the user may not see it.
+        std::iter::once(name.to_vec()).filter(|name| !name.is_empty()).chain(conflict_names)
     }
 }

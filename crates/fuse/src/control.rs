@@ -4,14 +4,16 @@
 //! reply stays with the handle, and further `ioctl`s read it in parts. A change of the encoding takes new `ioctl`
 //! numbers, which a mount of another version refuses with `ENOTTY`.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
-use pandofs_client::{Conflict, Inode};
+use pandofs_client::{ChangeToken, Conflict, Inode};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_store::progress::{SyncError, get_site_position, wait_for_replication};
 use serde::de::DeserializeOwned;
@@ -33,6 +35,8 @@ const MAX_SYNC_TIMEOUT: Duration = Duration::from_secs(1_000_000_000);
 enum Command {
     ListConflicts,
     WaitForReplication { site_names: Vec<String>, timeout: Duration },
+    GetChangeToken { name: Bytes },
+    RemoveUnchangedFile { name: Bytes, expected: ChangeToken },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,6 +73,15 @@ impl MountControl {
         self.run_command(&Command::WaitForReplication { site_names, timeout })
     }
 
+    pub fn get_change_token(&self, name: &OsStr) -> io::Result<ChangeToken> {
+        self.run_command(&Command::GetChangeToken { name: Bytes::copy_from_slice(name.as_bytes()) })
+    }
+
+    /// Unlinks `name` in one step with the check of `expected`. Fails with `EBUSY` if the file has changed.
+    pub fn remove_unchanged_file(&self, name: &OsStr, expected: ChangeToken) -> io::Result<()> {
+        self.run_command(&Command::RemoveUnchangedFile { name: Bytes::copy_from_slice(name.as_bytes()), expected })
+    }
+
     fn run_command<T: DeserializeOwned>(&self, command: &Command) -> io::Result<T> {
         let (command, mut buffer) = (encode(command), [0; BUFFER_BYTES]);
         let request = [&(command.len() as u16).to_le_bytes(), &command[..]].concat();
@@ -97,6 +110,12 @@ impl Context {
             RUN_COMMAND => {
                 let reply = match decode_command(input).ok_or(Errno::EINVAL)? {
                     Command::ListConflicts => encode(&self.list_conflicts(directory.inode).await?),
+                    Command::GetChangeToken { name } => {
+                        encode(&ChangeToken::from(self.client.lookup(directory.inode, &name).await?))
+                    }
+                    Command::RemoveUnchangedFile { name, expected } => {
+                        encode(&self.client.remove_unchanged_file(directory.inode, &name, expected).await?)
+                    }
                     Command::WaitForReplication { site_names, timeout } => {
                         encode(&self.wait_for_replication(&site_names, timeout.min(MAX_SYNC_TIMEOUT)).await)
                     }

@@ -19,6 +19,7 @@ use pandofs_client::{AccessMask, FileKind, LockRange, Rename, XattrMode};
 use crate::adapter::{Adapter, Caller};
 use crate::context::Context;
 use crate::convert::{copy_name, to_file_kind, to_file_lock, to_open_options};
+use crate::nodes::resolve_file_alias;
 use crate::reply::{Deferred, DeferredValue};
 
 /// The kernel's default limit of 256 pages per request.
@@ -71,7 +72,7 @@ impl Filesystem for Adapter {
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         self.serve_request(Caller::new(request), reply, async move |context| {
-            let inode = context.resolve_node(inode);
+            let inode = resolve_file_alias(context.resolve_node(inode));
             context.get_attributes(inode, handle).await
         });
     }

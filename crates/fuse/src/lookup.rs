@@ -1,32 +1,23 @@
 //! Lookups, and the one race that the kernel decides without asking the file system.
 //!
 //! `rename(a, b)` looks up both names, and succeeds at once if they have the same inode. If another mount renames `a` to
-//! `b` between the two lookups, both calls would succeed. So the second lookup fails with `ESTALE`, for which the kernel
-//! repeats the system call.
+//! `b` between the two lookups, both calls would succeed. So the second lookup returns an alias of the node, and the kernel
+//! sends the `rename`, which fails. A mount cannot tell which system call a lookup belongs to, so the alias must be
+//! harmless for all others: see [`crate::nodes`].
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{Errno, INodeNo};
+use fuser::INodeNo;
 use pandofs_client::{Attributes, FileKind, Inode};
-use pandofs_runtime::SharedRuntime;
 
 use crate::context::Context;
 use crate::errno::Failure;
-use crate::nodes::FoundDirectory;
+use crate::nodes::{FoundDirectory, get_file_alias};
 use crate::reply::DeferredValue;
 
 /// A collision between two threads only hides a race.
 const SLOT_COUNT: usize = 1 << 14;
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_POLL_COUNT: usize = 500;
-const RENAME_SYSTEM_CALLS: &[libc::c_long] = &[
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_rename,
-    libc::SYS_renameat,
-    libc::SYS_renameat2,
-];
 
 pub(crate) struct Lookup {
     thread_id: u32,
@@ -36,6 +27,8 @@ pub(crate) struct Lookup {
     inode: Option<Inode>,
     /// The parent, name and inode of the thread's preceding lookup of another name: in a `rename`, the source.
     source: Option<(Inode, Bytes, Inode)>,
+    /// Whether `source` had the same inode, and no longer has.
+    has_moved: bool,
 }
 
 /// The last request of each thread, if that was a lookup.
@@ -50,6 +43,13 @@ impl Default for LastLookups {
 impl LastLookups {
     pub fn take_lookup(&self, thread_id: u32) -> Option<Lookup> {
         self.0[thread_id as usize % SLOT_COUNT].take().filter(|lookup| lookup.thread_id == thread_id)
+    }
+
+    fn has_moved(&self, thread_id: u32) -> bool {
+        let lookup = self.take_lookup(thread_id);
+        let has_moved = lookup.as_ref().is_some_and(|lookup| lookup.has_moved);
+        lookup.into_iter().for_each(|lookup| self.record_lookup(lookup));
+        has_moved
     }
 
     fn record_lookup(&self, lookup: Lookup) {
@@ -78,13 +78,17 @@ impl Context {
         let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
         let rename_count = mount.nodes.borrow().get_rename_count();
         let mut attributes = find_entry(self, parent_inode, name.clone()).await?;
+        let needs_alias = mount.last_lookups.has_moved(thread_id);
         Ok(Box::new(move || {
             let (mut nodes, location) = (mount.nodes.borrow_mut(), (parent.0, name));
             if attributes.kind == FileKind::Directory {
-                let found = FoundDirectory { inode: attributes.inode, location, thread_id, rename_count };
+                let found = FoundDirectory { inode: attributes.inode, location, thread_id, rename_count, needs_alias };
                 attributes.inode = Inode(nodes.record_lookup(found, mount.client.get_runtime().get_monotonic_time()));
             } else {
                 nodes.clear_location(&location);
+                if needs_alias {
+                    attributes.inode = Inode(get_file_alias(attributes.inode));
+                }
             }
             attributes
         }))
@@ -98,29 +102,13 @@ impl Context {
             Some(previous) if (previous.parent, &previous.name) == (parent, &name) => previous.source,
             previous => previous.and_then(|previous| Some((previous.parent, previous.name, previous.inode?))),
         };
-        let is_stale = match &source {
+        let has_moved = match &source {
             Some((source_parent, source_name, source_inode)) if Some(*source_inode) == inode => {
-                is_renaming(self.client.get_runtime(), thread_id).await
-                    && self.client.lookup_component(*source_parent, source_name).await.ok().map(|now| now.inode)
-                        != inode
+                self.client.lookup_component(*source_parent, source_name).await.ok().map(|now| now.inode) != inode
             }
             _ => false,
         };
-        self.mount.last_lookups.record_lookup(Lookup { thread_id, parent, name, inode, source });
-        if is_stale { Err(Errno::ESTALE.into()) } else { Ok(result?) }
+        self.mount.last_lookups.record_lookup(Lookup { thread_id, parent, name, inode, source, has_moved });
+        Ok(result?)
     }
-}
-
-/// `thread_id` waits for a reply. False also if this process may not trace it.
-async fn is_renaming(runtime: &SharedRuntime, thread_id: u32) -> bool {
-    for _ in 0..MAX_POLL_COUNT {
-        let description = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).unwrap_or_default();
-        // On a busy host, the thread can be preempted between sending its request and going to sleep.
-        if !description.starts_with("running") {
-            let number = description.split(' ').next().and_then(|number| number.parse().ok());
-            return number.is_some_and(|number| RENAME_SYSTEM_CALLS.contains(&number));
-        }
-        runtime.sleep(POLL_INTERVAL).await;
-    }
-    false
 }

@@ -9,6 +9,9 @@
 //! A node id is normally the inode number. Where a splice would fail or may have failed, the directory gets a new *alias*
 //! id, which has no dentry yet. The old id stays valid until the kernel forgets it, and `stat` reports the inode number
 //! for both. The table has one entry for each directory node in the kernel's cache, which therefore bounds it.
+//!
+//! The alias of any other file needs no entry. It must never get a page cache of its own, so it names no inode: a request
+//! on it fails with `ESTALE`, and the kernel repeats the system call. Only `getattr` sees through it, for `O_PATH`.
 
 use std::time::Duration;
 
@@ -17,7 +20,9 @@ use pandofs_client::Inode;
 use pandofs_runtime::HashMap;
 
 /// Inode numbers have 63 bits.
-const FIRST_ALIAS_ID: u64 = 1 << 63;
+const ALIAS_BIT: u64 = 1 << 63;
+/// The aliases of directories are odd, like their inode numbers.
+const FIRST_ALIAS_ID: u64 = ALIAS_BIT + 1;
 /// The kernel repeats a system call once after `ESTALE`, and the call can meet more moved directories. So no splice is
 /// tried for this long after one may have failed.
 const SPLICE_BACKOFF: Duration = Duration::from_secs(5);
@@ -44,6 +49,16 @@ pub(crate) struct FoundDirectory {
     pub thread_id: u32,
     /// [`NodeTable::get_rename_count`] before the request was sent to the site.
     pub rename_count: u64,
+    pub needs_alias: bool,
+}
+
+pub(crate) fn get_file_alias(inode: Inode) -> NodeId {
+    inode.0 | ALIAS_BIT
+}
+
+/// Takes the result of [`NodeTable::get_inode`].
+pub(crate) fn resolve_file_alias(inode: Inode) -> Inode {
+    Inode(inode.0 & !ALIAS_BIT)
 }
 
 #[derive(Default)]
@@ -76,6 +91,9 @@ impl NodeTable {
     /// Returns the id to reply with, and counts the kernel's reference to it.
     pub fn record_lookup(&mut self, found: FoundDirectory, now: Duration) -> NodeId {
         let Some(&id) = self.ids_by_inode.get(&found.inode) else { return self.insert_node(found) };
+        if found.needs_alias {
+            return self.insert_node(found);
+        }
         let node = &self.nodes[&id];
         // A revalidation holds no lock, so its result can be older than a rename that the kernel has applied since.
         if node.renamed_at <= found.rename_count {
@@ -119,10 +137,10 @@ impl NodeTable {
         }
     }
 
-    fn insert_node(&mut self, FoundDirectory { inode, location, .. }: FoundDirectory) -> NodeId {
+    fn insert_node(&mut self, FoundDirectory { inode, location, needs_alias, .. }: FoundDirectory) -> NodeId {
         let mut id = inode.0;
-        if self.nodes.contains_key(&id) {
-            id = FIRST_ALIAS_ID + self.alias_count;
+        if needs_alias || self.nodes.contains_key(&id) {
+            id = FIRST_ALIAS_ID + 2 * self.alias_count;
             self.alias_count += 1;
         }
         self.ids_by_inode.insert(inode, id);
@@ -169,7 +187,7 @@ mod tests {
 
     fn create_found(table: &NodeTable, parent: NodeId) -> FoundDirectory {
         let (location, rename_count) = ((parent, "d".into()), table.get_rename_count());
-        FoundDirectory { inode: DIRECTORY, location, thread_id: THREAD_ID, rename_count }
+        FoundDirectory { inode: DIRECTORY, location, thread_id: THREAD_ID, rename_count, needs_alias: false }
     }
 
     fn look_up_directory(table: &mut NodeTable, parent: NodeId) -> NodeId {
@@ -205,7 +223,7 @@ mod tests {
     fn splices_resume_after_the_backoff() {
         let mut table = NodeTable::default();
         let ids = [2, 3, 3, 4].map(|parent| look_up_directory(&mut table, parent));
-        assert_eq!(ids, [DIRECTORY.0, DIRECTORY.0, FIRST_ALIAS_ID, FIRST_ALIAS_ID + 1]);
-        assert_eq!(table.record_lookup(create_found(&table, 5), SPLICE_BACKOFF), FIRST_ALIAS_ID + 1);
+        assert_eq!(ids, [DIRECTORY.0, DIRECTORY.0, FIRST_ALIAS_ID, FIRST_ALIAS_ID + 2]);
+        assert_eq!(table.record_lookup(create_found(&table, 5), SPLICE_BACKOFF), FIRST_ALIAS_ID + 2);
     }
 }

@@ -243,8 +243,9 @@ impl Application for NamespaceApplication {
         import::list_row_replacements(table, key)
     }
 
-    fn list_replacements(&self, table: &Table, origin: SiteId, timestamp: u64) -> Option<Vec<Bytes>> {
-        list_replacements(table, origin, timestamp)
+    fn list_replacements(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> Option<Vec<Bytes>> {
+        let is_origin_retired = self.state.store.upgrade()?.is_retired(shard, origin);
+        list_replacements(&self.state.get_table(shard), origin, timestamp, is_origin_retired)
     }
 
     fn fetch_attachment(

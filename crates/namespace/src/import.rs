@@ -9,9 +9,10 @@ use crate::file::load_record;
 use crate::rows::{RowKey, list_row_manifests};
 use crate::stream::attach_manifest;
 
-/// A `Retained` row can name chunks that no site holds. File locks are outside the copied key range.
+/// File locks are outside the copied key range. `Retained` and `Incomplete` rows are copied, because the new site lacks at
+/// least the data that its source lacks, and needs the same versions to fall back to.
 pub(crate) fn is_site_local(key: &[u8]) -> bool {
-    matches!(RowKey::decode(key), Some(RowKey::Retained { .. } | RowKey::Incomplete { .. } | RowKey::SplitRequest(_)))
+    matches!(RowKey::decode(key), Some(RowKey::SplitRequest(_)))
 }
 
 /// Includes the data of a deleted file, because a concurrent rename can revive it until it is purged.
@@ -22,7 +23,11 @@ pub(crate) fn list_attachments(key: &[u8], value: &[u8]) -> Vec<Attachment> {
 /// The manifests with chunks of all current versions of the file to which the row `key` belonged. A conflict or a
 /// deletion moves a version to another row, so the row alone does not tell whether its data is still needed.
 pub(crate) fn list_row_replacements(mut table: &Table, key: &[u8]) -> Option<Vec<Bytes>> {
-    let (RowKey::File(inode) | RowKey::Tombstone(inode) | RowKey::Version { inode, .. }) = RowKey::decode(key)? else {
+    let (RowKey::File(inode)
+    | RowKey::Tombstone(inode)
+    | RowKey::Version { inode, .. }
+    | RowKey::Retained { inode, .. }) = RowKey::decode(key)?
+    else {
         return None;
     };
     let Ok(record) = load_record(inode, &mut table);

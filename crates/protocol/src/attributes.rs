@@ -100,3 +100,17 @@ pub struct AttributeChanges {
     pub atime: Option<TimeUpdate>,
     pub mtime: Option<TimeUpdate>,
 }
+
+/// Differs after any change to the content, attributes or links of a file that is not a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeToken {
+    pub inode: Inode,
+    version: Option<VersionId>,
+    ctime: FileTime,
+}
+
+impl From<Attributes> for ChangeToken {
+    fn from(Attributes { inode, version, ctime, .. }: Attributes) -> Self {
+        Self { inode, version, ctime }
+    }
+}

@@ -6,7 +6,7 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessMask, AttributeChanges, Credentials, FileKind, FileLock, Inode, ListingId, LockHolder, NameHash,
+    AccessMask, AttributeChanges, ChangeToken, Credentials, FileKind, FileLock, Inode, ListingId, LockHolder, NameHash,
     PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
@@ -48,6 +48,8 @@ pub enum Call {
     MakeDirectory { parent: Inode, name: Bytes, mode: u16 },
     /// `Removed(Some(_))`.
     Unlink { parent: Inode, name: Bytes },
+    /// `Removed(Some(_))`. Fails with [`Error::FileChanged`](crate::Error::FileChanged) unless `name` has that state.
+    UnlinkUnchanged { parent: Inode, name: Bytes, expected: ChangeToken },
     /// `Removed(Some(_))`.
     RemoveDirectory { parent: Inode, name: Bytes },
     /// `Attributes`.
@@ -74,7 +76,8 @@ pub enum Call {
     RenewLocks { inode: Inode, holder: LockHolder },
     /// `Page`.
     ListDirectory(ListDirectory),
-    /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path.
+    /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path. A name is
+    /// empty unless the user may search every directory above it.
     GetPath { directory: Inode },
     /// `Conflicts`: those in the subtree of `directory` that the user may see. The first cursor is empty.
     ListConflicts { directory: Inode, cursor: Bytes },
@@ -179,6 +182,7 @@ impl Call {
             Self::Create(_)
                 | Self::MakeDirectory { .. }
                 | Self::Unlink { .. }
+                | Self::UnlinkUnchanged { .. }
                 | Self::RemoveDirectory { .. }
                 | Self::Link { .. }
                 | Self::Rename(_)
@@ -205,6 +209,7 @@ impl Call {
             Self::Lookup { parent, name, .. }
             | Self::Create(Create { parent, name, .. })
             | Self::Unlink { parent, name }
+            | Self::UnlinkUnchanged { parent, name, .. }
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
             Self::GetAttributes { inode, .. }

@@ -73,6 +73,8 @@ pub enum Error {
     LocksLost,
     #[error("the directory would be more than {MAX_DIRECTORY_DEPTH} levels below the root")]
     TooDeep,
+    #[error("the file has changed, or is open for writing")]
+    FileChanged,
 }
 
 impl Error {
@@ -93,6 +95,7 @@ impl Error {
             Self::SiteRefused => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
             Self::LocksLost => libc::EIO,
+            Self::FileChanged => libc::EBUSY,
             Self::TooManyLocks => libc::ENOLCK,
             Self::TooManyLinks => libc::EMLINK,
             Self::NoXattr => libc::ENODATA,

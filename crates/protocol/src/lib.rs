@@ -13,7 +13,7 @@ mod reply;
 mod routing;
 
 pub use attributes::{
-    AccessMask, AttributeChanges, Attributes, Content, Credentials, TimeUpdate, VersionId, mode_bits,
+    AccessMask, AttributeChanges, Attributes, ChangeToken, Content, Credentials, TimeUpdate, VersionId, mode_bits,
 };
 pub use call::{Call, Commit, Create, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
 pub use error::Error;

@@ -222,10 +222,9 @@ fn a_client_cannot_advance_the_clocks_but_can_carry_a_skewed_one() {
         let (honest, forger) = (create_client(cluster), create_client(cluster));
         let next_hour = honest.get_runtime().get_wall_time() + DAY.as_nanos() as u64 / 24;
         forger.get_router().clock.observe_timestamp(next_hour);
-        assert!(matches!(forger.write_file(b"f", b"").await, Err(pandofs_client::Error::Unavailable { .. })));
         // An honest client is in the same state after all nodes have forgotten a clock jump, and has to recover.
-        cluster.simulation.sleep(Duration::from_secs(1)).await;
-        forger.write_file(b"f", b"").await.unwrap();
+        forger.create_directory(Inode::ROOT, b"recovered", 0o755).await.unwrap();
+        assert!(forger.get_router().clock.get_highest_timestamp() < next_hour);
         let process = cluster.simulation.start_client(AUSTIN, true);
         process.set_clock_offset(DAY.as_nanos() as i64);
         let router = ShardRouter::new(process.get_runtime(), process.get_network(), cluster.layout.clone());

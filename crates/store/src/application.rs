@@ -78,8 +78,8 @@ pub trait Application {
     ) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>>;
 
     /// Called when the attachment of the operation of `origin` at `timestamp` is unavailable. If the operation is merged
-    /// into `table`, returns the descriptors that the site needs in its stead: none if its data was purged since.
-    fn list_replacements(&self, _table: &Table, _origin: SiteId, _timestamp: u64) -> Option<Vec<Bytes>> {
+    /// into `shard`, returns the descriptors that the site needs in its stead: none if its data was purged since.
+    fn list_replacements(&self, _shard: ShardId, _origin: SiteId, _timestamp: u64) -> Option<Vec<Bytes>> {
         None
     }
 }

@@ -100,7 +100,7 @@ impl Store {
         while is_needed() && self.get_application().fetch_attachment(origin, descriptor.clone()).await.is_err() {
             let replacements = match &row_key {
                 Some(key) => self.get_application().list_row_replacements(&leader.table, key),
-                None => self.get_application().list_replacements(&leader.table, origin, timestamp),
+                None => self.get_application().list_replacements(leader.shard, origin, timestamp),
             };
             if let Some(replacements) = replacements.filter(|replacements| !replacements.contains(&descriptor)) {
                 let fetch = |replacement| self.get_application().fetch_attachment(origin, replacement);
@@ -113,8 +113,12 @@ impl Store {
     }
 
     /// The site holds the attachments that `origin` published on `shard` up to the result, or their replacements. The
-    /// result is 0 unless this node leads the shard.
+    /// result is 0 unless this node leads the shard, and while an import has not fetched the data of its rows.
     pub fn get_complete_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
-        self.get_leader(shard).map_or(0, |leader| leader.streams.get_log(origin).attachments.complete.get())
+        let Ok(leader) = self.get_leader(shard) else { return 0 };
+        let get_complete = |origin| leader.streams.get_log(origin).attachments.complete.get();
+        let imported = &self.get_replica(shard).borrow().state.imported;
+        let is_importing = self.list_peer_sites().any(|peer| get_complete(peer) < imported.get(peer));
+        if is_importing { 0 } else { get_complete(origin) }
     }
 }

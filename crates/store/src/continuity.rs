@@ -3,12 +3,65 @@
 //! Before a stream resumes, the receiver names the last item that it has. That must be the sender's last item up to the
 //! receiver's position: a nanosecond timestamp identifies it. If not, nothing is sent, so the receiver's cut stops for
 //! that origin and no forked history is merged.
+//!
+//! A receiver that has missed all of the lost history cannot reveal the fork. So a new leader sends nothing to any peer
+//! until it has asked every peer that answers, and nothing at all once one has revealed a fork.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use pandofs_engine::Table;
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
+use crate::leader::Leader;
 use crate::log::read_segment;
+use crate::{Store, StoreError};
+
+/// How long after one peer's answer a new leader waits for the others. A site that is cut off must not stop replication.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What a leader has learnt from the peers that have answered a probe of its own log.
+#[derive(Default)]
+pub(crate) struct ContinuityChecks {
+    checked_peers: RefCell<BTreeSet<SiteId>>,
+    deadline: OnceCell<Duration>,
+    /// For each peer whose stream is not continuous, the site that has lost history.
+    restored_sites: RefCell<BTreeMap<SiteId, SiteId>>,
+}
+
+impl ContinuityChecks {
+    pub fn record_result(&self, peer: SiteId, restored_site: Option<SiteId>) {
+        self.checked_peers.borrow_mut().insert(peer);
+        match restored_site {
+            Some(site) => self.restored_sites.borrow_mut().insert(peer, site),
+            None => self.restored_sites.borrow_mut().remove(&peer),
+        };
+    }
+
+    pub fn list_restored_sites(&self) -> Vec<SiteId> {
+        self.restored_sites.borrow().values().copied().collect()
+    }
+}
+
+impl Store {
+    /// Call after a peer has answered. Succeeds when `leader` may send the site's own log.
+    pub(crate) async fn confirm_history(&self, leader: &Leader) -> Result<(), StoreError> {
+        let (streams, runtime) = (&leader.streams, &leader.runtime);
+        let is_unchecked = |peer| {
+            !streams.continuity.checked_peers.borrow().contains(&peer)
+                && streams.directive.borrow().retirements.get(peer).is_none()
+        };
+        let deadline = *streams.continuity.deadline.get_or_init(|| runtime.get_monotonic_time() + FIRST_ANSWER_TIMEOUT);
+        while self.list_peer_sites().any(is_unchecked) && runtime.get_monotonic_time() < deadline {
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+        let is_refused = streams.continuity.list_restored_sites().contains(&self.site);
+        if is_refused { Err(StoreError::SiteRefused) } else { Ok(()) }
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StreamPosition {

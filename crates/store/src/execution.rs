@@ -111,7 +111,9 @@ impl Transaction<'_> {
                 let reply = decode(&session.reply).ok().filter(|_| session.sequence == request.sequence);
                 return Ok(reply.ok_or(StoreError::InvalidRequest)?);
             }
-            if matches!(session, Ok(None)) && request.is_expired(self) == Ok(true) {
+            if matches!(session, Ok(None)) && request.is_expired(self) == Ok(true)
+                || session.is_ok() && request.is_too_far_ahead(self)
+            {
                 return Err(StoreError::RequestExpired.into());
             }
             let result = body(self);

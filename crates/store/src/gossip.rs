@@ -1,7 +1,6 @@
 //! Topology leaders tell each other how far every site has got. Reports are forwarded, so they pass a broken link.
 //! They decide when logs are trimmed, what lag is reported, and which site relays an origin that another cannot hear.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,9 +19,6 @@ use crate::{Store, StoreError, Vector};
 const ACTIVE_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// For a peer that has not answered within [`CALL_TIMEOUT`] for [`SILENCE_TIMEOUT`]. Each timeout makes the router try
-/// another replica, so on a slow link short ones would keep it from finding the leader, for the streams too.
-const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(4);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -138,19 +134,17 @@ impl Store {
 
     async fn send_gossip(self: Rc<Self>, peer: SiteId) {
         let (runtime, mut sent_change_count, mut sent_at) = (&self.router.runtime, 0, Duration::ZERO);
-        let answered_at = Rc::new(Cell::new(runtime.get_monotonic_time()));
         loop {
             let (change_count, now) = (self.gossip.borrow().change_count, runtime.get_monotonic_time());
             if change_count != sent_change_count || now - sent_at >= HEARTBEAT_INTERVAL {
                 (sent_change_count, sent_at) = (change_count, now);
                 let request = PeerRequest::Gossip { sender: self.site, reports: self.gossip.borrow().reports.clone() };
-                let (router, answered_at) = (self.router.clone(), answered_at.clone());
-                let timeout = if now > answered_at.get() + SILENCE_TIMEOUT { SLOW_LINK_TIMEOUT } else { CALL_TIMEOUT };
+                let (store, timeout) = (self.clone(), self.extend_timeout(peer, CALL_TIMEOUT));
                 runtime.spawn(async move {
                     let result: Result<StreamPosition, _> =
-                        router.call_leader(peer, ShardId::TOPOLOGY, Service::Stream, &request, timeout).await;
-                    if result.is_ok() && router.runtime.get_monotonic_time() < now + CALL_TIMEOUT {
-                        answered_at.set(now);
+                        store.router.call_leader(peer, ShardId::TOPOLOGY, Service::Stream, &request, timeout).await;
+                    if result.is_err() {
+                        store.measure_round_trip(peer);
                     }
                 });
             }

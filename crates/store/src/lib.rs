@@ -32,6 +32,7 @@ pub mod progress;
 mod read;
 mod replica;
 pub mod retirement;
+mod round_trip;
 mod rows;
 mod session;
 mod snapshot;

@@ -126,7 +126,7 @@ impl Store {
             published: self.get_replica(leader.shard).borrow().marks.published,
             watermark: leader.streams.get_log(self.site).available.get(),
             needs_maintenance: self.get_application().needs_maintenance(leader.shard),
-            restored_sites: leader.streams.restored_sites.borrow().values().copied().collect(),
+            restored_sites: leader.streams.continuity.list_restored_sites(),
             ..ShardReport::default()
         };
         for origin in self.list_peer_sites() {

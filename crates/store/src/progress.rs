@@ -52,7 +52,7 @@ pub struct Lag {
 pub struct SiteProgress {
     /// `None` if the topology shard did not answer.
     pub position: Option<SitePosition>,
-    /// One value per other site that is not retired. `None` unless every shard answered.
+    /// One value per other site that is not retired. `None` unless every shard answered, and for a restored site.
     pub lag: Option<Vec<Lag>>,
     /// The shards without a reachable leader.
     pub unavailable_shards: Vec<ShardId>,
@@ -64,6 +64,8 @@ pub enum SyncError {
     Unavailable { site: SiteId, shard: ShardId },
     #[error("site {} does not yet hold all writes of site {}", site.0, origin.0)]
     Behind { site: SiteId, origin: SiteId },
+    #[error("site {} was restored from an old backup, so its later writes reach no other site", site.0)]
+    Restored { site: SiteId },
 }
 
 impl SyncError {
@@ -72,6 +74,9 @@ impl SyncError {
         let get_name = |site| layout.get_site_name(site);
         match self {
             Self::Unavailable { site, shard } => format!("{shard} of {} has no reachable leader", get_name(site)),
+            Self::Restored { site } => {
+                format!("{} was restored from an old backup, so its later writes reach no other site", get_name(site))
+            }
             Self::Behind { site, origin } => {
                 format!("{} does not yet hold all writes of {}", get_name(site), get_name(origin))
             }
@@ -133,10 +138,13 @@ pub async fn get_site_progress(router: &Rc<ShardRouter>, site: SiteId, timeout: 
             data_bytes: total.data_bytes + part.data_bytes,
         })
     };
-    let lag = position.as_ref().filter(|_| unavailable_shards.is_empty()).map(|position| {
-        let is_peer = |&to: &SiteId| to != site && position.retirements.get_final_cut(to).is_none();
-        router.layout.list_sites().filter(is_peer).map(sum_lag).collect()
-    });
+    let lag = position
+        .as_ref()
+        .filter(|each| unavailable_shards.is_empty() && !each.restored_sites.contains(&site))
+        .map(|position| {
+            let is_peer = |&to: &SiteId| to != site && position.retirements.get_final_cut(to).is_none();
+            router.layout.list_sites().filter(is_peer).map(sum_lag).collect()
+        });
     SiteProgress { position, lag, unavailable_shards }
 }
 
@@ -151,6 +159,10 @@ pub async fn wait_for_replication(
     let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time());
     let request = &ProgressRequest::GetBacklog(Vec::new());
     let get_last_operation = |origin| async move {
+        // The positions of its peers refer to the history that it has lost.
+        if get_site_position(router, origin, timeout).await?.restored_sites.contains(&origin) {
+            return Err(SyncError::Restored { site: origin });
+        }
         let shards = router.layout.list_shards();
         let replies = try_join_all(shards.map(|shard| send_request(router, origin, shard, request, timeout))).await?;
         Ok((origin, replies.iter().map(|reply| reply.last_operation).max().unwrap_or(0)))

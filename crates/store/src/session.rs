@@ -5,7 +5,8 @@
 //!
 //! A row that has not changed for [`crate::StoreOptions::session_retention`] is deleted, and the shard's *session bound*
 //! is raised to the row's timestamp. A request without a row is refused if it started at or before the bound, so a
-//! delayed duplicate never runs twice, whatever the clocks show.
+//! delayed duplicate never runs twice, whatever the clocks show. A request that claims to start more than an hour
+//! ahead of the node's clock is refused too, because its row would not expire.
 
 use std::rc::Rc;
 
@@ -20,6 +21,8 @@ use crate::leader::Leader;
 use crate::rows::{SESSION_BOUND_KEY, decode_stored, encode_session_key, get_session_range, load_or_default};
 use crate::{Interrupt, LockId, LockMode, Store, StoreError, Transaction, Write};
 
+/// In nanoseconds.
+const MAX_START_LEAD: u64 = 3600 * 1_000_000_000;
 const EXPIRY_PAGE: ScanLimit = ScanLimit { row_count: 256, byte_count: 256 << 10 };
 
 /// Identifies a request. All its attempts, including those that follow a redirect, must carry an equal value.
@@ -49,6 +52,10 @@ impl RequestId {
     pub(crate) fn load_session(&self, transaction: &mut Transaction) -> Result<Option<Session>, Interrupt> {
         let (lock, key) = (LockId::for_session(self.client, self.slot), encode_session_key(self.client, self.slot));
         Ok(transaction.get(self.shard, lock, LockMode::Exclusive, &key)?.map(|value| decode_stored(&value)))
+    }
+
+    pub(crate) fn is_too_far_ahead(&self, transaction: &Transaction) -> bool {
+        self.started_at.saturating_sub(transaction.timestamp) > MAX_START_LEAD
     }
 
     /// Checks a request whose slot has no row.

@@ -19,6 +19,7 @@ use crate::gossip::Gossip;
 use crate::leader::Leader;
 use crate::replica::Replica;
 use crate::retirement::RetireRequest;
+use crate::round_trip::RoundTrip;
 use crate::rows::{MERGE_STATE_KEY, MergeState, load_or_default};
 use crate::time_slice::TimeSlice;
 
@@ -109,6 +110,8 @@ pub struct Store {
     pub(crate) gossip: RefCell<Gossip>,
     pub(crate) job_slice: Rc<TimeSlice>,
     pub(crate) retire_request: Cell<Option<RetireRequest>>,
+    /// Indexed by site.
+    pub(crate) round_trips: Vec<RoundTrip>,
     this: Weak<Self>,
     application: OnceCell<Rc<dyn Application>>,
     /// Indexed by shard. Those that this node does not hold stay empty.
@@ -134,6 +137,7 @@ impl Store {
             gossip: RefCell::default(),
             job_slice: Rc::default(),
             retire_request: Cell::new(None),
+            round_trips: router.layout.list_sites().map(|_| RoundTrip::default()).collect(),
             this: this.clone(),
             application: OnceCell::new(),
             replicas: shards.clone().map(create_replica).collect(),

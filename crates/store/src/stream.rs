@@ -5,7 +5,7 @@
 //! without items only moves the receiver's position, in memory: after a failover the sender finds the gap and repeats it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::future::Future;
 use std::pin::pin;
 use std::rc::Rc;
@@ -20,7 +20,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::attachment::AttachmentProgress;
 use crate::command::Command;
-use crate::continuity::{Continuity, StreamPosition, check_continuity};
+use crate::continuity::{Continuity, ContinuityChecks, StreamPosition, check_continuity};
 use crate::gossip::SiteReport;
 use crate::leader::Leader;
 use crate::log::{Item, read_segment};
@@ -30,9 +30,7 @@ use crate::{Store, StoreError};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
-/// Failed attempts cycle through these: the short one finds a new leader soon, and the long one gets through a link whose
-/// queues have stretched the round trip.
-const PROBE_TIMEOUTS: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(1), Duration::from_secs(4)];
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An idle sender checks this often that a receiver that has not merged everything still knows its position.
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
@@ -76,14 +74,13 @@ pub(crate) struct Streams {
     logs: Vec<OriginLog>,
     /// From the last poll.
     pub directive: RefCell<Directive>,
-    /// For each peer whose stream is not continuous, the site that has lost history.
-    pub restored_sites: RefCell<BTreeMap<SiteId, SiteId>>,
+    pub continuity: ContinuityChecks,
 }
 
 impl Streams {
     pub fn new(store: &Store) -> Self {
         let logs = store.router.layout.list_sites().map(|_| OriginLog::default()).collect();
-        Self { site: store.site, logs, directive: RefCell::default(), restored_sites: RefCell::default() }
+        Self { site: store.site, logs, directive: RefCell::default(), continuity: ContinuityChecks::default() }
     }
 
     pub fn load_positions(&self, state: &ShardState) {
@@ -140,16 +137,16 @@ impl Store {
 
     async fn send_log(self: Rc<Self>, leader: Rc<Leader>, origin: SiteId, peer: SiteId) {
         // The first probe of the site's own log finds a restored site before it has written anything.
-        let (mut is_probe_due, mut failure_count) = (origin == self.site, 0);
+        let mut is_probe_due = origin == self.site;
         loop {
             while !is_probe_due && !leader.streams.is_due(origin, peer) {
                 leader.streams.get_log(origin).changed.notified().await;
             }
-            let probe_timeout = PROBE_TIMEOUTS[failure_count % PROBE_TIMEOUTS.len()];
+            let probe_timeout = self.extend_timeout(peer, PROBE_TIMEOUT);
             if self.send_batches(&leader, origin, peer, probe_timeout).await.is_ok() {
-                (is_probe_due, failure_count) = (false, 0);
+                is_probe_due = false;
             } else {
-                failure_count += 1;
+                self.measure_round_trip(peer);
                 is_probe_due &= leader.streams.directive.borrow().retirements.get(peer).is_none();
                 leader.runtime.sleep_with_jitter(RETRY_DELAY).await;
             }
@@ -175,15 +172,15 @@ impl Store {
         leader.confirm_leadership().await?;
         let restored_site = match check_continuity(&leader.table, origin, get_last_trimmed(), position) {
             Continuity::Intact => {
-                leader.streams.restored_sites.borrow_mut().remove(&peer);
-                return Ok(position.through);
+                leader.streams.continuity.record_result(peer, None);
+                return self.confirm_history(leader).await.map(|()| position.through);
             }
             // The receiver has advanced, and the log was trimmed, since it answered.
             Continuity::ReceiverLostItems if position.through >= last_trimmed => return Err(StoreError::Aborted),
             Continuity::ReceiverLostItems => peer,
             Continuity::Forked => self.site,
         };
-        leader.streams.restored_sites.borrow_mut().insert(peer, restored_site);
+        leader.streams.continuity.record_result(peer, Some(restored_site));
         Err(StoreError::SiteRefused)
     }
 
@@ -204,7 +201,8 @@ impl Store {
                 let batch = self.create_batch(leader, origin, sent);
                 sent = batch.through;
                 let request = PeerRequest::Batch(batch);
-                let reply = self.router.call_once(peer, leader.shard, Service::Stream, &request, BATCH_TIMEOUT);
+                let timeout = self.extend_timeout(peer, BATCH_TIMEOUT);
+                let reply = self.router.call_once(peer, leader.shard, Service::Stream, &request, timeout);
                 in_flight.push_back((sent, Box::pin(reply)));
             }
             let Some((through, reply)) = in_flight.front_mut() else {

@@ -1,6 +1,6 @@
 //! Typed calls to shard leaders, which carry the hybrid clock in both directions.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::Future;
 use std::pin::pin;
 use std::rc::Rc;
@@ -51,6 +51,8 @@ pub struct ShardRouter {
     pub layout: Rc<Layout>,
     pub membership: Membership,
     pub clock: Rc<HybridClock>,
+    /// Set when a node has refused to raise its clock to this one's, which only happens to a client.
+    pub is_timestamp_refused: Cell<bool>,
     pub(crate) probes: Probes,
     pub(crate) forwarding: Forwarding,
     leaders: RefCell<HashMap<(SiteId, ShardId), NodeId>>,
@@ -66,6 +68,7 @@ impl ShardRouter {
             layout,
             membership,
             clock,
+            is_timestamp_refused: Cell::new(false),
             probes: Probes::default(),
             forwarding: Forwarding::default(),
             leaders: RefCell::default(),
@@ -92,8 +95,8 @@ impl ShardRouter {
         body: &Q,
         timeout: Duration,
     ) -> impl Future<Output = Result<R, RouteError>> + use<Q, R> {
-        let node = self.get_leader(site, shard);
-        let payload = encode(&Envelope { shard, timestamp: self.clock.get_highest_timestamp(), body });
+        let (node, timestamp) = (self.get_leader(site, shard), self.clock.get_highest_timestamp());
+        let payload = encode(&Envelope { shard, timestamp, body });
         let forwarder = self.forwarding.find_forwarder(node, service);
         let reply = self.call_through(forwarder, node, service, payload, timeout);
         let router = self.clone();
@@ -114,6 +117,7 @@ impl ShardRouter {
             let result = match reply.map(|payload| decode_shared::<Envelope<Result<R, RouteError>>>(&payload)) {
                 Ok(Ok(envelope)) => {
                     router.clock.observe_timestamp(envelope.timestamp);
+                    router.is_timestamp_refused.set(envelope.timestamp < timestamp);
                     envelope.body
                 }
                 Ok(Err(_)) | Err(CallError::Rejected) => return Err(RouteError::Rejected),

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use pandofs_client::{Credentials, Error, FileKind, Inode, NameHash, NamespaceError, OpenOptions, XattrMode};
+use pandofs_client::{
+    ChangeToken, Credentials, Error, FileKind, Inode, NameHash, NamespaceError, OpenOptions, XattrMode,
+};
 
 use crate::fixture::{AUSTIN, list_names, rename_path, run_test};
 
@@ -107,5 +109,44 @@ fn a_listing_survives_a_split_and_deletes() {
         assert!((0..500).all(|number| names.contains(format!("f{number}").as_bytes())));
         let remaining = lister.list_directory(directory).await.unwrap();
         assert!(remaining.iter().all(|entry| entry.hash <= first_entries[99].hash));
+    });
+}
+
+#[test]
+fn a_conditional_unlink_spares_a_file_that_has_changed() {
+    run_test(20, async |fixture| {
+        let (remover, writer) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        let get_token = async || ChangeToken::from(remover.lookup(Inode::ROOT, b"f").await.unwrap());
+        let remove_file = async |token| remover.remove_unchanged_file(Inode::ROOT, b"f", token).await;
+        writer.write_file(b"f", b"old").await.unwrap();
+        let token = get_token().await;
+        writer.write_file(b"f", b"new").await.unwrap();
+        assert_eq!(remove_file(token).await, Err(NamespaceError::FileChanged.into()));
+
+        let token = get_token().await;
+        writer.set_xattr(token.inode, b"user.tag", "1".into(), XattrMode::Create).await.unwrap();
+        assert_eq!(remove_file(token).await, Err(NamespaceError::FileChanged.into()));
+
+        let (token, file) = (get_token().await, remover.open_file(token.inode, OpenOptions::WRITE).await.unwrap());
+        assert_eq!(remove_file(token).await, Err(NamespaceError::FileChanged.into()));
+        file.close().await.unwrap();
+        assert_eq!(remove_file(token).await, Ok(()));
+        assert_eq!(writer.read_file(b"f").await, Err(NamespaceError::NotFound.into()));
+    });
+}
+
+#[test]
+fn a_path_has_no_names_below_a_directory_that_the_user_may_not_search() {
+    run_test(21, async |fixture| {
+        let root = fixture.create_client(AUSTIN);
+        root.create_directories(b"public", 0o711).await.unwrap();
+        root.create_directories(b"public/private", 0o700).await.unwrap();
+        let directory = root.create_directories(b"public/private/secret/project", 0o755).await.unwrap();
+        let get_names = async |credentials| {
+            let path = root.with_credentials(credentials).get_path(directory).await.unwrap();
+            Vec::from_iter(path.into_iter().map(|component| component.name))
+        };
+        assert_eq!(get_names(Credentials::ROOT).await, ["public", "private", "secret", "project"]);
+        assert_eq!(get_names(Credentials { uid: 7, gid: 7, groups: Vec::new() }).await, ["public", "private", "", ""]);
     });
 }

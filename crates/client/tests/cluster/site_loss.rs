@@ -9,11 +9,13 @@ use std::time::Duration;
 use futures_util::future::{join_all, select};
 use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Error, Inode, LostFile, NamespaceError, RecoveryError, recover_lost_files};
-use pandofs_server::{NodeOptions, NodeStorage, SimulatedCluster};
+use pandofs_server::{NodeOptions, NodeStorage, SimulatedCluster, import_added_site};
 use pandofs_sim::Simulation;
-use pandofs_store::progress::get_site_progress;
+use pandofs_store::progress::{SyncError, get_site_progress, wait_for_replication};
 use pandofs_store::retirement::{Retirement, retire_sites};
 use pandofs_transport::{Layout, SiteId};
+
+use crate::fixture::{list_names, rename_path};
 
 const SURVIVORS: [SiteId; 2] = [SiteId(0), SiteId(1)];
 const LOST_SITE: SiteId = SiteId(2);
@@ -156,5 +158,70 @@ fn lost_conflict_copies_and_deleted_files_do_not_block_the_recovery() {
         assert_eq!(survivor.read_file(b"shared").await.unwrap(), generate_version(0, 2));
         let report = check_cluster(&cluster.administrator).await;
         assert!(report.is_clean() && report.are_digests_equal());
+    });
+}
+
+#[test]
+fn a_hidden_version_of_a_deleted_file_stays_in_the_lag_until_its_data_arrives() {
+    Simulation::run(7, async |simulation| {
+        let cluster = start_cluster(simulation).await;
+        let [deleter, renamer, writer] =
+            [SURVIVORS[0], SURVIVORS[1], LOST_SITE].map(|site| create_client(&cluster, site));
+        deleter.write_file(b"f", b"base").await.unwrap();
+        cluster.wait_for_replication().await;
+        simulation.partition_sites(&[&[SURVIVORS[0]], &[SURVIVORS[1]], &[LOST_SITE]]);
+        writer.write_file(b"f", &generate_version(0, 1)).await.unwrap();
+        writer.remove_file(Inode::ROOT, b"f").await.unwrap();
+        let storages =
+            Vec::from_iter(cluster.layout.list_nodes(LOST_SITE).map(|node| (node, cluster.get_storage(node))));
+        destroy_file_data(&cluster);
+        deleter.write_file(b"f", &generate_version(0, 2)).await.unwrap();
+        simulation.sleep(Duration::from_secs(1)).await;
+
+        // The version of `writer` has no data, and is hidden by the newer one when `deleter` merges both.
+        simulation.heal_network();
+        simulation.partition_sites(&[&[SURVIVORS[0], LOST_SITE], &[SURVIVORS[1]]]);
+        deleter.remove_file(Inode::ROOT, b"f").await.unwrap();
+        simulation.sleep(Duration::from_secs(15)).await;
+        let result = wait_for_replication(&cluster.administrator, &[LOST_SITE], &[SURVIVORS[0]], TIMEOUT).await;
+        assert_eq!(result, Err(SyncError::Behind { site: SURVIVORS[0], origin: LOST_SITE }));
+
+        rename_path(&renamer, "f", "g").await;
+        storages.into_iter().for_each(|(node, storage)| cluster.restart_node_with_storage(node, storage));
+        simulation.heal_network();
+        cluster.wait_for_replication().await;
+        simulation.partition_sites(&[&[SURVIVORS[0]], &[SURVIVORS[1], LOST_SITE]]);
+        let mut contents = Vec::new();
+        for name in list_names(&deleter, Inode::ROOT).await {
+            contents.push(deleter.read_file(name.as_bytes()).await.unwrap());
+        }
+        assert!(contents.iter().any(|content| *content == generate_version(0, 1)));
+    });
+}
+
+#[test]
+fn an_imported_site_holds_the_last_complete_version_of_its_snapshot() {
+    Simulation::run(8, async |simulation| {
+        let original = start_cluster(simulation).await;
+        let writer = create_client(&original, LOST_SITE);
+        writer.write_file(b"f", &generate_version(0, 0)).await.unwrap();
+        original.wait_for_replication().await;
+        simulation.partition_sites(&[&SURVIVORS, &[LOST_SITE]]);
+        writer.write_file(b"f", &generate_version(0, 1)).await.unwrap();
+        destroy_file_data(&original);
+        simulation.heal_network();
+        simulation.sleep(Duration::from_secs(5)).await;
+
+        let (cluster, added) = (original.append_site("haifa", 3), SiteId(3));
+        original.list_nodes().into_iter().filter(|node| node.site != added).for_each(|node| cluster.restart_node(node));
+        simulation.sleep(Duration::from_secs(5)).await;
+        import_added_site(&cluster.administrator, added, SURVIVORS[0], &|_| {}).await.unwrap();
+        simulation.sleep(Duration::from_secs(15)).await;
+        cluster.list_nodes().into_iter().filter(|node| node.site != added).for_each(|node| cluster.kill_node(node));
+
+        let lost_sites = [SURVIVORS[0], SURVIVORS[1], LOST_SITE];
+        let retirements = retire_sites(&cluster.administrator, &lost_sites, TIMEOUT).await.unwrap();
+        assert_eq!(recover_files(&cluster, &retirements).await.unwrap().len(), 1);
+        assert!(create_client(&cluster, added).read_file(b"f").await.unwrap() == generate_version(0, 0));
     });
 }

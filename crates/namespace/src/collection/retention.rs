@@ -121,10 +121,17 @@ pub(crate) async fn release_versions(state: &NodeState, shard: ShardId, step: &m
     Ok(())
 }
 
-/// The manifests that are visible now in the files to which the transaction of `origin` at `time` gave incomplete
-/// versions. A deleted file counts until it is purged, because a concurrent rename can revive it. `None` until the
+/// The manifests of the files to which the transaction of `origin` at `time` gave incomplete versions. `None` until the
 /// transaction is merged.
-pub(crate) fn list_replacements(mut table: &Table, origin: SiteId, time: u64) -> Option<Vec<Bytes>> {
+///
+/// Hidden versions count, like deleted files until they are purged, because a concurrent rename can reveal them. Those
+/// that a live file hides do not count if `is_origin_retired`: nothing would replace their lost data.
+pub(crate) fn list_replacements(
+    mut table: &Table,
+    origin: SiteId,
+    time: u64,
+    is_origin_retired: bool,
+) -> Option<Vec<Bytes>> {
     let rows = table.scan(&ranges::get_incomplete_range(origin, time, time), ScanLimit::UNLIMITED);
     let mut manifests = Vec::new();
     for (inode, timestamp) in rows.iter().map(decode_incomplete_row) {
@@ -133,8 +140,12 @@ pub(crate) fn list_replacements(mut table: &Table, origin: SiteId, time: u64) ->
         for inode in [inode].into_iter().chain(version.copy_inode) {
             let Ok(record) = load_record(inode, &mut table);
             let Some(record) = record else { continue };
-            let copies = record.list_copies().into_iter().map(|(_, version)| version);
-            manifests.extend(copies.chain(record.get_head_version()).map(|version| version.content.data.clone()));
+            let mut versions = Vec::from_iter(&record.versions);
+            if is_origin_retired && !record.is_deleted() {
+                let copies = record.list_copies().into_iter().map(|(_, version)| version);
+                versions = copies.chain(record.get_head_version()).collect();
+            }
+            manifests.extend(versions.into_iter().map(|version| version.content.data.clone()));
         }
     }
     manifests.retain(|manifest| Manifest::decode(manifest.clone()).is_ok_and(|manifest| manifest.has_chunks()));

@@ -2,7 +2,7 @@
 
 use pandofs_crdt::{Call, Claim, DirectoryState, Entry, EntrySource, FileKind, Inode, Location, Ownership, Plan};
 use pandofs_protocol::limits::{MAX_DIRECTORY_DEPTH, MAX_LINK_COUNT};
-use pandofs_protocol::{AccessMask, Attributes, Error, NameHash, RemovedLink, Rename, is_directory_inode};
+use pandofs_protocol::{AccessMask, Attributes, ChangeToken, Error, NameHash, RemovedLink, Rename, is_directory_inode};
 use pandofs_store::LockMode;
 use pandofs_transport::ShardId;
 
@@ -74,6 +74,18 @@ impl Mutation<'_, '_> {
         let claim = slot.get_claim().ok_or(Error::NotFound)?;
         self.check_deletable(&slot, claim, is_directory)?;
         Ok(describe_removal(&self.execute_call(&Call::RemoveEntry { location })?, claim.inode))
+    }
+
+    pub(super) fn remove_unchanged_file(
+        &mut self,
+        location: Location,
+        expected: ChangeToken,
+    ) -> CallResult<RemovedLink> {
+        let inode = self.look_up_slot(&location)?.get_claim().ok_or(Error::NotFound)?.inode;
+        if is_directory_inode(inode) || ChangeToken::from(self.lock_file(inode)?.get_attributes()) != expected {
+            return Err(Error::FileChanged.into());
+        }
+        self.remove_entry(location, false)
     }
 
     pub(super) fn rename_entry(&mut self, rename: &Rename) -> CallResult<Option<RemovedLink>> {

@@ -89,7 +89,8 @@ impl NamespaceService {
 impl Mutation<'_, '_> {
     fn run_call(&mut self, call: &Call) -> CallResult<Reply> {
         self.check_route(call)?;
-        let is_deletion = matches!(call, Call::Unlink { .. } | Call::RemoveDirectory { .. });
+        let is_deletion =
+            matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
         if !is_deletion && self.service.store.is_out_of_space(self.shard) {
             return Err(Error::MetadataDiskFull.into());
         }
@@ -101,6 +102,9 @@ impl Mutation<'_, '_> {
             }
             Call::Unlink { parent, name } => {
                 self.remove_entry(locate(parent, name), false).map(Some).map(Reply::Removed)
+            }
+            Call::UnlinkUnchanged { parent, name, expected } => {
+                self.remove_unchanged_file(locate(parent, name), *expected).map(Some).map(Reply::Removed)
             }
             Call::RemoveDirectory { parent, name } => {
                 self.remove_entry(locate(parent, name), true).map(Some).map(Reply::Removed)
@@ -132,6 +136,7 @@ impl Mutation<'_, '_> {
     fn check_route(&self, call: &Call) -> CallResult<()> {
         let (Call::Create(Create { parent, name, .. })
         | Call::Unlink { parent, name }
+        | Call::UnlinkUnchanged { parent, name, .. }
         | Call::Link { parent, name, .. }
         | Call::Rename(Rename { source_parent: parent, source_name: name, .. })) = call
         else {

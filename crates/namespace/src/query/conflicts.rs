@@ -186,7 +186,10 @@ impl NamespaceService {
         Ok(())
     }
 
-    async fn read_ownerships(&self, directories: BTreeSet<Inode>) -> Result<HashMap<Inode, Ownership>, StoreError> {
+    pub(super) async fn read_ownerships(
+        &self,
+        directories: BTreeSet<Inode>,
+    ) -> Result<HashMap<Inode, Ownership>, StoreError> {
         let read_ownership = async |&inode: &Inode| {
             let (home, request) = (self.state.shards.get_home_shard(inode), PeerRequest::ReadHeader(inode));
             self.call_peer::<Header>(home, &request).await.map(|header| (inode, header.get_ownership()))

@@ -6,13 +6,14 @@
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pandofs_crdt::{Entry, Location, Name, Topology};
-use pandofs_protocol::{Error, Inode, PathComponent};
+use pandofs_protocol::{AccessMask, Error, FileKind, Inode, PathComponent};
 use pandofs_runtime::HashMap;
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
 
 use super::QueryResult;
 use super::peer::{PeerRequest, RowPage};
+use crate::permissions::User;
 use crate::rows::{decode_entry_row, ranges};
 use crate::service::NamespaceService;
 
@@ -47,9 +48,20 @@ impl PathResolver<'_> {
 }
 
 impl NamespaceService {
-    pub(super) async fn get_path(&self, directory: Inode) -> QueryResult<Vec<PathComponent>> {
+    pub(super) async fn get_path(&self, user: &User, directory: Inode) -> QueryResult<Vec<PathComponent>> {
         let components = self.resolve_paths(|resolver| resolver.list_components(directory)).await?;
-        Ok(components.ok_or(Error::StaleInode)?)
+        let mut components = components.ok_or(Error::StaleInode)?;
+        if !user.is_root() {
+            let parents = [Inode::ROOT].into_iter().chain(components.iter().map(|component| component.inode));
+            let parents = Vec::from_iter(parents.take(components.len()));
+            let ownerships = self.read_ownerships(parents.iter().copied().collect()).await?;
+            let is_searchable = |inode: &&Inode| {
+                user.check_access(ownerships[*inode], FileKind::Directory, AccessMask::EXECUTE).is_ok()
+            };
+            let visible_count = parents.iter().take_while(is_searchable).count();
+            components[visible_count..].iter_mut().for_each(|component| component.name.clear());
+        }
+        Ok(components)
     }
 
     pub(super) async fn resolve_paths<T>(&self, resolve: impl FnOnce(&PathResolver) -> T) -> Result<T, StoreError> {

@@ -31,7 +31,7 @@ impl NamespaceService {
                 Box::pin(self.combine_partitions(shard, *inode)).await
             }
             Call::ListDirectory(request) => Box::pin(self.list_directory(shard, user, request)).await.map(Reply::Page),
-            Call::GetPath { directory } => Box::pin(self.get_path(*directory)).await.map(Reply::Path),
+            Call::GetPath { directory } => Box::pin(self.get_path(user, *directory)).await.map(Reply::Path),
             Call::ListConflicts { directory, cursor } => {
                 Box::pin(self.list_conflicts(user, *directory, cursor)).await.map(Reply::Conflicts)
             }

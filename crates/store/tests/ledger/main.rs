@@ -215,3 +215,15 @@ fn operations_are_relayed_around_a_broken_link() {
         assert_eq!(second.read_counter(Counter::Transfers(0)).await, 1);
     });
 }
+
+#[test]
+fn a_request_whose_session_would_never_expire_is_refused() {
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        let (client, counter) = (Client::new(&cluster, 0), Counter::Transfers(0));
+        let started_at = client.router.clock.generate_timestamp() + (86_400 * SECOND).as_nanos() as u64;
+        let id = RequestId { client: 0, slot: 0, sequence: 1, shard: counter.get_shard(), started_at };
+        let request = Request::Transfer { id, client: 0, source: 0, target: 1, other_client: 1 };
+        assert_eq!(client.send_request(counter, request).await, Err(RouteError::Rejected));
+    });
+}

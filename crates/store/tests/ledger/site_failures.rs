@@ -3,9 +3,9 @@
 use std::pin::pin;
 
 use futures_util::future::{join, select};
-use pandofs_sim::Simulation;
+use pandofs_sim::{LinkConditions, Simulation};
 use pandofs_store::import::import_site;
-use pandofs_store::progress::{get_site_position, get_site_progress, wait_for_replication};
+use pandofs_store::progress::{SyncError, get_site_position, get_site_progress, wait_for_replication};
 use pandofs_store::retirement::{list_active_sites, retire_sites};
 use pandofs_transport::{RouteError, SiteId};
 
@@ -150,4 +150,53 @@ fn site_added_under_load_catches_up_and_replicates() {
                 .await;
         });
     }
+}
+
+#[test]
+fn a_restored_site_sends_nothing_to_a_peer_that_has_missed_its_lost_history() {
+    for seed in 0..4 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3);
+            let ([current, outdated, restored], administrator) = (SITES, &cluster.administrator);
+            let clients = [0, 1, 2].map(|index| Client::new(&cluster, index));
+            clients[2].transfer_amount().await;
+            wait_for_replication(administrator, &SITES, &SITES, 30 * SECOND).await.unwrap();
+            simulation.sleep(3 * SECOND).await;
+            simulation.partition_sites(&[&[current, restored], &[outdated]]);
+            let backup = cluster.back_up_site(restored);
+            for _ in 0..3 {
+                clients[2].transfer_amount().await;
+            }
+            wait_for_replication(administrator, &[restored], &[current], 30 * SECOND).await.unwrap();
+
+            simulation.partition_sites(&[&[current], &[outdated], &[restored]]);
+            cluster.restore_nodes(backup);
+            clients[2].transfer_amount().await;
+            simulation.sleep(20 * SECOND).await;
+            simulation.heal_network();
+            simulation.sleep(20 * SECOND).await;
+            assert_eq!(clients[2].try_transfer().await, Err(RouteError::Rejected));
+            let lag = get_site_progress(administrator, restored, SECOND).await.lag;
+            let result = wait_for_replication(administrator, &[restored], &[current], SECOND).await;
+
+            retire_sites(administrator, &[restored], 10 * SECOND).await.unwrap();
+            simulation.sleep(10 * SECOND).await;
+            for client in &clients[..2] {
+                assert_eq!(client.read_counter(Counter::Transfers(2)).await, 4, "seed {seed}");
+            }
+            assert_eq!((lag, result), (None, Err(SyncError::Restored { site: restored })));
+        });
+    }
+}
+
+#[test]
+fn replication_continues_at_a_round_trip_of_eight_seconds() {
+    Simulation::run(5, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        simulation.set_wan_conditions(LinkConditions::with_delay(4 * SECOND, SECOND / 10));
+        simulation.sleep(5 * SECOND).await;
+        Client::new(&cluster, 0).transfer_amount().await;
+        simulation.sleep(120 * SECOND).await;
+        assert_eq!(Client::new(&cluster, 1).read_counter(Counter::Transfers(0)).await, 1);
+    });
 }

@@ -9,6 +9,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use pandofs_crdt::{Inode, format_conflict_name};
+use pandofs_fuse::MountControl;
 use rustix::fs::{CWD, RenameFlags, lgetxattr, llistxattr, renameat_with};
 
 use crate::mounted_path::to_path;
@@ -38,19 +39,28 @@ impl Merger<'_> {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             result => return Ok(result?),
         }
+        let (Some(parent), Some(name)) = (source.parent(), source.file_name()) else { bail!("the path has no parent") };
+        let control = MountControl(File::open(parent)?);
+        let source_token = control.get_change_token(name)?;
         let (source_metadata, target_metadata) = (source.symlink_metadata()?, target.symlink_metadata()?);
         if source_metadata.is_dir() && target_metadata.is_dir() {
             ensure!(
                 !widens_access(&source_metadata, &target_metadata),
                 "the second directory is open to more users; first give both the same owner, group and mode"
             );
+            drop(control);
             self.merge_directory(source, target)
         } else if are_identical(source, &source_metadata, target, &target_metadata)? {
             let get_state = |each: &Metadata| (each.ino(), each.size(), each.ctime(), each.ctime_nsec());
-            for (path, metadata) in [(source, &source_metadata), (target, &target_metadata)] {
-                ensure!(get_state(&path.symlink_metadata()?) == get_state(metadata), "{path:?} is being changed");
+            // Both were equal at this check. A later change of `target` counts as one that follows the merge.
+            ensure!(
+                get_state(&target.symlink_metadata()?) == get_state(&target_metadata),
+                "{target:?} is being changed"
+            );
+            match control.remove_unchanged_file(name, source_token) {
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => bail!("{source:?} is being changed"),
+                result => Ok(result?),
             }
-            Ok(fs::remove_file(source)?)
         } else if source.parent() == target.parent() {
             report_action("differs", source, None)
         } else {

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pandofs_crdt::{DirectoryRecord, Entry as StoredEntry, FileKind, FileRecord, Inode, Location, Version};
+use pandofs_crdt::{
+    DirectoryRecord, DirectoryState, Entry as StoredEntry, FileKind, FileRecord, Inode, Location, Version,
+};
 use pandofs_namespace::rows::{Header, LoggedMove, RowKey};
 use pandofs_protocol::ShardMap;
 use pandofs_protocol::limits::validate_name;
@@ -129,7 +131,13 @@ impl SiteChecker {
             }
             RowKey::LoggedMoveCount => self.move_logs.entry(shard).or_default().move_count = decode(value)?,
             RowKey::Entry(location) => self.add_entry(shard, StoredEntry::decode_value(location, value)?, value),
-            RowKey::Header(inode) => tables.headers.entry(inode).or_default().push((shard, decode(value)?)),
+            RowKey::Header(inode) => {
+                let header: Header = decode(value)?;
+                if header.state != DirectoryState::Live {
+                    tables.index_rows.expected.insert((shard, RowKey::Inactive(inode).encode().into(), Vec::new()));
+                }
+                tables.headers.entry(inode).or_default().push((shard, header));
+            }
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
             RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),
             RowKey::Counts => tables.counts.entry(shard).or_default().stored = decode(value)?,
@@ -138,7 +146,7 @@ impl SiteChecker {
                     .stored
                     .extend(decode::<Vec<Inode>>(value)?.iter().map(|&inode| (inode, changed_at, shard)));
             }
-            RowKey::Alias(_) | RowKey::Conflict { .. } => {
+            RowKey::Alias(_) | RowKey::Conflict { .. } | RowKey::Inactive(_) => {
                 tables.index_rows.stored.insert((shard, key.to_vec(), value.to_vec()));
             }
         }

@@ -15,6 +15,7 @@
 //! the layer applied once, so reads do not depend on the instant at which the engine starts to show it.
 
 mod arena;
+mod batch_read;
 mod cache;
 mod database;
 mod engine;
@@ -31,6 +32,7 @@ mod table;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use batch_read::BatchRead;
 pub use database::Database;
 pub use engine::{Change, Engine, EngineReader, RowVisitor, TableChanges};
 pub use key::KeyHead;

@@ -16,7 +16,7 @@ use crate::layer::{FrozenLayer, Layer};
 use crate::scan::{LowerRows, collect_rows, visit_layer};
 use crate::section::LowerReader;
 use crate::snapshot::{MIN_COPY_LIMIT, compute_copy_limit};
-use crate::{DeltaCombiner, Engine, KeyHead, KeyRange, ScanLimit, TableSnapshot};
+use crate::{BatchRead, DeltaCombiner, Engine, KeyHead, KeyRange, ScanLimit, TableSnapshot};
 
 /// What the tables of a database share.
 pub(crate) struct Context {
@@ -73,6 +73,22 @@ impl Table {
                 None => (reader.get_lower)(key),
             }
         })
+    }
+
+    /// `None` if no layer has changed the row, so that the engine has its value.
+    pub(crate) fn get_changed(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        let head = KeyHead::new(key);
+        self.read_layers(|reader| {
+            reader.active.index_key(head, reader.combiner, reader.get_lower);
+            let active = reader.active.get(head, key).map(|value| value.map(Bytes::copy_from_slice));
+            active.or_else(|| reader.lower.get_frozen(key))
+        })
+    }
+
+    pub fn start_batch_read(&self, key_count: usize) -> BatchRead {
+        let (runtime, engine) = (self.context.runtime.clone(), self.context.engine.clone());
+        let (values, unchanged) = (Vec::with_capacity(key_count), Vec::with_capacity(key_count));
+        BatchRead { table: self.clone(), shard: self.shard, runtime, engine, values, unchanged }
     }
 
     pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, Manifest};
-use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode, Topology};
+use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode, NameGroup, Topology};
 use pandofs_engine::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
-use pandofs_runtime::{HashSet, LocalBoxFuture};
+use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 use pandofs_store::{
     Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, StableTimestamps, Store, Write, WriteBatch,
 };
@@ -50,6 +50,10 @@ struct ReplicaState {
     table: Option<Table>,
     /// The committed `Split` rows. Exact within a job, because jobs are serial. A local call can miss a recent split.
     split_directories: HashSet<Inode>,
+    /// The committed `Inactive` rows.
+    inactive_directories: HashSet<Inode>,
+    /// The number of committed `Conflict` rows by a short hash of their name group, which bounds the memory.
+    conflict_counts: HashMap<u16, u32>,
     /// The `SplitRequest` rows.
     split_candidates: BTreeSet<Inode>,
 }
@@ -75,6 +79,16 @@ impl NodeState {
         self.get_replica(observer).borrow().split_directories.contains(&directory)
     }
 
+    /// Whether the partition of `directory` on `shard` is revived or deleted. Requires a lock on its header.
+    pub fn is_inactive(&self, shard: ShardId, directory: Inode) -> bool {
+        self.get_replica(shard).borrow().inactive_directories.contains(&directory)
+    }
+
+    /// If false, each entry of `group` on `shard` is the only claim to its name. Requires a lock on the group.
+    pub fn may_have_conflicts(&self, shard: ShardId, group: NameGroup) -> bool {
+        self.get_replica(shard).borrow().conflict_counts.contains_key(&shorten_group(group))
+    }
+
     /// The shard that holds `hash` of `directory`, as far as `observer` knows.
     pub fn get_entry_shard(&self, observer: ShardId, directory: Inode, hash: NameHash) -> ShardId {
         if self.is_split(observer, directory) {
@@ -92,6 +106,10 @@ impl NodeState {
             && !header.is_split
             && header.state == DirectoryState::Live
             && self.shards.get_partition_count() > 1
+    }
+
+    pub fn get_split_threshold(&self) -> u64 {
+        self.options.split_threshold
     }
 
     /// The write that asks for a split of `directory`, if `delta` makes that necessary.
@@ -161,6 +179,24 @@ impl NodeState {
                     split_directories.remove(&directory);
                 }
             }
+            Some(RowKey::Inactive(directory)) => {
+                let inactive_directories = &mut self.get_replica(shard).borrow_mut().inactive_directories;
+                if value.is_some() {
+                    inactive_directories.insert(directory);
+                } else {
+                    inactive_directories.remove(&directory);
+                }
+            }
+            // A transaction deletes a `Conflict` row before it writes the row again.
+            Some(RowKey::Conflict { location, .. }) => {
+                let counts = &mut self.get_replica(shard).borrow_mut().conflict_counts;
+                let hash = shorten_group(location.get_group());
+                let count = counts.entry(hash).or_default();
+                *count = if value.is_some() { *count + 1 } else { *count - 1 };
+                if *count == 0 {
+                    counts.remove(&hash);
+                }
+            }
             Some(RowKey::SplitRequest(directory)) => {
                 let split_candidates = &mut self.get_replica(shard).borrow_mut().split_candidates;
                 if value.is_some() {
@@ -183,6 +219,10 @@ impl NodeState {
     }
 }
 
+fn shorten_group(group: NameGroup) -> u16 {
+    (group.hash ^ group.parent.0) as u16
+}
+
 pub(crate) struct NamespaceApplication {
     pub state: Rc<NodeState>,
     pub chunks: Rc<ChunkClient>,
@@ -200,6 +240,8 @@ impl Application for NamespaceApplication {
         self.state.get_replica(shard).replace(ReplicaState { table: Some(table.clone()), ..ReplicaState::default() });
         self.state.mirror_range(shard, table, ranges::get_split_request_range());
         self.state.mirror_range(shard, table, ranges::get_split_range());
+        self.state.mirror_range(shard, table, ranges::get_inactive_range());
+        self.state.mirror_range(shard, table, ranges::get_all_conflicts_range());
         if shard == ShardId::TOPOLOGY {
             self.state.topology.take();
             self.state.directory_index.take();

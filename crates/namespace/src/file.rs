@@ -72,14 +72,23 @@ pub(crate) fn load_record_row<S: RowSource>(
     inode: Inode,
     source: &mut S,
 ) -> Result<Option<FileRecord>, S::Error> {
-    let Some(value) = source.get_row(get_file_lock(inode), &create_key(inode).encode())? else { return Ok(None) };
-    let mut record: FileRecord = decode_stored(&value);
+    let value = source.get_row(get_file_lock(inode), &create_key(inode).encode())?;
+    value.map(|value| complete_record(inode, &value, source)).transpose()
+}
+
+/// Decodes the `value` of a `File` or `Tombstone` row, and adds the versions that have rows of their own.
+pub(crate) fn complete_record<S: RowSource>(
+    inode: Inode,
+    value: &[u8],
+    source: &mut S,
+) -> Result<FileRecord, S::Error> {
+    let mut record: FileRecord = decode_stored(value);
     if record.has_version_rows {
         let rows = source.scan_rows(get_file_lock(inode), &ranges::get_version_prefix(inode))?;
         record.versions.extend(rows.iter().map(|(_, value)| decode_stored::<Version>(value)));
         record.versions.sort_by_key(|version| version.timestamp);
     }
-    Ok(Some(record))
+    Ok(record)
 }
 
 pub(crate) fn load_copy_owner<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<Inode>, S::Error> {

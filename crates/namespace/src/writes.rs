@@ -1,7 +1,7 @@
 //! The row writes that follow from a change of a record or an entry. Local calls, merges and splits share them.
 
 use bytes::Bytes;
-use pandofs_crdt::{DirectoryRecord, Entry, FileRecord, Inode, Version};
+use pandofs_crdt::{DirectoryRecord, DirectoryState, Entry, FileRecord, Inode, Version};
 use pandofs_runtime::codec::encode;
 use pandofs_store::Write;
 
@@ -155,9 +155,16 @@ pub(crate) fn write_directory(inode: Inode, record: &DirectoryRecord, write: &mu
     write(Write::Put { key: RowKey::Directory(inode).encode(), value: encode(record) });
 }
 
-pub(crate) fn write_header(directory: Inode, delta: &HeaderDelta, write: &mut impl FnMut(Write)) {
+/// `is_inactive` must be set if the partition has an `Inactive` row and `delta` sets the state.
+pub(crate) fn write_header(directory: Inode, delta: &HeaderDelta, is_inactive: bool, write: &mut impl FnMut(Write)) {
     if *delta != HeaderDelta::default() {
         write(Write::Delta { key: RowKey::Header(directory).encode(), delta: encode(delta) });
+    }
+    let encode_key = || RowKey::Inactive(directory).encode();
+    match delta.state {
+        Some(DirectoryState::Live) if is_inactive => write(Write::Delete { key: encode_key() }),
+        Some(DirectoryState::Live) | None => {}
+        Some(_) => write(Write::Put { key: encode_key(), value: Bytes::new() }),
     }
 }
 

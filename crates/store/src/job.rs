@@ -75,6 +75,18 @@ impl JobStep {
         &self.leader.table
     }
 
+    /// Reads `keys` like [`Self::get_table`], but without blocking the event loop on the engine.
+    pub async fn read_rows(&mut self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, JobAborted> {
+        let mut read = self.leader.table.start_batch_read(keys.len());
+        for key in keys {
+            self.yield_if_due().await?;
+            read.add_key(key);
+        }
+        let values = read.finish().await;
+        self.leader.touch(self.id).map_err(|_| JobAborted)?;
+        Ok(values)
+    }
+
     /// Writes are applied in the order given, when the job commits.
     pub fn write(&mut self, write: Write<impl AsRef<[u8]>>) {
         self.writes.push(write);

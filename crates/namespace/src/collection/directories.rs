@@ -94,6 +94,7 @@ pub(crate) async fn delete_partitions(
         let is_split = state.is_split(shard, directory);
         if state.shards.list_partition_shards(directory, is_split).any(|partition| partition == shard) {
             step.write(Write::Delete { key: RowKey::Header(directory).encode() });
+            step.write(Write::Delete { key: RowKey::Inactive(directory).encode() });
         }
         if is_split {
             step.write(Write::Delete { key: RowKey::Split(directory).encode() });

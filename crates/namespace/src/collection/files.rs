@@ -8,7 +8,7 @@ use pandofs_transport::ShardId;
 
 use super::FILE_GRACE_GENERATIONS;
 use crate::application::NodeState;
-use crate::file::load_record_row;
+use crate::file::complete_record;
 use crate::locks::get_file_lock;
 use crate::rows::{RowKey, decode_stored, ranges};
 use crate::writes::{FileSummary, FileTotals, delete_file, write_file};
@@ -32,28 +32,33 @@ pub(crate) async fn purge_files(state: &NodeState, shard: ShardId, step: &mut Jo
     let batch_size = SITE_BATCH_SIZE / usize::from(state.shards.get_data_shard_count());
     let batch_size = batch_size.clamp(MIN_SHARD_BATCH_SIZE, MAX_SHARD_BATCH_SIZE);
     let (mut totals, now) = (FileTotals::new(step.get_timestamp()), state.get_monotonic_time());
-    let mut file_count = 0;
+    let mut files = Vec::new();
     for (key, value) in scan_due_rows(state, shard, step.get_table(), batch_size) {
         let Some(RowKey::Expiry { changed_at, .. }) = RowKey::decode(&key) else {
             panic!("the key {key:?} is not that of an `Expiry` row");
         };
         step.write(Write::Delete { key });
-        for inode in decode_stored::<Vec<Inode>>(&value) {
-            file_count += 1;
-            step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
-            // A later change has its own `Expiry` row.
-            let Ok(record) = load_record_row(RowKey::Tombstone, inode, &mut step.get_table());
-            let Some(record) = record.filter(|record| record.changed_at == changed_at) else { continue };
-            let (summary, write) = (FileSummary::new(&record), &mut |write| step.write(write));
-            if state.leases.borrow_mut().has_lease(inode, now) {
-                write_file(inode, Some(summary), &record, &mut totals, write);
-            } else {
-                probe!("namespace.file_purged");
-                delete_file(inode, &summary, &mut totals, write);
-            }
-        }
-        if file_count >= batch_size {
+        files.extend(decode_stored::<Vec<Inode>>(&value).into_iter().map(|inode| (inode, changed_at)));
+        if files.len() >= batch_size {
             break;
+        }
+    }
+    files.sort_unstable();
+    for &(inode, _) in &files {
+        step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
+    }
+    let values = step.read_rows(files.iter().map(|&(inode, _)| RowKey::Tombstone(inode).encode()).collect()).await?;
+    for ((inode, changed_at), value) in files.into_iter().zip(values) {
+        step.yield_if_due().await?;
+        let Ok(record) = value.map(|value| complete_record(inode, &value, &mut step.get_table())).transpose();
+        // A later change has its own `Expiry` row.
+        let Some(record) = record.filter(|record| record.changed_at == changed_at) else { continue };
+        let (summary, write) = (FileSummary::new(&record), &mut |write| step.write(write));
+        if state.leases.borrow_mut().has_lease(inode, now) {
+            write_file(inode, Some(summary), &record, &mut totals, write);
+        } else {
+            probe!("namespace.file_purged");
+            delete_file(inode, &summary, &mut totals, write);
         }
     }
     totals.write_rows(&mut |write| step.write(write));

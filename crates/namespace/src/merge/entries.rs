@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 
-use pandofs_crdt::{
-    ClaimChange, DirectoryState, Entry, EntryChange, EntrySource, Inode, Location, Name, NameGroup, update_entries,
-};
+use pandofs_crdt::{ClaimChange, Entry, EntryChange, EntrySource, Inode, Location, Name, NameGroup, update_entries};
 use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode};
+use pandofs_transport::ShardId;
 
 use super::REPORTING_STEP;
 use super::message::{Outbox, take_messages};
@@ -18,12 +18,27 @@ use crate::locks::{get_group_lock, get_header_lock};
 use crate::rows::{Header, HeaderDelta, RowKey, decode_entry, decode_name_group, ranges};
 use crate::writes::{write_entry, write_header};
 
+/// A merge checks the size of a directory about this many times while it grows to the size at which it is split.
+const SIZE_CHECK_COUNT: u64 = 64;
+
 /// What one step does to one directory partition.
 #[derive(Default)]
 struct PartitionWork {
     delta: HeaderDelta,
-    claim_changes: Vec<ClaimChange>,
+    has_claim_changes: bool,
     is_announced: bool,
+    needs_report: bool,
+    needs_size_check: bool,
+}
+
+/// The messages of one step.
+#[derive(Default)]
+struct Work {
+    partitions: HashMap<Inode, PartitionWork>,
+    /// Sorted by name group, and within one with the removals first.
+    claim_changes: Vec<ClaimChange>,
+    /// The name groups, each with its range of `claim_changes`.
+    groups: Vec<(NameGroup, Range<usize>)>,
 }
 
 /// `entry_changes` holds the changes of the earlier step on entry, and those of this step on return.
@@ -33,60 +48,116 @@ pub(super) async fn apply_messages(
     entry_changes: &mut Vec<EntryChange>,
     outbox: &mut Outbox<'_>,
 ) -> Result<(), JobAborted> {
-    let partitions = collect_work(step).await?;
-    let overlay = create_overlay(std::mem::take(entry_changes), &partitions);
-    for (directory, PartitionWork { mut delta, mut claim_changes, is_announced }) in partitions {
-        let mode = if is_announced || delta.is_exclusive() { LockMode::Exclusive } else { LockMode::Shared };
-        step.lock(get_header_lock(directory), mode).await?;
-        let needs_report = step.index == REPORTING_STEP
-            && (is_announced
-                || !claim_changes.is_empty() && read_header(step, directory).state != DirectoryState::Live);
-        if needs_report {
-            step.lock(get_header_lock(directory), LockMode::Exclusive).await?;
+    let (mut work, shard) = (collect_work(state, step).await?, outbox.shard);
+    lock_headers(state, shard, step, &mut work.partitions).await?;
+    let overlay = create_overlay(std::mem::take(entry_changes), &work.groups);
+    let stored = read_entries(state, shard, step, &work).await?;
+    for (group, range) in work.groups {
+        step.yield_if_due().await?;
+        let (changes, stored) = (&work.claim_changes[range.clone()], &stored[range]);
+        let mut source = MergedEntries { table: step.get_table(), overlay: overlay.get(&group), changes, stored };
+        let Ok(changes) = update_entries(&mut source, changes, &state.site_names);
+        let delta = &mut work.partitions.get_mut(&group.parent).expect("each claim has a partition").delta;
+        for EntryChange { before, after, .. } in &changes {
+            delta.file_count += write_entry(before.as_ref(), after.as_ref(), &mut |write| step.write(write));
         }
-        claim_changes.sort_by_cached_key(get_group);
-        for group_changes in claim_changes.chunk_by(|left, right| get_group(left) == get_group(right)) {
-            let group = get_group(&group_changes[0]);
-            step.lock(get_group_lock(directory, NameHash::from_stem_hash(group.hash)), LockMode::Exclusive).await?;
-            let mut source = MergedEntries { table: step.get_table(), overlay: overlay.get(&group) };
-            let Ok(changes) = update_entries(&mut source, group_changes, &state.site_names);
-            for EntryChange { before, after, .. } in &changes {
-                delta.file_count += write_entry(before.as_ref(), after.as_ref(), &mut |write| step.write(write));
-            }
-            entry_changes.extend(changes);
-        }
+        entry_changes.extend(changes);
+    }
+    for (directory, PartitionWork { mut delta, needs_report, needs_size_check, .. }) in work.partitions {
+        step.yield_if_due().await?;
         if needs_report {
             outbox.add_report(directory, read_header(step, directory).file_count as i64 + delta.file_count > 0);
         }
-        delta.set_xattr_horizon(|| state.get_stable_timestamps(outbox.shard).horizon);
-        write_header(directory, &delta, &mut |write| step.write(write));
-        let can_grow = delta.file_count + delta.subdirectory_count > 0;
-        if can_grow && let Some(write) = state.request_split(directory, &read_header(step, directory), &delta) {
+        delta.set_xattr_horizon(|| state.get_stable_timestamps(shard).horizon);
+        let is_inactive = delta.state.is_some() && state.is_inactive(shard, directory);
+        write_header(directory, &delta, is_inactive, &mut |write| step.write(write));
+        if needs_size_check && let Some(write) = state.request_split(directory, &read_header(step, directory), &delta) {
             step.write(write);
         }
     }
     Ok(())
 }
 
-async fn collect_work(step: &mut JobStep) -> Result<HashMap<Inode, PartitionWork>, JobAborted> {
-    let mut partitions: HashMap<Inode, PartitionWork> = HashMap::default();
+async fn collect_work(state: &NodeState, step: &mut JobStep) -> Result<Work, JobAborted> {
+    let (mut work, mut order, mut changes) = (Work::default(), Vec::new(), Vec::new());
+    let check_interval = (state.get_split_threshold() / SIZE_CHECK_COUNT).max(1);
     for (_, message) in take_messages(step) {
         for change in message.claims {
             step.yield_if_due().await?;
-            partitions.entry(change.get_claim().location.parent).or_default().claim_changes.push(change);
+            let (group, is_added) = (change.get_claim().location.get_group(), matches!(change, ClaimChange::Add(_)));
+            let partition = work.partitions.entry(group.parent).or_default();
+            partition.has_claim_changes = true;
+            partition.needs_size_check |= is_added && group.hash.is_multiple_of(check_interval);
+            order.push((group, is_added, changes.len()));
+            changes.push(Some(change));
         }
         for (directory, delta) in message.headers {
-            partitions.entry(directory).or_default().delta.merge(delta);
+            step.yield_if_due().await?;
+            work.partitions.entry(directory).or_default().delta.merge(delta);
         }
         for directory in message.announced {
-            partitions.entry(directory).or_default().is_announced = true;
+            work.partitions.entry(directory).or_default().is_announced = true;
         }
     }
-    Ok(partitions)
+    order.sort_unstable();
+    work.claim_changes = order.iter().filter_map(|&(.., index)| changes[index].take()).collect();
+    for group in order.chunk_by(|left, right| left.0 == right.0) {
+        let start = work.groups.last().map_or(0, |(_, range)| range.end);
+        work.groups.push((group[0].0, start..start + group.len()));
+    }
+    Ok(work)
 }
 
-fn get_group(change: &ClaimChange) -> NameGroup {
-    change.get_claim().location.get_group()
+async fn lock_headers(
+    state: &NodeState,
+    shard: ShardId,
+    step: &mut JobStep,
+    partitions: &mut HashMap<Inode, PartitionWork>,
+) -> Result<(), JobAborted> {
+    for (&directory, work) in partitions {
+        let mode = if work.is_announced || work.delta.is_exclusive() { LockMode::Exclusive } else { LockMode::Shared };
+        step.lock(get_header_lock(directory), mode).await?;
+        work.needs_report = step.index == REPORTING_STEP
+            && (work.is_announced || work.has_claim_changes && state.is_inactive(shard, directory));
+        if work.needs_report {
+            step.lock(get_header_lock(directory), LockMode::Exclusive).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Locks the name groups, and returns the committed entry at the literal name of each claim change. In a group without
+/// a conflict, a claim that is removed is that entry, which saves reading it.
+async fn read_entries(
+    state: &NodeState,
+    shard: ShardId,
+    step: &mut JobStep,
+    Work { claim_changes, groups, .. }: &Work,
+) -> Result<Vec<Option<Entry>>, JobAborted> {
+    let (mut entries, mut keys, mut key_indexes) = (Vec::with_capacity(claim_changes.len()), Vec::new(), Vec::new());
+    for (group, range) in groups {
+        step.lock(get_group_lock(group.parent, NameHash::from_stem_hash(group.hash)), LockMode::Exclusive).await?;
+        let may_have_conflicts = state.may_have_conflicts(shard, *group);
+        for change in &claim_changes[range.clone()] {
+            if let ClaimChange::Remove(claim) = change
+                && !may_have_conflicts
+            {
+                entries.push(Some(Entry {
+                    name: claim.location.name.clone(),
+                    claim: claim.clone(),
+                    is_contested: false,
+                }));
+                continue;
+            }
+            keys.push(RowKey::Entry(change.get_claim().location.clone()).encode());
+            key_indexes.push(entries.len());
+            entries.push(None);
+        }
+    }
+    for (index, value) in key_indexes.into_iter().zip(step.read_rows(keys).await?) {
+        entries[index] = value.map(|value| decode_entry(claim_changes[index].get_claim().location.clone(), &value));
+    }
+    Ok(entries)
 }
 
 fn read_header(step: &JobStep, directory: Inode) -> Header {
@@ -96,19 +167,15 @@ fn read_header(step: &JobStep, directory: Inode) -> Header {
 /// The uncommitted entries of one name group. `None` is a removed entry.
 type GroupOverlay = BTreeMap<Name, Option<Entry>>;
 
-/// Keeps those of `changes` that belong to a name group that `partitions` changes again.
-fn create_overlay(
-    changes: Vec<EntryChange>,
-    partitions: &HashMap<Inode, PartitionWork>,
-) -> HashMap<NameGroup, GroupOverlay> {
+/// Keeps those of `changes` that belong to one of `groups`.
+fn create_overlay(changes: Vec<EntryChange>, groups: &[(NameGroup, Range<usize>)]) -> HashMap<NameGroup, GroupOverlay> {
     let mut overlay: HashMap<NameGroup, GroupOverlay> = HashMap::default();
-    if changes.is_empty() {
-        return overlay;
-    }
-    let groups: HashSet<_> = partitions.values().flat_map(|work| &work.claim_changes).map(get_group).collect();
-    for EntryChange { location, after, .. } in changes {
+    let parents: HashSet<_> = groups.iter().filter(|_| !changes.is_empty()).map(|(group, _)| group.parent).collect();
+    for EntryChange { location, after, .. } in
+        changes.into_iter().filter(|each| parents.contains(&each.location.parent))
+    {
         let group = location.get_group();
-        if groups.contains(&group) {
+        if groups.binary_search_by_key(&group, |(group, _)| *group).is_ok() {
             probe!("namespace.name_group_merged_twice");
             overlay.entry(group).or_default().insert(location.name, after);
         }
@@ -120,6 +187,9 @@ fn create_overlay(
 struct MergedEntries<'a> {
     table: &'a Table,
     overlay: Option<&'a GroupOverlay>,
+    changes: &'a [ClaimChange],
+    /// The committed entry at the literal name of each of `changes`.
+    stored: &'a [Option<Entry>],
 }
 
 impl EntrySource for MergedEntries<'_> {
@@ -129,8 +199,8 @@ impl EntrySource for MergedEntries<'_> {
         if let Some(entry) = self.overlay.and_then(|overlay| overlay.get(&location.name)) {
             return Ok(entry.clone());
         }
-        let value = self.table.get(&RowKey::Entry(location.clone()).encode());
-        Ok(value.map(|value| decode_entry(location.clone(), &value)))
+        let index = self.changes.iter().position(|change| change.get_claim().location == *location);
+        Ok(self.stored[index.expect("only the names of changed claims are read")].clone())
     }
 
     fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, Infallible> {

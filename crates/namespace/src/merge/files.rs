@@ -10,8 +10,9 @@ use super::message::Outbox;
 use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::collection::retention::Retention;
-use crate::file::load_record;
+use crate::file::{complete_record, load_record_row};
 use crate::locks::get_file_lock;
+use crate::rows::RowKey;
 use crate::writes::{FileSummary, FileTotals, write_file};
 
 pub(super) async fn apply_operations(
@@ -31,12 +32,22 @@ pub(super) async fn apply_operations(
     changes.sort_by_key(|(inode, ..)| *inode);
     let (mut totals, mut claim_changes) = (FileTotals::new(step.get_timestamp()), Vec::new());
     let mut discarded_moves = Vec::new();
-    for record_changes in changes.chunk_by(|left, right| left.0 == right.0) {
-        let (inode, _, first_change) = record_changes[0];
+    let records = changes.chunk_by(|left, right| left.0 == right.0);
+    let mut keys = Vec::new();
+    for (inode, _, first_change) in records.clone().map(|record_changes| record_changes[0]) {
         step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
+        keys.extend((!matches!(first_change, FileChange::Create { .. })).then(|| RowKey::File(inode).encode()));
+    }
+    let mut values = step.read_rows(keys).await?.into_iter();
+    for record_changes in records {
+        step.yield_if_due().await?;
+        let (inode, _, first_change) = record_changes[0];
         let Ok(stored) = match first_change {
             FileChange::Create { .. } => Ok(None),
-            _ => load_record(inode, &mut step.get_table()),
+            _ => match values.next().expect("the row was read") {
+                Some(value) => complete_record(inode, &value, &mut step.get_table()).map(Some),
+                None => load_record_row(RowKey::Tombstone, inode, &mut step.get_table()),
+            },
         };
         let creates_record =
             matches!(first_change, FileChange::Create { .. } | FileChange::Pin { target: PinTarget::Copy(_), .. });

@@ -1,6 +1,8 @@
 //! Steps 0 and 2 of a merge on the topology shard.
 
-use pandofs_crdt::{Change, DirectoryChange, DirectoryRecord, DiscardedMove, Inode, Operation, TopologyChanges};
+use pandofs_crdt::{
+    Change, DirectoryChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Operation, TopologyChanges,
+};
 use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode};
 
@@ -32,11 +34,11 @@ pub(super) async fn apply_operations(
 ) -> Result<(), JobAborted> {
     let mut records: HashMap<Inode, DirectoryRecord> = HashMap::default();
     let load_record = |inode| state.topology.borrow().get_record(inode).unwrap_or_default();
-    let mut new_record_count = 0;
+    let mut new_directories = Vec::new();
     for (operation, change) in list_changes(operations) {
         step.lock(get_directory_lock(operation.inode), LockMode::Exclusive).await?;
         let record = records.entry(operation.inode).or_insert_with(|| load_record(operation.inode));
-        new_record_count += usize::from(record.placements.is_empty());
+        new_directories.extend(record.placements.is_empty().then_some(operation.inode));
         record.apply_change(operation.stamp.timestamp, change);
     }
     for (sender, message) in take_messages(step) {
@@ -59,7 +61,12 @@ pub(super) async fn apply_operations(
         state.prepare_directory(inode, &mut record, step.get_timestamp());
         write_directory(inode, &record, &mut |write| step.write(write));
     }
-    write_counts(Counts::from_state_changes(new_record_count, &changes.states), &mut |write| step.write(write));
+    write_counts(Counts::from_state_changes(new_directories.len(), &changes.states), &mut |write| step.write(write));
+    // A directory that the cut both creates and removes has no change of state, but needs its `Inactive` row.
+    new_directories.retain(|inode| changes.states.binary_search_by_key(inode, |change| change.inode).is_err());
+    for inode in new_directories {
+        outbox.add_header_delta(inode, HeaderDelta::from_state(DirectoryState::Deleted));
+    }
     for change in changes.states {
         outbox.add_header_delta(change.inode, HeaderDelta::from_state(change.after));
     }

@@ -38,7 +38,9 @@ impl Mutation<'_, '_> {
         }
         for (&(directory, shard), delta) in &mut deltas {
             delta.set_xattr_horizon(|| self.state.get_stable_timestamps(self.shard).horizon);
-            write_header(directory, delta, &mut |write| self.transaction.write(shard, write));
+            write_header(directory, delta, Some(directory) != *self.new_inode, &mut |write| {
+                self.transaction.write(shard, write)
+            });
             let locked = self.headers.iter().find(|each| (each.directory, each.shard) == (directory, shard));
             if let Some(write) = locked.and_then(|locked| self.state.request_split(directory, &locked.header, delta)) {
                 self.transaction.write(shard, write);

@@ -20,7 +20,8 @@ const INCOMPLETE: u8 = 12;
 const SPLIT_REQUEST: u8 = 13;
 const MOVE_LOG: u8 = 14;
 const MOVE_COUNT: u8 = 15;
-const LAST_TAG: u8 = MOVE_COUNT;
+const INACTIVE: u8 = 16;
+const LAST_TAG: u8 = INACTIVE;
 /// The first tag of the store's own rows.
 const RESERVED: u8 = 0xF0;
 
@@ -51,6 +52,7 @@ pub enum RowKey {
     SplitRequest(Inode),
     LoggedMove { slot: u64 },
     LoggedMoveCount,
+    Inactive(Inode),
 }
 
 impl RowKey {
@@ -81,6 +83,7 @@ impl RowKey {
             Self::SplitRequest(inode) => encode_prefix(&[SPLIT_REQUEST], *inode, &[], 0),
             Self::LoggedMove { slot } => [&[MOVE_LOG][..], &slot.to_be_bytes()].concat(),
             Self::LoggedMoveCount => vec![MOVE_COUNT],
+            Self::Inactive(inode) => encode_prefix(&[INACTIVE], *inode, &[], 0),
             Self::Counts => return Bytes::from_static(&[COUNTS]),
         }
         .into()
@@ -112,6 +115,7 @@ impl RowKey {
             (PARTITION, [ENTRY, rest @ ..]) => decode_location(rest).map(Self::Entry),
             (CONFLICT, rest) => Some(Self::Conflict { is_directory, location: decode_location(rest)? }),
             (SPLIT, []) => Some(Self::Split(inode)),
+            (INACTIVE, []) => Some(Self::Inactive(inode)),
             (DIRECTORY, []) => Some(Self::Directory(inode)),
             (SPLIT_REQUEST, []) => Some(Self::SplitRequest(inode)),
             (VERSION, rest) => Some(Self::Version { inode, timestamp: decode_timestamp(rest)? }),
@@ -122,7 +126,7 @@ impl RowKey {
 
     /// Whether [`Self::decode`] returns one of the rows that replicas mirror in memory.
     pub(crate) fn is_mirrored(key: &[u8]) -> bool {
-        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | DIRECTORY)))
+        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | DIRECTORY | INACTIVE | CONFLICT)))
     }
 }
 
@@ -192,6 +196,10 @@ pub(crate) mod ranges {
         KeyRange::with_prefix([MOVE_LOG])
     }
 
+    pub fn get_inactive_range() -> KeyRange {
+        KeyRange::with_prefix([INACTIVE])
+    }
+
     pub fn get_split_range() -> KeyRange {
         KeyRange::with_prefix([SPLIT])
     }
@@ -255,6 +263,7 @@ mod tests {
             RowKey::Entry(location),
             RowKey::Counts,
             RowKey::SplitRequest(inode),
+            RowKey::Inactive(inode),
             RowKey::LoggedMove { slot: 3 },
             RowKey::LoggedMoveCount,
             RowKey::Version { inode, timestamp },

@@ -22,6 +22,7 @@
 //! | `SplitRequest` | `0D` directory that has grown too large | empty | the directory's home |
 //! | `LoggedMove` | `0E` slot | [`LoggedMove`] (see `merge::move_log`) | the moved record's |
 //! | `LoggedMoveCount` | `0F` | the number of moves ever logged | every shard |
+//! | `Inactive` | `10` directory whose header is not live | empty | each partition of the directory |
 //!
 //! `File`, `Tombstone`, `Version`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
 //! and can differ between sites in its partitioning. The root's header is absent until it first changes.

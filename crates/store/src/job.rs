@@ -10,6 +10,7 @@ use bytes::Bytes;
 use pandofs_engine::Table;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use crate::command::TransactionId;
 use crate::leader::{Leader, Token};
@@ -45,6 +46,7 @@ pub struct JobStep {
     leader: Rc<Leader>,
     writes: WriteBatch,
     outbound: Vec<(ShardId, Bytes)>,
+    requests: BTreeMap<LockId, (LockMode, oneshot::Receiver<()>)>,
     slice: Rc<TimeSlice>,
     call_count: u32,
 }
@@ -53,15 +55,29 @@ impl JobStep {
     /// Waits until the job holds `lock`, which it keeps until it ends. Can upgrade. Includes [`Self::yield_if_due`].
     pub async fn lock(&mut self, lock: LockId, mode: LockMode) -> Result<(), JobAborted> {
         self.yield_if_due().await?;
-        if self.try_lock(lock, mode) {
-            return Ok(());
-        }
         self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)
     }
 
-    /// Takes `lock` if that needs no wait. It lets no other task run.
-    pub fn try_lock(&mut self, lock: LockId, mode: LockMode) -> bool {
-        self.leader.try_lock(self.id, lock, mode) == Ok(true)
+    /// Takes `lock` or queues for it, and lets no other task run. [`Self::wait_for_locks`] must precede the next
+    /// [`Self::lock`]. Together they wait for the slowest holder of many locks, rather than for one after the other.
+    pub fn request_lock(&mut self, lock: LockId, mode: LockMode) -> Result<(), JobAborted> {
+        if !self.leader.try_lock(self.id, lock, mode).map_err(|_| JobAborted)? {
+            // A second request would queue behind calls that wait for the first.
+            let enqueue = || (mode, self.leader.enqueue_for_lock(self.id, lock, mode));
+            let (requested_mode, _) = self.requests.entry(lock).or_insert_with(enqueue);
+            *requested_mode = mode.max(*requested_mode);
+        }
+        Ok(())
+    }
+
+    /// Waits until the job holds all requested locks. Returns false, and lets no other task run, if none was contended.
+    pub async fn wait_for_locks(&mut self) -> Result<bool, JobAborted> {
+        let has_waited = !self.requests.is_empty();
+        while let Some((lock, (mode, grant))) = self.requests.pop_first() {
+            grant.await.map_err(|_| JobAborted)?;
+            self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)?;
+        }
+        Ok(has_waited)
     }
 
     /// A timestamp to record as the time of a row's last change, for [`crate::StableTimestamps`]. It becomes stable only
@@ -170,6 +186,7 @@ impl Store {
             leader: leader.clone(),
             writes: WriteBatch::default(),
             outbound: Vec::new(),
+            requests: BTreeMap::new(),
             slice: self.job_slice.clone(),
             call_count: 0,
         };

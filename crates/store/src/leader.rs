@@ -380,13 +380,15 @@ impl Leader {
         if self.try_lock(id, lock, mode)? {
             return Ok(());
         }
-        let grant = {
-            let mut transactions = self.transactions.borrow_mut();
-            transactions.participants.get_mut(&id).expect("the transaction has joined").locks.push(lock, mode);
-            transactions.locks.enqueue(lock, id, mode)
-        };
-        grant.await.map_err(|_| StoreError::Aborted)?;
+        self.enqueue_for_lock(id, lock, mode).await.map_err(|_| StoreError::Aborted)?;
         self.touch(id)
+    }
+
+    /// Must directly follow a [`Self::try_lock`] that found `lock` contended. The receiver completes with the grant.
+    pub fn enqueue_for_lock(&self, id: TransactionId, lock: LockId, mode: LockMode) -> oneshot::Receiver<()> {
+        let mut transactions = self.transactions.borrow_mut();
+        transactions.participants.get_mut(&id).expect("the transaction has joined").locks.push(lock, mode);
+        transactions.locks.enqueue(lock, id, mode)
     }
 
     pub fn list_prepared(&self) -> Vec<TransactionId> {

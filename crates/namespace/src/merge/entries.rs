@@ -49,7 +49,7 @@ pub(super) async fn apply_messages(
     outbox: &mut Outbox<'_>,
 ) -> Result<(), JobAborted> {
     let (mut work, shard) = (collect_work(state, step).await?, outbox.shard);
-    lock_headers(state, shard, step, &mut work.partitions).await?;
+    lock_rows(state, shard, step, &mut work).await?;
     let overlay = create_overlay(std::mem::take(entry_changes), &work.groups);
     let stored = read_entries(state, shard, step, &work).await?;
     for (group, range) in work.groups {
@@ -108,26 +108,28 @@ async fn collect_work(state: &NodeState, step: &mut JobStep) -> Result<Work, Job
     Ok(work)
 }
 
-async fn lock_headers(
-    state: &NodeState,
-    shard: ShardId,
-    step: &mut JobStep,
-    partitions: &mut HashMap<Inode, PartitionWork>,
-) -> Result<(), JobAborted> {
-    for (&directory, work) in partitions {
-        let mode = if work.is_announced || work.delta.is_exclusive() { LockMode::Exclusive } else { LockMode::Shared };
-        step.lock(get_header_lock(directory), mode).await?;
-        work.needs_report = step.index == REPORTING_STEP
-            && (work.is_announced || work.has_claim_changes && state.is_inactive(shard, directory));
-        if work.needs_report {
-            step.lock(get_header_lock(directory), LockMode::Exclusive).await?;
-        }
+async fn lock_rows(state: &NodeState, shard: ShardId, step: &mut JobStep, work: &mut Work) -> Result<(), JobAborted> {
+    for (&directory, PartitionWork { is_announced, delta, .. }) in &work.partitions {
+        step.yield_if_due().await?;
+        let mode = if *is_announced || delta.is_exclusive() { LockMode::Exclusive } else { LockMode::Shared };
+        step.request_lock(get_header_lock(directory), mode)?;
     }
-    Ok(())
+    for (group, _) in &work.groups {
+        step.yield_if_due().await?;
+        step.request_lock(get_group_lock(group.parent, NameHash::from_stem_hash(group.hash)), LockMode::Exclusive)?;
+    }
+    step.wait_for_locks().await?;
+    for (&directory, work) in work.partitions.iter_mut().filter(|_| step.index == REPORTING_STEP) {
+        work.needs_report = work.is_announced || work.has_claim_changes && state.is_inactive(shard, directory);
+    }
+    for (&directory, _) in work.partitions.iter().filter(|(_, work)| work.needs_report) {
+        step.request_lock(get_header_lock(directory), LockMode::Exclusive)?;
+    }
+    step.wait_for_locks().await.map(drop)
 }
 
-/// Locks the name groups, and returns the committed entry at the literal name of each claim change. In a group without
-/// a conflict, a claim that is removed is that entry, which saves reading it.
+/// The committed entry at the literal name of each claim change. In a group without a conflict, a claim that is removed
+/// is that entry, which saves reading it.
 async fn read_entries(
     state: &NodeState,
     shard: ShardId,
@@ -136,7 +138,7 @@ async fn read_entries(
 ) -> Result<Vec<Option<Entry>>, JobAborted> {
     let (mut entries, mut keys, mut key_indexes) = (Vec::with_capacity(claim_changes.len()), Vec::new(), Vec::new());
     for (group, range) in groups {
-        step.lock(get_group_lock(group.parent, NameHash::from_stem_hash(group.hash)), LockMode::Exclusive).await?;
+        step.yield_if_due().await?;
         let may_have_conflicts = state.may_have_conflicts(shard, *group);
         for change in &claim_changes[range.clone()] {
             if let ClaimChange::Remove(claim) = change

@@ -35,9 +35,11 @@ pub(super) async fn apply_operations(
     let records = changes.chunk_by(|left, right| left.0 == right.0);
     let mut keys = Vec::new();
     for (inode, _, first_change) in records.clone().map(|record_changes| record_changes[0]) {
-        step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
+        step.yield_if_due().await?;
+        step.request_lock(get_file_lock(inode), LockMode::Exclusive)?;
         keys.extend((!matches!(first_change, FileChange::Create { .. })).then(|| RowKey::File(inode).encode()));
     }
+    step.wait_for_locks().await?;
     let mut values = step.read_rows(keys).await?.into_iter();
     for record_changes in records {
         step.yield_if_due().await?;

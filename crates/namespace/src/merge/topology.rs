@@ -32,18 +32,24 @@ pub(super) async fn apply_operations(
     operations: &[Operation],
     outbox: &mut Outbox<'_>,
 ) -> Result<(), JobAborted> {
+    let messages: Vec<_> = take_messages(step).collect();
+    let reported = messages.iter().flat_map(|(_, message)| &message.reports).map(|&(directory, _)| directory);
+    for inode in list_changes(operations).map(|(operation, _)| operation.inode).chain(reported) {
+        step.yield_if_due().await?;
+        step.request_lock(get_directory_lock(inode), LockMode::Exclusive)?;
+    }
+    step.wait_for_locks().await?;
     let mut records: HashMap<Inode, DirectoryRecord> = HashMap::default();
     let load_record = |inode| state.topology.borrow().get_record(inode).unwrap_or_default();
     let mut new_directories = Vec::new();
     for (operation, change) in list_changes(operations) {
-        step.lock(get_directory_lock(operation.inode), LockMode::Exclusive).await?;
+        step.yield_if_due().await?;
         let record = records.entry(operation.inode).or_insert_with(|| load_record(operation.inode));
         new_directories.extend(record.placements.is_empty().then_some(operation.inode));
         record.apply_change(operation.stamp.timestamp, change);
     }
-    for (sender, message) in take_messages(step) {
+    for (sender, message) in messages {
         for (directory, has_files) in message.reports {
-            step.lock(get_directory_lock(directory), LockMode::Exclusive).await?;
             let record = records.entry(directory).or_insert_with(|| load_record(directory));
             let index = state.shards.list_partition_shards(directory, true).position(|shard| shard == sender);
             let bit = 1 << index.expect("a report comes from a partition");
@@ -84,19 +90,20 @@ async fn lock_ancestors(
     let get_new_parent = |record: &DirectoryRecord| Some(record.placements.last()?.location.parent);
     let mut walked = HashSet::from_iter([Inode::ROOT]);
     for (&inode, record) in records {
+        step.yield_if_due().await?;
         let (parent, mut next) = (get_parent(inode), get_new_parent(record));
         if let Some(parent) = parent.or(next) {
-            step.lock(get_directory_lock(parent), LockMode::Shared).await?;
+            step.request_lock(get_directory_lock(parent), LockMode::Shared)?;
         }
         if parent.is_none() || parent == next {
             continue;
         }
         while let Some(ancestor) = next.filter(|&ancestor| walked.insert(ancestor)) {
-            step.lock(get_directory_lock(ancestor), LockMode::Shared).await?;
+            step.request_lock(get_directory_lock(ancestor), LockMode::Shared)?;
             next = records.get(&ancestor).map_or_else(|| get_parent(ancestor), get_new_parent);
         }
     }
-    Ok(())
+    step.wait_for_locks().await.map(drop)
 }
 
 /// Returns once an evaluation has all its locks without waiting, so that no local call can invalidate it.
@@ -109,13 +116,10 @@ async fn evaluate_records(
         let (changes, discarded_moves) = state.topology.borrow_mut().evaluate_merge(records);
         let exclusive = changes.written.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive));
         let shared = changes.read.iter().map(|&inode| (get_directory_lock(inode), LockMode::Shared));
-        let contended: Vec<_> = exclusive.chain(shared).filter(|&(lock, mode)| !step.try_lock(lock, mode)).collect();
-        if contended.is_empty() {
+        exclusive.chain(shared).try_for_each(|(lock, mode)| step.request_lock(lock, mode))?;
+        if !step.wait_for_locks().await? {
             return Ok((changes, discarded_moves));
         }
         probe!("namespace.topology_evaluated_again");
-        for (lock, mode) in contended {
-            step.lock(lock, mode).await?;
-        }
     }
 }

@@ -62,7 +62,13 @@ membership changes a seed costs more; docs/testing.md has the current figure.
 
 All 17 planted bugs were caught again after the second run, each within 49 seeds.
 
+## Stale reads
+
+Listings through the client library did not catch a leader that skips its leadership check: the router leaves a silent
+leader after 100 ms, long before a successor has committed a write. The register workload therefore sends its reads
+straight to all three replicas, and one fault pauses a leader, cuts it off from its peers, and resumes it.
+
 ## Not done
 
-Corrupted bytes, client crashes, retiring and adding sites, and the loss of disks on two nodes of a site one after the
-other are not among the faults. Listings are the only reads that are checked for linearizability.
+Client crashes and the loss of disks on two nodes of a site one after the other are not among the faults. The commits of
+a site that is added or lost are not replayed, and a site is retired only after the faults have ended.

@@ -37,6 +37,7 @@ struct DiskState {
     capacity_bytes: u64,
     /// Set during a power loss.
     remaining_operation_count: Option<u64>,
+    is_corrupted: bool,
     random: Random,
 }
 
@@ -87,6 +88,7 @@ impl SimulatedDisk {
             unsynced_changes: Vec::new(),
             capacity_bytes: DEFAULT_CAPACITY_BYTES,
             remaining_operation_count: None,
+            is_corrupted: false,
             random: Random(seed),
         })))
     }
@@ -130,7 +132,9 @@ impl SimulatedDisk {
             copy.sync_data();
             *file = Arc::new(Mutex::new(copy));
         }
+        let is_corrupted = source.is_corrupted();
         lock(&self.0).replace_files(files);
+        lock(&self.0).is_corrupted = is_corrupted;
     }
 
     /// Makes a change fail with `StorageFull` if it would grow the total length of all files beyond `capacity_bytes`.
@@ -145,7 +149,14 @@ impl SimulatedDisk {
 
     /// Inverts the byte at `offset` of the file `name`.
     pub fn corrupt_byte(&self, name: &str, offset: u64) -> io::Result<()> {
-        lock(&self.0).find_file(name).map(|file| lock(&file).corrupt_byte(offset))
+        let state = &mut *lock(&self.0);
+        state.is_corrupted = true;
+        state.find_file(name).map(|file| lock(&file).corrupt_byte(offset))
+    }
+
+    /// Whether [`Self::corrupt_byte`] was ever called on this disk, or on the one that it was copied from.
+    pub fn is_corrupted(&self) -> bool {
+        lock(&self.0).is_corrupted
     }
 
     /// Lets a few more changes succeed, and fails the rest until [`Self::lose_power`].

@@ -6,17 +6,18 @@ use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials};
 use pandofs_server::SimulatedCluster;
 use pandofs_store::progress::wait_for_replication;
+use pandofs_transport::SiteId;
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(60);
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Returns the digest of all sites. They must have the same one as soon as `sync` succeeds, and within
+/// Returns the digest of `sites`. They must have the same one as soon as `sync` succeeds, and within
 /// [`CONVERGENCE_TIMEOUT`] of `heal_time`.
-pub async fn wait_for_convergence(cluster: &SimulatedCluster, heal_time: Duration) -> String {
-    let (router, sites) = (&cluster.administrator, Vec::from_iter(cluster.layout.list_sites()));
+pub async fn wait_for_convergence(cluster: &SimulatedCluster, sites: &[SiteId], heal_time: Duration) -> String {
+    let router = &cluster.administrator;
     let get_remaining_time = || (heal_time + CONVERGENCE_TIMEOUT).saturating_sub(cluster.simulation.get_time());
-    if let Err(error) = wait_for_replication(router, &sites, &sites, get_remaining_time()).await {
+    if let Err(error) = wait_for_replication(router, sites, sites, get_remaining_time()).await {
         panic!("no convergence within {CONVERGENCE_TIMEOUT:?} of the last repair: {error}");
     }
     let mut report = check_cluster(router).await;
@@ -26,10 +27,10 @@ pub async fn wait_for_convergence(cluster: &SimulatedCluster, heal_time: Duratio
     report.sites.remove(0).tree_digest.expect("a site that was checked has a digest")
 }
 
-/// Returns when no site has a tombstone.
-pub async fn wait_for_collection(cluster: &SimulatedCluster) {
+/// Returns when none of `sites` has a tombstone.
+pub async fn wait_for_collection(cluster: &SimulatedCluster, sites: &[SiteId]) {
     let deadline = cluster.simulation.get_time() + COLLECTION_TIMEOUT;
-    for site in cluster.layout.list_sites() {
+    for &site in sites {
         let client = Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT);
         while let count @ 1.. = client.get_statistics().await.expect("the site is available").tombstone_count {
             let is_late = cluster.simulation.get_time() > deadline;

@@ -1,15 +1,17 @@
 //! Random faults and repairs.
 //!
 //! Any number of nodes may crash, pause or be cut off at once. Only the loss of durable data is limited, to what three
-//! replicas are documented to survive: one node of each site loses its disks, a node returns with old disks only while
-//! it can reach its peers, and neither happens in a site with spare nodes, where a replica may be moving.
+//! replicas are documented to survive: one node of each site loses its disks or has corrupted bytes, it returns with an old or
+//! corrupted log only while it can reach its peers, and none of this happens in a site with spare nodes, where a replica
+//! may be moving.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pandofs_runtime::disk::Disk;
+use pandofs_runtime::probe;
 use pandofs_server::{NodeStorage, SimulatedCluster};
-use pandofs_sim::{Endpoint, LinkConditions, Simulation};
+use pandofs_sim::{Endpoint, LinkConditions, SimulatedDisk, Simulation};
 use pandofs_transport::{NodeId, REPLICA_COUNT, ShardId, SiteId};
 
 use crate::random::Random;
@@ -18,6 +20,8 @@ use crate::scenario::Scenario;
 
 /// Enough for a node to greet its peers, and for each of them to log what it has learned.
 const GREETING_TIME: Duration = Duration::from_millis(400);
+/// Enough for an election and a write.
+const DEPOSITION_TIME: Duration = Duration::from_millis(1500);
 const DISK_CAPACITY_BYTES: u64 = 1 << 40;
 const TRIGGER_TIMEOUT: Duration = Duration::from_millis(300);
 const CLOCK_OFFSET_LIMITS: [Duration; 3] =
@@ -34,6 +38,8 @@ enum Fault {
     IsolateNode,
     /// Clients still reach the node, which can believe for a while that it leads.
     CutNodeFromPeers,
+    /// As above, after a pause in which the peers elect another leader.
+    DeposeNode,
     BlockNodeLink,
     IsolateSite,
     CutSiteLink,
@@ -45,9 +51,11 @@ enum Fault {
     FillDisk,
     WipeDisks,
     RollBackDisks,
+    CorruptChunks,
+    CorruptLog,
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 18] = [
+const FAULT_WEIGHTS: [(Fault, usize); 21] = [
     (Fault::CrashNode, 2),
     (Fault::CutNodePower, 3),
     (Fault::CutSitePower, 2),
@@ -55,6 +63,7 @@ const FAULT_WEIGHTS: [(Fault, usize); 18] = [
     (Fault::PauseNode, 3),
     (Fault::IsolateNode, 2),
     (Fault::CutNodeFromPeers, 3),
+    (Fault::DeposeNode, 1),
     (Fault::BlockNodeLink, 3),
     (Fault::IsolateSite, 2),
     (Fault::CutSiteLink, 3),
@@ -66,7 +75,17 @@ const FAULT_WEIGHTS: [(Fault, usize); 18] = [
     (Fault::FillDisk, 1),
     (Fault::WipeDisks, 2),
     (Fault::RollBackDisks, 1),
+    (Fault::CorruptChunks, 2),
+    (Fault::CorruptLog, 1),
 ];
+
+/// A node may refuse to start from a corrupted log. Its disks are then replaced, as the runbook says.
+pub fn restart_node(cluster: &SimulatedCluster, node: NodeId) {
+    match cluster.get_storage(node).log_disk.is_corrupted() {
+        true => cluster.wipe_and_restart_node(node),
+        false => cluster.restart_node(node),
+    }
+}
 
 pub struct FaultInjector<'a> {
     cluster: &'a SimulatedCluster,
@@ -137,6 +156,13 @@ impl<'a> FaultInjector<'a> {
             Fault::PauseNode => cluster.get_process(node).pause(),
             Fault::IsolateNode => simulation.isolate_node(node),
             Fault::CutNodeFromPeers => self.list_nodes(site).for_each(|peer| simulation.cut_link(node, peer)),
+            Fault::DeposeNode => {
+                let process = cluster.get_process(node);
+                self.list_nodes(site).for_each(|peer| simulation.cut_link(node, peer));
+                process.pause();
+                simulation.sleep(DEPOSITION_TIME).await;
+                process.resume();
+            }
             Fault::BlockNodeLink if simulation.generate_bool(20) => simulation.block_link(node, Endpoint::Any),
             Fault::BlockNodeLink => simulation.block_link(node, self.choose_node(site)),
             Fault::IsolateSite => {
@@ -159,20 +185,36 @@ impl<'a> FaultInjector<'a> {
                 let usage = disk.get_usage().expect("a simulated disk reports its usage");
                 disk.set_capacity(usage.total_bytes - usage.available_bytes);
             }
-            Fault::WipeDisks | Fault::RollBackDisks if self.list_nodes(site).count() > REPLICA_COUNT => {}
+            Fault::WipeDisks | Fault::RollBackDisks | Fault::CorruptChunks | Fault::CorruptLog
+                if self.list_nodes(site).count() > REPLICA_COUNT => {}
             Fault::WipeDisks => cluster.wipe_and_restart_node(self.backups[&site].0),
-            Fault::RollBackDisks => self.roll_back_disks(site).await,
+            Fault::RollBackDisks => {
+                let (node, backup) = self.backups[&site].clone();
+                self.replace_storage(node, |_| backup).await;
+            }
+            Fault::CorruptChunks => {
+                let disk = cluster.get_storage(self.backups[&site].0).chunk_disk;
+                (0..simulation.choose(&[1, 4, 16])).for_each(|_| corrupt_random_byte(simulation, &disk));
+            }
+            Fault::CorruptLog => {
+                let corrupt_log = |storage: NodeStorage| {
+                    corrupt_random_byte(simulation, &storage.log_disk);
+                    storage
+                };
+                self.replace_storage(self.backups[&site].0, corrupt_log).await;
+            }
         }
     }
 
-    async fn roll_back_disks(&mut self, site: SiteId) {
-        let (cluster, (node, backup)) = (self.cluster, self.backups[&site].clone());
+    /// Restarts `node`, while its peers are reachable, with what `replace` makes of its storage.
+    async fn replace_storage(&mut self, node: NodeId, replace: impl FnOnce(NodeStorage) -> NodeStorage) {
+        let (cluster, site) = (self.cluster, node.site);
         self.repair_local_networks();
         self.repair_nodes(site);
         self.simulation.sleep(GREETING_TIME).await;
         cluster.kill_node(node);
         self.backups.insert(site, (node, cluster.get_storage(node).create_copy()));
-        cluster.restart_node_with_storage(node, backup);
+        cluster.restart_node_with_storage(node, replace(cluster.get_storage(node)));
         self.simulation.sleep(GREETING_TIME).await;
     }
 
@@ -221,7 +263,7 @@ impl<'a> FaultInjector<'a> {
         }
         [log_disk, chunk_disk].iter().for_each(|disk| disk.set_capacity(DISK_CAPACITY_BYTES));
         if !self.cluster.get_process(node).is_alive() {
-            self.cluster.restart_node(node);
+            restart_node(self.cluster, node);
         }
         let process = self.cluster.get_process(node);
         process.resume();
@@ -238,5 +280,16 @@ impl<'a> FaultInjector<'a> {
         self.simulation.set_wan_conditions(self.scenario.wan);
         self.repair_local_networks();
         self.cluster.layout.list_sites().for_each(|site| self.repair_nodes(site));
+    }
+}
+
+fn corrupt_random_byte(random: &Simulation, disk: &SimulatedDisk) {
+    let names = disk.list_files().unwrap_or_default();
+    let get_length = |name: &String| disk.open_file(name).and_then(|file| file.get_length()).unwrap_or(0) as usize;
+    let files = Vec::from_iter(names.iter().map(|name| (name, get_length(name))).filter(|&(_, length)| length > 0));
+    if !files.is_empty() {
+        let (name, length) = random.choose(&files);
+        disk.corrupt_byte(name, random.generate_index(length) as u64).expect("the file has that offset");
+        probe!("simulator.byte_corrupted");
     }
 }

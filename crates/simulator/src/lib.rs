@@ -3,7 +3,7 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | What a seed selects | `scenario`, `random` |
-//! | What happens in a run | `workload`, `faults`, `membership` |
+//! | What happens in a run | `workload`, `faults`, `membership`, `site_change` |
 //! | What is checked at every commit | `recorder`, `replay` |
 //! | What is checked after the faults | `convergence`, `workload` |
 //! | What many runs have reached | `coverage`, `summary` |
@@ -16,6 +16,7 @@ mod random;
 mod recorder;
 mod replay;
 mod scenario;
+mod site_change;
 mod summary;
 mod workload;
 
@@ -23,17 +24,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use coverage::PROBES;
-use futures_util::future::{OptionFuture, join, join4};
+use futures_util::future::{OptionFuture, join, join5};
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
 use pandofs_server::SimulatedCluster;
 use pandofs_sim::Simulation;
 pub use summary::Summary;
 
 use crate::convergence::{wait_for_collection, wait_for_convergence};
-use crate::faults::FaultInjector;
+use crate::faults::{FaultInjector, restart_node};
 use crate::membership::{finish_replacement, start_replacement};
 use crate::recorder::Recorder;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, SiteChange};
+use crate::site_change::{destroy_last_site, retire_last_site, run_changing_site};
 use crate::workload::Workloads;
 
 const TIME_LIMIT: Duration = Duration::from_secs(300);
@@ -65,37 +67,51 @@ pub fn run_seed(seed: u64) -> Outcome {
         simulation.set_time_limit(TIME_LIMIT);
         let scenario = Scenario::generate(simulation);
         tracing::info!("{scenario:?}");
-        let recorder = Recorder::install(&scenario.layout);
+        let recorder = Recorder::install(scenario.list_lasting_sites());
         let cluster = SimulatedCluster::start(simulation, scenario.layout.clone(), scenario.options.clone()).await;
         let workloads = Workloads::create(&cluster, &scenario).await;
 
         let end_time = simulation.get_time() + scenario.fault_duration;
+        let (is_site_lost, sites) = (scenario.site_change == Some(SiteChange::Loss), scenario.list_final_sites());
         let faults = async {
             FaultInjector::new(&cluster, &scenario, &recorder).inject_faults(end_time).await;
+            if is_site_lost {
+                destroy_last_site(&cluster, &scenario);
+            }
             simulation.get_time()
         };
         let replacement = scenario.replacing_site.map(|site| start_replacement(&cluster, site, end_time));
         let (calls, snapshots) = (workloads.run(&recorder, end_time), recorder.sample_snapshots(&cluster, end_time));
-        let (heal_time, drained_node, ..) = join4(faults, OptionFuture::from(replacement), calls, snapshots).await;
+        let site_change = run_changing_site(&cluster, &scenario, &workloads, end_time);
+        let (heal_time, import_time, drained_node, ..) =
+            join5(faults, site_change, OptionFuture::from(replacement), calls, snapshots).await;
+        let mut heal_time = heal_time.max(import_time.unwrap_or_default());
         if recorder.get_probe_count("simulator.outcome_unknown") > 0 {
             simulation.sleep(LATE_COMMIT_TIMEOUT).await;
         }
-        let digest = wait_for_convergence(&cluster, heal_time).await;
+        if is_site_lost {
+            retire_last_site(&cluster, &scenario).await;
+            heal_time = simulation.get_time();
+        }
+        let digest = wait_for_convergence(&cluster, &sites, heal_time).await;
         let convergence_time = simulation.get_time() - heal_time;
 
         if let Some(node) = drained_node {
             finish_replacement(&cluster, node).await;
         }
         if scenario.ends_with_power_loss {
+            // This also brings back a retired site, which must change nothing.
             cluster.list_nodes().into_iter().for_each(|node| cluster.kill_node_with_power_loss(node));
-            cluster.list_nodes().into_iter().for_each(|node| cluster.restart_node(node));
+            cluster.list_nodes().into_iter().for_each(|node| restart_node(&cluster, node));
         }
         if scenario.waits_for_collection {
-            wait_for_collection(&cluster).await;
+            wait_for_collection(&cluster, &sites).await;
         }
-        let final_digest = wait_for_convergence(&cluster, simulation.get_time()).await;
+        let final_digest = wait_for_convergence(&cluster, &sites, simulation.get_time()).await;
         assert_eq!(final_digest, digest, "the tree has changed after it converged");
-        join(workloads.check_final_trees(&cluster), recorder.record_final_snapshots(&cluster)).await;
+        // After `sync`, each site must hold all file data by itself.
+        simulation.partition_sites(&Vec::from_iter(sites.chunks(1)));
+        join(workloads.check_final_trees(&cluster, &sites), recorder.record_final_snapshots(&cluster)).await;
 
         let (histories, probe_counts) = recorder.finish();
         let check_history = |history| replay::check_history(&cluster.layout, history, &workloads.ledgers);

@@ -14,7 +14,7 @@ use pandofs_runtime::probe::set_observer;
 use pandofs_runtime::{HashMap, probe};
 use pandofs_server::SimulatedCluster;
 use pandofs_store::{AppliedCommit, SiteSnapshot, SnapshotError, Write};
-use pandofs_transport::{Layout, ShardId, SiteId};
+use pandofs_transport::{ShardId, SiteId};
 use tokio::sync::oneshot;
 
 use crate::random::Random;
@@ -50,7 +50,7 @@ impl Recording {
         *self.probe_counts.entry(name).or_default() += 1;
         let Some(AppliedCommit { site, shard, transaction, timestamp, writes }) = value.downcast_ref() else { return };
         let writes: Vec<_> = writes.iter().filter(|write| write.get_key()[0] < FIRST_RESERVED_TAG).cloned().collect();
-        if writes.is_empty() {
+        if writes.is_empty() || site.to_index() >= self.histories.len() {
             return;
         }
         let parts = self.histories[site.to_index()].transactions.entry((*timestamp, *transaction)).or_default();
@@ -80,12 +80,17 @@ fn describe_write(write: &Write) -> String {
 pub struct Recorder(Rc<RefCell<Recording>>);
 
 impl Recorder {
-    pub fn install(layout: &Layout) -> Self {
-        let histories = layout.list_sites().map(|site| SiteHistory { site, ..SiteHistory::default() }).collect();
+    /// Records the histories of `sites`, which are the first of the layout.
+    pub fn install(sites: impl Iterator<Item = SiteId>) -> Self {
+        let histories = sites.map(|site| SiteHistory { site, ..SiteHistory::default() }).collect();
         let recording = Rc::new(RefCell::new(Recording { histories, ..Recording::default() }));
         let recorder = Self(recording.clone());
         set_observer(Some(Box::new(move |name, value| recording.borrow_mut().record_probe(name, value))));
         recorder
+    }
+
+    fn list_sites(&self) -> impl Iterator<Item = SiteId> + use<> {
+        (0..self.0.borrow().histories.len() as u16).map(SiteId)
     }
 
     pub fn get_probe_count(&self, name: &str) -> u64 {
@@ -107,7 +112,7 @@ impl Recorder {
             let is_recorded = self.record_snapshot(cluster, site).await.is_ok();
             probe!("simulator.snapshot_read_during_faults" if is_recorded);
         };
-        let sampling = join_all(cluster.layout.list_sites().map(sample_site));
+        let sampling = join_all(self.list_sites().map(sample_site));
         let _: Result<Vec<()>, _> =
             simulation.get_runtime().run_with_timeout(end_time - simulation.get_time(), sampling).await;
     }
@@ -115,7 +120,7 @@ impl Recorder {
     pub async fn record_final_snapshots(&self, cluster: &SimulatedCluster) {
         // A handover to the preferred leader ends a snapshot.
         let record_site = async |site| while self.record_snapshot(cluster, site).await.is_err() {};
-        join_all(cluster.layout.list_sites().map(record_site)).await;
+        join_all(self.list_sites().map(record_site)).await;
     }
 
     async fn record_snapshot(&self, cluster: &SimulatedCluster, site: SiteId) -> Result<(), SnapshotError> {

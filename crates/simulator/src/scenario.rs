@@ -10,6 +10,15 @@ use crate::random::Random;
 
 const SITE_NAMES: [&str; 5] = ["austin", "munich", "hsinchu", "bangalore", "haifa"];
 
+/// What happens to the last site of the layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SiteChange {
+    /// It is imported during the faults.
+    Addition,
+    /// It is destroyed when the faults end, and then retired.
+    Loss,
+}
+
 #[derive(Debug)]
 pub struct Scenario {
     pub layout: Layout,
@@ -25,6 +34,9 @@ pub struct Scenario {
     pub client_count_per_site: usize,
     /// The site, if any, that adds a node and drains another.
     pub replacing_site: Option<SiteId>,
+    pub site_change: Option<SiteChange>,
+    /// The site, if any, at which reads are checked against every replica.
+    pub register_site: Option<SiteId>,
     /// Whether all nodes lose power after the sites have converged.
     pub ends_with_power_loss: bool,
     /// Whether the run continues until no tombstone is left.
@@ -40,8 +52,17 @@ impl Scenario {
         let lan_delay = Duration::from_micros(random.choose(&[100, 100, 1000, 3000]));
         let wan_delay = choose_millis(&[5, 40, 125]);
         let fault_duration = choose_millis(&[2000, 2000, 3000, 3000, 4000, 4000, 5000, 5000, 6000, 6000, 8000, 16_000]);
+        let site_change = random.choose(&[SiteChange::Addition, SiteChange::Loss]);
+        let site_change =
+            (site_count > 1 && random.generate_bool(if site_count > 2 { 40 } else { 10 })).then_some(site_change);
+        let mut layout = Layout::create_uniform(&SITE_NAMES[..site_count], node_count, data_shard_count);
+        layout.sites[site_count - 1].is_added = site_change == Some(SiteChange::Addition);
+        let choose_lasting_site =
+            || SiteId(random.generate_index(site_count - usize::from(site_change.is_some())) as u16);
         Self {
-            layout: Layout::create_uniform(&SITE_NAMES[..site_count], node_count, data_shard_count),
+            layout,
+            site_change,
+            register_site: random.generate_bool(30).then(choose_lasting_site),
             options: generate_options(random),
             lan: LinkConditions::with_delay(lan_delay, 2 * lan_delay),
             wan: LinkConditions::with_delay(wan_delay, wan_delay / 4),
@@ -49,9 +70,26 @@ impl Scenario {
             fault_duration,
             fault_interval: fault_duration / random.choose(&[3, 6, 12, 24]),
             client_count_per_site: random.choose(if site_count > 3 { &[1, 2] } else { &[2, 2, 3] }),
-            replacing_site: random.generate_bool(20).then(|| SiteId(random.generate_index(site_count) as u16)),
+            replacing_site: random.generate_bool(20).then(choose_lasting_site),
             ends_with_power_loss: random.generate_bool(20),
             waits_for_collection: random.generate_bool(25),
+        }
+    }
+
+    pub fn get_last_site(&self) -> SiteId {
+        SiteId(self.layout.sites.len() as u16 - 1)
+    }
+
+    /// The sites that exist throughout the run.
+    pub fn list_lasting_sites(&self) -> impl Iterator<Item = SiteId> {
+        self.layout.list_sites().filter(|&site| self.site_change.is_none() || site != self.get_last_site())
+    }
+
+    /// The sites that exist at the end of the run.
+    pub fn list_final_sites(&self) -> Vec<SiteId> {
+        match self.site_change {
+            Some(SiteChange::Loss) => self.list_lasting_sites().collect(),
+            _ => self.layout.list_sites().collect(),
         }
     }
 }

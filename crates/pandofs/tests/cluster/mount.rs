@@ -8,6 +8,8 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use rustix::fs::{Mode, OFlags};
+
 use crate::harness::TestCluster;
 
 /// Returns a cluster of one site, with its two mounts.
@@ -129,5 +131,21 @@ fn one_of_two_equal_renames_succeeds() {
         });
         results.sort();
         assert_eq!(results, [Ok(()), Err(std::io::ErrorKind::NotFound)], "round {round}");
+    }
+}
+
+/// To the mount, these two lookups look like those of a `rename` that has lost a race.
+#[test]
+fn a_name_is_usable_right_after_a_lookup_of_its_former_name() {
+    let (_cluster, mounts) = start_two_mounts();
+    fs::create_dir(mounts[0].join("directory")).unwrap();
+    fs::write(mounts[0].join("directory/child"), "text").unwrap();
+    fs::write(mounts[0].join("file"), "text").unwrap();
+    symlink("new-file", mounts[0].join("symlink")).unwrap();
+    for (name, new_path) in [("directory", "new-directory/child"), ("file", "new-file"), ("symlink", "new-symlink")] {
+        // `O_PATH` sends no request after the lookup.
+        let _handle = rustix::fs::open(mounts[0].join(name), OFlags::PATH | OFlags::NOFOLLOW, Mode::empty()).unwrap();
+        fs::rename(mounts[1].join(name), mounts[1].join(format!("new-{name}"))).unwrap();
+        assert_eq!(fs::read_to_string(mounts[0].join(new_path)).unwrap(), "text", "{name}");
     }
 }

@@ -119,7 +119,8 @@ impl SimulatedCluster {
         self.restart_node_with_storage(node, NodeStorage::create_empty(&self.simulation));
     }
 
-    /// As in production, the process exits if its disk fails or it cannot start because its disk is full.
+    /// As in production, the process exits if its disk fails or it cannot start because its disk is full or its
+    /// log is corrupted.
     pub fn restart_node_with_storage(&self, node: NodeId, storage: NodeStorage) {
         let process = self.simulation.start_node(node);
         self.load_cluster_file(&process);
@@ -134,13 +135,14 @@ impl SimulatedCluster {
         let data_resources = create_resources(&storage.chunk_disk, &storage.chunk_engine);
         let metadata_resources = create_resources(&storage.log_disk, &storage.metadata_engine);
         let (options, own_process) = (self.options.clone(), process.clone());
+        let is_log_corrupted = storage.log_disk.is_corrupted();
         process.get_runtime().spawn(async move {
             let result = async {
                 let _chunk_server = start_data_plane(data_resources).await?;
                 Ok(start_metadata_plane(metadata_resources, options)?.wait_for_failure().await)
             };
             match result.await {
-                Err(error) if !is_storage_full(&error) => panic!("{node:?} cannot start: {error}"),
+                Err(error) if !is_storage_full(&error) && !is_log_corrupted => panic!("{node:?} cannot start: {error}"),
                 _ => own_process.kill(),
             }
         });

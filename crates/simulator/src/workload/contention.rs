@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use pandofs_client::{
     AttributeChanges, Client, DirectoryEntry, Error, FileKind, Inode, NamespaceError, Rename, TimeUpdate, XattrMode,
 };
@@ -54,6 +55,7 @@ pub struct Contention {
     random: Simulation,
     root: Inode,
     mix: Vec<Call>,
+    calls_per_step: usize,
     permanent_files: RefCell<Vec<Effect>>,
 }
 
@@ -102,12 +104,27 @@ impl Contention {
             let directory = client.create_directories(path.as_bytes(), 0o755).await.expect("no fault is injected yet");
             client.create_file(directory, b"c", FILE_MODE, b"").await.expect("no fault is injected yet");
         }
-        let mix = random.generate_mix(&CALL_WEIGHTS);
-        Self { random: random.clone(), root, mix, permanent_files: RefCell::default() }
+        let mut mix = random.generate_mix(&CALL_WEIGHTS);
+        // Cycles that race with local moves are rare unless moves dominate.
+        let calls_per_step = if random.generate_bool(20) { 4 } else { 1 };
+        if calls_per_step > 1 {
+            mix.extend(vec![Call::MoveDirectory; 2 * mix.len()]);
+            for path in ["contention/c", "contention/a/a", "contention/b/b"] {
+                client.create_directories(path.as_bytes(), 0o755).await.expect("no fault is injected yet");
+            }
+        }
+        Self { random: random.clone(), root, mix, calls_per_step, permanent_files: RefCell::default() }
     }
 
-    pub async fn run_step(&self, client: &Client) {
-        let call = self.random.choose(&self.mix);
+    pub async fn run_step(&self, client: &Client, is_site_lasting: bool) {
+        join_all((0..self.calls_per_step).map(|_| self.run_call(client, is_site_lasting))).await;
+    }
+
+    async fn run_call(&self, client: &Client, is_site_lasting: bool) {
+        let call = match self.random.choose(&self.mix) {
+            Call::CreatePermanentFile if !is_site_lasting => Call::Write,
+            call => call,
+        };
         let result = self.make_call(client, call).await;
         tracing::debug!("{:?}: {:?}: {call:?}: {result:?}", self.random.get_time(), client.get_site());
         get_effect(result);

@@ -4,27 +4,33 @@ mod appends;
 mod contention;
 mod ledger;
 mod races;
+mod register;
 mod tree;
 
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, join4};
+use futures_util::future::{OptionFuture, join, join_all, join4};
 pub use ledger::Ledgers;
 use pandofs_client::{Client, Credentials, Error, Inode, NamespaceError, OpenOptions};
 use pandofs_runtime::probe;
 use pandofs_server::SimulatedCluster;
 use pandofs_sim::Simulation;
+use pandofs_store::progress::wait_for_replication;
+use pandofs_transport::SiteId;
 
 use self::appends::Appends;
 use self::contention::Contention;
 use self::races::Races;
+use self::register::Register;
 use crate::random::Random;
 use crate::recorder::Recorder;
 use crate::scenario::Scenario;
 
+const SETUP_TIMEOUT: Duration = Duration::from_secs(30);
 const FILE_MODE: u16 = 0o644;
-/// The last one is not stored inline.
-const CONTENT_LENGTHS: [usize; 6] = [0, 10, 10, 10, 300, 4200];
+const LAST_WRITES_TIME: Duration = Duration::from_millis(400);
+const CHUNKED_LENGTH: usize = 4200;
+const CONTENT_LENGTHS: [usize; 6] = [0, 10, 10, 10, 300, CHUNKED_LENGTH];
 
 pub struct Workloads {
     simulation: Simulation,
@@ -33,13 +39,14 @@ pub struct Workloads {
     contention: Contention,
     appends: Appends,
     races: Races,
+    register: Option<Register>,
 }
 
 impl Workloads {
-    /// Creates the initial tree, and returns when all sites have it.
+    /// Creates the initial tree, and returns when all lasting sites have it.
     pub async fn create(cluster: &SimulatedCluster, scenario: &Scenario) -> Self {
         let simulation = cluster.simulation.clone();
-        let sites = cluster.layout.list_sites().flat_map(|site| vec![site; scenario.client_count_per_site]);
+        let sites = scenario.list_lasting_sites().flat_map(|site| vec![site; scenario.client_count_per_site]);
         let create_client = |site| Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT);
         let clients: Vec<_> = sites.map(create_client).collect();
         let (ledgers, contention, appends, races) = join4(
@@ -49,8 +56,12 @@ impl Workloads {
             Races::create(&simulation, &clients),
         )
         .await;
-        cluster.wait_for_replication().await;
-        Self { simulation, clients, ledgers, contention, appends, races }
+        let register = OptionFuture::from(scenario.register_site.map(|site| Register::create(cluster, site))).await;
+        let sites = Vec::from_iter(scenario.list_lasting_sites());
+        wait_for_replication(&cluster.administrator, &sites, &sites, SETUP_TIMEOUT)
+            .await
+            .expect("no fault is injected yet");
+        Self { simulation, clients, ledgers, contention, appends, races, register }
     }
 
     /// Starts no step after `end_time`.
@@ -61,20 +72,37 @@ impl Workloads {
         let contention_schedule = create_schedule(&[0, 8, 16, 24]);
         let append_schedule = create_schedule(&[0, 2, 6]);
         let run_client = async |client| {
-            let contention = contention_schedule.run_steps(|| self.contention.run_step(client));
+            let contention = contention_schedule.run_steps(|| self.contention.run_step(client, true));
             join(contention, append_schedule.run_steps(|| self.appends.run_step(client))).await
         };
         let run_ledger = |index| ledger_schedule.run_steps(move || self.ledgers.run_step(index, recorder));
         let ledgers = join_all((0..self.ledgers.get_count()).map(run_ledger));
-        join(join(join_all(self.clients.iter().map(run_client)), ledgers), self.races.run(end_time)).await;
+        let register = OptionFuture::from(self.register.as_ref().map(|register| register.run(end_time)));
+        join4(join_all(self.clients.iter().map(run_client)), ledgers, self.races.run(end_time), register).await;
     }
 
-    /// Reads every file at every site through a new client, and checks the tree against what was acknowledged.
-    pub async fn check_final_trees(&self, cluster: &SimulatedCluster) {
+    /// Makes calls at a site that has been added or will be lost. No check expects them to survive.
+    pub async fn run_at_changing_site(&self, cluster: &SimulatedCluster, site: SiteId, end_time: Duration) {
+        let client = Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT);
+        let schedule = Schedule::new(&self.simulation, end_time.max(self.simulation.get_time()), 24);
+        // A site that is lost then usually has file data in transit.
+        let write_last_versions = async {
+            self.simulation.sleep(end_time.saturating_sub(self.simulation.get_time() + LAST_WRITES_TIME)).await;
+            for version in (0u8..).take_while(|_| self.simulation.get_time() < end_time) {
+                let result = client.write_file(&[b'0' + version % 2], &[version; CHUNKED_LENGTH]).await;
+                Effect::from_result(&result);
+                self.simulation.sleep(LAST_WRITES_TIME / 8).await;
+            }
+        };
+        join(schedule.run_steps(|| self.contention.run_step(&client, false)), write_last_versions).await;
+    }
+
+    /// Reads every file at each of `sites` through a new client, and checks the tree against what was acknowledged.
+    pub async fn check_final_trees(&self, cluster: &SimulatedCluster, sites: &[SiteId]) {
         let read_site = async |site| {
             tree::read_files(&Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT)).await
         };
-        let trees = join_all(cluster.layout.list_sites().map(read_site)).await;
+        let trees = join_all(sites.iter().copied().map(read_site)).await;
         assert!(trees.iter().all(|tree| *tree == trees[0]), "clients read different files from sites with one digest");
         self.ledgers.check_final_files(&trees[0]);
         self.contention.check_final_files(&trees[0]);

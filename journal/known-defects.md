@@ -1,0 +1,54 @@
+# Closing the known defects
+
+Each had a test that failed first, except where this page says otherwise.
+
+## Data outside the reported lag
+
+The documented gap was that a site skips the data of a deleted file. That was already fixed for the file's newest version.
+What remained was narrower: if two sites each write and delete one file, the older version is hidden. A site that could
+not fetch it counted the newer one as its replacement, and `sync` succeeded. A concurrent rename then revealed it as a
+conflict copy without data. All versions of a record now count. The exception is a version of a retired site that a live
+file hides: its data may be gone, and `site retire` would wait for ever.
+
+The first test passed before the fix. It deleted the file at one site only, which makes the other write revive it.
+
+## A site that was restored from a backup
+
+Such a site cannot know it, and must accept writes alone. The stream check then refused it at each peer that had its lost
+history, but not at a peer that had been cut off since the backup. That peer merged the new history, and after the
+retirement a survivor held both: 5 transfers where 4 were expected.
+
+| Option | Result |
+|---|---|
+| Refuse writes until a peer answers | Breaks P8 after every power loss during a partition |
+| After a cold start, send nothing until every peer has answered | Closes the fork completely, but one dead site then stops the replication of any site that loses power, and a new cluster could not start site by site |
+| Notice the copy from the inode numbers of the data directory | Misses block-level snapshots; not built |
+| A new leader waits up to 3 s for the other peers after the first one answers | Chosen. It costs up to 3 s of lag after a failover while a site is cut off |
+
+A fork remains possible if every peer that has the lost history is cut off at that moment; docs/promises.md says so.
+
+## Two equal renames
+
+The kernel ends `rename(a, b)` with success if both lookups give one inode. The first fix failed the second lookup with
+`ESTALE`, and had to read `/proc/TID/syscall` to spare other calls: a revalidation and a lookup look alike, so it takes
+two `ESTALE`s to stop a rename, and `open` retries only once. The lookup now succeeds with another node id. A rename
+then reaches the site, and any other call gets one `ESTALE` on the node and is repeated. Mounts by other users than root
+could not be tested on the machine at hand; the code no longer depends on the user.
+
+## Slow links
+
+Timeouts of 1, 1 and 4 s stalled the streams at a round trip above 4 s. Longer ones in the cycle would delay the end of
+every partition by as much. The store now measures the round trip after a failure, and doubles it for its timeouts.
+
+## Real processes
+
+Both runs used a debug build on a machine with a load average above 100.
+
+| Check | Result |
+|---|---|
+| `scripts/test-scale DIR site_loss` | The destroyed site lost 1 of 112 saved files, within its reported lag of 0.57 s. The survivors lost none of 566, had one digest, and collected everything after a delete. |
+| `scripts/test-scale DIR full_disk` | With all three disks of a site full and its logs refused, 33 writes failed and all 162 saved files were intact. A node that was killed in that state restarted once there was space. |
+
+## Left
+
+A conflict names the file's owner, not the user who made the change. That would add a uid to every placement and version.

@@ -7,9 +7,11 @@
 //! | `issued/SERIAL.pem` | Every certificate. It is written first, so whatever is in use can be revoked |
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
-use std::{fs, io};
 
 use pandofs_transport::Role;
 use rcgen::{
@@ -25,6 +27,7 @@ use crate::{
 };
 
 pub const DEFAULT_VALIDITY_DAYS: u16 = 730;
+const DIRECTORY_MODE: u32 = 0o755;
 const ISSUED_DIRECTORY_NAME: &str = "issued";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -165,6 +168,10 @@ impl<'a> Authority<'a> {
                 return refuse(format!("{other} and {holder} have the same role"));
             }
         }
+        // Whatever the umask is, the user that runs a node must be able to reach its key.
+        fs::create_dir_all(&certificate_directory)
+            .and_then(|()| fs::set_permissions(&certificate_directory, Permissions::from_mode(DIRECTORY_MODE)))
+            .map_err(attach_path(&certificate_directory))?;
         for (stem, holder) in holders_by_stem {
             copy_file(&self.cluster.get_pem_path(holder, "key"), &get_output_path(&stem, "key"), PRIVATE_MODE)?;
             copy_file(&self.cluster.get_pem_path(holder, "pem"), &get_output_path(&stem, "pem"), PUBLIC_MODE)?;

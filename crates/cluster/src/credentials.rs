@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use pandofs_transport::Role;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::files::load_pem;
+use crate::files::{attach_path, load_pem};
 use crate::{Certificate, ClusterError};
 
 const OTHER_USERS_MODE: u32 = 0o007;
@@ -42,8 +42,11 @@ impl CredentialFiles {
 
     /// Names the cause for which every peer would refuse the certificate.
     pub fn check_certificate(&self) -> Result<(), ClusterError> {
-        let certificate = self.load_certificate()?;
         let refuse = |reason| Err(ClusterError::InvalidCertificate { path: self.certificate_path.clone(), reason });
+        if !self.certificate_path.try_exists().map_err(attach_path(&self.certificate_path))? {
+            return refuse("this command needs that certificate; `pandofs certificate export` provides it".into());
+        }
+        let certificate = self.load_certificate()?;
         if !certificate.is_signed_by(&load_pem::<CertificateDer>(&self.authority_path)?) {
             return refuse("it belongs to another cluster than authority.pem".into());
         } else if certificate.role != self.role {

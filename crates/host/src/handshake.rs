@@ -38,6 +38,7 @@ type LayoutHash = [u8; 16];
 
 pub(crate) struct Handshaker {
     role: Role,
+    pub key: Arc<ReloadingKey>,
     revocations: Revocations,
     layout_hashes: Vec<LayoutHash>,
     site_count: usize,
@@ -63,13 +64,14 @@ impl Handshaker {
         let verifier = verifier.build().expect("the root store is not empty");
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .map(|builder| builder.with_client_cert_verifier(verifier).with_cert_resolver(key))
+            .map(|builder| builder.with_client_cert_verifier(verifier).with_cert_resolver(key.clone()))
             .map_err(HostError::Credentials)?;
         server.send_tls13_tickets = 0;
 
         let (layout_hashes, site_count) = (hash_layout(cluster.get_layout()), cluster.get_layout().sites.len());
         Ok(Self {
             role,
+            key,
             revocations: cluster.get_revocations().clone(),
             layout_hashes,
             site_count,
@@ -156,6 +158,13 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_newer_protocol_is_refused_by_name() {
+        let newer = PROTOCOL_VERSION + 1;
+        let error = read_greeting::<()>(&mut &newer.to_be_bytes()[..]).now_or_never().unwrap().unwrap_err();
+        assert_eq!(error.to_string(), format!("the peer uses protocol version {newer}; expected {PROTOCOL_VERSION}"));
+    }
 
     #[test]
     fn a_changed_byte_gives_an_error_or_another_greeting() {

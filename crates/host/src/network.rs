@@ -237,4 +237,8 @@ impl Network for HostNetwork {
     fn get_map_cache(&self) -> &MapCache {
         &self.map_cache
     }
+
+    fn get_certificate_expiry(&self) -> Option<u64> {
+        self.handshaker.key.get_expiry()
+    }
 }

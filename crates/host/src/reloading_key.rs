@@ -3,8 +3,9 @@
 //! Files that are missing, half copied or wrong never replace a working pair.
 
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::UNIX_EPOCH;
 
-use pandofs_cluster::{CredentialFiles, Credentials};
+use pandofs_cluster::{Certificate, CredentialFiles, Credentials};
 use rustls::SignatureScheme;
 use rustls::client::ResolvesClientCert;
 use rustls::crypto::CryptoProvider;
@@ -23,6 +24,12 @@ pub(crate) struct ReloadingKey {
 impl ReloadingKey {
     pub fn load(files: CredentialFiles, provider: Arc<CryptoProvider>) -> Result<Self, HostError> {
         Ok(Self { current: Mutex::new(load_key(&files, &provider)?), files, provider })
+    }
+
+    /// Of the certificate that the next handshake presents, in seconds since the Unix epoch.
+    pub fn get_expiry(&self) -> Option<u64> {
+        let certificate = Certificate::parse(self.refresh_key().cert.first()?)?;
+        Some(certificate.expires_at.duration_since(UNIX_EPOCH).ok()?.as_secs())
     }
 
     fn refresh_key(&self) -> Arc<CertifiedKey> {

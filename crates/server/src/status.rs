@@ -48,9 +48,10 @@ pub(crate) fn register_status_service(
     latencies: Rc<RefCell<CallLatencies>>,
 ) {
     let (runtime, start_time) = (router.runtime.clone(), router.runtime.get_monotonic_time());
-    let site_count = router.layout.sites.len();
+    let (site_count, network) = (router.layout.sites.len(), Rc::downgrade(&router.network));
     let handler = move |request: Request| {
         let (disk, consensus, latencies) = (disk.clone(), consensus.get_status(), *latencies.borrow());
+        let certificate_expires_at = network.upgrade().and_then(|network| network.get_certificate_expiry());
         let uptime = runtime.get_monotonic_time() - start_time;
         let disk_usage = runtime.run_blocking(move || disk.get_usage().ok());
         let (chunks, timer) = (chunks.clone(), runtime.clone());
@@ -65,7 +66,7 @@ pub(crate) fn register_status_service(
                 disk_usage: disk_usage.await,
                 chunks,
                 latencies,
-                certificate_expires_at: None,
+                certificate_expires_at,
             };
             (request.responder)(Ok(encode(&status)));
         });

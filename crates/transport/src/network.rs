@@ -143,6 +143,11 @@ pub trait Network {
 
     /// The site maps that this network's users have learned, which also hold the addresses of added nodes.
     fn get_map_cache(&self) -> &MapCache;
+
+    /// When the certificate that this network presents expires, in seconds since the Unix epoch.
+    fn get_certificate_expiry(&self) -> Option<u64> {
+        None
+    }
 }
 
 pub type SharedNetwork = Rc<dyn Network>;

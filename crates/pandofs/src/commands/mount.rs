@@ -84,7 +84,9 @@ impl MountCommand {
     fn check_credentials(&self, cluster: &ClusterDirectory) -> Result<bool> {
         let get_files = |is_root_trusted| cluster.get_credential_files(Role::Client { is_root_trusted });
         let is_root_trusted = !self.squash_root && get_files(true).is_key_readable();
-        get_files(is_root_trusted).load_credentials().context("a mount needs a client certificate and its key")?;
+        let files = get_files(is_root_trusted);
+        let credentials = files.check_certificate().and_then(|()| files.load_credentials());
+        credentials.context("a mount needs a client certificate and its key")?;
         Ok(is_root_trusted)
     }
 

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use clap::Args;
+use nix::sys::stat::{Mode, umask};
 use pandofs_server::run_node;
 
 use crate::arguments::ClusterArgument;
@@ -22,6 +23,8 @@ pub struct ServerCommand {
 
 impl ServerCommand {
     pub fn run(self) -> Result<()> {
+        // The data directory holds the names and contents of all users' files.
+        umask(Mode::S_IRWXG | Mode::S_IRWXO);
         let cluster = self.cluster.load()?;
         run_node(&cluster, cluster.find_node(&self.node)?).with_context(|| format!("node {}", self.node))
     }

@@ -68,6 +68,9 @@ fn all_certificates_are_replaced_without_a_restart() {
     let cluster = TestCluster::start("--sites 2 --shards 2 --wan none");
     let mounts = cluster.list_mounts();
     fs::write(mounts[0].join("before"), vec![1; 1 << 20]).unwrap();
+    assert!(!cluster.run_command("status --cluster DIR").contains("certificate expires"));
+    cluster.run_command("certificate renew --cluster DIR node-munich-1 --days 29");
+    assert!(cluster.run_command("status --cluster DIR").contains("certificate expires within 30 days: munich-1"));
     cluster.run_command("certificate renew --cluster DIR --all");
     let certificates = cluster.query_json("certificate list");
     let names = certificates.as_array().unwrap().iter().map(|certificate| certificate["name"].as_str().unwrap());

@@ -62,7 +62,7 @@ fn replay_operation<'a>(
     if let Some(&(required_version, cause)) = past.get(path).filter(|_| !operation.is_mutation()) {
         let get_writer_site = |path: &str| registers[path].get_write(1).map(Operation::get_site);
         let (reader, writer, relay) = (Some(operation.get_site()), get_writer_site(path), get_writer_site(&cause.path));
-        let has_three_sites = reader != writer && writer != relay && relay != reader;
+        let has_three_sites = writer.and(relay).is_some() && reader != writer && writer != relay && relay != reader;
         let check = if has_three_sites { Check::CausalOrderViaThirdSite } else { Check::CausalOrder };
         report.add_case(check, !register.is_stale(version, required_version), || {
             format!("{operation:?} lacks {:?}, on which {cause:?} depends", register.get_write(required_version))

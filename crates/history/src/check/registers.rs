@@ -39,7 +39,7 @@ impl<'a> Register<'a> {
     }
 
     pub fn get_write(&self, version: usize) -> Option<&'a Operation> {
-        Some(self.writes[version.checked_sub(1)?])
+        self.writes.get(version.checked_sub(1)?).copied()
     }
 
     pub fn find_version(&self, record_ids: &[u64]) -> Option<usize> {

@@ -103,9 +103,15 @@ fn write_archive(archive: &Path) {
     write_conflicts(&cluster);
     wait_until("the directory is split", || has_split_directory(&cluster));
     run_script(&mounts[0].join("split"), &format!("seq 200 {SPLIT_ENTRY_COUNT} | xargs rm"));
-    pad_logs(&mounts[0].join("data/empty"));
     cluster.sync_sites();
+    for mount in &mounts {
+        pad_logs(&mount.join("data/empty"));
+        cluster.sync_sites();
+    }
     wait_until("every node has a checkpoint and has trimmed its log", || has_checkpoints(&directory));
+    // A restart drops the history in the engine's manifest.
+    cluster.run_command("dev down DIR");
+    cluster.run_command("dev up DIR");
 
     cluster.run_command("dev partition DIR munich");
     fs::write(mounts[0].join("data/unshipped"), generate_bytes(2, 70_000)).unwrap();
@@ -117,7 +123,7 @@ fn write_archive(archive: &Path) {
     fs::write(directory.join(EXPECTED_FILE_NAME), expected).unwrap();
     cluster.run_command("dev down DIR");
     // The window of xz spans all replicas, so that each is stored about once.
-    let options = "--create --sparse --sort=name --owner=0 --group=0 --numeric-owner -I 'xz -9e'";
+    let options = "--create --sparse --sort=name --owner=0 --group=0 --numeric-owner --exclude='LOG*' -I 'xz -9'";
     let names = format!("cluster.toml dev.json certificates data {EXPECTED_FILE_NAME}");
     run_script(&directory, &format!("tar {options} --file {archive:?} {names}"));
 }
@@ -130,7 +136,7 @@ fn write_objects(mount: &Path) {
          : > empty; touch -d @1234567890.123456789 empty; chmod 604 empty
          echo start > sparse; truncate --size 20M sparse; echo end >> sparse
          echo bytes > \"$(printf 'not-utf-8-\\377')\"; : > chunked
-         cd ../split; seq 0 {SPLIT_ENTRY_COUNT} | xargs touch"
+         cd ../split; for name in $(seq 0 {SPLIT_ENTRY_COUNT}); do : > $name; done"
     );
     run_script(mount, &script);
     fs::write(mount.join("data/chunked"), generate_bytes(1, 1000).repeat(1500)).unwrap();
@@ -151,10 +157,10 @@ fn write_conflicts(cluster: &TestCluster) {
     cluster.sync_sites();
 }
 
-/// Fills a log segment with entries that compress well, so that the nodes can delete the earlier ones.
+/// Fills log segments with entries that compress well, so that the nodes can delete the earlier ones.
 fn pad_logs(file: &Path) {
     let value = [0; 60_000];
-    for _ in 0..LOG_SEGMENT_BYTES.div_ceil(value.len() as u64) {
+    for _ in 0..(2 * LOG_SEGMENT_BYTES).div_ceil(value.len() as u64) {
         setxattr(file, "user.padding", &value, XattrFlags::empty()).unwrap();
     }
     removexattr(file, "user.padding").unwrap();

@@ -37,6 +37,7 @@ pub enum BenchCommand {
         common: CommonArguments,
     },
     /// The calls of `metadata` at one rate after another, until the cluster falls behind
+    #[command(after_help = "Example:\n  pandofs bench ramp --cluster /tmp/demo --rates 1000,2000,4000 --duration 10")]
     Ramp {
         /// Operations per second at each site, separated by commas
         #[arg(long, value_name = "N", required = true, value_delimiter = ',', value_parser = clap::value_parser!(u64).range(1..=MAX_RATE))]
@@ -52,6 +53,9 @@ pub enum BenchCommand {
         common: CommonArguments,
     },
     /// Lookups and creates in one large directory, against the same in directories of 100 files
+    #[command(
+        after_help = "Example:\n  pandofs bench large-directory --cluster /tmp/demo --entries 500000 --rate 500 --duration 10"
+    )]
     LargeDirectory {
         /// The number of files in the large directory
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=MAX_OBJECT_COUNT))]

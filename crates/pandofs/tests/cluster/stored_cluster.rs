@@ -123,7 +123,7 @@ fn write_archive(archive: &Path) {
     fs::write(directory.join(EXPECTED_FILE_NAME), expected).unwrap();
     cluster.run_command("dev down DIR");
     // The window of xz spans all replicas, so that each is stored about once.
-    let options = "--create --sparse --sort=name --owner=0 --group=0 --numeric-owner --exclude='LOG*' -I 'xz -9'";
+    let options = "--create --sparse --sort=name --owner=0 --group=0 --numeric-owner -I 'xz -9'";
     let names = format!("cluster.toml dev.json certificates data {EXPECTED_FILE_NAME}");
     run_script(&directory, &format!("tar {options} --file {archive:?} {names}"));
 }

@@ -23,6 +23,9 @@ use crate::{GatewayPreamble, HostError};
 
 /// One TCP connection does not fill a long link, so file data between two sites is spread over this many.
 const DATA_STRIPE_COUNT: u8 = 4;
+const LAN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Longer, because a new connection to another site costs three round trips of the WAN.
+const WAN_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const LOOPBACK_QUEUE_LENGTH: usize = 1 << 16;
 
 /// Who a process is and where it runs.
@@ -166,7 +169,8 @@ impl HostNetwork {
         let address = self.config.find_address(node, plane).or_else(|| Some(mapped.as_ref()?.get_address(plane)))?;
         let gateway = self.find_wan_source(node).and_then(|site| self.config.sites[site.to_index()].gateway.as_deref());
         let preamble = gateway.map(|_| GatewayPreamble { node, plane });
-        let route = Route { node, address: gateway.unwrap_or(address).into(), preamble };
+        let idle_timeout = if self.find_wan_source(node).is_some() { WAN_IDLE_TIMEOUT } else { LAN_IDLE_TIMEOUT };
+        let route = Route { node, address: gateway.unwrap_or(address).into(), preamble, idle_timeout };
 
         let (peer, handshaker) = (Rc::new(Peer::default()), self.handshaker.clone());
         let (connector, timer) = (peer.clone(), peer.clone());

@@ -2,13 +2,16 @@
 //!
 //! Requests wait for the first attempt to connect. Once it has failed, they fail at once with
 //! [`CallError::NotSent`] while further attempts run in the background, for as long as there are requests.
+//! An unused connection is closed, so that the connections of a cluster follow its traffic, not the square of its size.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use pandofs_transport::{CallError, NodeId};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -30,6 +33,8 @@ pub(crate) struct Route {
     /// The address of the node, or of a gateway if there is a `preamble`.
     pub address: String,
     pub preamble: Option<GatewayPreamble>,
+    /// The connection is closed after one to two times this long without a request.
+    pub idle_timeout: Duration,
 }
 
 #[derive(Default)]
@@ -38,11 +43,13 @@ pub(crate) struct Peer {
     pub calls: PendingCalls,
     is_unreachable: Cell<bool>,
     has_refused_request: Cell<bool>,
+    was_used: Cell<bool>,
 }
 
 impl Peer {
     /// Whether a request can be queued.
     pub fn admit_request(&self) -> bool {
+        self.was_used.set(true);
         self.has_refused_request.set(self.is_unreachable.get());
         !self.is_unreachable.get() && !self.queue.is_full()
     }
@@ -66,7 +73,9 @@ impl Peer {
                     let connection = run_connection(stream, Side::Dialer(&self.calls), &self.queue, |frame| {
                         self.handle_frame(frame)
                     });
-                    let error = certificate.run_until_revoked(connection).await;
+                    let connection = pin!(certificate.run_until_revoked(connection));
+                    let idle = pin!(self.wait_until_idle(route.idle_timeout));
+                    let Either::Left((error, _)) = select(connection, idle).await else { continue };
                     tracing::info!(node = ?route.node, address = route.address, %error, "connection lost");
                     self.fail_requests(CallError::NoReply);
                     self.set_unreachable(error.kind() == io::ErrorKind::TimedOut);
@@ -80,6 +89,15 @@ impl Peer {
                     sleep(backoff).await;
                     backoff = MAXIMUM_BACKOFF.min(backoff * 2);
                 }
+            }
+        }
+    }
+
+    async fn wait_until_idle(&self, idle_timeout: Duration) {
+        loop {
+            sleep(idle_timeout).await;
+            if !self.was_used.take() && self.calls.is_empty() {
+                return;
             }
         }
     }
@@ -119,5 +137,27 @@ fn log_connect_error(route: &Route, error: &io::Error) {
         tracing::warn!(node = ?route.node, address = route.address, %error, "handshake failed");
     } else {
         tracing::info!(node = ?route.node, address = route.address, %error, "cannot connect");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[test]
+    fn a_connection_is_not_idle_while_a_call_is_pending() {
+        crate::run_on_runtime(async |_| {
+            let (peer, (sender, _receiver)) = (Peer::default(), oneshot::channel());
+            let call = peer.calls.insert_call(Duration::from_secs(3600), sender);
+            let mut idle = pin!(peer.wait_until_idle(Duration::from_millis(1)));
+            assert!(timeout(Duration::from_millis(20), &mut idle).await.is_err());
+            assert!(peer.admit_request());
+            peer.calls.complete_call(call, Err(CallError::Rejected));
+            assert!((&mut idle).now_or_never().is_none());
+            idle.await;
+        });
     }
 }

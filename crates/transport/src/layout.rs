@@ -102,6 +102,12 @@ impl Layout {
         (0..=self.data_shard_count).map(ShardId)
     }
 
+    /// The load of a replica of `shard`, in units of a data shard. The topology shard takes every change of a directory
+    /// and coordinates the merges, which is about a fifth of the work of all data shards.
+    pub fn get_shard_weight(&self, shard: ShardId) -> usize {
+        if shard == ShardId::TOPOLOGY { usize::from(self.data_shard_count).div_ceil(5) } else { 1 }
+    }
+
     pub fn get_node_count(&self, site: SiteId) -> u16 {
         self.sites[site.to_index()].node_names.len() as u16
     }

@@ -159,13 +159,19 @@ impl SiteMap {
             state: NodeState::Active,
             chunk_epoch: 0,
         };
-        let place_shard = |shard: ShardId| Placement {
-            replicas: std::array::from_fn(|rank| Replica {
-                node_index: (shard.0 + rank as u16) % node_count,
-                generation: 0,
-            }),
-            leader_rank: 0,
-            replica_move: None,
+        // Each shard goes to the three nodes with the least load, and is led by the one of those that leads least.
+        let [mut replica_loads, mut leader_loads] = [(); 2].map(|()| vec![0; node_count.into()]);
+        let mut nodes = Vec::from_iter(0..usize::from(node_count));
+        let place_shard = |shard| {
+            nodes.select_nth_unstable_by_key(REPLICA_COUNT - 1, |&index| {
+                (replica_loads[index], leader_loads[index], index)
+            });
+            let (replicas, weight) = (&mut nodes[..REPLICA_COUNT], layout.get_shard_weight(shard));
+            replicas.sort_unstable_by_key(|&index| (leader_loads[index], index));
+            replicas.iter().for_each(|&index| replica_loads[index] += weight);
+            leader_loads[replicas[0]] += weight;
+            let replicas = std::array::from_fn(|rank| Replica { node_index: replicas[rank] as u16, generation: 0 });
+            Placement { replicas, leader_rank: 0, replica_move: None }
         };
         Self {
             version: 0,

@@ -30,6 +30,9 @@ const BATCH_DELAY: Duration = Duration::from_millis(2);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time before a pass is repeated for a node that answers, but has refused a chunk.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The mean time between two announcements of one node's start, so that a large site does not open a connection between
+/// every two nodes at once.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Balancer {
     node: NodeId,
@@ -71,6 +74,8 @@ impl Balancer {
     /// Bypasses the health checks, so that a peer that starts a moment later does not become suspect.
     async fn announce_start(self: Rc<Self>, peer: NodeId) {
         let (network, request) = (self.replicas.rpc.get_network(), encode_message(&Request::Balance, &[]));
+        let extra_node_count = self.get_map().nodes.len().saturating_sub(REPLICA_COUNT) as u32;
+        self.store.runtime.sleep_with_jitter(ANNOUNCEMENT_INTERVAL * extra_node_count).await;
         while list_members(&self.replicas.membership, peer.site).contains(&peer)
             && network.call(peer, Service::ChunkPeer, request.clone(), RETRY_DELAY).await.is_err()
         {

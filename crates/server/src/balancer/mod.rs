@@ -123,7 +123,7 @@ impl Balancer {
             *silence = if status.is_some() { Duration::ZERO } else { *silence + elapsed };
             Observation { status, has_timed_out: *silence >= self.options.dead_node_timeout }
         });
-        let planned = plan_map(&map, &Vec::from_iter(observations), self.options.max_move_count);
+        let planned = plan_map(&self.router.layout, &map, &Vec::from_iter(observations), self.options.max_move_count);
         if planned == *map { Ok(()) } else { self.commit_map(&map, planned).await }
     }
 }

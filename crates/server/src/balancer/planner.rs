@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 
 use pandofs_consensus::{ConsensusStatus, GroupStatus};
-use pandofs_transport::{NodeState, Placement, REPLICA_COUNT, ReplicaMove, ShardId, SiteMap};
+use pandofs_transport::{Layout, NodeState, Placement, REPLICA_COUNT, ReplicaMove, ShardId, SiteMap};
 
 pub struct Observation {
     /// `None` if the node did not answer in this round.
@@ -14,17 +14,18 @@ pub struct Observation {
 }
 
 struct Planner<'a> {
+    layout: &'a Layout,
     map: SiteMap,
     /// By node index.
     observations: &'a [Observation],
 }
 
 /// The result has the version of `map`.
-pub fn plan_map(map: &SiteMap, observations: &[Observation], max_move_count: usize) -> SiteMap {
-    let mut planner = Planner { map: map.clone(), observations };
+pub fn plan_map(layout: &Layout, map: &SiteMap, observations: &[Observation], max_move_count: usize) -> SiteMap {
+    let mut planner = Planner { layout, map: map.clone(), observations };
     planner.update_node_states();
     planner.update_chunk_nodes();
-    for shard in planner.list_shards() {
+    for shard in layout.list_shards() {
         planner.map.placements[shard.to_index()] = planner.advance_move(shard);
     }
     while planner.map.count_moves() < max_move_count && planner.start_move() {}
@@ -33,10 +34,6 @@ pub fn plan_map(map: &SiteMap, observations: &[Observation], max_move_count: usi
 }
 
 impl Planner<'_> {
-    fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.map.placements.len() as u16).map(ShardId)
-    }
-
     fn get_state(&self, node_index: u16) -> NodeState {
         self.map.nodes[usize::from(node_index)].state
     }
@@ -135,41 +132,42 @@ impl Planner<'_> {
         placement
     }
 
-    /// The replicas of each node once the current moves have ended.
-    fn count_planned_replicas(&self) -> Vec<usize> {
-        let mut counts = vec![0; self.map.nodes.len()];
-        for placement in &self.map.placements {
+    /// The weight of each node's replicas once the current moves have ended.
+    fn compute_planned_loads(&self) -> Vec<usize> {
+        let mut loads = vec![0; self.map.nodes.len()];
+        for (shard, placement) in self.layout.list_shards().zip(&self.map.placements) {
             let mut nodes = placement.replicas.map(|replica| replica.node_index);
             if let Some(ReplicaMove::Learning { rank, node_index }) = placement.replica_move {
                 nodes[usize::from(rank)] = node_index;
             }
-            nodes.into_iter().for_each(|index| counts[usize::from(index)] += 1);
+            nodes.into_iter().for_each(|index| loads[usize::from(index)] += self.layout.get_shard_weight(shard));
         }
-        counts
+        loads
     }
 
     /// Starts the most urgent move: off a dead node, off a draining one, or off the fullest. Returns false if none helps.
     fn start_move(&mut self) -> bool {
-        let counts = self.count_planned_replicas();
-        let get_count = |index: u16| counts[usize::from(index)];
+        let loads = self.compute_planned_loads();
+        let get_load = |index: u16| loads[usize::from(index)];
         let mut candidates = Vec::new();
-        for shard in self.list_shards() {
+        for shard in self.layout.list_shards() {
             let placement = self.map.get_placement(shard);
             let targets = self
                 .map
                 .list_members()
                 .filter(|&index| self.can_receive(index) && placement.find_rank(index).is_none());
-            let Some(target) = targets.min_by_key(|&index| get_count(index)) else { continue };
+            let Some(target) = targets.min_by_key(|&index| get_load(index)) else { continue };
             let ranks = (0..REPLICA_COUNT)
                 .filter(|&rank| placement.replica_move.is_none() && self.are_others_voters(shard, rank));
             for rank in ranks {
                 let source = placement.replicas[rank].node_index;
                 let state = self.get_state(source);
                 if state != NodeState::Active
-                    || (get_count(source) > get_count(target) + 1 && self.is_voter(source, shard))
+                    || (get_load(source) > get_load(target) + self.layout.get_shard_weight(shard)
+                        && self.is_voter(source, shard))
                 {
-                    let urgency = (state == NodeState::Dead, state == NodeState::Draining, get_count(source));
-                    candidates.push((urgency, Reverse(get_count(target)), shard, rank, target));
+                    let urgency = (state == NodeState::Dead, state == NodeState::Draining, get_load(source));
+                    candidates.push((urgency, Reverse(get_load(target)), shard, rank, target));
                 }
             }
         }
@@ -179,25 +177,27 @@ impl Planner<'_> {
         true
     }
 
-    /// Moves each leadership off a node that is not active or is being replaced, or to one that has two fewer.
+    /// Moves each leadership off a node that is not active or is being replaced, or to one where it evens the load.
     fn spread_leaders(&mut self) {
-        let mut counts = vec![0; self.map.nodes.len()];
-        self.map.placements.iter().for_each(|placement| counts[usize::from(placement.list_voters()[0])] += 1);
-        for shard in self.list_shards() {
-            let placement = *self.map.get_placement(shard);
+        let mut loads = vec![0; self.map.nodes.len()];
+        for (shard, placement) in self.layout.list_shards().zip(&self.map.placements) {
+            loads[usize::from(placement.list_voters()[0])] += self.layout.get_shard_weight(shard);
+        }
+        for shard in self.layout.list_shards() {
+            let (placement, weight) = (*self.map.get_placement(shard), self.layout.get_shard_weight(shard));
             let get_node = |rank: usize| placement.replicas[rank].node_index;
-            let get_count = |rank| counts[usize::from(get_node(rank))];
+            let get_load = |rank| loads[usize::from(get_node(rank))];
             let is_moving = |rank| placement.replica_move.is_some_and(|replica_move| replica_move.get_rank() == rank);
             let is_inactive = |rank| self.get_state(get_node(rank)) != NodeState::Active;
             let candidates =
                 (0..REPLICA_COUNT).filter(|&rank| !is_moving(rank) && self.is_voter(get_node(rank), shard));
-            let Some(best) = candidates.min_by_key(|&rank| (is_inactive(rank), get_count(rank))) else { continue };
+            let Some(best) = candidates.min_by_key(|&rank| (is_inactive(rank), get_load(rank))) else { continue };
             let current = usize::from(placement.leader_rank);
             if is_moving(current)
-                || (is_inactive(best), get_count(best) + 1) < (is_inactive(current), get_count(current))
+                || (is_inactive(best), get_load(best) + weight) < (is_inactive(current), get_load(current))
             {
-                counts[usize::from(get_node(current))] -= 1;
-                counts[usize::from(get_node(best))] += 1;
+                loads[usize::from(get_node(current))] -= weight;
+                loads[usize::from(get_node(best))] += weight;
                 self.map.placements[shard.to_index()].leader_rank = best as u8;
             }
         }

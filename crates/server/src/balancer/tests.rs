@@ -1,10 +1,15 @@
 use pandofs_consensus::{ConsensusStatus, GroupStatus};
-use pandofs_transport::{Layout, NodeAddresses, ReplicaMove};
+use pandofs_transport::{Layout, NodeAddresses, Placement, ReplicaMove};
 
 use super::*;
 
+/// The topology shard has weight 4, so all shards weigh 24.
+fn create_layout(node_count: u16) -> Layout {
+    Layout::create_uniform(&["a"], node_count, 20)
+}
+
 fn create_map(node_count: u16) -> SiteMap {
-    SiteMap::create_initial(&Layout::create_uniform(&["a"], node_count, 23), SiteId(0))
+    SiteMap::create_initial(&create_layout(node_count), SiteId(0))
 }
 
 fn create_addition(node_index: u16) -> MapChange {
@@ -38,7 +43,8 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
 fn run_until_stable(mut map: SiteMap, dead_indexes: &[u16]) -> SiteMap {
     for _ in 0..1000 {
         let observe = |index| observe_node(&map, index, dead_indexes.contains(&index));
-        let mut planned = plan_map(&map, &Vec::from_iter((0..map.nodes.len() as u16).map(observe)), 2);
+        let mut planned =
+            plan_map(&create_layout(3), &map, &Vec::from_iter((0..map.nodes.len() as u16).map(observe)), 2);
         assert!(planned.count_moves() <= 2);
         planned.nodes.iter_mut().for_each(|node| node.chunk_epoch = planned.chunk_nodes.epoch);
         if planned == map {
@@ -49,17 +55,28 @@ fn run_until_stable(mut map: SiteMap, dead_indexes: &[u16]) -> SiteMap {
     panic!("the map does not become stable: {map:?}");
 }
 
-fn count_replicas(map: &SiteMap) -> Vec<usize> {
-    (0..map.nodes.len() as u16).map(|index| map.count_replicas(index)).collect()
+fn sum_weights(map: &SiteMap, is_included: impl Fn(&Placement) -> bool) -> usize {
+    let layout = create_layout(3);
+    let shards = layout.list_shards().filter(|&shard| is_included(map.get_placement(shard)));
+    shards.map(|shard| layout.get_shard_weight(shard)).sum()
+}
+
+fn compute_loads(map: &SiteMap) -> Vec<usize> {
+    (0..map.nodes.len() as u16)
+        .map(|index| sum_weights(map, |placement| placement.find_rank(index).is_some()))
+        .collect()
 }
 
 #[test]
-fn an_initial_map_changes_only_if_it_is_uneven() {
+fn an_initial_map_is_even_and_a_large_site_reserves_nodes_for_the_topology_shard() {
     for node_count in 3..40 {
-        let map = run_until_stable(create_map(node_count), &[]);
-        let counts = count_replicas(&map);
-        assert!(counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1, "{counts:?}");
-        assert!(24 % node_count != 0 || map == create_map(node_count), "{node_count} nodes");
+        let map = create_map(node_count);
+        let replicas = |map: &SiteMap| Vec::from_iter(map.placements.iter().map(|placement| placement.replicas));
+        assert_eq!(replicas(&run_until_stable(map.clone(), &[])), replicas(&map), "{node_count} nodes");
+        let has_reserved_nodes = (0..3).all(|index| map.count_replicas(index) == 1);
+        assert!(has_reserved_nodes || node_count < 18, "{node_count} nodes");
+        let loads = &compute_loads(&map)[if has_reserved_nodes { 3 } else { 0 }..];
+        assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1, "{loads:?}");
     }
 }
 
@@ -67,10 +84,10 @@ fn an_initial_map_changes_only_if_it_is_uneven() {
 fn added_nodes_receive_their_share_of_replicas_and_leaders() {
     let map = (3..6).fold(create_map(3), |map, index| apply_change(&map, &create_addition(index), None).unwrap());
     let map = run_until_stable(map, &[]);
-    assert_eq!(count_replicas(&map), [12; 6]);
+    assert_eq!(compute_loads(&map), [12; 6]);
     for index in 0..6 {
-        let leader_count = map.placements.iter().filter(|placement| placement.list_voters()[0] == index).count();
-        assert!((3..=5).contains(&leader_count), "node {index} leads {leader_count} shards");
+        let leader_load = sum_weights(&map, |placement| placement.list_voters()[0] == index);
+        assert!((3..=5).contains(&leader_load), "node {index} leads shards of weight {leader_load}");
     }
     assert_eq!((&map.chunk_nodes.current[..], map.is_settled()), (&[0, 1, 2, 3, 4, 5][..], true));
 }
@@ -78,12 +95,12 @@ fn added_nodes_receive_their_share_of_replicas_and_leaders() {
 #[test]
 fn a_dead_node_is_emptied_only_if_there_is_a_spare() {
     let map = run_until_stable(create_map(3), &[1]);
-    assert_eq!((count_replicas(&map), map.nodes[1].state), (vec![24; 3], NodeState::Dead));
+    assert_eq!((compute_loads(&map), map.nodes[1].state), (vec![24; 3], NodeState::Dead));
     assert!(map.placements.iter().all(|placement| placement.list_voters()[0] != 1));
 
     let map = run_until_stable(apply_change(&map, &create_addition(3), None).unwrap(), &[1]);
     assert!(map.is_vacant(1));
-    assert_eq!(count_replicas(&run_until_stable(map, &[])), [18; 4]);
+    assert_eq!(compute_loads(&run_until_stable(map, &[])), [18; 4]);
 }
 
 #[test]

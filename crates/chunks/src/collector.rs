@@ -12,7 +12,12 @@
 //!
 //! A reference is thus in the snapshot, or its chunks have stamps of at least `E`. Neither clocks nor the uniqueness of
 //! the collector matter for that.
+//!
+//! A referenced page that no node of the site holds, and that no other site supplies, has unknown children. They are
+//! left unmarked: the site does not count as holding that version, so its origin keeps them. Before that, every node
+//! stores `E` durably, so a fetch of the page that is in progress protects the children in `E` or fetches them again.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -21,7 +26,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pandofs_transport::{NodeId, Service};
 
-use crate::chunk::Fingerprint;
+use crate::chunk::{ChunkId, Fingerprint};
 use crate::lease::LEASE_DELAY;
 use crate::manifest::decode_page;
 use crate::placement::list_members;
@@ -86,6 +91,8 @@ impl MarkSet {
 pub struct Collector {
     replicas: Rc<Replicas>,
     mark_capacity: usize,
+    /// The highest epoch that all nodes are known to have stored durably.
+    stored_epoch: Cell<u64>,
 }
 
 impl Collector {
@@ -93,7 +100,7 @@ impl Collector {
     /// which takes up to 16 bytes of memory.
     pub fn new(client: &ChunkClient, mark_capacity: usize) -> Self {
         let replicas = client.replicas.create_for_service(Service::ChunkPeer);
-        Self { replicas, mark_capacity: mark_capacity.max(1) }
+        Self { replicas, mark_capacity: mark_capacity.max(1), stored_epoch: Cell::new(0) }
     }
 
     pub async fn poll_nodes(&self) -> NodePoll {
@@ -113,8 +120,8 @@ impl Collector {
         poll.0 = join_all(poll.0.drain(..).map(announce)).await.into_iter().flatten().collect();
     }
 
-    /// Returns whether a later round can free more, even if no reference changes. It fails if no site can supply a
-    /// referenced page, because the chunks below that page are unknown.
+    /// Returns whether a later round can free more, even if no reference changes. It fails if a referenced page
+    /// is unreadable and a node of this site that may hold it does not answer.
     pub async fn mark_and_sweep<R: References>(
         &self,
         poll: &NodePoll,
@@ -131,7 +138,10 @@ impl Collector {
                 let mut pending: Vec<_> = manifests.iter().flat_map(|each| list_subtrees(each.get_root())).collect();
                 while let Some(subtree) = pending.pop() {
                     set.insert(subtree.chunk.get_fingerprint());
-                    pending.extend(self.list_children(subtree).await?);
+                    match self.list_children(subtree).await {
+                        Ok(children) => pending.extend(children),
+                        Err(_) => self.confirm_absence(subtree.chunk, epoch).await?,
+                    }
                 }
             }
             set.sort_and_trim();
@@ -148,9 +158,28 @@ impl Collector {
         // A page that has not arrived is read without being stored: the disks can be full.
         let page = match self.replicas.read_local(chunk, chunk.get_full_range()).await {
             Some(page) => page,
-            None => self.replicas.read_from_any_node(chunk).await?,
+            None => self.replicas.read_from_holders(chunk, |node| !self.replicas.rpc.check_suspect(node)).await?,
         };
-        Ok(list_subtrees(&decode_page(&page, height)?))
+        // No reader can reach a chunk through a malformed page.
+        Ok(decode_page(&page, height).map_or_else(|_| Vec::new(), |entries| list_subtrees(&entries)))
+    }
+
+    /// Succeeds if no node of this site holds `page`, at a time when all of them have stored `epoch`.
+    async fn confirm_absence(&self, page: ChunkId, epoch: u64) -> Result<(), ChunkError> {
+        let Replicas { membership, site, .. } = &*self.replicas;
+        if self.stored_epoch.get() < epoch {
+            let payload = encode_message(&Request::StoreEpoch { epoch }, &[]);
+            let calls =
+                list_members(membership, *site).into_iter().map(|node| self.replicas.call_node(node, payload.clone()));
+            if !join_all(calls).await.iter().all(|reply| matches!(reply, Ok(Reply::Done))) {
+                return Err(ChunkError::Unavailable);
+            }
+            self.stored_epoch.set(epoch);
+        }
+        // A chunk that is moving between nodes can evade the probes.
+        let is_settled = membership.get_map(*site).chunk_nodes.previous.is_empty();
+        let is_absent = is_settled && self.replicas.is_chunk_absent(page, &[*site], 0).await?;
+        if is_absent { Ok(()) } else { Err(ChunkError::Unavailable) }
     }
 
     async fn list_leased_chunks(&self, poll: &NodePoll) -> Result<BTreeSet<Fingerprint>, ChunkError> {

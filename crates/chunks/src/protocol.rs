@@ -65,11 +65,18 @@ pub enum Request {
     },
     /// Asks the node to send the other nodes the chunks that they lack.
     Balance,
+    /// Raises the node's epoch durably.
+    StoreEpoch {
+        epoch: u64,
+    },
 }
 
 impl Request {
     pub fn is_allowed_for_clients(&self) -> bool {
-        !matches!(self, Self::GetState | Self::ListLeases | Self::Sweep { .. } | Self::Balance)
+        !matches!(
+            self,
+            Self::GetState | Self::ListLeases | Self::Sweep { .. } | Self::Balance | Self::StoreEpoch { .. }
+        )
     }
 }
 

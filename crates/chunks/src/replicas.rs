@@ -64,7 +64,7 @@ impl Replicas {
         let put_budgets = RefCell::default();
         let membership = Membership::new(runtime.clone(), network.clone(), layout.clone());
         Rc::new(Self {
-            rpc: Rpc::new(runtime.clone(), network, service),
+            rpc: Rpc::new(runtime.clone(), network, site, service),
             runtime,
             layout,
             membership,
@@ -84,9 +84,9 @@ impl Replicas {
         nodes
     }
 
-    /// The replicas of `chunk` at this site in rank order, except that overdue nodes come last.
-    fn list_responsive_first(&self, chunk: &ChunkId) -> [NodeId; REPLICA_COUNT] {
-        let mut nodes = self.list_replicas(self.site, chunk);
+    /// The replicas of `chunk` at `site` in rank order, except that overdue nodes come last.
+    pub fn list_responsive_first(&self, site: SiteId, chunk: &ChunkId) -> [NodeId; REPLICA_COUNT] {
+        let mut nodes = self.list_replicas(site, chunk);
         nodes.sort_by_key(|&node| self.rpc.check_overdue(node));
         nodes
     }
@@ -109,7 +109,7 @@ impl Replicas {
     pub async fn read_local(self: &Rc<Self>, chunk: ChunkId, range: Range<usize>) -> Option<Bytes> {
         let mut reads = FuturesUnordered::new();
         let previous_nodes = list_previous_nodes(&self.membership, self.site, &chunk);
-        for node in self.list_responsive_first(&chunk).into_iter().chain(previous_nodes) {
+        for node in self.list_responsive_first(self.site, &chunk).into_iter().chain(previous_nodes) {
             let (replicas, range) = (self.clone(), range.clone());
             let read = async move { replicas.read_replica(node, chunk, range).await };
             reads.push(TaskHandle::spawn(&self.runtime, read).join());
@@ -164,8 +164,17 @@ impl Replicas {
 
     /// Asks all nodes of all sites, because a chunk that is being moved is not on the nodes where it is placed.
     pub async fn read_from_any_node(&self, chunk: ChunkId) -> Result<Bytes, ChunkError> {
+        self.read_from_holders(chunk, |_| true).await
+    }
+
+    /// Reads from the first node of any site that passes `filter` and says that it holds `chunk`.
+    pub async fn read_from_holders(
+        &self,
+        chunk: ChunkId,
+        filter: impl Fn(NodeId) -> bool,
+    ) -> Result<Bytes, ChunkError> {
         let nodes = self.layout.list_sites().flat_map(|site| list_members(&self.membership, site));
-        let mut holders = pin!(self.find_holders(chunk, nodes.collect()));
+        let mut holders = pin!(self.find_holders(chunk, nodes.filter(|&node| filter(node)).collect()));
         while let Some(node) = holders.next().await {
             if let Some(data) = self.read_replica(node, chunk, chunk.get_full_range()).await {
                 return Ok(data);
@@ -291,13 +300,9 @@ impl Replicas {
         purpose: Purpose,
         epoch: u64,
     ) -> Result<(), ChunkError> {
-        // A second coordinator can fetch a chunk over the WAN again. That is worth it only if an application waits.
-        let is_hedged = !matches!(purpose, Purpose::Shipping { .. });
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for subtree in subtrees {
-            let chunk = &subtree.chunk;
-            let nodes =
-                if is_hedged { self.list_responsive_first(chunk) } else { self.list_replicas(self.site, chunk) };
+            let nodes = self.list_responsive_first(self.site, &subtree.chunk);
             let coordinator = nodes.into_iter().find(|node| !excluded_nodes.contains(node));
             batches.entry(coordinator.ok_or(ChunkError::NoQuorum)?).or_default().push(*subtree);
         }
@@ -306,16 +311,10 @@ impl Replicas {
             let fallback = pin!(async {
                 Box::pin(self.call_coordinators(&batch, &[excluded_nodes, &[node]].concat(), purpose, epoch)).await
             });
-            let outcome = match is_hedged {
-                false => call.await,
-                true => match select(&mut call, pin!(self.rpc.wait_until_overdue(node))).await {
-                    Either::Left((outcome, _)) => outcome,
-                    Either::Right(_) => return race_coordinators(call, fallback).await,
-                },
-            };
-            match outcome {
-                Ok(result) => result,
-                Err(Unreachable) => fallback.await,
+            match select(&mut call, pin!(self.rpc.wait_until_overdue(node))).await {
+                Either::Left((Ok(result), _)) => result,
+                Either::Left((Err(Unreachable), _)) => fallback.await,
+                Either::Right(_) => race_coordinators(call, fallback).await,
             }
         };
         batches.into_iter().map(ensure_batch).collect::<FuturesUnordered<_>>().try_collect().await

@@ -5,7 +5,8 @@
 //! it answers again, and callers avoid it.
 //!
 //! A write must not stall for that long while two replicas could serve it. So a node of the caller's site is already
-//! *overdue* after [`OVERDUE_TIMEOUT`]. That fails no call: callers only ask another replica as well, or first.
+//! *overdue* after [`LOCAL_OVERDUE_TIMEOUT`], and any other after [`REMOTE_OVERDUE_TIMEOUT`]. That fails no call: callers
+//! only ask another replica as well, or first.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -13,12 +14,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_runtime::{HashMap, SharedRuntime};
-use pandofs_transport::{NodeId, Service, SharedNetwork};
+use pandofs_transport::{NodeId, Service, SharedNetwork, SiteId};
 
 use crate::protocol::{PENDING_TIMEOUT, Reply, Request, decode_message, encode_message};
 
 const CALL_TIMEOUT: Duration = PENDING_TIMEOUT.saturating_mul(2);
-const OVERDUE_TIMEOUT: Duration = Duration::from_millis(200);
+const LOCAL_OVERDUE_TIMEOUT: Duration = Duration::from_millis(200);
+const REMOTE_OVERDUE_TIMEOUT: Duration = Duration::from_millis(800);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(100);
 /// Silence is counted in timer intervals, so that a pause of the caller itself counts as only one.
 const SILENT_INTERVAL_LIMIT: u32 = 4;
@@ -46,13 +48,14 @@ impl NodeHealth {
 pub struct Rpc {
     runtime: SharedRuntime,
     network: SharedNetwork,
+    site: SiteId,
     service: Service,
     nodes: RefCell<HashMap<NodeId, Rc<NodeHealth>>>,
 }
 
 impl Rpc {
-    pub fn new(runtime: SharedRuntime, network: SharedNetwork, service: Service) -> Self {
-        Self { runtime, network, service, nodes: RefCell::default() }
+    pub fn new(runtime: SharedRuntime, network: SharedNetwork, site: SiteId, service: Service) -> Self {
+        Self { runtime, network, site, service, nodes: RefCell::default() }
     }
 
     pub fn get_network(&self) -> SharedNetwork {
@@ -77,12 +80,13 @@ impl Rpc {
         is_overdue || self.check_suspect(node)
     }
 
-    /// Completes once `node`, which belongs to the caller's site, is overdue. A node that answers pings never is.
+    /// Completes once `node` is overdue. A node that answers pings never is.
     pub async fn wait_until_overdue(&self, node: NodeId) {
         let (health, mut silent_interval_count) = (self.get_health(node), 0);
+        let timeout = if node.site == self.site { LOCAL_OVERDUE_TIMEOUT } else { REMOTE_OVERDUE_TIMEOUT };
         while !health.is_overdue.get() {
             let reply_count = health.reply_count.get();
-            self.runtime.sleep(OVERDUE_TIMEOUT / SILENT_INTERVAL_LIMIT).await;
+            self.runtime.sleep(timeout / SILENT_INTERVAL_LIMIT).await;
             silent_interval_count = if health.reply_count.get() == reply_count { silent_interval_count + 1 } else { 0 };
             match silent_interval_count {
                 0 => {}

@@ -290,6 +290,11 @@ impl Application for NamespaceApplication {
         list_replacements(&self.state.get_table(shard), origin, timestamp, is_origin_retired)
     }
 
+    fn is_attachment_lost(&self, descriptor: Bytes, sites: Vec<SiteId>) -> LocalBoxFuture<'static, bool> {
+        let (chunks, manifest) = (self.chunks.clone(), Manifest::decode(descriptor));
+        Box::pin(async move { async { chunks.is_content_absent(&manifest?, &sites).await }.await == Ok(true) })
+    }
+
     fn fetch_attachment(
         &self,
         origin: SiteId,

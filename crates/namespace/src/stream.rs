@@ -3,20 +3,41 @@
 //! An operation is published on the shard that holds its record, and a manifest that refers to chunks is attached.
 
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{Change, FileChange, FileKind, Operation};
+use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Operation};
 use pandofs_protocol::ShardMap;
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_store::{Attachment, JobAborted, RemoteOperations, Transaction};
+use pandofs_store::{Attachment, JobAborted, RemoteOperations, SupersededAttachment, Transaction};
 use pandofs_transport::ShardId;
 
 const STREAM_VERSION: u8 = 1;
 
-pub(crate) fn publish_operation(transaction: &mut Transaction, shards: ShardMap, operation: &Operation) {
+/// `files` are the updates of the plan that `operation` belongs to.
+pub(crate) fn publish_operation(
+    transaction: &mut Transaction,
+    shards: ShardMap,
+    operation: &Operation,
+    files: &[FileUpdate],
+) {
     let shard = match operation.change {
         Change::Directory(_) => ShardId::TOPOLOGY,
         Change::File(_) | Change::DirectoryAttributes(_) => shards.get_home_shard(operation.inode),
     };
-    transaction.publish(shard, encode(&(STREAM_VERSION, operation)), create_attachment(operation));
+    let attachment = create_attachment(operation)
+        .map(|attachment| Attachment { superseded: find_superseded_attachment(operation, files), ..attachment });
+    transaction.publish(shard, encode(&(STREAM_VERSION, operation)), attachment);
+}
+
+/// The attachment of the version that `operation` replaces, if this site has written that version to this record.
+fn find_superseded_attachment(operation: &Operation, files: &[FileUpdate]) -> Option<SupersededAttachment> {
+    let Change::File(FileChange::Write { observed, .. }) = &operation.change else { return None };
+    let record = files.iter().find(|update| update.inode == operation.inode)?.before.as_ref()?;
+    let version = record.versions.iter().find(|version| {
+        version.timestamp.origin == operation.stamp.timestamp.origin
+            && observed.contains(&version.timestamp)
+            && version.copy_inode != Some(operation.inode)
+    })?;
+    let manifest = Manifest::decode(version.content.data.clone()).ok().filter(Manifest::has_chunks)?;
+    Some(SupersededAttachment { timestamp: version.timestamp.time, byte_count: manifest.get_allocated_bytes() })
 }
 
 pub(crate) fn create_attachment(operation: &Operation) -> Option<Attachment> {
@@ -27,7 +48,7 @@ pub(crate) fn create_attachment(operation: &Operation) -> Option<Attachment> {
 }
 
 pub(crate) fn attach_manifest(manifest: Manifest) -> Attachment {
-    Attachment { descriptor: manifest.to_bytes(), byte_count: manifest.get_allocated_bytes() }
+    Attachment { descriptor: manifest.to_bytes(), byte_count: manifest.get_allocated_bytes(), superseded: None }
 }
 
 /// An operation cannot be skipped, so one that this build cannot read stops merging until the node is upgraded.

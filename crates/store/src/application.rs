@@ -14,6 +14,15 @@ pub struct Attachment {
     pub descriptor: Bytes,
     /// Counts toward the reported lag until the receiver holds the data.
     pub byte_count: u64,
+    /// An earlier attachment of the same site and shard. No site needs it after this one, so it leaves the lag.
+    pub superseded: Option<SupersededAttachment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SupersededAttachment {
+    /// That of the transaction that published it.
+    pub timestamp: u64,
+    pub byte_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,6 +85,11 @@ pub trait Application {
         origin: SiteId,
         descriptor: Bytes,
     ) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>>;
+
+    /// Whether it is certain that none of `sites` holds the data behind `descriptor`.
+    fn is_attachment_lost(&self, _descriptor: Bytes, _sites: Vec<SiteId>) -> LocalBoxFuture<'static, bool> {
+        Box::pin(std::future::ready(false))
+    }
 
     /// Called when the attachment of the operation of `origin` at `timestamp` is unavailable. If the operation is merged
     /// into `shard`, returns the descriptors that the site needs in its stead: none if its data was purged since.

@@ -21,6 +21,9 @@ use crate::log::{Item, read_segment};
 
 const MAX_FETCHES_IN_FLIGHT: usize = 128;
 const SCAN_BYTES: usize = 128 << 10;
+/// Until then the site keeps the file's last complete version, for an operator who retires the origin.
+const MIN_LOSS_AGE: Duration = Duration::from_secs(600);
+const ATTEMPTS_PER_LOSS_CHECK: u32 = 10;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
@@ -97,12 +100,23 @@ impl Store {
         let Fetch { timestamp, descriptor, row_key } = fetch;
         let is_needed =
             || leader.streams.directive.borrow().retirements.get_final_cut(origin).is_none_or(|cut| timestamp <= cut);
+        let list_replacements = || match &row_key {
+            Some(key) => self.get_application().list_row_replacements(&leader.table, key),
+            None => self.get_application().list_replacements(leader.shard, origin, timestamp),
+        };
+        let mut attempt_count = 0u32;
         while is_needed() && self.get_application().fetch_attachment(origin, descriptor.clone()).await.is_err() {
-            let replacements = match &row_key {
-                Some(key) => self.get_application().list_row_replacements(&leader.table, key),
-                None => self.get_application().list_replacements(leader.shard, origin, timestamp),
-            };
-            if let Some(replacements) = replacements.filter(|replacements| !replacements.contains(&descriptor)) {
+            attempt_count += 1;
+            if attempt_count.is_multiple_of(ATTEMPTS_PER_LOSS_CHECK)
+                && Duration::from_nanos(leader.runtime.get_wall_time().saturating_sub(timestamp)) >= MIN_LOSS_AGE
+                && self.confirm_attachment_loss(leader, origin, list_replacements).await
+            {
+                return tracing::error!(
+                    "no site holds the file data that site {} wrote at timestamp {timestamp}",
+                    origin.0
+                );
+            }
+            if let Some(replacements) = list_replacements().filter(|replacements| !replacements.contains(&descriptor)) {
                 let fetch = |replacement| self.get_application().fetch_attachment(origin, replacement);
                 if try_join_all(replacements.into_iter().map(fetch)).await.is_ok() {
                     return;

@@ -26,6 +26,7 @@ mod job;
 mod leader;
 mod lock;
 mod log;
+mod lost_attachment;
 mod participant;
 mod poll;
 pub mod progress;
@@ -43,7 +44,7 @@ mod time_slice;
 mod transaction;
 mod write;
 
-pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, JobWorker};
+pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, SupersededAttachment};
 pub use attachment_epoch::{ShardEpoch, UnmergedOperations};
 pub use cut::Vector;
 pub use job::{JobAborted, JobStep, RemoteOperations};

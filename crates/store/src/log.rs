@@ -10,7 +10,7 @@ use pandofs_runtime::codec::encode;
 use pandofs_transport::SiteId;
 
 use crate::rows::Series;
-use crate::{Attachment, Vector};
+use crate::{Attachment, SupersededAttachment, Vector};
 
 const OPERATIONS: u8 = 0;
 const OPERATIONS_WITH_ATTACHMENT: u8 = 1;
@@ -39,6 +39,8 @@ impl Item {
         if let Some(attachment) = &self.attachment {
             buffer.put_u64(attachment.byte_count);
             put_field(buffer, &attachment.descriptor);
+            buffer.put_u64(attachment.superseded.map_or(0, |superseded| superseded.timestamp));
+            buffer.put_u64(attachment.superseded.map_or(0, |superseded| superseded.byte_count));
         }
     }
 
@@ -54,13 +56,18 @@ impl Item {
         let payload = take_field(buffer)?;
         let attachment = match kind {
             OPERATIONS | MERGE_RECORD => None,
-            OPERATIONS_WITH_ATTACHMENT => {
-                Some(Attachment { byte_count: buffer.try_get_u64().ok()?, descriptor: take_field(buffer)? })
-            }
+            OPERATIONS_WITH_ATTACHMENT => Some(take_attachment(buffer)?),
             _ => return None,
         };
         Some(Self { timestamp, is_merge_record: kind == MERGE_RECORD, payload, attachment })
     }
+}
+
+fn take_attachment(buffer: &mut Bytes) -> Option<Attachment> {
+    let (byte_count, descriptor) = (buffer.try_get_u64().ok()?, take_field(buffer)?);
+    let superseded =
+        SupersededAttachment { timestamp: buffer.try_get_u64().ok()?, byte_count: buffer.try_get_u64().ok()? };
+    Some(Attachment { descriptor, byte_count, superseded: (superseded.byte_count > 0).then_some(superseded) })
 }
 
 fn put_field(buffer: &mut Vec<u8>, field: &[u8]) {

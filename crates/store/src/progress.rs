@@ -155,6 +155,26 @@ pub async fn wait_for_replication(
     targets: &[SiteId],
     timeout: Duration,
 ) -> Result<(), SyncError> {
+    wait_for_positions(router, origins, targets, timeout, |position| position.complete).await
+}
+
+/// Like [`wait_for_replication`], but does not wait for file data.
+pub(crate) async fn wait_for_merges(
+    router: &Rc<ShardRouter>,
+    origins: &[SiteId],
+    target: SiteId,
+    timeout: Duration,
+) -> Result<(), SyncError> {
+    wait_for_positions(router, origins, &[target], timeout, |position| position.merged).await
+}
+
+async fn wait_for_positions(
+    router: &Rc<ShardRouter>,
+    origins: &[SiteId],
+    targets: &[SiteId],
+    timeout: Duration,
+    select_vector: fn(SitePosition) -> Vector,
+) -> Result<(), SyncError> {
     let deadline = router.runtime.get_monotonic_time().saturating_add(timeout);
     let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time());
     let request = &ProgressRequest::GetBacklog(Vec::new());
@@ -170,8 +190,9 @@ pub async fn wait_for_replication(
     let required = try_join_all(origins.iter().copied().map(get_last_operation)).await?;
     for &site in targets {
         loop {
-            let complete = get_site_position(router, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?.complete;
-            match required.iter().find(|&&(origin, timestamp)| origin != site && complete.get(origin) < timestamp) {
+            let reached =
+                select_vector(get_site_position(router, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?);
+            match required.iter().find(|&&(origin, timestamp)| origin != site && reached.get(origin) < timestamp) {
                 None => break,
                 Some(&(origin, _)) if get_remaining_time().is_zero() => return Err(SyncError::Behind { site, origin }),
                 Some(_) => router.runtime.sleep(POLL_INTERVAL).await,

@@ -20,7 +20,7 @@ use crate::rows::{
 };
 use crate::session::delete_sessions;
 use crate::transaction::scan_prefix;
-use crate::{Application, Vector, Write, WriteBatch};
+use crate::{Application, SupersededAttachment, Vector, Write, WriteBatch};
 
 /// The most rows that one `Trim` deletes from one series.
 const TRIM_ROW_COUNT: usize = 4096;
@@ -173,16 +173,26 @@ impl Replica {
 
     pub fn append_outbound(&mut self, id: TransactionId, timestamp: u64, items: Bytes, clock_lead: u64) {
         let volume_key = Series::Volumes.encode_key(get_volume_interval(timestamp), None);
-        let mut volume: Volume = load_or_default(&self.table, &volume_key);
         for item in decode_items(items.clone()).filter(|item| !item.is_merge_record) {
-            let attached_bytes = item.attachment.map_or(0, |attachment| attachment.byte_count);
-            volume =
-                volume.add(Volume { byte_count: attached_bytes.saturating_add(item.payload.len() as u64), clock_lead });
+            let attached_bytes = item.attachment.as_ref().map_or(0, |attachment| attachment.byte_count);
+            let added = Volume { byte_count: attached_bytes.saturating_add(item.payload.len() as u64), clock_lead };
+            let volume: Volume = load_or_default(&self.table, &volume_key);
+            self.table.put(&volume_key, encode(&volume.add(added)));
+            if let Some(superseded) = item.attachment.and_then(|attachment| attachment.superseded) {
+                self.subtract_volume(superseded);
+            }
             self.marks.operation = self.marks.operation.max(timestamp);
         }
-        self.table.put(volume_key, encode(&volume));
         self.table.insert(Series::Log(self.site).encode_key(timestamp, Some(id)), items);
         self.marks.published = self.marks.published.max(timestamp);
+    }
+
+    /// The volume has no row if all sites have acknowledged its interval.
+    fn subtract_volume(&self, SupersededAttachment { timestamp, byte_count }: SupersededAttachment) {
+        let key = Series::Volumes.encode_key(get_volume_interval(timestamp), None);
+        if let Some(volume) = self.table.get(&key).map(|value| decode_stored::<Volume>(&value)) {
+            self.table.put(key, encode(&Volume { byte_count: volume.byte_count.saturating_sub(byte_count), ..volume }));
+        }
     }
 
     fn trim_rows(&mut self, logs: &Vector, decisions: u64) {

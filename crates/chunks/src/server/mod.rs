@@ -111,7 +111,7 @@ impl ChunkServer {
     fn is_valid(&self, request: &Request) -> bool {
         match request {
             Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState => true,
-            Request::ListLeases | Request::Balance => true,
+            Request::ListLeases | Request::Balance | Request::StoreEpoch { .. } => true,
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
             Request::Put { chunk, .. } => chunk.is_valid(),
@@ -172,6 +172,10 @@ impl ChunkServer {
             Request::ListLeases => Reply::Leases(self.leases.list_subtrees()),
             Request::Sweep { incarnation, .. } if incarnation != self.incarnation => return Err(CallError::Rejected),
             Request::Sweep { batch, .. } => Reply::Swept { has_deferred: self.store.sweep_chunks(&batch).await },
+            Request::StoreEpoch { epoch } => {
+                self.store.index.raise_epoch(epoch);
+                to_reply(self.store.index.write_checkpoint().await.map_err(|_| ChunkError::NoQuorum))
+            }
             Request::Balance => {
                 self.balancer.request_pass();
                 Reply::Done

@@ -6,10 +6,12 @@
 //! pages. A page waits only for lower subtrees, and each height has its own slots, so the recursion cannot deadlock.
 
 use std::cell::RefCell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_runtime::HashMap;
 use tokio::sync::Semaphore;
@@ -62,6 +64,7 @@ impl Shipping {
         purpose: Purpose,
         epoch: u64,
     ) -> Result<(), ChunkError> {
+        let epoch = self.raise_to_node_epoch(epoch);
         let tasks = subtrees
             .into_iter()
             .filter(|subtree| purpose == Purpose::Read || !self.store.index.is_complete(subtree, epoch))
@@ -72,6 +75,11 @@ impl Shipping {
         stream::iter(tasks).buffer_unordered(REQUEST_CONCURRENCY).try_collect().await
     }
 
+    /// A round that has found a page absent does not mark its children, so older marks of completeness do not count.
+    fn raise_to_node_epoch(&self, epoch: u64) -> u64 {
+        epoch.max(self.store.index.get_epoch())
+    }
+
     async fn ensure_subtree(self: Rc<Self>, subtree: Subtree, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
         let Subtree { chunk, height } = subtree;
         self.ensure_chunk(chunk, purpose, epoch).await?;
@@ -80,7 +88,8 @@ impl Shipping {
             let slots = self.page_slots.borrow_mut().entry((purpose, height)).or_insert_with(create_slots).clone();
             let _permit = slots.acquire().await;
             let page = self.fetch_chunk(chunk, true, purpose).await?;
-            self.replicas.ensure_subtrees(list_subtrees(&decode_page(&page, height)?), purpose, epoch).await?;
+            let children = list_subtrees(&decode_page(&page, height)?);
+            self.replicas.ensure_subtrees(children, purpose, self.raise_to_node_epoch(epoch)).await?;
         }
         self.store.index.mark_complete(&subtree, epoch);
         Ok(())
@@ -122,17 +131,23 @@ impl Shipping {
         if has_local_copy && let Some(data) = replicas.read_local(chunk, range.clone()).await {
             return Ok(data);
         }
-        if let Purpose::Shipping { origin } = purpose {
-            // One replica can lag, so the next one is tried. Silence can mean a partition, which the probes handle.
-            for node in replicas.list_replicas(origin, &chunk).into_iter().take(QUORUM) {
-                if replicas.rpc.check_suspect(node) {
-                    break;
-                }
-                match replicas.read_replica(node, chunk, range.clone()).await {
-                    Some(data) => return Ok(data),
-                    None if replicas.rpc.check_suspect(node) => break,
-                    None => {}
-                }
+        let Purpose::Shipping { origin } = purpose else { return replicas.read_from_any_node(chunk).await };
+        // One replica can lag, so the next one is tried. Silence can mean a partition, which the probes handle.
+        for node in replicas.list_responsive_first(origin, &chunk).into_iter().take(QUORUM) {
+            if replicas.rpc.check_suspect(node) {
+                break;
+            }
+            let mut read = pin!(replicas.read_replica(node, chunk, range.clone()));
+            // On a congested link the probes are as slow as the read, so the chunk rarely crosses it twice.
+            let hedge = pin!(async {
+                replicas.rpc.wait_until_overdue(node).await;
+                replicas.read_from_holders(chunk, |holder| holder != node).await
+            });
+            match select(&mut read, hedge).await {
+                Either::Left((Some(data), _)) | Either::Right((Ok(data), _)) => return Ok(data),
+                Either::Left((None, _)) if replicas.rpc.check_suspect(node) => break,
+                Either::Left((None, _)) => {}
+                Either::Right((Err(error), _)) => return read.await.ok_or(error),
             }
         }
         replicas.read_from_any_node(chunk).await

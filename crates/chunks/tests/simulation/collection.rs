@@ -256,6 +256,36 @@ fn a_version_that_does_not_fit_the_disks_does_not_stop_the_round() {
 }
 
 #[test]
+fn a_page_that_has_not_arrived_from_a_cut_off_site_does_not_stop_the_round() {
+    Simulation::run(8, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 2, 3).await, Files::default());
+        cluster.write_file(MIB, ChunkOptions::default()).await;
+        let (origin, mut content) =
+            (cluster.start_client(SITES[1], create_tiny_options()), cluster.generate_bytes(3000));
+        let (base, receiver) =
+            (origin.write_content(&content).await.unwrap(), cluster.start_client(HOME, ChunkOptions::default()));
+        receiver.ensure_content_local(&base, SITES[1]).await.unwrap();
+        let editor = FileEditor::new(origin, base);
+        editor.write_at(0, &[7; 2000]).await.unwrap();
+        content[..2000].fill(7);
+        let manifest = editor.flush().await.unwrap();
+        files.versions.borrow_mut().insert(0, (manifest.clone(), content));
+
+        simulation.cut_link(HOME, SITES[1]);
+        files.run_round(&cluster).await.unwrap();
+        simulation.sleep(COMPACTION_TIME).await;
+        assert!(sum_disk_bytes(&cluster) < MIB);
+
+        // The receiver has the old epoch, and the subtrees that it shares with `base` were complete in that epoch.
+        simulation.heal_network();
+        simulation.sleep(COMPACTION_TIME).await;
+        receiver.ensure_content_local(&manifest, SITES[1]).await.unwrap();
+        simulation.cut_link(HOME, SITES[1]);
+        files.assert_contents(&cluster).await;
+    });
+}
+
+#[test]
 fn an_unreadable_page_stops_the_round() {
     Simulation::run(6, async |simulation| {
         let (cluster, files) = (Cluster::start(simulation, 1, 6).await, Files::default());

@@ -173,3 +173,21 @@ fn shipped_files_are_durable_despite_loss_duplication_and_restarts() {
         });
     }
 }
+
+#[test]
+fn a_silent_node_of_either_site_delays_shipping_by_less_than_its_silence_timeout() {
+    for (site, limit) in [(REMOTE, Duration::from_millis(800)), (HOME, Duration::from_millis(1600))] {
+        Simulation::run(7, async |simulation| {
+            let cluster = Cluster::start(simulation, 2, 3).await;
+            let (manifest, content) = cluster.write_file(16 * MIB, ChunkOptions::default()).await;
+            cluster.get_process(NodeId { site, index: 0 }).pause();
+            let start = simulation.get_time();
+            cluster.start_client(REMOTE, ChunkOptions::default()).ensure_content_local(&manifest, HOME).await.unwrap();
+            let elapsed = simulation.get_time() - start;
+            assert!(elapsed < limit, "shipping took {elapsed:?} of simulated time with a paused node at {site:?}");
+            assert_eq!(cluster.server_traffic.wan_received_bytes.get() / MIB, 16);
+            simulation.cut_link(HOME, REMOTE);
+            cluster.assert_content(REMOTE, &manifest, &content).await;
+        });
+    }
+}

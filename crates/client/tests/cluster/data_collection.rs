@@ -6,6 +6,8 @@ use futures_util::future::{Either, join_all, select};
 use pandofs_chunks::ChunkError;
 use pandofs_client::{Client, Credentials, Error, Inode, OpenOptions};
 use pandofs_runtime::disk::Disk;
+use pandofs_server::NodeStorage;
+use pandofs_store::progress::get_site_progress;
 use pandofs_transport::{NodeId, SiteId};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, rename_path, run_test};
@@ -161,4 +163,56 @@ fn saved_files_survive_rounds_that_race_with_duplicates_crashes_and_partitions()
             assert!(fixture.read_converged_files("").await == expected, "seed {seed}");
         });
     }
+}
+
+#[test]
+fn a_file_that_is_saved_repeatedly_counts_once_in_the_lag() {
+    run_test(20, async |fixture| {
+        let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        cluster.wait_for_replication().await;
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        austin.create_file(Inode::ROOT, b"f", 0o644, &fixture.generate_bytes(MIB)).await.unwrap();
+        let file = open_path(&austin, "f", OpenOptions::WRITE).await;
+        for expected_mib in 2..10 {
+            file.append(&fixture.generate_bytes(MIB)).await.unwrap();
+            file.sync().await.unwrap();
+            cluster.simulation.sleep(Duration::from_millis(expected_mib % 2 * 3000)).await;
+            let lag = get_site_progress(&cluster.administrator, AUSTIN, COLLECTION_TIME).await.lag.unwrap();
+            assert_eq!(lag[0].data_bytes >> 20, expected_mib);
+        }
+    });
+}
+
+#[test]
+fn data_that_no_site_holds_leaves_the_lag_once_every_node_has_said_so() {
+    run_test(21, async |fixture| {
+        let (cluster, austin, munich) =
+            (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+        let get_lag = async || get_site_progress(&cluster.administrator, AUSTIN, COLLECTION_TIME).await.lag.unwrap()[0];
+        cluster.wait_for_replication().await;
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        // More than 32 chunks, so that the manifest refers to a page.
+        austin.write_file(b"lost", &fixture.generate_bytes(33 * MIB)).await.unwrap();
+        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
+        for node in cluster.layout.list_nodes(AUSTIN) {
+            let (chunk_disk, chunk_engine) = (cluster.simulation.create_disk(), Default::default());
+            cluster
+                .restart_node_with_storage(node, NodeStorage { chunk_disk, chunk_engine, ..cluster.get_storage(node) });
+        }
+        let content = fixture.generate_bytes(MIB);
+        cluster.simulation.sleep(Duration::from_secs(10)).await;
+        austin.write_file(b"later", &content).await.unwrap();
+
+        let silent_node = NodeId { site: AUSTIN, index: 2 };
+        cluster.kill_node(silent_node);
+        cluster.simulation.heal_network();
+        cluster.simulation.sleep(Duration::from_secs(630)).await;
+        assert!(get_lag().await.data_bytes >= 34 << 20);
+
+        cluster.restart_node(silent_node);
+        cluster.wait_for_replication().await;
+        assert!(munich.read_file(b"later").await.unwrap() == content);
+        assert_eq!(munich.read_file(b"lost").await, Err(Error::Content(ChunkError::Unavailable)));
+        assert_eq!(get_lag().await.data_bytes, 0);
+    });
 }

@@ -34,7 +34,7 @@ impl Mutation<'_, '_> {
             if let Some(delta) = HeaderDelta::from_operation(operation) {
                 self.add_header_delta(operation.inode, delta, &mut deltas)?;
             }
-            publish_operation(self.transaction, self.state.shards, operation);
+            publish_operation(self.transaction, self.state.shards, operation, &plan.files);
         }
         for (&(directory, shard), delta) in &mut deltas {
             delta.set_xattr_horizon(|| self.state.get_stable_timestamps(self.shard).horizon);

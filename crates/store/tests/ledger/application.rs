@@ -67,7 +67,7 @@ fn read_counter(transaction: &mut Transaction, counter: Counter) -> Result<i64, 
 fn add_amount(transaction: &mut Transaction, stream: ShardId, counter: Counter, amount: i64) -> Result<(), Interrupt> {
     transaction.lock(counter.get_shard(), counter.get_lock(), LockMode::Shared)?;
     transaction.write(counter.get_shard(), counter.create_delta(amount));
-    let attachment = (amount > 0).then(|| Attachment { descriptor: Bytes::new(), byte_count: 1000 });
+    let attachment = (amount > 0).then(|| Attachment { descriptor: Bytes::new(), byte_count: 1000, superseded: None });
     transaction.publish(stream, encode(&(counter, amount)), attachment);
     Ok(())
 }
@@ -125,7 +125,7 @@ impl Application for Ledger {
     }
 
     fn list_attachments(&self, _: &[u8], _: &[u8]) -> Vec<Attachment> {
-        vec![Attachment { descriptor: Bytes::new(), byte_count: 1000 }]
+        vec![Attachment { descriptor: Bytes::new(), byte_count: 1000, superseded: None }]
     }
 
     fn fetch_attachment(&self, _: SiteId, _: Bytes) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>> {

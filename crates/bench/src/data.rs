@@ -1,22 +1,25 @@
 //! The `data` workload: sequential writes of large files, then sequential reads of those of another site.
 //!
 //! It has no rate, so each stream is a closed loop. A write counts once its file is closed, and so is durable.
+//! Beside the writes, until all sites hold them, empty files are created at a fixed rate to time the metadata path.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use pandofs_client::{Inode, OpenOptions};
 
 use pandofs_dev::DevCluster;
+use pandofs_transport::REPLICA_COUNT;
 
-use crate::WorkloadResults;
 use crate::access::Location;
 use crate::content::{check_content, generate_content};
-use crate::driver::{Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Worker};
-use crate::outcome::{Failure, Success};
+use crate::driver::{CallSource, Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Worker};
+use crate::outcome::{ExpectedAttributes, Failure, Outcome, Success};
+use crate::{Load, WorkloadResults};
 
 const CALL_SIZE: usize = 64 << 10;
 /// Files of up to 1 GiB.
@@ -24,6 +27,8 @@ const MAX_CALLS_PER_FILE: u64 = 1 << 14;
 const STREAMS_PER_WORKER: u64 = 2;
 /// By default, a run fills at most one part in this many of the free space.
 const FREE_SPACE_DIVISOR: u64 = 4;
+const METADATA_RATE: u64 = 200;
+const MAX_BASELINE_DURATION: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -127,6 +132,20 @@ impl<'a> Phase<'a> {
     }
 }
 
+struct MetadataCalls {
+    worker: Rc<Worker>,
+    directory: Inode,
+}
+
+impl CallSource for MetadataCalls {
+    async fn make_call(&self) -> Outcome {
+        let location = Location { directory: self.directory, name: format!("e{:x}", self.worker.allocate_name_id()) };
+        ExpectedAttributes::for_new_file(0)
+            .check(&self.worker.select_access().create_file(location, Vec::new()).await?)?;
+        Ok(Success::Mutation)
+    }
+}
+
 /// Every site stores what all sites write. All replicas of a local cluster share one disk.
 async fn compute_default_byte_limit(worker: &Worker) -> Result<u64> {
     let usage = worker.repeat_call(async || worker.select_client().get_disk_usage().await).await?;
@@ -153,16 +172,29 @@ pub fn run_workload(group: &Arc<Group>, duration: Duration, bytes_per_site: Opti
         let (directory, probe_directory, byte_limit) = *worker.share_once(set_up).await?;
         let calls_per_stream = (byte_limit / CALL_SIZE as u64).div_ceil(STREAMS_PER_WORKER * threads_per_site as u64);
         let exchange = Exchange::new(&worker, &deliveries, probe_directory, CALL_SIZE);
+        let calls = Rc::new(MetadataCalls { worker: worker.clone(), directory });
+        let load = Load { rate: METADATA_RATE, duration: MAX_BASELINE_DURATION.min(duration / 2) };
+        worker.announce_step("Measuring the baseline", Some(load.duration.as_secs())).await;
+        let baseline = worker.run_open_loop(&calls, load, || false).await?;
         let run = async {
             let phase = Phase::start(&worker, "Writing", duration / 2).await;
             exchange.is_measuring.set(true);
             exchange.start(&worker);
-            let files =
-                join_all((0..STREAMS_PER_WORKER).map(|_| phase.write_stream(directory, calls_per_stream))).await;
-            let writes = phase.finish();
-            let reader_index = (worker.index + threads_per_site) % worker.group.worker_count;
-            written_files.lock_queue(reader_index).extend(files.concat());
-            let is_synced = exchange.finish().await?;
+            let is_replicated = Cell::new(false);
+            let replicate = async {
+                let files =
+                    join_all((0..STREAMS_PER_WORKER).map(|_| phase.write_stream(directory, calls_per_stream))).await;
+                let writes = phase.finish();
+                let reader_index = (worker.index + threads_per_site) % worker.group.worker_count;
+                written_files.lock_queue(reader_index).extend(files.concat());
+                let is_synced = exchange.finish().await;
+                is_replicated.set(true);
+                (writes, is_synced)
+            };
+            let load = Load { duration: duration + worker.group.settings.sync_timeout, ..load };
+            let ((writes, is_synced), metadata) =
+                join(replicate, worker.run_open_loop(&calls, load, || is_replicated.get())).await;
+            let (is_synced, metadata) = (is_synced?, metadata?);
 
             let phase = Phase::start(&worker, "Reading", duration / 2).await;
             let files = Vec::from_iter(written_files.lock_queue(worker.index).drain(..).filter(|_| is_synced));
@@ -170,18 +202,27 @@ pub fn run_workload(group: &Arc<Group>, duration: Duration, bytes_per_site: Opti
             join_all((0..STREAMS_PER_WORKER).map(|_| phase.read_stream(&files, &next_index))).await;
             let reads = phase.finish();
             worker.wait_for_workers().await;
-            Ok([writes, reads])
+            Ok(([writes, reads], baseline, metadata))
         };
         worker.measure_cpu_time(run).await
     })?;
-    measurements.set_phase(&Vec::from_iter(outputs.iter().flatten()));
+    measurements.set_phase(&Vec::from_iter(outputs.iter().flat_map(|(phases, ..)| phases)));
     let compute_mb_per_second = |phase_index: usize| {
-        let parts: Vec<_> = outputs.iter().map(|phases| &phases[phase_index]).collect();
+        let parts: Vec<_> = outputs.iter().map(|(phases, ..)| &phases[phase_index]).collect();
         PhaseStatistics::compute_slowest_rate(&parts, threads_per_site) * CALL_SIZE as f64 / 1e6
     };
+    let written_bytes = outputs.iter().map(|([writes, _], ..)| writes.counts.succeeded).sum::<u64>() * CALL_SIZE as u64;
+    let replica_count = group.cluster.get_layout().sites.len() * REPLICA_COUNT;
+    let baseline = PhaseStatistics::combine(outputs.iter().map(|(_, baseline, _)| baseline));
+    let metadata = PhaseStatistics::combine(outputs.iter().map(|(.., metadata)| metadata));
     measurements.results = WorkloadResults::Data {
         write_mb_per_second_per_site: compute_mb_per_second(0),
         read_mb_per_second_per_site: compute_mb_per_second(1),
+        write_mb_per_second_all_replicas: written_bytes as f64 * replica_count as f64
+            / 1e6
+            / metadata.duration.as_secs_f64(),
+        metadata_p99_ms: metadata.latencies.get_quantile_ms(0.99),
+        baseline_p99_ms: baseline.latencies.get_quantile_ms(0.99),
     };
     Ok(measurements)
 }

@@ -74,6 +74,12 @@ pub enum WorkloadResults {
     Data {
         write_mb_per_second_per_site: f64,
         read_mb_per_second_per_site: f64,
+        /// The bytes of all replicas at all sites, over the time until every site holds them.
+        write_mb_per_second_all_replicas: f64,
+        /// Of creating empty files during that time.
+        metadata_p99_ms: Option<f64>,
+        /// Of creating empty files before the writes.
+        baseline_p99_ms: Option<f64>,
     },
     Deletes(Box<DeleteResults>),
 }

@@ -12,6 +12,8 @@ use blake3::{Hasher, OUT_LEN};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
+/// Chunks up to this size cost more in requests than in bytes, so they are shipped in batches and kept in the page cache.
+pub const SMALL_CHUNK_BYTES: usize = 64 << 10;
 pub const BLOCK_BYTES: usize = 16 << 10;
 
 /// The first 8 bytes of a hash, big-endian.
@@ -52,6 +54,10 @@ impl ChunkId {
         (1..=MAX_CHUNK_BYTES).contains(&self.get_length())
     }
 
+    pub fn is_small(&self) -> bool {
+        self.get_length() <= SMALL_CHUNK_BYTES
+    }
+
     pub fn get_length(&self) -> usize {
         self.length as usize
     }
@@ -86,12 +92,11 @@ impl ChunkId {
         (hash_root(&values) == self.hash).then(|| values.into_flattened())
     }
 
-    /// Whether `body` is the proof followed by the bytes of `range`, which is aligned.
-    pub fn verify_range(&self, range: &Range<usize>, body: &[u8]) -> bool {
-        if body.len() != self.get_proof_length() + range.len() {
+    /// Whether `proof` is this chunk's, and `data` is its aligned `range`.
+    pub fn verify_range(&self, range: &Range<usize>, proof: &[u8], data: &[u8]) -> bool {
+        if (proof.len(), data.len()) != (self.get_proof_length(), range.len()) {
             return false;
         }
-        let (proof, data) = body.split_at(self.get_proof_length());
         match proof.as_chunks().0 {
             [] => Self::compute(data) == *self,
             values => {
@@ -146,12 +151,13 @@ mod tests {
             for start in (0..length).step_by(BLOCK_BYTES) {
                 let range = chunk.align_range(&(start..start + 1));
                 let body = [&proof, &data[range.clone()]].concat();
-                assert!(chunk.verify_range(&range, &body));
-                assert!(!chunk.verify_range(&range, &body[1..]));
+                let verify_body = |body: &[u8]| chunk.verify_range(&range, &body[..proof.len()], &body[proof.len()..]);
+                assert!(verify_body(&body));
+                assert!(!verify_body(&body[1..]));
                 for index in [0, body.len() - 1] {
                     let mut changed = body.clone();
                     changed[index] ^= 1;
-                    assert!(!chunk.verify_range(&range, &changed));
+                    assert!(!verify_body(&changed));
                 }
             }
         }

@@ -18,6 +18,7 @@ use crate::lease::Lease;
 use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT, MAX_ROOT_ENTRY_COUNT, decode_page};
 use crate::protocol::{Purpose, PutMessage, Reply, Request, Subtree, list_subtrees};
 use crate::replicas::Replicas;
+use crate::shipping_batcher::ShippingBatcher;
 use crate::single_flight::{SingleFlight, TaskHandle};
 use crate::tree::find_extents;
 use crate::{ChunkError, ChunkStatus, FileEditor, MAX_INLINE_BYTES, Manifest};
@@ -75,6 +76,7 @@ pub struct ChunkClient {
     pub(crate) runtime: SharedRuntime,
     pub(crate) replicas: Rc<Replicas>,
     pub(crate) lease: Rc<Lease>,
+    shipping_batcher: Rc<ShippingBatcher>,
     epoch: Cell<u64>,
     block_cache: RefCell<Cache<BlockRange, Bytes>>,
     /// Keyed by the parent entry that the page was validated against.
@@ -106,6 +108,7 @@ impl ChunkClient {
         let replicas = Replicas::new(runtime.clone(), network, layout, site, Service::Chunk);
         Rc::new(Self {
             lease: Lease::new(replicas.clone()),
+            shipping_batcher: ShippingBatcher::new(replicas.clone()),
             replicas,
             epoch: Cell::new(0),
             block_cache: RefCell::new(Cache::new(options.cache_bytes)),
@@ -167,7 +170,13 @@ impl ChunkClient {
     /// Returns once this site durably holds every chunk and page of `manifest`. The chunk servers fetch what is missing
     /// from `origin` or any other site; no file data passes through the caller. Progress survives an error.
     pub async fn ensure_content_local(&self, manifest: &Manifest, origin: SiteId) -> Result<(), ChunkError> {
-        self.ensure_subtrees(list_subtrees(manifest.get_root()), Purpose::Shipping { origin }).await
+        let subtrees = list_subtrees(manifest.get_root());
+        if subtrees.iter().all(Subtree::is_small_chunk)
+            && self.shipping_batcher.ship_chunks(&subtrees, origin, self.get_epoch()).join().await
+        {
+            return Ok(());
+        }
+        self.ensure_subtrees(subtrees, Purpose::Shipping { origin }).await
     }
 
     /// Protects the chunks of `manifest` in this client's epoch. Fails if one was freed and no other site has it.
@@ -176,7 +185,11 @@ impl ChunkClient {
     }
 
     pub(crate) async fn ensure_subtrees(&self, subtrees: Vec<Subtree>, purpose: Purpose) -> Result<(), ChunkError> {
-        self.replicas.ensure_subtrees(subtrees, purpose, self.get_epoch()).await
+        if subtrees.is_empty() {
+            return Ok(());
+        }
+        // The future is large, and most reads and writes never need it.
+        Box::pin(self.replicas.ensure_subtrees(subtrees, purpose, self.get_epoch())).await
     }
 
     /// Appends the sources of `range` to `pieces`. Bytes beyond the end of the file are zeros.

@@ -22,6 +22,7 @@ mod protocol;
 mod replicas;
 mod rpc;
 mod server;
+mod shipping_batcher;
 mod single_flight;
 mod status;
 mod survival;

@@ -14,7 +14,7 @@ use pandofs_transport::SiteId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::chunk::{ChunkId, Fingerprint};
+use crate::chunk::{ChunkId, Fingerprint, MAX_CHUNK_BYTES};
 use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT};
 use crate::{ChunkError, ChunkStatus};
 
@@ -24,14 +24,17 @@ const WIRE_VERSION: u8 = 1;
 pub const PENDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most chunks or subtrees in one request.
 pub const MAX_BATCH_LENGTH: usize = MAX_PAGE_ENTRY_COUNT;
+/// The most bytes of chunks in one request or reply.
+pub const MAX_BATCH_BYTES: usize = MAX_CHUNK_BYTES;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     Ping,
     GetUsage,
-    /// Stores the body durably on this node, and protects it from the sweeps up to `epoch`.
+    /// Stores `chunks`, whose concatenation is the body, durably on this node, and protects them from the sweeps up to
+    /// `epoch`.
     Put {
-        chunk: ChunkId,
+        chunks: Vec<ChunkId>,
         epoch: u64,
     },
     /// Reads an aligned range of this node's replica, which may not be durable yet.
@@ -68,6 +71,10 @@ pub enum Request {
     /// Raises the node's epoch durably.
     StoreEpoch {
         epoch: u64,
+    },
+    /// Reads whole small chunks. The reply is [`Reply::Present`], and its body is their concatenation.
+    ReadBatch {
+        chunks: Vec<ChunkId>,
     },
 }
 
@@ -137,6 +144,12 @@ pub struct Subtree {
     pub height: u8,
 }
 
+impl Subtree {
+    pub fn is_small_chunk(&self) -> bool {
+        self.height == 0 && self.chunk.is_small()
+    }
+}
+
 /// The distinct subtrees that `entries` refer to.
 pub fn list_subtrees(entries: &[Entry]) -> Vec<Subtree> {
     let mut subtrees: Vec<_> =
@@ -157,9 +170,25 @@ pub enum Purpose {
     Read,
 }
 
-pub fn encode_message(header: &impl Serialize, body: &[u8]) -> Bytes {
+/// The body is the concatenation of `parts`.
+pub fn encode_message(header: &impl Serialize, parts: &[&[u8]]) -> Bytes {
     let header = encode(header);
-    [&[WIRE_VERSION][..], &(header.len() as u32).to_be_bytes(), &header, body].concat().into()
+    let prefix = [&[WIRE_VERSION][..], &(header.len() as u32).to_be_bytes(), &header];
+    let mut message = Vec::with_capacity(prefix.iter().chain(parts).map(|part| part.len()).sum());
+    prefix.iter().chain(parts).for_each(|part| message.extend_from_slice(part));
+    message.into()
+}
+
+/// Whether `chunks` fit one request or reply with their bytes.
+pub fn is_valid_batch(chunks: &[ChunkId]) -> bool {
+    chunks.len() <= MAX_BATCH_LENGTH
+        && chunks.iter().all(ChunkId::is_valid)
+        && chunks.iter().map(ChunkId::get_length).sum::<usize>() <= MAX_BATCH_BYTES
+}
+
+/// Removes the bytes of `chunk` from the front of `body`, without verifying them.
+pub fn take_chunk_bytes(body: &mut Bytes, chunk: &ChunkId) -> Option<Bytes> {
+    (body.len() >= chunk.get_length()).then(|| body.split_to(chunk.get_length()))
 }
 
 /// The header and the body, or `None` if `payload` is malformed or of another version.
@@ -174,7 +203,7 @@ pub fn decode_message<T: DeserializeOwned>(payload: &Bytes) -> Option<(T, Bytes)
     Some((decode(header).ok()?, payload.slice_ref(body)))
 }
 
-/// An encoded [`Request::Put`]. All replicas and retries share its buffer.
+/// An encoded [`Request::Put`] of one chunk. All replicas and retries share its buffer.
 #[derive(Clone)]
 pub struct PutMessage {
     pub chunk: ChunkId,
@@ -184,7 +213,7 @@ pub struct PutMessage {
 
 impl PutMessage {
     pub fn new(chunk: ChunkId, data: &[u8], epoch: u64) -> Self {
-        Self { chunk, epoch, payload: encode_message(&Request::Put { chunk, epoch }, data) }
+        Self { chunk, epoch, payload: encode_message(&Request::Put { chunks: vec![chunk], epoch }, &[data]) }
     }
 
     pub fn get_data(&self) -> Bytes {

@@ -98,10 +98,11 @@ impl Replicas {
 
     /// The verified bytes of the aligned `range`, if `node` has them.
     pub async fn read_replica(&self, node: NodeId, chunk: ChunkId, range: Range<usize>) -> Option<Bytes> {
-        match self.send_query(node, &Request::Read { chunk, range: range.clone() }).await? {
-            (Reply::Data, body) if chunk.verify_range(&range, &body) => Some(body.slice(chunk.get_proof_length()..)),
-            _ => None,
-        }
+        let (Reply::Data, body) = self.send_query(node, &Request::Read { chunk, range: range.clone() }).await? else {
+            return None;
+        };
+        let (proof, data) = body.split_at_checked(chunk.get_proof_length())?;
+        chunk.verify_range(&range, proof, data).then(|| body.slice_ref(data))
     }
 
     /// The verified bytes of the aligned `range`, from any replica at this site. The next replica is asked when one
@@ -147,19 +148,35 @@ impl Replicas {
         nodes.into_iter().map(probe_node).collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
     }
 
-    /// How many replicas at this site, up to a quorum, hold `chunk` and protect it in `epoch`. An overdue node counts
-    /// as lacking it. Each call runs to its end, so that a silent node becomes suspect.
-    pub async fn count_holders(self: &Rc<Self>, chunk: ChunkId, epoch: u64) -> usize {
-        let probe_node = |node| async move {
-            let replicas = self.clone();
-            let probe = async move { replicas.probe_and_retain(node, vec![chunk], Some(epoch)).await };
+    /// Those of `chunks` that fewer than a quorum of replicas at this site hold, with the number of their holders. The
+    /// holders protect the chunks in `epoch`. An overdue node counts as lacking them. Each call runs to its end, so that
+    /// a silent node becomes suspect.
+    pub async fn list_missing_chunks(self: &Rc<Self>, chunks: &[ChunkId], epoch: u64) -> Vec<(ChunkId, usize)> {
+        let mut indexes_by_node = BTreeMap::<_, Vec<_>>::new();
+        for (index, chunk) in chunks.iter().enumerate() {
+            for node in place_chunk(&self.membership, self.site, chunk) {
+                indexes_by_node.entry(node).or_default().push(index);
+            }
+        }
+        indexes_by_node.retain(|&node, _| !self.rpc.check_suspect(node));
+        let probe_node = |(node, indexes): (NodeId, Vec<usize>)| async move {
+            let (replicas, chunks) = (self.clone(), indexes.iter().map(|&index| chunks[index]).collect());
+            let probe = async move { replicas.probe_and_retain(node, chunks, Some(epoch)).await };
             let probe = pin!(TaskHandle::spawn(&self.runtime, probe).join());
-            let overdue = pin!(self.rpc.wait_until_overdue(node));
-            matches!(select(probe, overdue).await, Either::Left((Some(flags), _)) if flags[0])
+            match select(probe, pin!(self.rpc.wait_until_overdue(node))).await {
+                Either::Left((Some(flags), _)) => indexes.into_iter().zip(flags),
+                _ => indexes.into_iter().zip(Vec::new()),
+            }
         };
-        let nodes = place_chunk(&self.membership, self.site, &chunk).into_iter();
-        let probes: FuturesUnordered<_> = nodes.filter(|&node| !self.rpc.check_suspect(node)).map(probe_node).collect();
-        probes.filter(|&is_holder| std::future::ready(is_holder)).take(QUORUM).count().await
+        let mut probes: FuturesUnordered<_> = indexes_by_node.into_iter().map(probe_node).collect();
+        let mut counts: Vec<_> = chunks.iter().map(|&chunk| (chunk, 0)).collect();
+        while counts.iter().any(|(_, count)| *count < QUORUM)
+            && let Some(answers) = probes.next().await
+        {
+            answers.for_each(|(index, is_present)| counts[index].1 += usize::from(is_present));
+        }
+        counts.retain(|(_, count)| *count < QUORUM);
+        counts
     }
 
     /// Asks all nodes of all sites, because a chunk that is being moved is not on the nodes where it is placed.
@@ -202,7 +219,8 @@ impl Replicas {
 
     /// Returns once the chunk is durable on a quorum of its replicas at this site.
     pub async fn write_chunk(self: &Rc<Self>, message: &PutMessage) -> Result<(), ChunkError> {
-        self.retry_with_newer_map(async || self.write_quorum(message).await).await
+        let place = || place_chunk(&self.membership, self.site, &message.chunk);
+        self.retry_with_newer_map(async || self.write_quorum(place(), &message.payload).await).await
     }
 
     /// Repeats `operation` if it has failed and the site's chunk nodes have changed since it started.
@@ -219,9 +237,13 @@ impl Replicas {
         }
     }
 
-    async fn write_quorum(self: &Rc<Self>, message: &PutMessage) -> Result<(), ChunkError> {
-        let nodes = place_chunk(&self.membership, self.site, &message.chunk);
-        let mut writes: FuturesUnordered<_> = nodes.iter().map(|&node| self.write_replica(node, message)).collect();
+    /// `payload` is an encoded [`Request::Put`] of chunks that are placed on `nodes`.
+    pub async fn write_quorum(
+        self: &Rc<Self>,
+        nodes: [NodeId; REPLICA_COUNT],
+        payload: &Bytes,
+    ) -> Result<(), ChunkError> {
+        let mut writes: FuturesUnordered<_> = nodes.iter().map(|&node| self.write_replica(node, payload)).collect();
         let (mut success_count, mut errors) = (0, Vec::new());
         while success_count < QUORUM && errors.len() <= REPLICA_COUNT - QUORUM {
             match writes.next().await.expect("one outcome has a majority before all writes end") {
@@ -236,11 +258,11 @@ impl Replicas {
         }
     }
 
-    /// Returns once the chunk is durable on `node`, which belongs to this site.
-    pub async fn write_replica(self: &Rc<Self>, node: NodeId, message: &PutMessage) -> Result<(), ChunkError> {
+    /// Returns once the chunks of `payload` are durable on `node`, which belongs to this site.
+    pub async fn write_replica(self: &Rc<Self>, node: NodeId, payload: &Bytes) -> Result<(), ChunkError> {
         let start = self.runtime.get_monotonic_time();
         loop {
-            let timeout = match self.send_put(node, message).await {
+            let timeout = match self.send_put(node, payload).await {
                 Ok(Some(result)) => return result,
                 Ok(None) => WRITE_TIMEOUT,
                 Err(Unreachable) => RECONNECT_TIMEOUT,
@@ -253,14 +275,14 @@ impl Replicas {
     }
 
     /// Once sent, the message counts against the node's budget until the node answers, even if this future is dropped.
-    async fn send_put(self: &Rc<Self>, node: NodeId, message: &PutMessage) -> CommandResult {
+    async fn send_put(self: &Rc<Self>, node: NodeId, payload: &Bytes) -> CommandResult {
         let create_budget = || Arc::new(Semaphore::new(MAX_PUT_BYTES_PER_NODE));
         let budget = self.put_budgets.borrow_mut().entry(node).or_insert_with(create_budget).clone();
-        let permit = budget.acquire_many_owned(message.chunk.length).await;
+        let permit = budget.acquire_many_owned(payload.len() as u32).await;
         if self.rpc.check_suspect(node) {
             return Err(Unreachable);
         }
-        let (replicas, payload) = (self.clone(), message.payload.clone());
+        let (replicas, payload) = (self.clone(), payload.clone());
         let call = async move {
             let _permit = permit;
             replicas.send_command(node, payload).await
@@ -311,7 +333,11 @@ impl Replicas {
             let fallback = pin!(async {
                 Box::pin(self.call_coordinators(&batch, &[excluded_nodes, &[node]].concat(), purpose, epoch)).await
             });
-            match select(&mut call, pin!(self.rpc.wait_until_overdue(node))).await {
+            let overdue = pin!(match purpose {
+                Purpose::Shipping { .. } => Either::Left(self.rpc.wait_until_overdue_for_shipping(node)),
+                Purpose::Commit | Purpose::Read => Either::Right(self.rpc.wait_until_overdue(node)),
+            });
+            match select(&mut call, overdue).await {
                 Either::Left((Ok(result), _)) => result,
                 Either::Left((Err(Unreachable), _)) => fallback.await,
                 Either::Right(_) => race_coordinators(call, fallback).await,
@@ -320,7 +346,8 @@ impl Replicas {
         batches.into_iter().map(ensure_batch).collect::<FuturesUnordered<_>>().try_collect().await
     }
 
-    async fn call_coordinator(
+    /// Any node can serve the request, but only coordinators keep a chunk from crossing the WAN twice.
+    pub async fn call_coordinator(
         &self,
         node: NodeId,
         subtrees: &[Subtree],

@@ -82,14 +82,29 @@ impl Rpc {
 
     /// Completes once `node` is overdue. A node that answers pings never is.
     pub async fn wait_until_overdue(&self, node: NodeId) {
+        self.wait_for_silence(
+            node,
+            if node.site == self.site { LOCAL_OVERDUE_TIMEOUT } else { REMOTE_OVERDUE_TIMEOUT },
+        )
+        .await;
+    }
+
+    /// Like [`Self::wait_until_overdue`], for a call that itself waits for another site. Repeating such a call elsewhere
+    /// can send a chunk over the WAN twice.
+    pub async fn wait_until_overdue_for_shipping(&self, node: NodeId) {
+        self.wait_for_silence(node, REMOTE_OVERDUE_TIMEOUT).await;
+    }
+
+    async fn wait_for_silence(&self, node: NodeId, timeout: Duration) {
         let (health, mut silent_interval_count) = (self.get_health(node), 0);
-        let timeout = if node.site == self.site { LOCAL_OVERDUE_TIMEOUT } else { REMOTE_OVERDUE_TIMEOUT };
         while !health.is_overdue.get() {
             let reply_count = health.reply_count.get();
             self.runtime.sleep(timeout / SILENT_INTERVAL_LIMIT).await;
             silent_interval_count = if health.reply_count.get() == reply_count { silent_interval_count + 1 } else { 0 };
             match silent_interval_count {
                 0 => {}
+                // A round trip between sites can take longer than one interval.
+                1 if timeout == REMOTE_OVERDUE_TIMEOUT => {}
                 SILENT_INTERVAL_LIMIT => health.is_overdue.set(true),
                 _ => self.send_ping(node),
             }

@@ -16,9 +16,15 @@ pub struct TaskHandle<V>(Shared<oneshot::Receiver<V>>);
 
 impl<V: Clone + 'static> TaskHandle<V> {
     pub fn spawn(runtime: &SharedRuntime, task: impl Future<Output = V> + 'static) -> Self {
-        let (sender, receiver) = oneshot::channel();
+        let (sender, handle) = Self::create_pending();
         runtime.spawn(async move { drop(sender.send(task.await)) });
-        Self(receiver.shared())
+        handle
+    }
+
+    /// A handle whose result the caller provides.
+    pub fn create_pending() -> (oneshot::Sender<V>, Self) {
+        let (sender, receiver) = oneshot::channel();
+        (sender, Self(receiver.shared()))
     }
 
     pub async fn join(self) -> V {

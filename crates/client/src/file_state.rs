@@ -63,10 +63,15 @@ impl FileState {
     /// Creates the state that new handles of the inode join from now on.
     pub fn register(client: &Client, file: OpenFile) -> Result<Rc<Self>, Error> {
         let (table, inode) = (&client.shared.files, file.attributes.inode);
+        let editor = FileEditor::new(client.shared.chunks.clone(), Manifest::decode(file.content.manifest)?);
+        // A site commits a version only once it holds its chunks. A copy can have come back from another site since.
+        if file.content.version.origin == client.get_site() && !file.content.is_copy {
+            editor.mark_base_durable();
+        }
         let state = Rc::new(Self {
             table: table.clone(),
             opened_inode: inode,
-            editor: FileEditor::new(client.shared.chunks.clone(), Manifest::decode(file.content.manifest)?),
+            editor,
             base: Cell::new(file.attributes),
             base_version: Cell::new(file.content.version),
             last_edit: Cell::default(),

@@ -1,15 +1,16 @@
 //! The production [`Disk`]: a directory of the host's file system.
 
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::{fs, io, path};
 
+use bytes::Bytes;
 use nix::fcntl::OFlag;
 use pandofs_runtime::disk::{Disk, DiskUsage, File};
+use rustix::io::{ReadWriteFlags, preadv2};
 
-/// The alignment in memory that satisfies `O_DIRECT` on every device.
-const DIRECT_ALIGNMENT: usize = 4096;
+use crate::uncached::DirectFile;
 
 pub struct HostDisk {
     path: PathBuf,
@@ -36,8 +37,11 @@ impl Disk for HostDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let path = self.path.join(name);
-        Ok(Arc::new(HostFile { file: options.open(&path)?, path, direct_file: OnceLock::new() }))
+        Ok(Arc::new(HostFile {
+            file: options.open(self.path.join(name))?,
+            uncached_file: OnceLock::new(),
+            durable_file: OnceLock::new(),
+        }))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -75,29 +79,14 @@ impl Disk for HostDisk {
 
 struct HostFile {
     file: fs::File,
-    path: PathBuf,
-    /// A descriptor with `O_DIRECT` and `O_DSYNC`, if the file system supports that.
-    direct_file: OnceLock<Option<fs::File>>,
+    uncached_file: OnceLock<Option<DirectFile>>,
+    /// With `O_DSYNC`.
+    durable_file: OnceLock<Option<DirectFile>>,
 }
 
 impl HostFile {
-    /// `None` if the file system does not support the write, or the device's sectors do not align with it.
-    fn write_directly(&self, buffer: &[u8], offset: u64) -> Option<io::Result<()>> {
-        let flags = (OFlag::O_DIRECT | OFlag::O_DSYNC).bits();
-        let open_file = || {
-            let file = fs::OpenOptions::new().write(true).custom_flags(flags).open(&self.path).ok()?;
-            // The name can have passed to another file.
-            (file.metadata().ok()?.ino() == self.file.metadata().ok()?.ino()).then_some(file)
-        };
-        let file = self.direct_file.get_or_init(open_file).as_ref()?;
-        let mut aligned = Vec::<u8>::with_capacity(DIRECT_ALIGNMENT + buffer.len());
-        let start = aligned.as_ptr().align_offset(DIRECT_ALIGNMENT);
-        aligned.resize(start, 0);
-        aligned.extend_from_slice(buffer);
-        match file.write_all_at(&aligned[start..], offset) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => None,
-            result => Some(result),
-        }
+    fn get_uncached_file(&self) -> Option<&DirectFile> {
+        self.uncached_file.get_or_init(|| DirectFile::open(&self.file, OFlag::empty())).as_ref()
     }
 }
 
@@ -108,6 +97,27 @@ impl File for HostFile {
 
     fn write_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(buffer, offset)
+    }
+
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let length = buffer.len();
+        let result = preadv2(&self.file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT);
+        if result == Ok(length) { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+    }
+
+    fn read_uncached_at(&self, length: usize, offset: u64) -> io::Result<Bytes> {
+        if let Some(file) = self.get_uncached_file() {
+            return file.read_range(length, offset);
+        }
+        let mut buffer = vec![0; length];
+        self.read_at(&mut buffer, offset).map(|()| buffer.into())
+    }
+
+    fn write_uncached_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        match self.get_uncached_file() {
+            Some(file) => file.write_parts(&self.file, parts, offset),
+            None => self.write_at(&parts.concat(), offset),
+        }
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -123,7 +133,8 @@ impl File for HostFile {
     }
 
     fn write_durably(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
-        self.write_directly(buffer, offset).unwrap_or_else(|| {
+        let file = self.durable_file.get_or_init(|| DirectFile::open(&self.file, OFlag::O_DSYNC));
+        file.as_ref().and_then(|file| file.write_sectors(buffer, offset)).unwrap_or_else(|| {
             self.write_at(buffer, offset)?;
             self.sync_data()
         })

@@ -28,6 +28,7 @@ mod runtime;
 mod send_queue;
 mod socket;
 mod socket_writer;
+mod uncached;
 
 use std::rc::Rc;
 

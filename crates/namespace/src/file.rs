@@ -187,10 +187,11 @@ impl File {
     }
 
     pub fn to_open_file(&self, is_created: bool) -> OpenFile {
-        OpenFile { attributes: self.get_attributes(), content: get_content(self.get_version()), is_created }
+        OpenFile { attributes: self.get_attributes(), content: self.get_content(self.get_version()), is_created }
     }
-}
 
-pub(crate) fn get_content(version: &Version) -> Content {
-    Content { version: version.timestamp, manifest: version.content.data.clone() }
+    pub fn get_content(&self, version: &Version) -> Content {
+        let is_copy = version.copy_inode == Some(self.inode);
+        Content { version: version.timestamp, manifest: version.content.data.clone(), is_copy }
+    }
 }

@@ -82,6 +82,8 @@ pub struct Content {
     pub version: VersionId,
     /// The encoded manifest of a regular file, or the target of a symlink.
     pub manifest: Bytes,
+    /// Whether the version was first written to another inode, of which this one is or was a conflict copy.
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 /// One flat directory of files. Creation, renaming and removal are durable after [`Disk::sync_directory`].
 pub trait Disk: Send + Sync {
     /// Opens `name` for reading and writing, and creates it if it does not exist.
@@ -27,6 +29,23 @@ pub trait File: Send + Sync {
 
     /// Writes all of `buffer`.
     fn write_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Like [`File::read_at`], but fails with `WouldBlock` instead of waiting for the device, so an event loop may call it.
+    fn read_cached_at(&self, _buffer: &mut [u8], _offset: u64) -> io::Result<()> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+
+    /// Reads `length` bytes that are not worth keeping in the page cache.
+    fn read_uncached_at(&self, length: usize, offset: u64) -> io::Result<Bytes> {
+        let mut buffer = vec![0; length];
+        self.read_at(&mut buffer, offset).map(|()| buffer.into())
+    }
+
+    /// Writes the concatenation of `parts`, which is not worth keeping in the page cache. It still needs a
+    /// [`File::sync_data`].
+    fn write_uncached_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        self.write_at(&parts.concat(), offset)
+    }
 
     fn get_length(&self) -> io::Result<u64>;
 

@@ -56,7 +56,7 @@ pub struct FileEditor {
 
 struct State {
     base: Manifest,
-    /// Set if this editor has committed `base`, so the site holds all its chunks: the epoch that covers them.
+    /// Set if the site is known to hold all chunks of `base`: the epoch that covers them.
     base_epoch: Option<u64>,
     /// The result of the last flush.
     flushed: (Manifest, ChunkEpochs),
@@ -111,6 +111,12 @@ impl FileEditor {
         };
         let state = Rc::new(RefCell::new(state));
         Self { _lease: client.lease.add_holder(state.clone()), client, state }
+    }
+
+    /// Declares that the site holds all chunks of the base for as long as that is the file's version. A flush then does
+    /// not check the chunks that it keeps, unless [`Self::require_epoch`] tells it that the base has been replaced.
+    pub fn mark_base_durable(&self) {
+        self.state.borrow_mut().base_epoch.get_or_insert(0);
     }
 
     pub fn get_base(&self) -> Manifest {

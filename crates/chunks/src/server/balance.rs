@@ -150,9 +150,9 @@ impl Balancer {
                 continue;
             };
             // The new holders protect the chunk only up to the epoch that they were told.
-            let is_unused = self.store.index.find_record(chunk).is_none_or(|current| current.epoch == row.epoch);
-            if is_unused && place(chunk).iter().all(|node| holders.contains(node)) {
-                self.store.free_chunk(chunk);
+            let Some(current) = self.store.index.find_record(chunk) else { continue };
+            if current.epoch == row.epoch && place(chunk).iter().all(|node| holders.contains(node)) {
+                self.store.free_records(&[(*chunk, current)]);
             } else {
                 self.request_pass();
             }

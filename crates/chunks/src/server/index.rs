@@ -6,15 +6,18 @@
 //! | 1 | the position up to which the segments are indexed |
 //! | 2, chunk id | the position of the chunk's record, and the last epoch in which the chunk was used |
 //! | 3, chunk id, height | an epoch; the site holds this subtree, and no sweep up to that epoch frees any of it |
-//! | 4, node index, position | a chunk id; that node should hold the chunk too, and has not confirmed it |
+//! | 4, node index, position | a chunk id; that node should hold the chunk too, and has failed to confirm it |
 //! | 5, segment | [`SegmentUsage`] |
 //! | 6, position | the chunk id whose row 2 has this position |
 //! | 7 | the highest epoch that this node has seen |
 //! | 8 | the position at which the scrub continues |
+//! | 9 | the position up to which the other replicas have confirmed the records, or have rows 4 |
 //!
 //! A checkpoint is atomic, and the rows of a record are written together with row 1. So recovery restores them by
 //! indexing the segments from that position on. Rows 3 are a cache, which a crash may shorten.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
@@ -43,6 +46,7 @@ const SEGMENT_PREFIX: u8 = 5;
 const POSITION_PREFIX: u8 = 6;
 const EPOCH_KEY: [u8; 1] = [7];
 const SCRUB_KEY: [u8; 1] = [8];
+const CONFIRMED_KEY: [u8; 1] = [9];
 /// Bounds the rows in memory, and the segment bytes that recovery reads.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -80,11 +84,16 @@ impl Cursor {
 }
 
 fn encode_key(prefix: u8, fields: &[&[u8]]) -> Vec<u8> {
-    std::iter::once(&prefix).chain(fields.iter().copied().flatten()).copied().collect()
+    let mut key = Vec::with_capacity(1 + fields.iter().map(|field| field.len()).sum::<usize>());
+    key.push(prefix);
+    fields.iter().for_each(|field| key.extend_from_slice(field));
+    key
 }
 
-fn encode_record_key(chunk: &ChunkId) -> Vec<u8> {
-    encode_key(RECORD_PREFIX, &[&chunk.to_bytes()])
+fn encode_record_key(chunk: &ChunkId) -> [u8; 1 + ChunkId::ENCODED_BYTES] {
+    let mut key = [RECORD_PREFIX; _];
+    key[1..].copy_from_slice(&chunk.to_bytes());
+    key
 }
 
 fn encode_complete_key(subtree: &Subtree) -> Vec<u8> {
@@ -106,6 +115,8 @@ fn encode_position_key(position: Position) -> Vec<u8> {
 pub struct Index {
     database: Rc<Database>,
     table: Table,
+    /// A copy of its row.
+    epoch: Cell<u64>,
     changed: Notify,
     /// The timer and compaction both start checkpoints, which must not overlap.
     checkpoint_lock: Mutex<()>,
@@ -123,7 +134,8 @@ impl Index {
                 )));
             }
         }
-        Ok(Self { database, table, changed: Notify::new(), checkpoint_lock: Mutex::default() })
+        let epoch = Cell::new(table.get(&EPOCH_KEY).and_then(|value| decode(&value).ok()).unwrap_or(0));
+        Ok(Self { database, table, epoch, changed: Notify::new(), checkpoint_lock: Mutex::default() })
     }
 
     /// The position after the last indexed record.
@@ -132,11 +144,12 @@ impl Index {
     }
 
     pub fn get_epoch(&self) -> u64 {
-        self.get_row(&EPOCH_KEY).unwrap_or(0)
+        self.epoch.get()
     }
 
     pub fn raise_epoch(&self, epoch: u64) {
         if epoch > self.get_epoch() {
+            self.epoch.set(epoch);
             self.put_row(&EPOCH_KEY, &epoch);
         }
     }
@@ -147,6 +160,14 @@ impl Index {
 
     pub fn set_scrub_position(&self, position: Position) {
         self.put_row(&SCRUB_KEY, &position);
+    }
+
+    pub fn get_confirmed_position(&self) -> Position {
+        self.get_row(&CONFIRMED_KEY).unwrap_or_default()
+    }
+
+    pub fn set_confirmed_position(&self, position: Position) {
+        self.put_row(&CONFIRMED_KEY, &position);
     }
 
     pub fn find_record(&self, chunk: &ChunkId) -> Option<RecordRow> {
@@ -162,13 +183,19 @@ impl Index {
         true
     }
 
-    /// Adds a durable record that follows all indexed ones. It replaces an earlier record of `chunk`.
-    pub fn add_record(&self, chunk: &ChunkId, row: RecordRow) {
-        self.remove_record(chunk);
-        self.add_dead_record(chunk, row.position);
-        self.put_row(&encode_record_key(chunk), &row);
-        self.table.insert(encode_position_key(row.position), chunk.to_bytes());
-        self.update_segment(row.position.segment, |usage| usage.live_bytes += get_record_bytes(chunk));
+    /// Adds durable records of one segment, which follow all indexed ones. Their chunks are distinct, and have no record.
+    pub fn add_records(&self, records: &[(ChunkId, Position)], epoch: u64) {
+        let Some((last_chunk, last_position)) = records.last() else { return };
+        for &(ref chunk, position) in records {
+            self.table.insert(encode_record_key(chunk), encode(&RecordRow { position, epoch }));
+            self.table.insert(encode_position_key(position), chunk.to_bytes());
+        }
+        let byte_count: u64 = records.iter().map(|(chunk, _)| get_record_bytes(chunk)).sum();
+        self.update_segment(last_position.segment, |usage| {
+            usage.written_bytes += byte_count;
+            usage.live_bytes += byte_count;
+        });
+        self.put_row(&END_KEY, &last_position.skip_record(last_chunk));
     }
 
     /// Accounts for a record that follows all indexed ones, and that nothing refers to.
@@ -177,11 +204,22 @@ impl Index {
         self.put_row(&END_KEY, &position.skip_record(chunk));
     }
 
-    pub fn remove_record(&self, chunk: &ChunkId) {
-        let Some(RecordRow { position, .. }) = self.find_record(chunk) else { return };
-        self.delete_row(&encode_record_key(chunk));
-        self.delete_row(&encode_position_key(position));
-        self.update_segment(position.segment, |usage| usage.live_bytes -= get_record_bytes(chunk));
+    /// Returns whether `chunk` had a record.
+    pub fn remove_record(&self, chunk: &ChunkId) -> bool {
+        self.find_record(chunk).inspect(|row| self.remove_records(&[(*chunk, *row)])).is_some()
+    }
+
+    /// `records` are current rows.
+    pub fn remove_records(&self, records: &[(ChunkId, RecordRow)]) {
+        let mut freed_bytes = BTreeMap::<u64, u64>::new();
+        for (chunk, row) in records {
+            self.delete_row(&encode_record_key(chunk));
+            self.delete_row(&encode_position_key(row.position));
+            *freed_bytes.entry(row.position.segment).or_default() += get_record_bytes(chunk);
+        }
+        for (segment, byte_count) in freed_bytes {
+            self.update_segment(segment, |usage| usage.live_bytes -= byte_count);
+        }
     }
 
     /// The next batch of a cursor from [`Cursor::for_records`].
@@ -238,7 +276,7 @@ impl Index {
     }
 
     pub fn add_unconfirmed(&self, peer: NodeId, chunk: &ChunkId, position: Position) {
-        self.table.insert(encode_unconfirmed_key(peer, position), chunk.to_bytes());
+        self.table.put(encode_unconfirmed_key(peer, position), chunk.to_bytes());
     }
 
     /// The first batch of records within `positions` that `peer` has not confirmed.

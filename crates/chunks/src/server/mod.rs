@@ -7,15 +7,19 @@ mod repair;
 mod scrub;
 mod segment;
 mod shipping;
+mod small_chunks;
 mod store;
 mod sweep;
 mod window;
+mod write_queue;
 
 use std::io;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use pandofs_engine::Database;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
@@ -31,6 +35,7 @@ use crate::chunk::ChunkId;
 use crate::manifest::MAX_HEIGHT;
 use crate::protocol::{
     MAX_BATCH_LENGTH, NodeState, PENDING_TIMEOUT, Purpose, Reply, Request, Subtree, decode_message, encode_message,
+    is_valid_batch, take_chunk_bytes,
 };
 use crate::replicas::Replicas;
 use crate::{ChunkError, ChunkStatus};
@@ -62,6 +67,7 @@ impl ChunkServer {
         let store = Store::open(runtime.clone(), replicas.membership.clone(), node, disk, database).await?;
         let repair = Repair::new(node, store.clone(), replicas.clone());
         let balancer = Balancer::start(node, store.clone(), replicas.clone(), repair.clone());
+        runtime.spawn(repair.clone().run_first_probes());
         runtime.spawn(compaction::run_compaction(store.clone(), repair.clone()));
         runtime.spawn(scrub::run_scrub(store.clone(), repair.clone(), balancer.clone()));
         let (shipping, incarnation) = (Shipping::new(store.clone(), replicas), runtime.generate_random());
@@ -114,7 +120,7 @@ impl ChunkServer {
             Request::ListLeases | Request::Balance | Request::StoreEpoch { .. } => true,
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
-            Request::Put { chunk, .. } => chunk.is_valid(),
+            Request::Put { chunks, .. } | Request::ReadBatch { chunks } => is_valid_batch(chunks),
             Request::Read { chunk, range } => chunk.is_valid() && chunk.is_aligned_range(range),
             Request::Probe { chunks, .. } => chunks.len() <= MAX_BATCH_LENGTH && chunks.iter().all(ChunkId::is_valid),
             Request::Ensure { subtrees, purpose, .. } => {
@@ -126,37 +132,47 @@ impl ChunkServer {
         }
     }
 
-    async fn execute_request(&self, request: Request, body: Bytes) -> Result<Bytes, CallError> {
+    async fn execute_request(&self, request: Request, mut body: Bytes) -> Result<Bytes, CallError> {
         let to_reply = |result: Result<(), ChunkError>| result.map_or_else(Reply::Failed, |()| Reply::Done);
         let reply = match request {
             Request::Ping => Reply::Done,
             Request::GetUsage => {
                 self.store.get_usage().await.map_or(Reply::Failed(ChunkError::Unavailable), Reply::Usage)
             }
-            Request::Put { chunk, epoch } => {
-                let proof = chunk.create_proof(&body).ok_or(CallError::Rejected)?.into();
+            Request::Put { chunks, epoch } => {
+                let take_record = |chunk: ChunkId| {
+                    let data = take_chunk_bytes(&mut body, &chunk)?;
+                    Some(Record { chunk, proof: chunk.create_proof(&data)?.into(), data })
+                };
+                let records: Option<Vec<_>> = chunks.into_iter().map(take_record).collect();
+                let records = records.filter(|_| body.is_empty()).ok_or(CallError::Rejected)?;
                 self.store.index.raise_epoch(epoch);
-                self.store.write_chunk(Record { chunk, proof, data: body }).await.map_or(Reply::Pending, to_reply)
+                self.store.write_chunks(records).await.map_or(Reply::Pending, to_reply)
             }
-            Request::Read { chunk, range } => {
-                if let Some(body) = self.store.read_chunk(chunk, range).await {
-                    self.store.counters.borrow_mut().read_bytes += body.len() as u64;
-                    return Ok(encode_message(&Reply::Data, &body));
-                }
-                self.repair.request_local_repair(chunk);
-                Reply::Failed(ChunkError::Unavailable)
+            Request::Read { chunk, range } => match self.read_chunk(chunk, range).await {
+                Some(record) => return Ok(encode_message(&Reply::Data, &[&record.proof, &record.data])),
+                None => Reply::Failed(ChunkError::Unavailable),
+            },
+            Request::ReadBatch { chunks } => {
+                let records =
+                    join_all(chunks.iter().map(|chunk| self.read_chunk(*chunk, chunk.get_full_range()))).await;
+                let parts: Vec<_> = records.iter().flatten().map(|record| &record.data[..]).collect();
+                return Ok(encode_message(&Reply::Present(records.iter().map(Option::is_some).collect()), &parts));
             }
             Request::Probe { chunks, retain_epoch } => {
                 self.store.index.raise_epoch(retain_epoch.unwrap_or(0));
                 let mut flags = Vec::with_capacity(chunks.len());
                 for chunk in &chunks {
-                    let is_present = self.store.contains_chunk(chunk).await;
-                    flags.push(is_present && (retain_epoch.is_none() || self.store.index.retain_record(chunk)));
+                    self.store.queue.wait_for_write(chunk).await;
+                    flags.push(match retain_epoch {
+                        Some(_) => self.store.index.retain_record(chunk),
+                        None => self.store.index.find_record(chunk).is_some(),
+                    });
                 }
                 Reply::Present(flags)
             }
             Request::Ensure { subtrees, purpose, epoch } => {
-                to_reply(self.shipping.ensure_subtrees(subtrees, purpose, epoch).await)
+                to_reply(Box::pin(self.shipping.ensure_subtrees(subtrees, purpose, epoch)).await)
             }
             Request::RenewLease { client, subtrees } => {
                 let is_renewed = self.leases.renew_lease(client, subtrees, self.runtime.get_monotonic_time());
@@ -174,7 +190,7 @@ impl ChunkServer {
             Request::Sweep { batch, .. } => Reply::Swept { has_deferred: self.store.sweep_chunks(&batch).await },
             Request::StoreEpoch { epoch } => {
                 self.store.index.raise_epoch(epoch);
-                to_reply(self.store.index.write_checkpoint().await.map_err(|_| ChunkError::NoQuorum))
+                to_reply(Box::pin(self.store.index.write_checkpoint()).await.map_err(|_| ChunkError::NoQuorum))
             }
             Request::Balance => {
                 self.balancer.request_pass();
@@ -182,6 +198,15 @@ impl ChunkServer {
             }
         };
         Ok(encode_message(&reply, &[]))
+    }
+
+    async fn read_chunk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Record> {
+        let record = self.store.read_chunk(chunk, range).await;
+        match &record {
+            Some(record) => self.store.counters.borrow_mut().read_bytes += record.data.len() as u64,
+            None => self.repair.request_local_repair(chunk),
+        }
+        record
     }
 }
 

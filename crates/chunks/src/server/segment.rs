@@ -1,4 +1,4 @@
-//! Segment files. All functions here block on the disk.
+//! Segment files. All functions here, except [`Segments::read_cached_record`], block on the disk.
 //!
 //! A segment `NUMBER.segment` (16 hexadecimal digits) is the magic `PANDOSEG`, a big-endian `u32` format version, and a
 //! sequence of records:
@@ -23,7 +23,7 @@ use pandofs_runtime::disk::{Disk, File};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Cache;
-use crate::chunk::{BLOCK_BYTES, ChunkId, MAX_CHUNK_BYTES};
+use crate::chunk::{BLOCK_BYTES, ChunkId, SMALL_CHUNK_BYTES};
 
 const MAGIC: &[u8; 8] = b"PANDOSEG";
 const FORMAT_VERSION: u32 = 1;
@@ -31,8 +31,8 @@ const FILE_HEADER_BYTES: usize = MAGIC.len() + 4;
 const RECORD_HEADER_BYTES: usize = ChunkId::ENCODED_BYTES + 4;
 const NAME_SUFFIX: &str = ".segment";
 const MAX_OPEN_FILE_COUNT: usize = 128;
-/// A chunk from this size on is written from its own buffer. Smaller ones are copied, to share a system call.
-const DIRECT_WRITE_BYTES: usize = 64 << 10;
+/// A read of more than this bypasses the page cache. Its read-ahead would load chunks that other nodes serve.
+const MAX_CACHED_READ_BYTES: usize = SMALL_CHUNK_BYTES;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
@@ -70,7 +70,7 @@ fn format_segment_name(segment: u64) -> String {
     format!("{segment:016x}{NAME_SUFFIX}")
 }
 
-/// A verified chunk.
+/// A verified chunk, or an aligned range of it.
 #[derive(Clone)]
 pub struct Record {
     pub chunk: ChunkId,
@@ -78,13 +78,43 @@ pub struct Record {
     pub data: Bytes,
 }
 
-fn encode_record_header(chunk: &ChunkId) -> Vec<u8> {
-    let id = chunk.to_bytes();
-    [&id[..], &crc32fast::hash(&id).to_be_bytes()].concat()
+fn encode_record_header(chunk: &ChunkId) -> [u8; RECORD_HEADER_BYTES] {
+    let (id, mut header) = (chunk.to_bytes(), [0; RECORD_HEADER_BYTES]);
+    header[..id.len()].copy_from_slice(&id);
+    header[id.len()..].copy_from_slice(&crc32fast::hash(&id).to_be_bytes());
+    header
 }
 
 fn decode_record_header(header: &[u8]) -> Option<ChunkId> {
     ChunkId::from_bytes(&header[..ChunkId::ENCODED_BYTES]).filter(|chunk| encode_record_header(chunk) == header)
+}
+
+/// Reads and verifies the aligned `range` of the record at `position`. `read_bytes` takes a length and an offset.
+fn load_record(
+    position: Position,
+    chunk: &ChunkId,
+    range: &Range<usize>,
+    read_bytes: impl Fn(usize, u64) -> io::Result<Bytes>,
+) -> io::Result<Record> {
+    let (proof_offset, proof_length) = (position.offset + RECORD_HEADER_BYTES as u64, chunk.get_proof_length());
+    let (proof, data) = if range.start == 0 {
+        let mut data = read_bytes(proof_length + range.len(), proof_offset)?;
+        (data.split_to(proof_length), data)
+    } else {
+        (
+            read_bytes(proof_length, proof_offset)?,
+            read_bytes(range.len(), proof_offset + (proof_length + range.start) as u64)?,
+        )
+    };
+    if !chunk.verify_range(range, &proof, &data) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the record does not match its hash"));
+    }
+    Ok(Record { chunk: *chunk, proof, data })
+}
+
+fn fill_buffer(length: usize, read: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Bytes> {
+    let mut buffer = vec![0; length];
+    read(&mut buffer).map(|()| buffer.into())
 }
 
 /// The segments of one node.
@@ -122,51 +152,54 @@ impl Segments {
         }
     }
 
-    /// Writes `records` durably at `start`, where offset 0 creates the segment, and returns their positions.
-    pub fn append_records(&self, start: Position, records: &[Record]) -> io::Result<Vec<(ChunkId, Position)>> {
-        let file = self.open_segment(start.segment)?;
-        let (mut buffer, mut offset, mut positions) = (Vec::new(), start.offset, Vec::new());
+    /// Writes `records` durably at `start`, where offset 0 creates the segment, and returns their positions. The first
+    /// `cached_count` of them stay in the page cache.
+    pub fn append_records(
+        &self,
+        start: Position,
+        records: &[Record],
+        cached_count: usize,
+    ) -> io::Result<Vec<(ChunkId, Position)>> {
+        let (file, mut file_header) = (self.open_segment(start.segment)?, Vec::new());
         if start.offset == 0 {
             self.disk.sync_directory()?;
-            buffer = [&MAGIC[..], &FORMAT_VERSION.to_be_bytes()].concat();
+            file_header = [&MAGIC[..], &FORMAT_VERSION.to_be_bytes()].concat();
         }
-        for Record { chunk, proof, data } in records {
-            positions.push((*chunk, Position { offset: offset + buffer.len() as u64, ..start }));
-            buffer.extend(encode_record_header(chunk));
-            buffer.extend_from_slice(proof);
-            if data.len() < DIRECT_WRITE_BYTES && buffer.len() < MAX_CHUNK_BYTES {
-                buffer.extend_from_slice(data);
-                continue;
-            }
-            for part in [&buffer[..], data] {
-                file.write_at(part, offset)?;
-                offset += part.len() as u64;
-            }
-            buffer.clear();
+        let headers: Vec<_> = records.iter().map(|record| encode_record_header(&record.chunk)).collect();
+        let mut position = Position { offset: start.offset + file_header.len() as u64, ..start };
+        let (mut parts, mut positions) = (vec![&file_header[..]], Vec::with_capacity(records.len()));
+        for (Record { chunk, proof, data }, header) in records.iter().zip(&headers) {
+            parts.extend([&header[..], proof, data]);
+            positions.push((*chunk, position));
+            position = position.skip_record(chunk);
         }
-        if !buffer.is_empty() {
-            file.write_at(&buffer, offset)?;
+        let (cached_parts, uncached_parts) = parts.split_at(1 + 3 * cached_count);
+        let cached_bytes = cached_parts.concat();
+        if !cached_bytes.is_empty() {
+            file.write_at(&cached_bytes, start.offset)?;
+        }
+        if !uncached_parts.is_empty() {
+            file.write_uncached_at(uncached_parts, start.offset + cached_bytes.len() as u64)?;
         }
         file.sync_data()?;
         Ok(positions)
     }
 
-    /// The proof and the aligned `range` of the record at `position`. Fails with `InvalidData` if they are corrupt.
-    pub fn read_record(&self, position: Position, chunk: &ChunkId, range: &Range<usize>) -> io::Result<Vec<u8>> {
+    /// The aligned `range` of the record at `position`. Fails with `InvalidData` if it is corrupt.
+    pub fn read_record(&self, position: Position, chunk: &ChunkId, range: &Range<usize>) -> io::Result<Record> {
         let file = self.open_segment(position.segment)?;
-        let (proof_offset, proof_length) = (position.offset + RECORD_HEADER_BYTES as u64, chunk.get_proof_length());
-        let mut body = vec![0; proof_length + range.len()];
-        if range.start == 0 {
-            file.read_at(&mut body, proof_offset)?;
-        } else {
-            let (proof, data) = body.split_at_mut(proof_length);
-            file.read_at(proof, proof_offset)?;
-            file.read_at(data, proof_offset + (proof_length + range.start) as u64)?;
-        }
-        if !chunk.verify_range(range, &body) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "the record does not match its hash"));
-        }
-        Ok(body)
+        load_record(position, chunk, range, |length, offset| match range.len() {
+            ..=MAX_CACHED_READ_BYTES => fill_buffer(length, |buffer| file.read_at(buffer, offset)),
+            _ => file.read_uncached_at(length, offset),
+        })
+    }
+
+    /// Like [`Self::read_record`], if the range is short, intact and in memory. It never blocks.
+    pub fn read_cached_record(&self, position: Position, chunk: &ChunkId, range: &Range<usize>) -> Option<Record> {
+        let file =
+            self.open_files.try_lock().ok()?.get(&position.segment).filter(|_| range.len() <= MAX_CACHED_READ_BYTES)?;
+        let read_bytes = |length, offset| fill_buffer(length, |buffer| file.read_cached_at(buffer, offset));
+        load_record(position, chunk, range, read_bytes).ok()
     }
 
     /// The intact records of one segment from `start` up to the first invalid record header.

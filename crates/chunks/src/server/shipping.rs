@@ -4,6 +4,8 @@
 //! crosses the WAN once per site. The coordinator of a page then requests the page's children from their coordinators,
 //! and finally marks the subtree complete. Versions share most of their subtrees, so a new version costs only its new
 //! pages. A page waits only for lower subtrees, and each height has its own slots, so the recursion cannot deadlock.
+//!
+//! Small chunks are tried in batches first, by whichever node is asked.
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -11,11 +13,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join_all, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_runtime::HashMap;
 use tokio::sync::Semaphore;
 
+use super::small_chunks::{ship_batch, split_into_batches};
 use super::store::Store;
 use super::window::Window;
 use crate::ChunkError;
@@ -35,7 +38,8 @@ const BULK_CHUNK_BYTES: usize = MAX_CHUNK_BYTES / 4;
 pub struct Shipping {
     store: Rc<Store>,
     replicas: Rc<Replicas>,
-    /// The keys of both include the epoch.
+    /// Yields the chunks that are left. The keys of all tasks include the epoch.
+    batch_tasks: SingleFlight<(Vec<ChunkId>, Purpose, u64), Vec<ChunkId>>,
     subtree_tasks: SingleFlight<(Subtree, Purpose, u64), Result<(), ChunkError>>,
     /// A transfer yields the time that it spent fetching.
     transfers: SingleFlight<(ChunkId, u64), (Result<(), ChunkError>, Duration)>,
@@ -48,6 +52,7 @@ pub struct Shipping {
 impl Shipping {
     pub fn new(store: Rc<Store>, replicas: Rc<Replicas>) -> Rc<Self> {
         Rc::new(Self {
+            batch_tasks: SingleFlight::new(replicas.runtime.clone()),
             subtree_tasks: SingleFlight::new(replicas.runtime.clone()),
             transfers: SingleFlight::new(replicas.runtime.clone()),
             windows: RefCell::default(),
@@ -60,11 +65,14 @@ impl Shipping {
     /// Work that has started continues if this future is dropped, and a repeated request joins it.
     pub async fn ensure_subtrees(
         self: &Rc<Self>,
-        subtrees: Vec<Subtree>,
+        mut subtrees: Vec<Subtree>,
         purpose: Purpose,
         epoch: u64,
     ) -> Result<(), ChunkError> {
         let epoch = self.raise_to_node_epoch(epoch);
+        if purpose != Purpose::Read {
+            self.ship_small_chunks(&mut subtrees, purpose, epoch).await;
+        }
         let tasks = subtrees
             .into_iter()
             .filter(|subtree| purpose == Purpose::Read || !self.store.index.is_complete(subtree, epoch))
@@ -73,6 +81,21 @@ impl Shipping {
                 self.subtree_tasks.start_task((subtree, purpose, epoch), task).join()
             });
         stream::iter(tasks).buffer_unordered(REQUEST_CONCURRENCY).try_collect().await
+    }
+
+    /// Removes the small chunks that the site then holds from `subtrees`.
+    async fn ship_small_chunks(&self, subtrees: &mut Vec<Subtree>, purpose: Purpose, epoch: u64) {
+        let chunks = subtrees.extract_if(.., |subtree| subtree.is_small_chunk()).map(|subtree| subtree.chunk);
+        let batches = split_into_batches(chunks).into_iter().map(|chunks| {
+            let task =
+                ship_batch(self.replicas.clone(), self.get_window(purpose, false), chunks.clone(), purpose, epoch);
+            self.batch_tasks.start_task((chunks, purpose, epoch), task).join()
+        });
+        subtrees.extend(join_all(batches).await.concat().into_iter().map(|chunk| Subtree { chunk, height: 0 }));
+    }
+
+    fn get_window(&self, purpose: Purpose, is_bulk: bool) -> Rc<Window> {
+        self.windows.borrow_mut().entry((purpose, is_bulk)).or_default().clone()
     }
 
     /// A round that has found a page absent does not mark its children, so older marks of completeness do not count.
@@ -88,8 +111,9 @@ impl Shipping {
             let slots = self.page_slots.borrow_mut().entry((purpose, height)).or_insert_with(create_slots).clone();
             let _permit = slots.acquire().await;
             let page = self.fetch_chunk(chunk, true, purpose).await?;
-            let children = list_subtrees(&decode_page(&page, height)?);
-            self.replicas.ensure_subtrees(children, purpose, self.raise_to_node_epoch(epoch)).await?;
+            let (mut children, epoch) = (list_subtrees(&decode_page(&page, height)?), self.raise_to_node_epoch(epoch));
+            self.ship_small_chunks(&mut children, purpose, epoch).await;
+            self.replicas.ensure_subtrees(children, purpose, epoch).await?;
         }
         self.store.index.mark_complete(&subtree, epoch);
         Ok(())
@@ -97,9 +121,8 @@ impl Shipping {
 
     /// A transfer is registered only once it has a reservation in a window, so joining it never means joining a queue.
     async fn ensure_chunk(self: &Rc<Self>, chunk: ChunkId, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
-        let is_bulk = chunk.get_length() > BULK_CHUNK_BYTES;
-        let window = self.windows.borrow_mut().entry((purpose, is_bulk)).or_default().clone();
-        let permit = window.reserve_bytes(&chunk).await;
+        let window = self.get_window(purpose, chunk.get_length() > BULK_CHUNK_BYTES);
+        let permit = window.reserve_bytes(chunk.get_length()).await;
         let (result, latency) =
             self.transfers.start_task((chunk, epoch), self.clone().transfer_chunk(chunk, purpose, epoch)).join().await;
         window.release_bytes(permit, latency);
@@ -113,7 +136,8 @@ impl Shipping {
         epoch: u64,
     ) -> (Result<(), ChunkError>, Duration) {
         let replicas = &self.replicas;
-        let holder_count = replicas.count_holders(chunk, epoch).await;
+        let holder_count =
+            replicas.list_missing_chunks(&[chunk], epoch).await.first().map_or(QUORUM, |(_, count)| *count);
         // A reader's request can mean that the replicas are corrupt, which a probe does not detect.
         if holder_count == QUORUM && purpose != Purpose::Read {
             return (Ok(()), Duration::ZERO);

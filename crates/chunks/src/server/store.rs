@@ -1,28 +1,27 @@
-//! The chunks of one node: group commit, verified reads and recovery.
+//! The chunks of one node: appends, verified reads and recovery.
 //!
 //! A chunk enters the index only after its record is synchronized, so whatever the index lists is durable. New chunks
 //! leave a *reserve* of the file system free, for compaction and for the metadata that deleting files writes.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use pandofs_engine::Database;
+use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::{Disk, DiskUsage};
-use pandofs_runtime::{HashMap, SharedRuntime};
 use pandofs_transport::{Membership, NodeId};
-use tokio::sync::{Mutex, Notify, Semaphore, oneshot};
+use tokio::sync::{Mutex, Notify, Semaphore};
 
 use super::index::{Index, RecordRow};
 use super::segment::{Position, Record, Segments, get_io_cost, get_record_bytes};
+use super::write_queue::WriteQueue;
+use crate::cache::Cache;
 use crate::chunk::ChunkId;
 use crate::placement::place_chunk;
-use crate::single_flight::{SingleFlight, TaskHandle};
 use crate::{ChunkCounters, ChunkError};
 
 /// The reserve is one part in this many of the file system, up to [`MAX_RESERVE_BYTES`].
@@ -30,17 +29,11 @@ const RESERVE_DIVISOR: u64 = 16;
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// A segment is complete at one part in this many of the reserve, so the reserve holds the copy of any segment.
 const SEGMENTS_PER_RESERVE: u64 = 4;
-/// The bytes that may wait for the disk.
-const MAX_WRITE_BYTES: u64 = 128 << 20;
-/// Bounds one `fdatasync`, so that a slow disk shows progress.
-const MAX_GROUP_BYTES: u64 = 32 << 20;
 /// What the scrub and compaction read at a time.
 const BATCH_BYTES: u64 = 8 << 20;
 const READ_CONCURRENCY: u32 = 32;
-/// Writes are refused once the disk has completed none of them for this long. It is within the 15 s of a refusal.
-const STALL_TIMEOUT: Duration = Duration::from_secs(12);
-
-type WriteResult = Result<(), ChunkError>;
+/// Holds the large chunks that were read last: each other site asks for a new chunk at about the same time.
+const CACHE_BYTES: usize = 128 << 20;
 
 /// Consecutive live records.
 #[derive(Default)]
@@ -57,24 +50,18 @@ pub struct Store {
     pub compaction_requested: Notify,
     /// Set when a chunk may be missing from one of its nodes, or may not belong here.
     pub needs_balancing: Cell<bool>,
+    pub queue: WriteQueue,
+    pub records_added: Notify,
     membership: Membership,
     node: NodeId,
     segments: Arc<Segments>,
     /// Where the next record goes. After a failure it stays: nothing there has been acknowledged.
     tail: Mutex<Position>,
-    writes: SingleFlight<ChunkId, WriteResult>,
-    /// The records of `writes`. Reads use them, so that they never wait for the slowest replica's disk.
-    pending_records: RefCell<HashMap<ChunkId, Record>>,
-    write_bytes: Cell<u64>,
-    /// When the disk last completed a write, or when `writes` stopped being empty.
-    last_progress: Cell<Duration>,
-    queue: RefCell<VecDeque<(Record, oneshot::Sender<WriteResult>)>>,
-    record_queued: Notify,
+    cache: RefCell<Cache<ChunkId, Record>>,
     added_count: Cell<u64>,
     is_full: Cell<bool>,
     /// A read holds a slot from its lookup in the index on. The removal of a segment holds all.
     read_slots: Semaphore,
-    peer_signals: RefCell<HashMap<NodeId, Rc<Notify>>>,
 }
 
 fn compute_reserve(usage: DiskUsage) -> u64 {
@@ -97,16 +84,12 @@ impl Store {
             needs_balancing: Cell::new(true),
             segments: Arc::new(Segments::new(disk)),
             tail: Mutex::default(),
-            writes: SingleFlight::new(runtime.clone()),
-            pending_records: RefCell::default(),
-            write_bytes: Cell::new(0),
-            last_progress: Cell::default(),
-            queue: RefCell::default(),
-            record_queued: Notify::new(),
+            queue: WriteQueue::default(),
+            records_added: Notify::new(),
+            cache: RefCell::new(Cache::new(CACHE_BYTES)),
             added_count: Cell::new(0),
             is_full: Cell::new(false),
             read_slots: Semaphore::new(READ_CONCURRENCY as usize),
-            peer_signals: RefCell::default(),
             runtime,
             membership,
             node,
@@ -133,29 +116,23 @@ impl Store {
         self.added_count.get()
     }
 
-    /// Notified when `peer` has a new record to confirm.
-    pub fn get_peer_signal(&self, peer: NodeId) -> Rc<Notify> {
-        self.peer_signals.borrow_mut().entry(peer).or_default().clone()
-    }
-
-    /// Whether `chunk` is durable here, after the write of it that may be in progress.
-    pub async fn contains_chunk(&self, chunk: &ChunkId) -> bool {
-        if let Some(write) = self.writes.find_task(chunk) {
-            return write.join().await.is_ok();
+    /// The aligned `range` of `chunk`, unless it is missing or unreadable. It never waits for a write in progress.
+    pub async fn read_chunk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Record> {
+        if let Some(record) = self.queue.find_record(&chunk).or_else(|| self.cache.borrow_mut().get(&chunk)) {
+            return Some(Record { data: record.data.slice(range), ..record });
         }
-        self.index.find_record(chunk).is_some()
-    }
-
-    /// The proof and the aligned `range` of `chunk`, unless they are missing or unreadable.
-    pub async fn read_chunk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Vec<u8>> {
-        if let Some(record) = self.pending_records.borrow().get(&chunk) {
-            return Some([&record.proof, &record.data[range]].concat());
+        let position = self.index.find_record(&chunk)?.position;
+        if let Some(record) = self.segments.read_cached_record(position, &chunk, &range) {
+            return Some(record);
         }
-        self.read_from_disk(chunk, range).await
+        let record = self.read_from_disk(chunk, range).await?;
+        if !chunk.is_small() && record.data.len() == chunk.get_length() && self.index.find_record(&chunk).is_some() {
+            self.cache.borrow_mut().insert(chunk, record.clone(), chunk.get_length());
+        }
+        Some(record)
     }
 
-    async fn read_from_disk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Vec<u8>> {
-        self.index.find_record(&chunk)?;
+    pub async fn read_from_disk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Record> {
         let _permit = self.read_slots.acquire().await;
         let position = self.index.find_record(&chunk)?.position;
         let result = self.access_disk(move |segments| segments.read_record(position, &chunk, &range)).await;
@@ -174,11 +151,8 @@ impl Store {
         positions.start = listed.last().map(|(chunk, position)| position.skip_record(chunk))?;
         let read_records = move |segments: &Segments| {
             for (chunk, position) in listed {
-                match segments.read_record(position, &chunk, &chunk.get_full_range()).map(Bytes::from) {
-                    Ok(mut data) => {
-                        let proof = data.split_to(chunk.get_proof_length());
-                        batch.records.push((Record { chunk, proof, data }, position));
-                    }
+                match segments.read_record(position, &chunk, &chunk.get_full_range()) {
+                    Ok(record) => batch.records.push((record, position)),
                     Err(_) => batch.corrupt_chunks.push(chunk),
                 }
             }
@@ -187,91 +161,38 @@ impl Store {
         Some(self.access_disk(read_records).await)
     }
 
-    /// Makes `record` durable and protects it in this node's epoch. After `None` the caller repeats the request.
-    pub async fn write_chunk(self: &Rc<Self>, record: Record) -> Option<WriteResult> {
-        let (chunk, now) = (record.chunk, self.runtime.get_monotonic_time());
-        if self.write_bytes.get() == 0 {
-            self.last_progress.set(now);
-        }
-        let write = self.start_write(record);
-        let timeout = (self.last_progress.get() + STALL_TIMEOUT).saturating_sub(now);
-        if timeout.is_zero() {
-            return Some(Err(ChunkError::NoQuorum));
-        }
-        match self.runtime.run_with_timeout(timeout, write?.join()).await.ok()? {
-            // A sweep can have freed the copy that the write has found.
-            Ok(()) => self.index.retain_record(&chunk).then_some(Ok(())),
-            error => Some(error),
-        }
+    pub fn is_appending(&self) -> bool {
+        self.tail.try_lock().is_err()
     }
 
-    /// Returns `None` if too many bytes are waiting for the disk.
-    fn start_write(self: &Rc<Self>, record: Record) -> Option<TaskHandle<WriteResult>> {
-        if let Some(write) = self.writes.find_task(&record.chunk) {
-            return Some(write);
+    /// Makes `records` durable and indexes them. Of their distinct chunks, only `replaced` can have a record already.
+    pub async fn add_records(&self, records: Vec<Record>, replaced: &[ChunkId]) -> Result<(), ChunkError> {
+        // Reads go to a chunk's first node, so the others would only waste their page cache.
+        let is_read_here = |chunk: &ChunkId| place_chunk(&self.membership, self.node.site, chunk)[0] == self.node;
+        let (mut records, uncached): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|record| record.chunk.is_small() && is_read_here(&record.chunk));
+        let cached_count = records.len();
+        records.extend(uncached);
+        let result = self.append_records(records, cached_count, false).await;
+        let result = result.map(|records| self.index_records(&records, replaced)).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ChunkError::NoSpace,
+            _ => {
+                tracing::warn!("cannot write chunks: {error}");
+                ChunkError::NoQuorum
+            }
+        });
+        if !self.is_full.replace(result == Err(ChunkError::NoSpace)) && self.is_full() {
+            tracing::warn!("the disk is full, so new chunks are refused");
+            self.compaction_requested.notify_one();
         }
-        let (store, chunk, weight) = (self.clone(), record.chunk, get_io_cost(&record.chunk));
-        self.write_bytes.set(Some(self.write_bytes.get() + weight).filter(|&total| total <= MAX_WRITE_BYTES)?);
-        self.pending_records.borrow_mut().insert(chunk, record.clone());
-        Some(self.writes.start_task(chunk, async move {
-            let result = store.write_record(record).await;
-            store.counters.borrow_mut().written_bytes += result.as_ref().map_or(0, |()| get_record_bytes(&chunk));
-            store.pending_records.borrow_mut().remove(&chunk);
-            store.write_bytes.set(store.write_bytes.get() - weight);
-            result
-        }))
-    }
-
-    async fn write_record(&self, record: Record) -> WriteResult {
-        // An existing copy counts only if it is intact. Otherwise the new record replaces it in the index.
-        if self.read_from_disk(record.chunk, record.chunk.get_full_range()).await.is_some() {
-            // A cached read says nothing about an append that is in progress.
-            if self.tail.try_lock().is_ok() {
-                self.last_progress.set(self.runtime.get_monotonic_time());
-            }
-            return Ok(());
-        }
-        let (sender, receiver) = oneshot::channel();
-        self.queue.borrow_mut().push_back((record, sender));
-        self.record_queued.notify_one();
-        receiver.await.unwrap_or(Err(ChunkError::NoQuorum))
-    }
-
-    async fn run_group_commits(self: Rc<Self>) {
-        loop {
-            while self.queue.borrow().is_empty() {
-                self.record_queued.notified().await;
-            }
-            let (mut records, mut senders, mut byte_count) = (Vec::new(), Vec::new(), 0);
-            while byte_count < MAX_GROUP_BYTES
-                && let Some((record, sender)) = self.queue.borrow_mut().pop_front()
-            {
-                byte_count += get_record_bytes(&record.chunk);
-                records.push(record);
-                senders.push(sender);
-            }
-            let result = self.append_records(records, false).await.map(|records| self.index_records(&records));
-            let result = result.map_err(|error| match error.kind() {
-                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ChunkError::NoSpace,
-                _ => {
-                    tracing::warn!("cannot write chunks: {error}");
-                    ChunkError::NoQuorum
-                }
-            });
-            if !self.is_full.replace(result == Err(ChunkError::NoSpace)) && self.is_full() {
-                tracing::warn!("the disk is full, so new chunks are refused");
-                self.compaction_requested.notify_one();
-            }
-            for sender in senders {
-                let _ = sender.send(result);
-            }
-        }
+        result
     }
 
     /// The caller must index the records before it awaits anything, so that they are indexed in order.
     async fn append_records(
         &self,
         records: Vec<Record>,
+        cached_count: usize,
         may_use_reserve: bool,
     ) -> io::Result<Vec<(ChunkId, Position)>> {
         let mut tail = self.tail.lock().await;
@@ -282,37 +203,35 @@ impl Store {
             if !may_use_reserve && usage.available_bytes < compute_reserve(usage) + byte_count {
                 return Err(io::Error::from(io::ErrorKind::StorageFull));
             }
-            Ok((segments.append_records(start, &records)?, compute_reserve(usage) / SEGMENTS_PER_RESERVE))
+            Ok((segments.append_records(start, &records, cached_count)?, compute_reserve(usage) / SEGMENTS_PER_RESERVE))
         };
         let result = self.access_disk(append).await;
-        self.last_progress.set(self.runtime.get_monotonic_time());
+        self.queue.record_progress(self.runtime.get_monotonic_time());
         let (positions, segment_bytes) = result?;
         let end = positions.last().map_or(start, |(chunk, position)| position.skip_record(chunk));
         *tail = if end.offset < segment_bytes { end } else { Position { segment: end.segment + 1, offset: 0 } };
         Ok(positions)
     }
 
-    fn index_records(&self, records: &[(ChunkId, Position)]) {
-        let epoch = self.index.get_epoch();
-        for &(ref chunk, position) in records {
-            if self.index.find_record(chunk).is_some() {
-                self.compaction_requested.notify_one();
-            }
-            self.index.add_record(chunk, RecordRow { position, epoch });
-            let nodes = place_chunk(&self.membership, self.node.site, chunk);
-            for peer in nodes.into_iter().filter(|&peer| peer != self.node) {
-                self.index.add_unconfirmed(peer, chunk, position);
-                self.get_peer_signal(peer).notify_one();
-            }
-            self.needs_balancing.update(|is_needed| is_needed || !nodes.contains(&self.node));
+    fn index_records(&self, records: &[(ChunkId, Position)], replaced: &[ChunkId]) {
+        if replaced.iter().filter(|chunk| self.index.remove_record(chunk)).count() > 0 {
+            self.compaction_requested.notify_one();
         }
+        self.index.add_records(records, self.index.get_epoch());
+        let is_misplaced = |(chunk, _): &_| !place_chunk(&self.membership, self.node.site, chunk).contains(&self.node);
+        self.needs_balancing.update(|is_needed| is_needed || records.iter().any(is_misplaced));
         self.added_count.update(|count| count + records.len() as u64);
+        self.records_added.notify_one();
     }
 
-    pub fn free_chunk(&self, chunk: &ChunkId) {
-        self.index.remove_record(chunk);
-        self.counters.borrow_mut().freed_bytes += get_record_bytes(chunk);
-        self.compaction_requested.notify_one();
+    /// `records` are current rows of the index.
+    pub fn free_records(&self, records: &[(ChunkId, RecordRow)]) {
+        self.index.remove_records(records);
+        for (chunk, _) in records {
+            self.cache.borrow_mut().remove(chunk);
+            self.counters.borrow_mut().freed_bytes += get_record_bytes(chunk);
+            self.compaction_requested.notify_one();
+        }
     }
 
     /// Makes new records go to a segment after `segment`.
@@ -327,9 +246,13 @@ impl Store {
             return Ok(());
         }
         let (records, sources): (Vec<_>, Vec<_>) = records.into_iter().unzip();
-        for ((chunk, position), source) in self.append_records(records, true).await?.into_iter().zip(sources) {
+        for ((chunk, position), source) in self.append_records(records, 0, true).await?.into_iter().zip(sources) {
             match self.index.find_record(&chunk).filter(|row| row.position == source) {
-                Some(row) => self.index.add_record(&chunk, RecordRow { position, ..row }),
+                Some(row) => {
+                    self.index.remove_records(&[(chunk, row)]);
+                    self.index.add_records(&[(chunk, position)], row.epoch);
+                    self.records_added.notify_one();
+                }
                 None => self.index.add_dead_record(&chunk, position),
             }
         }
@@ -362,7 +285,9 @@ impl Store {
         segments.retain(|&segment| segment >= end.segment);
         for &segment in &segments {
             let start = end.max(Position { segment, offset: 0 });
-            self.index_records(&self.access_disk(move |segments| segments.recover_records(start)).await?);
+            for (chunk, position) in self.access_disk(move |segments| segments.recover_records(start)).await? {
+                self.index_records(&[(chunk, position)], &[chunk]);
+            }
             self.index.update_segment(segment, |_| {});
             let _ = self.index.write_checkpoint().await;
         }

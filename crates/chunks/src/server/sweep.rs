@@ -71,17 +71,10 @@ impl Store {
             self.runtime.yield_now().await;
         }
         let (mut cursor, mut has_deferred) = (Cursor::for_records(&batch.fingerprints), false);
-        while let Some(records) = self.index.scan_records(&mut cursor) {
-            for (chunk, row) in records {
-                if batch.is_referenced(&chunk) || batch.is_leased(&chunk) {
-                    continue;
-                }
-                if row.epoch < batch.epoch {
-                    self.free_chunk(&chunk);
-                } else {
-                    has_deferred = true;
-                }
-            }
+        while let Some(mut records) = self.index.scan_records(&mut cursor) {
+            records.retain(|(chunk, _)| !batch.is_referenced(chunk) && !batch.is_leased(chunk));
+            has_deferred |= records.extract_if(.., |(_, row)| row.epoch >= batch.epoch).count() > 0;
+            self.free_records(&records);
             self.runtime.yield_now().await;
         }
         has_deferred

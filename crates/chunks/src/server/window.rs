@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::chunk::{BLOCK_BYTES, ChunkId, MAX_CHUNK_BYTES};
+use crate::chunk::{BLOCK_BYTES, MAX_CHUNK_BYTES};
 
 const MIN_WINDOW_BYTES: usize = 2 * MAX_CHUNK_BYTES;
 const INITIAL_WINDOW_BYTES: usize = 8 << 20;
@@ -29,8 +29,8 @@ impl Default for Window {
 }
 
 impl Window {
-    pub async fn reserve_bytes(&self, chunk: &ChunkId) -> SemaphorePermit<'_> {
-        let weight = chunk.get_length().max(BLOCK_BYTES) as u32;
+    pub async fn reserve_bytes(&self, byte_count: usize) -> SemaphorePermit<'_> {
+        let weight = byte_count.max(BLOCK_BYTES) as u32;
         self.free_bytes.acquire_many(weight).await.expect("the semaphore is never closed")
     }
 
@@ -55,10 +55,10 @@ mod tests {
 
     #[test]
     fn the_window_follows_the_latency_between_its_limits() {
-        let (window, chunk) = (Window::default(), ChunkId { hash: [0; 32], length: 1 << 20 });
+        let window = Window::default();
         for (latency, expected) in [(TARGET_LATENCY * 2, MIN_WINDOW_BYTES), (TARGET_LATENCY, MAX_WINDOW_BYTES)] {
             for _ in 0..100 {
-                window.release_bytes(window.reserve_bytes(&chunk).now_or_never().unwrap(), latency);
+                window.release_bytes(window.reserve_bytes(1 << 20).now_or_never().unwrap(), latency);
             }
             assert_eq!(window.free_bytes.available_permits(), expected);
         }

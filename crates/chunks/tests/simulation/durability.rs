@@ -260,9 +260,11 @@ fn malformed_requests_are_rejected() {
             let payload = Bytes::from([&[version][..], &(header.len() as u32).to_be_bytes(), &header, body].concat());
             network.call(get_home_node(0), Service::Chunk, payload, Duration::from_secs(60)).await.map(drop)
         };
-        let (put, read, ensure) = (&[2][..], &[3][..], &[5][..]);
+        let (put, read, ensure) = (&[2, 1][..], &[3][..], &[5][..]);
         let chunk = &[&blake3::hash(b"data").as_bytes()[..], &[4]].concat()[..];
         assert_eq!(send_request(1, &[put, chunk, &[0]], b"date").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[0]], b"dat").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[0]], b"data2").await, Err(CallError::Rejected));
         assert_eq!(send_request(2, &[put, chunk, &[0]], b"data").await, Err(CallError::Rejected));
         assert_eq!(cluster.get_stored_bytes(get_home_node(0)), 0);
         assert_eq!(send_request(1, &[put, chunk, &[0]], b"data").await, Ok(()));

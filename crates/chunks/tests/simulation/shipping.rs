@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor};
+use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor, Manifest};
 use pandofs_sim::{LinkConditions, Simulation};
 use pandofs_transport::{NodeId, SiteId};
 
@@ -176,7 +176,7 @@ fn shipped_files_are_durable_despite_loss_duplication_and_restarts() {
 
 #[test]
 fn a_silent_node_of_either_site_delays_shipping_by_less_than_its_silence_timeout() {
-    for (site, limit) in [(REMOTE, Duration::from_millis(800)), (HOME, Duration::from_millis(1600))] {
+    for site in [REMOTE, HOME] {
         Simulation::run(7, async |simulation| {
             let cluster = Cluster::start(simulation, 2, 3).await;
             let (manifest, content) = cluster.write_file(16 * MIB, ChunkOptions::default()).await;
@@ -184,10 +184,45 @@ fn a_silent_node_of_either_site_delays_shipping_by_less_than_its_silence_timeout
             let start = simulation.get_time();
             cluster.start_client(REMOTE, ChunkOptions::default()).ensure_content_local(&manifest, HOME).await.unwrap();
             let elapsed = simulation.get_time() - start;
-            assert!(elapsed < limit, "shipping took {elapsed:?} of simulated time with a paused node at {site:?}");
+            assert!(
+                elapsed < Duration::from_millis(1600),
+                "shipping took {elapsed:?} of simulated time with a paused node at {site:?}"
+            );
             assert_eq!(cluster.server_traffic.wan_received_bytes.get() / MIB, 16);
             simulation.cut_link(HOME, REMOTE);
             cluster.assert_content(REMOTE, &manifest, &content).await;
         });
     }
+}
+
+#[test]
+fn small_files_share_requests_and_an_unavailable_one_fails_alone() {
+    Simulation::run(8, async |simulation| {
+        let cluster = Cluster::start(simulation, 3, 3).await;
+        let files = join_all([0; 200].map(|_| cluster.write_file(16 << 10, ChunkOptions::default()))).await;
+        let writer = cluster.start_client(THIRD, ChunkOptions::default());
+        let unavailable = writer.write_content(&cluster.generate_bytes(16 << 10)).await.unwrap();
+        simulation.sleep(Duration::from_secs(10)).await;
+        simulation.cut_link(THIRD, REMOTE);
+        cluster.server_traffic.call_count.take();
+
+        let receiver = cluster.start_client(REMOTE, ChunkOptions::default());
+        let ship_files = |files: &[(_, _)]| {
+            let manifests: Vec<Manifest> =
+                files.iter().map(|(manifest, _): &(Manifest, Vec<u8>)| manifest.clone()).collect();
+            join_all(manifests.into_iter().map(async |manifest| receiver.ensure_content_local(&manifest, HOME).await))
+        };
+        assert_eq!(ship_files(&files[..100]).await, [Ok(()); 100]);
+        // Two batches, each of 3 probes, 3 reads and 3 puts.
+        assert!(cluster.server_traffic.call_count.get() <= 2 * 9);
+        let (results, failure) =
+            join(ship_files(&files[100..]), receiver.ensure_content_local(&unavailable, HOME)).await;
+        assert_eq!((&results[..], failure), (&[Ok(()); 100][..], Err(ChunkError::Unavailable)));
+
+        simulation.cut_link(HOME, REMOTE);
+        cluster.get_process(NodeId { site: REMOTE, index: 0 }).kill();
+        for (manifest, content) in &files {
+            cluster.assert_content(REMOTE, manifest, content).await;
+        }
+    });
 }

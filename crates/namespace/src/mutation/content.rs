@@ -12,7 +12,6 @@ use pandofs_transport::ShardId;
 
 use super::attributes::{append_file_update, take_file};
 use super::{CallResult, Mutation};
-use crate::file::get_content;
 use crate::permissions::resolve_time;
 
 impl Mutation<'_, '_> {
@@ -86,7 +85,7 @@ impl Mutation<'_, '_> {
         if let Some(version) = file.find_successor(commit.base, site, commit.rebase_on_remote) {
             return Ok(CommitOutcome::Stale {
                 attributes: file.get_version_attributes(version),
-                content: get_content(version),
+                content: file.get_content(version),
             });
         }
         let base = Some(commit.base).filter(|base| *base != file.get_version().timestamp);

@@ -8,7 +8,7 @@ use pandofs_protocol::{
 use pandofs_store::{Interrupt, ReadView};
 use pandofs_transport::{ShardId, SiteId};
 
-use crate::file::{File, get_content};
+use crate::file::File;
 use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
 use crate::permissions::User;
 use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
@@ -43,7 +43,7 @@ impl PointReader<'_, '_> {
             Call::CheckVersion { inode, base } => {
                 let file = self.open_file(user, *inode, AccessMask::NONE, true)?;
                 file.find_successor(*base, site, false).map_or(Reply::Done, |version| {
-                    let (attributes, content) = (file.get_version_attributes(version), get_content(version));
+                    let (attributes, content) = (file.get_version_attributes(version), file.get_content(version));
                     Reply::File(OpenFile { attributes, content, is_created: false })
                 })
             }
@@ -97,7 +97,7 @@ impl PointReader<'_, '_> {
         } else if let Some(file) = self.read_file(claim.inode)? {
             let is_readable = || user.check_access(file.get_ownership(), claim.kind, AccessMask::READ).is_ok();
             entry.attributes = Some(file.get_attributes());
-            entry.content = (with_content && is_readable()).then(|| get_content(file.get_version()));
+            entry.content = (with_content && is_readable()).then(|| file.get_content(file.get_version()));
         }
         Ok(entry)
     }

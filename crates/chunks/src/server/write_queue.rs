@@ -1,0 +1,158 @@
+//! Group commit: the records that arrive during one `fdatasync` share the next one, and one completion signal.
+//!
+//! A chunk is in the queue at most once. It leaves the queue in the same turn in which it enters the index.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_runtime::HashMap;
+use tokio::sync::{Notify, oneshot};
+
+use super::segment::{Record, get_io_cost};
+use super::store::Store;
+use crate::ChunkError;
+use crate::chunk::ChunkId;
+use crate::single_flight::TaskHandle;
+
+/// The bytes that may wait for the disk.
+const MAX_QUEUED_BYTES: u64 = 128 << 20;
+/// Bounds one `fdatasync`, so that a slow disk shows progress, and the metadata log waits for little data.
+const MAX_GROUP_BYTES: u64 = 4 << 20;
+/// Writes are refused once the disk has completed none of them for this long. It is within the 15 s of a refusal.
+const STALL_TIMEOUT: Duration = Duration::from_secs(12);
+
+type WriteResult = Result<(), ChunkError>;
+
+struct Group {
+    records: Vec<Record>,
+    /// The chunks of `records` whose indexed copy is corrupt.
+    replaced: Vec<ChunkId>,
+    byte_count: u64,
+    sender: oneshot::Sender<WriteResult>,
+    completion: TaskHandle<WriteResult>,
+}
+
+#[derive(Default)]
+pub struct WriteQueue {
+    writes: RefCell<HashMap<ChunkId, (Record, TaskHandle<WriteResult>)>>,
+    /// The cost of `writes`.
+    byte_count: Cell<u64>,
+    groups: RefCell<VecDeque<Group>>,
+    group_added: Notify,
+    /// When the disk last completed a write, or when `writes` stopped being empty.
+    last_progress: Cell<Duration>,
+}
+
+impl WriteQueue {
+    /// Returns once the write of `chunk` that may be in progress has ended.
+    pub async fn wait_for_write(&self, chunk: &ChunkId) {
+        if let Some(write) = self.find_write(chunk) {
+            let _ = write.join().await;
+        }
+    }
+
+    fn find_write(&self, chunk: &ChunkId) -> Option<TaskHandle<WriteResult>> {
+        self.writes.borrow().get(chunk).map(|(_, completion)| completion.clone())
+    }
+
+    pub fn find_record(&self, chunk: &ChunkId) -> Option<Record> {
+        self.writes.borrow().get(chunk).map(|(record, _)| record.clone())
+    }
+
+    pub fn record_progress(&self, now: Duration) {
+        self.last_progress.set(now);
+    }
+
+    fn remove_write(&self, chunk: &ChunkId) {
+        if self.writes.borrow_mut().remove(chunk).is_some() {
+            self.byte_count.update(|count| count - get_io_cost(chunk));
+        }
+    }
+
+    fn add_to_group(&self, record: Record, is_replacement: bool) -> TaskHandle<WriteResult> {
+        let mut groups = self.groups.borrow_mut();
+        if groups.back().is_none_or(|group| group.byte_count >= MAX_GROUP_BYTES) {
+            let (sender, completion) = TaskHandle::create_pending();
+            groups.push_back(Group { records: Vec::new(), replaced: Vec::new(), byte_count: 0, sender, completion });
+            self.group_added.notify_one();
+        }
+        let group = groups.back_mut().expect("a group has just been added");
+        group.byte_count += record.data.len() as u64;
+        group.replaced.extend(is_replacement.then_some(record.chunk));
+        group.records.push(record);
+        group.completion.clone()
+    }
+}
+
+impl Store {
+    /// Makes `records` durable and protects them in this node's epoch. After `None` the caller repeats the request.
+    pub async fn write_chunks(self: &Rc<Self>, records: Vec<Record>) -> Option<WriteResult> {
+        let (queue, now) = (&self.queue, self.runtime.get_monotonic_time());
+        if queue.byte_count.get() == 0 {
+            queue.record_progress(now);
+        }
+        let writes: Option<Vec<_>> = records.into_iter().map(|record| self.start_write(record)).collect();
+        let timeout = (queue.last_progress.get() + STALL_TIMEOUT).saturating_sub(now);
+        if timeout.is_zero() {
+            return Some(Err(ChunkError::NoQuorum));
+        }
+        let wait_for_writes = async {
+            for (existing_chunk, write) in writes? {
+                if let Err(error) = write.join().await {
+                    return Some(Err(error));
+                }
+                // A sweep can have freed the copy that the write has found.
+                existing_chunk.is_none_or(|chunk| self.index.retain_record(&chunk)).then_some(())?;
+            }
+            Some(Ok(()))
+        };
+        self.runtime.run_with_timeout(timeout, wait_for_writes).await.ok()?
+    }
+
+    /// Also returns the chunk, unless it is certain to get a new record. `None` if too many bytes wait for the disk.
+    fn start_write(self: &Rc<Self>, record: Record) -> Option<(Option<ChunkId>, TaskHandle<WriteResult>)> {
+        let (queue, chunk) = (&self.queue, record.chunk);
+        if let Some(write) = queue.find_write(&chunk) {
+            return Some((Some(chunk), write));
+        }
+        queue
+            .byte_count
+            .set(Some(queue.byte_count.get() + get_io_cost(&chunk)).filter(|&total| total <= MAX_QUEUED_BYTES)?);
+        let existing_chunk = self.index.find_record(&chunk).map(|_| chunk);
+        let write = match existing_chunk {
+            None => queue.add_to_group(record.clone(), false),
+            Some(_) => TaskHandle::spawn(&self.runtime, self.clone().replace_if_corrupt(record.clone())),
+        };
+        queue.writes.borrow_mut().insert(chunk, (record, write.clone()));
+        Some((existing_chunk, write))
+    }
+
+    async fn replace_if_corrupt(self: Rc<Self>, record: Record) -> WriteResult {
+        if self.read_from_disk(record.chunk, record.chunk.get_full_range()).await.is_none() {
+            return self.queue.add_to_group(record, true).join().await;
+        }
+        // A cached read says nothing about an append that is in progress.
+        if !self.is_appending() {
+            self.queue.record_progress(self.runtime.get_monotonic_time());
+        }
+        self.queue.remove_write(&record.chunk);
+        Ok(())
+    }
+
+    pub async fn run_group_commits(self: Rc<Self>) {
+        loop {
+            let group = self.queue.groups.borrow_mut().pop_front();
+            let Some(Group { records, replaced, byte_count, sender, .. }) = group else {
+                self.queue.group_added.notified().await;
+                continue;
+            };
+            let chunks: Vec<_> = records.iter().map(|record| record.chunk).collect();
+            let result = self.add_records(records, &replaced).await;
+            self.counters.borrow_mut().written_bytes += result.map_or(0, |()| byte_count);
+            chunks.iter().for_each(|chunk| self.queue.remove_write(chunk));
+            let _ = sender.send(result);
+        }
+    }
+}

@@ -1,9 +1,11 @@
 //! The nodes of the topology, by inode.
 
 use std::array;
+use std::hash::BuildHasher;
 use std::num::NonZeroU64;
 
-use pandofs_runtime::HashMap;
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
 
 use crate::Inode;
 
@@ -37,13 +39,20 @@ impl Node {
     }
 }
 
+/// A hash table is up to 56% empty, so its slots hold only indexes into a dense array.
+#[derive(Default)]
+struct Table {
+    indexes: HashTable<u32>,
+    entries: Vec<(Inode, Node)>,
+}
+
 pub(super) struct NodeMap {
-    tables: Box<[HashMap<Inode, Node>; TABLE_COUNT]>,
+    tables: Box<[Table; TABLE_COUNT]>,
 }
 
 impl Default for NodeMap {
     fn default() -> Self {
-        Self { tables: Box::new(array::from_fn(|_| HashMap::default())) }
+        Self { tables: Box::new(array::from_fn(|_| Table::default())) }
     }
 }
 
@@ -52,27 +61,63 @@ fn get_table_index(inode: Inode) -> usize {
     (inode.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - TABLE_COUNT.ilog2())) as usize
 }
 
+fn hash_inode(inode: Inode) -> u64 {
+    FxBuildHasher.hash_one(inode)
+}
+
+impl Table {
+    fn find_index(&self, inode: Inode) -> Option<usize> {
+        let index = self.indexes.find(hash_inode(inode), |&index| self.entries[index as usize].0 == inode)?;
+        Some(*index as usize)
+    }
+
+    fn push_node(&mut self, inode: Inode) -> usize {
+        let index = self.entries.len();
+        self.entries.push((inode, Node::default()));
+        self.indexes
+            .insert_unique(hash_inode(inode), index as u32, |&index| hash_inode(self.entries[index as usize].0));
+        index
+    }
+
+    /// The last entry takes over `index`.
+    fn remove_node(&mut self, index: usize) {
+        let last_index = self.entries.len() - 1;
+        let [hash, last_hash] = [index, last_index].map(|index| hash_inode(self.entries[index].0));
+        self.indexes.find_entry(hash, |&each| each as usize == index).expect("every entry is indexed").remove();
+        if let Some(moved_index) = self.indexes.find_mut(last_hash, |&each| each as usize == last_index) {
+            *moved_index = index as u32;
+        }
+        self.entries.swap_remove(index);
+    }
+}
+
 impl NodeMap {
     pub fn get(&self, inode: Inode) -> Option<&Node> {
-        self.tables[get_table_index(inode)].get(&inode)
+        let table = &self.tables[get_table_index(inode)];
+        table.find_index(inode).map(|index| &table.entries[index].1)
     }
 
     pub fn get_mut(&mut self, inode: Inode) -> Option<&mut Node> {
-        self.tables[get_table_index(inode)].get_mut(&inode)
+        let table = &mut self.tables[get_table_index(inode)];
+        table.find_index(inode).map(|index| &mut table.entries[index].1)
     }
 
     pub fn get_or_insert(&mut self, inode: Inode) -> &mut Node {
-        self.tables[get_table_index(inode)].entry(inode).or_default()
+        let table = &mut self.tables[get_table_index(inode)];
+        let index = table.find_index(inode).unwrap_or_else(|| table.push_node(inode));
+        &mut table.entries[index].1
     }
 
     /// Removes the node of `inode` if it has neither a record nor a visible child.
     pub fn remove_if_unused(&mut self, inode: Inode) {
-        if self.get(inode).is_some_and(|node| !node.has_record() && !node.is_visible()) {
-            self.tables[get_table_index(inode)].remove(&inode);
+        let table = &mut self.tables[get_table_index(inode)];
+        let is_unused = |node: &Node| !node.has_record() && !node.is_visible();
+        if let Some(index) = table.find_index(inode).filter(|&index| is_unused(&table.entries[index].1)) {
+            table.remove_node(index);
         }
     }
 
     pub fn get_node_count(&self) -> usize {
-        self.tables.iter().map(HashMap::len).sum()
+        self.tables.iter().map(|table| table.entries.len()).sum()
     }
 }

@@ -38,7 +38,12 @@ that cost was not measured by itself.
 |---|--:|
 | 5 sites of 3 nodes under light load | 0.11 s |
 | The same, with one site paused | 4.0 s |
+| 5 sites of 40 idle nodes (three runs) | 0.54 to 0.90 s |
+| The same, with two nodes killed and one site cut off | 0.36 s |
 | 5 sites of 200 nodes, all of them sockets that never answer | 4.1 s |
+
+With 200 nodes, `/metrics` had 4,000 lines and 260 kB. One of the three runs on them reported `DEGRADED` with no fault
+injected, just after the start and at a load average above 100; the problem that it named was not recorded.
 
 ## Left open
 

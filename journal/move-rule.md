@@ -8,17 +8,32 @@ thread per site applies all directory moves and a backlog can hold millions.
 
 ## Options
 
-The figures in this table are carried over from an earlier prototype (1 million directories, a backlog of 2 million
-moves). They were not measured again.
+Both rules were built, and run on the same traffic: five sites, the `metadata` benchmark's moves, and 15 million
+directories. [The experiment](../experiments/move-rule/README.md) has the method and every run; these are medians.
 
-| Rule | CPU per move, steady | Longest catch-up batch | Note |
-|---|--:|--:|---|
-| Undo-do-redo (Kleppmann et al.) | 0.5 µs | 199 ms | The batch grows linearly with the backlog. |
-| Cycle popping, unbounded stacks | 2.6 µs | 13 ms | 1.8 s with opposed moves. |
-| Cycle popping, backdated pins, 4 unstable placements per site | 2.8 µs | 7 ms | Chosen. |
+| Rule | CPU per move, steady | Bytes per directory | Catch-up after 50 s, and 200 s | Longest batch after 50 s, and 200 s |
+|---|--:|--:|--:|--:|
+| Undo-do-redo (Kleppmann et al.), in batches of 5,000 | 1.8 µs | 82 | 2.7 s, 40 s | 83 ms, 349 ms |
+| Undo-do-redo, the backlog in one pass | 1.6 µs | 82 | not run, 2.6 s | not run, 2.6 s |
+| Cycle popping, with backdated pins and 4 unstable placements per site | 13 µs | 170 | 7.4 s, 25 s | 100 ms, 92 ms |
 
-The cost of the choice: when a few directories are nested in each other continuously, popping undoes more moves (55%
-against 20% in the prototype's worst steady case). `Topology::list_undone_moves` reports the ones in force.
+**Cycle popping stays, although undo-do-redo is seven times cheaper in the steady state.** At the peak of 10,500 moves a
+second, that difference is about an eighth of a core per replica of the topology shard. Against it:
+
+- In batches, undo-do-redo's catch-up is quadratic: four times the partition cost 15 times the CPU, and each batch blocked
+  local moves four times as long. Popping is linear, with a constant batch. They cross between 50 and 200 s.
+- In one pass it is by far the fastest, but nothing else can move a directory meanwhile: 2.6 s here, and by extrapolation
+  9 minutes after a partition of 12 hours, with a log of 450 million moves. A pass on a copy of the tree would avoid the
+  pause. That was not built; it would also have to publish the whole backlog as one transaction.
+
+Wrong guesses:
+
+- An earlier prototype, without names, tokens or encoding, had popping at 2.8 µs. The production form costs four to five
+  times that; how much of it is cache misses in the larger tree, and how much the encoding, was not separated.
+- That prototype's worst case had popping undo more moves (55% against 20%). Here it undid fewer in all five workloads, and
+  3,855 against 9,077 in the densest. That case was not reproduced, so it may still hold for still denser nesting.
+
+The prototype also tried popping with unbounded stacks, whose longest batch reached 1.8 s with opposed moves.
 
 ## Implementation
 
@@ -46,7 +61,10 @@ near 50, so they include scheduling delay. The rows for 1 million are ranges ove
 
 - **Memory misses the target of 100 bytes.** At both sizes the hash tables have just doubled and are about 45% full,
   which costs some 90 bytes per directory; the record's allocation is the rest. With 100,000 directories and one fuller
-  table it was 118. Nodes in an array behind a table of 32-bit indexes would save memory and a hash per ancestor; untried.
+  table it was 118. The table above predates the next change.
+- **Nodes in a dense array behind 32-bit indexes** saved 40 bytes per directory: 176 to 136 in the experiment with
+  1.9 million directories. A move took 7.4, 8.2 and 8.6 µs, against 6.8, 7.2 and 9.7 before; the extra indirection may cost
+  a tenth, which the busy machine could not resolve. Parent indexes, to save the hash per ancestor, are untried.
 - **Moves cost more than in the prototype**, which had no names, tokens or encoding. A leader walks the ancestors three
   times (evaluate, roll back, set). At 20,000 moves/s from five sites, 16 to 27 µs is a third to a half of a core.
   Untried: skipping the walk for a directory without children.

@@ -24,6 +24,8 @@ const WIRE_VERSION: u8 = 1;
 pub const PENDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most chunks or subtrees in one request.
 pub const MAX_BATCH_LENGTH: usize = MAX_PAGE_ENTRY_COUNT;
+/// At least what precedes the body in a [`PutMessage`].
+pub const PUT_HEADER_BYTES: usize = 64;
 /// The most bytes of chunks in one request or reply.
 pub const MAX_BATCH_BYTES: usize = MAX_CHUNK_BYTES;
 
@@ -214,6 +216,15 @@ pub struct PutMessage {
 impl PutMessage {
     pub fn new(chunk: ChunkId, data: &[u8], epoch: u64) -> Self {
         Self { chunk, epoch, payload: encode_message(&Request::Put { chunks: vec![chunk], epoch }, &[data]) }
+    }
+
+    /// Like [`Self::new`] without a copy. The chunk is what follows the first [`PUT_HEADER_BYTES`] of `buffer`.
+    pub fn from_buffer(mut buffer: Vec<u8>, epoch: u64) -> Self {
+        let chunk = ChunkId::compute(&buffer[PUT_HEADER_BYTES..]);
+        let header = Self::new(chunk, &[], epoch).payload;
+        let start = PUT_HEADER_BYTES - header.len();
+        buffer[start..PUT_HEADER_BYTES].copy_from_slice(&header);
+        Self { chunk, epoch, payload: Bytes::from(buffer).slice(start..) }
     }
 
     pub fn get_data(&self) -> Bytes {

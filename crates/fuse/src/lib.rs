@@ -18,6 +18,7 @@ mod interrupt;
 mod lookup;
 mod mount;
 mod nodes;
+mod read_ahead;
 mod reply;
 
 pub use control::{MountControl, ReplicationError, SubtreeConflicts};

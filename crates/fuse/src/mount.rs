@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::adapter::{Adapter, Job};
 use crate::context::MountState;
+use crate::read_ahead::raise_read_ahead;
 
 /// How long a detached mount keeps serving the processes that still use it.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,6 +48,11 @@ pub async fn serve_mount(client: Client, mountpoint: &Path, flags: MountFlags) -
             }
         }
     });
+
+    let mountpoint = mountpoint.to_owned();
+    runtime.spawn_blocking(Box::new(move || {
+        raise_read_ahead(&mountpoint).unwrap_or_else(|error| tracing::debug!("cannot raise the read-ahead: {error}"));
+    }));
 
     let (terminated, interrupted) = (pin!(terminate.recv()), pin!(interrupt.recv()));
     let result = match select(&mut session_result, select(terminated, interrupted)).await {

@@ -11,7 +11,7 @@ use crate::{ChunkClient, ChunkError, Manifest};
 
 /// Prefetching starts after this many sequential bytes, so reading a file's header does not trigger it.
 const MIN_SEQUENTIAL_BYTES: u64 = 64 << 10;
-const MAX_WINDOW_BYTES: u64 = 8 << 20;
+const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// The window is this multiple of the bytes that have been read sequentially.
 const WINDOW_FACTOR: u64 = 4;
 /// The kernel's concurrent reads can arrive out of order, so a read within this many lengths still is sequential.

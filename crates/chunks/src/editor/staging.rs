@@ -5,6 +5,7 @@
 //! repeated.
 
 use std::cell::RefCell;
+use std::mem;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
@@ -12,11 +13,12 @@ use bytes::Bytes;
 
 use crate::chunk::ChunkId;
 use crate::client::Piece;
-use crate::protocol::{PutMessage, Subtree};
+use crate::protocol::{PUT_HEADER_BYTES, PutMessage, Subtree};
 use crate::single_flight::TaskHandle;
 use crate::{ChunkClient, ChunkError};
 
 enum State {
+    /// The bytes follow [`PUT_HEADER_BYTES`] of free space.
     Open(Vec<u8>),
     Uploading(PutMessage, TaskHandle<Result<(), ChunkError>>),
     Failed(PutMessage, ChunkError),
@@ -43,7 +45,7 @@ impl StagedChunk {
 
     pub fn get_piece(&self, range: Range<usize>) -> Piece {
         match &*self.0.borrow() {
-            State::Open(buffer) => Piece::Memory(Bytes::copy_from_slice(&buffer[range])),
+            State::Open(buffer) => Piece::Memory(Bytes::copy_from_slice(&buffer[PUT_HEADER_BYTES..][range])),
             State::Uploading(message, _) | State::Failed(message, _) => Piece::Memory(message.get_data().slice(range)),
             State::Durable(chunk, _) => Piece::Stored { chunk: *chunk, range },
         }
@@ -51,8 +53,8 @@ impl StagedChunk {
 
     /// Seals the chunk if it is open, and repeats its upload if that has failed.
     pub fn start_upload(self: &Rc<Self>, client: &Rc<ChunkClient>) -> ChunkId {
-        let message = match &*self.0.borrow() {
-            State::Open(buffer) => PutMessage::new(ChunkId::compute(buffer), buffer, client.get_epoch()),
+        let message = match &mut *self.0.borrow_mut() {
+            State::Open(buffer) => PutMessage::from_buffer(mem::take(buffer), client.get_epoch()),
             State::Failed(message, _) => message.clone(),
             State::Uploading(PutMessage { chunk, .. }, _) | State::Durable(chunk, _) => return *chunk,
         };
@@ -108,17 +110,26 @@ pub struct Staging(Vec<Weak<StagedChunk>>);
 impl Staging {
     /// Copies as much of `data` as fits the open chunk, and returns its position and length.
     pub fn stage_bytes(&mut self, client: &Rc<ChunkClient>, data: &[u8]) -> (StagedBytes, usize) {
-        let newest = self.0.last().and_then(Weak::upgrade);
+        let (newest, capacity) = (self.0.last().and_then(Weak::upgrade), client.options.chunk_bytes);
+        // A writer that has filled one chunk probably fills the next, so its buffer should not grow in steps.
+        let follows_full_chunk = newest
+            .as_ref()
+            .and_then(|chunk| chunk.get_upload())
+            .is_some_and(|(subtree, _)| subtree.chunk.get_length() == capacity);
         let chunk = newest.filter(|chunk| matches!(*chunk.0.borrow(), State::Open(_))).unwrap_or_else(|| {
-            let chunk = Rc::new(StagedChunk(RefCell::new(State::Open(Vec::new()))));
+            let mut buffer = Vec::with_capacity(
+                PUT_HEADER_BYTES + if follows_full_chunk { capacity } else { data.len().min(capacity) },
+            );
+            buffer.resize(PUT_HEADER_BYTES, 0);
+            let chunk = Rc::new(StagedChunk(RefCell::new(State::Open(buffer))));
             self.0.retain(|old| old.upgrade().is_some_and(|old| !matches!(*old.0.borrow(), State::Durable(..))));
             self.0.push(Rc::downgrade(&chunk));
             chunk
         });
-        let capacity = client.options.chunk_bytes;
         let (offset, length) = {
             let State::Open(buffer) = &mut *chunk.0.borrow_mut() else { unreachable!("chunk is open") };
-            let (offset, length) = (buffer.len(), data.len().min(capacity - buffer.len()));
+            let offset = buffer.len() - PUT_HEADER_BYTES;
+            let length = data.len().min(capacity - offset);
             buffer.extend_from_slice(&data[..length]);
             (offset, length)
         };

@@ -3,6 +3,7 @@
 mod balance;
 mod compaction;
 mod index;
+mod pacer;
 mod repair;
 mod scrub;
 mod segment;

@@ -1,6 +1,7 @@
 //! Group commit: the records that arrive during one `fdatasync` share the next one, and one completion signal.
 //!
-//! A chunk is in the queue at most once. It leaves the queue in the same turn in which it enters the index.
+//! A chunk is in the queue at most once. It leaves the queue in the same turn in which it enters the index. Large chunks
+//! wait in their own queue, which the [`Pacer`] drains, so small ones never wait behind a backlog of them.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use pandofs_runtime::HashMap;
 use tokio::sync::{Notify, oneshot};
 
+use super::pacer::Pacer;
 use super::segment::{Record, get_io_cost};
 use super::store::Store;
 use crate::ChunkError;
@@ -18,8 +20,8 @@ use crate::single_flight::TaskHandle;
 
 /// The bytes that may wait for the disk.
 const MAX_QUEUED_BYTES: u64 = 128 << 20;
-/// Bounds one `fdatasync`, so that a slow disk shows progress, and the metadata log waits for little data.
-const MAX_GROUP_BYTES: u64 = 4 << 20;
+/// Bounds the small chunks of one `fdatasync`, so that a slow disk shows progress.
+const MAX_SMALL_GROUP_BYTES: u64 = 4 << 20;
 /// Writes are refused once the disk has completed none of them for this long. It is within the 15 s of a refusal.
 const STALL_TIMEOUT: Duration = Duration::from_secs(12);
 
@@ -39,7 +41,9 @@ pub struct WriteQueue {
     writes: RefCell<HashMap<ChunkId, (Record, TaskHandle<WriteResult>)>>,
     /// The cost of `writes`.
     byte_count: Cell<u64>,
-    groups: RefCell<VecDeque<Group>>,
+    small_groups: RefCell<VecDeque<Group>>,
+    /// Each holds one chunk.
+    large_groups: RefCell<VecDeque<Group>>,
     group_added: Notify,
     /// When the disk last completed a write, or when `writes` stopped being empty.
     last_progress: Cell<Duration>,
@@ -72,8 +76,9 @@ impl WriteQueue {
     }
 
     fn add_to_group(&self, record: Record, is_replacement: bool) -> TaskHandle<WriteResult> {
-        let mut groups = self.groups.borrow_mut();
-        if groups.back().is_none_or(|group| group.byte_count >= MAX_GROUP_BYTES) {
+        let is_small = record.chunk.is_small();
+        let mut groups = if is_small { &self.small_groups } else { &self.large_groups }.borrow_mut();
+        if !is_small || groups.back().is_none_or(|group| group.byte_count >= MAX_SMALL_GROUP_BYTES) {
             let (sender, completion) = TaskHandle::create_pending();
             groups.push_back(Group { records: Vec::new(), replaced: Vec::new(), byte_count: 0, sender, completion });
             self.group_added.notify_one();
@@ -83,6 +88,18 @@ impl WriteQueue {
         group.replaced.extend(is_replacement.then_some(record.chunk));
         group.records.push(record);
         group.completion.clone()
+    }
+
+    /// Removes the first large chunks, until they have `byte_limit` bytes.
+    fn take_large_groups(&self, byte_limit: u64) -> Vec<Group> {
+        let (mut groups, mut byte_count) = (Vec::new(), 0);
+        while byte_count < byte_limit
+            && let Some(group) = self.large_groups.borrow_mut().pop_front()
+        {
+            byte_count += group.byte_count;
+            groups.push(group);
+        }
+        groups
     }
 }
 
@@ -142,17 +159,33 @@ impl Store {
     }
 
     pub async fn run_group_commits(self: Rc<Self>) {
+        let (queue, mut pacer, mut pause_end) = (&self.queue, Pacer::default(), Duration::ZERO);
         loop {
-            let group = self.queue.groups.borrow_mut().pop_front();
-            let Some(Group { records, replaced, byte_count, sender, .. }) = group else {
-                self.queue.group_added.notified().await;
-                continue;
-            };
-            let chunks: Vec<_> = records.iter().map(|record| record.chunk).collect();
-            let result = self.add_records(records, &replaced).await;
-            self.counters.borrow_mut().written_bytes += result.map_or(0, |()| byte_count);
-            chunks.iter().for_each(|chunk| self.queue.remove_write(chunk));
-            let _ = sender.send(result);
+            let start = self.runtime.get_monotonic_time();
+            let mut groups = queue.take_large_groups(if start < pause_end { 0 } else { pacer.get_write_bytes() });
+            let large_bytes = groups.iter().map(|group| group.byte_count).sum();
+            groups.extend(queue.small_groups.borrow_mut().pop_front());
+            if groups.is_empty() && start < pause_end {
+                let _ = self.runtime.run_with_timeout(pause_end - start, queue.group_added.notified()).await;
+            } else if groups.is_empty() {
+                queue.group_added.notified().await;
+            } else if self.commit_groups(groups).await.is_ok() && large_bytes > 0 {
+                let end = self.runtime.get_monotonic_time();
+                pause_end = end + pacer.record_write(large_bytes, end - start);
+            }
         }
+    }
+
+    async fn commit_groups(&self, mut groups: Vec<Group>) -> WriteResult {
+        let records: Vec<_> = groups.iter_mut().flat_map(|group| group.records.drain(..)).collect();
+        let replaced: Vec<_> = groups.iter().flat_map(|group| &group.replaced).copied().collect();
+        let chunks: Vec<_> = records.iter().map(|record| record.chunk).collect();
+        let result = self.add_records(records, &replaced).await;
+        chunks.iter().for_each(|chunk| self.queue.remove_write(chunk));
+        for group in groups {
+            self.counters.borrow_mut().written_bytes += result.map_or(0, |()| group.byte_count);
+            let _ = group.sender.send(result);
+        }
+        result
     }
 }

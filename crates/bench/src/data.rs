@@ -201,7 +201,8 @@ pub fn run_workload(group: &Arc<Group>, duration: Duration, bytes_per_site: Opti
             let next_index = Cell::new(0);
             join_all((0..STREAMS_PER_WORKER).map(|_| phase.read_stream(&files, &next_index))).await;
             let reads = phase.finish();
-            worker.wait_for_workers().await;
+            // The last empty files were created after the first sync had started.
+            worker.run_once(async || if is_synced { worker.sync_cluster().await } else { Ok(()) }).await?;
             Ok(([writes, reads], baseline, metadata))
         };
         worker.measure_cpu_time(run).await

@@ -16,8 +16,8 @@ const MIN_TARGET: Duration = Duration::from_millis(3);
 /// The shortest write is forgotten at one part in this many per write, so the pacer follows a device that slows down.
 const DECAY_DIVISOR: u32 = 1024;
 const PAUSE_FACTOR: u32 = 4;
-/// A pause is at most this multiple of the target, so that one stall does not cause another.
-const MAX_PAUSE_FACTOR: u32 = 5;
+/// Keeps one stall from causing another, and load that is not paced from starving the node.
+const MAX_PAUSE: Duration = Duration::from_millis(15);
 
 pub struct Pacer {
     write_bytes: u64,
@@ -47,7 +47,7 @@ impl Pacer {
         } else if self.write_bytes > MIN_WRITE_BYTES {
             self.write_bytes = (self.write_bytes / 2).max(MIN_WRITE_BYTES);
         } else {
-            return ((duration - target) * PAUSE_FACTOR).min(target * MAX_PAUSE_FACTOR);
+            return ((duration - target) * PAUSE_FACTOR).min(MAX_PAUSE);
         }
         Duration::ZERO
     }

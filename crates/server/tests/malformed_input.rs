@@ -205,8 +205,14 @@ fn mutated_requests_leave_the_cluster_running_and_consistent() {
 
 #[test]
 fn a_client_reaches_only_the_client_services() {
-    let client_services =
-        [Service::Progress, Service::Namespace, Service::Chunk, Service::SiteMap, Service::Leadership];
+    let client_services = [
+        Service::Progress,
+        Service::Namespace,
+        Service::Chunk,
+        Service::SiteMap,
+        Service::Leadership,
+        Service::Revocation,
+    ];
     for is_root_trusted in [false, true] {
         for service in list_services() {
             let is_allowed = service.is_allowed_for(Role::Client { is_root_trusted });

@@ -15,7 +15,7 @@ directories. [The experiment](../experiments/move-rule/README.md) has the method
 |---|--:|--:|--:|--:|
 | Undo-do-redo (Kleppmann et al.), in batches of 5,000 | 1.8 µs | 82 | 2.7 s, 40 s | 83 ms, 349 ms |
 | Undo-do-redo, the backlog in one pass | 1.6 µs | 82 | not run, 2.6 s | not run, 2.6 s |
-| Cycle popping, with backdated pins and 4 unstable placements per site | 13 µs | 170 | 7.4 s, 25 s | 100 ms, 92 ms |
+| Cycle popping, with backdated pins and 4 unstable placements per site | 13 µs | 170 | 7.4 s, 28 s | 100 ms, 98 ms |
 
 **Cycle popping stays, although undo-do-redo is seven times cheaper in the steady state.** At the peak of 10,500 moves a
 second, that difference is about an eighth of a core per replica of the topology shard. Against it:
@@ -64,7 +64,9 @@ near 50, so they include scheduling delay. The rows for 1 million are ranges ove
   table it was 118. The table above predates the next change.
 - **Nodes in a dense array behind 32-bit indexes** saved 40 bytes per directory: 176 to 136 in the experiment with
   1.9 million directories. A move took 7.4, 8.2 and 8.6 µs, against 6.8, 7.2 and 9.7 before; the extra indirection may cost
-  a tenth, which the busy machine could not resolve. Parent indexes, to save the hash per ancestor, are untried.
+  a tenth, which the busy machine could not resolve. With 15 million it is 125 bytes, and a single run took 18 µs a move
+  against 10 to 15 before, so the cost may be larger there: repeat that on a quiet machine.
+  Parent indexes, to save the hash per ancestor, are untried.
 - **Moves cost more than in the prototype**, which had no names, tokens or encoding. A leader walks the ancestors three
   times (evaluate, roll back, set). At 20,000 moves/s from five sites, 16 to 27 µs is a third to a half of a core.
   Untried: skipping the walk for a directory without children.

@@ -118,6 +118,7 @@ fn a_partition_and_a_hostile_file_name_are_shown_as_text() {
     assert!(sum_series(&metrics, r#"pandofs_potential_loss_bytes{site="austin"}"#) >= 1048576.0, "{metrics}");
     assert!(sum_series(&metrics, r#"pandofs_data_written_bytes_total{site="austin""#) >= 6.0 * 1048576.0, "{metrics}");
     assert!(sum_series(&metrics, r#"pandofs_call_duration_seconds_count{site="austin""#) >= 2.0, "{metrics}");
+    assert_eq!(metrics.matches("\npandofs_certificate_expiry_timestamp_seconds{").count(), 5, "{metrics}");
     assert!(!metrics.contains("forged"), "{metrics}");
 
     let terminal_text = cluster.run_command("conflicts list --cluster DIR --site austin");

@@ -15,7 +15,7 @@ directories. [The experiment](../experiments/move-rule/README.md) has the method
 |---|--:|--:|--:|--:|
 | Undo-do-redo (Kleppmann et al.), in batches of 5,000 | 1.8 µs | 82 | 2.7 s, 40 s | 83 ms, 349 ms |
 | Undo-do-redo, the backlog in one pass | 1.6 µs | 82 | not run, 2.6 s | not run, 2.6 s |
-| Cycle popping, with backdated pins and 4 unstable placements per site | 13 µs | 170 | 7.4 s, 28 s | 100 ms, 98 ms |
+| Cycle popping, with backdated pins and 4 unstable placements per site | 13 µs | 170 | 7.4 s, 30 s | 100 ms, 105 ms |
 
 **Cycle popping stays, although undo-do-redo is seven times cheaper in the steady state.** At the peak of 10,500 moves a
 second, that difference is about an eighth of a core per replica of the topology shard. Against it:

@@ -66,7 +66,11 @@ All 17 planted bugs were caught again after the second run, each within 49 seeds
 
 Listings through the client library did not catch a leader that skips its leadership check: the router leaves a silent
 leader after 100 ms, long before a successor has committed a write. The register workload therefore sends its reads
-straight to all three replicas, and one fault pauses a leader, cuts it off from its peers, and resumes it.
+straight to all three replicas, and one fault pauses a leader, cuts it off from its peers, and resumes it. The planted
+bug is now caught after 126 seeds.
+
+The final reads used to pass even if `sync` had missed file data, because a read fetches it from another site. The sites
+are now cut off from each other first.
 
 ## Not done
 

@@ -1,7 +1,7 @@
 //! Segment files. All functions here, except [`Segments::read_cached_record`], block on the disk.
 //!
-//! A segment `NUMBER.segment` (16 hexadecimal digits) is the magic `PANDOSEG`, a big-endian `u32` format version, and a
-//! sequence of records:
+//! A segment `NUMBER.segment` (16 hexadecimal digits) is the magic `PANDOSEG`, a big-endian `u16` format version that is
+//! written twice, so that a corrupted one does not pass for a newer one, and a sequence of records:
 //!
 //! | Bytes | Field |
 //! |---|---|
@@ -26,7 +26,7 @@ use crate::cache::Cache;
 use crate::chunk::{BLOCK_BYTES, ChunkId, SMALL_CHUNK_BYTES};
 
 const MAGIC: &[u8; 8] = b"PANDOSEG";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u16 = 1;
 const FILE_HEADER_BYTES: usize = MAGIC.len() + 4;
 const RECORD_HEADER_BYTES: usize = ChunkId::ENCODED_BYTES + 4;
 const NAME_SUFFIX: &str = ".segment";
@@ -163,7 +163,7 @@ impl Segments {
         let (file, mut file_header) = (self.open_segment(start.segment)?, Vec::new());
         if start.offset == 0 {
             self.disk.sync_directory()?;
-            file_header = [&MAGIC[..], &FORMAT_VERSION.to_be_bytes()].concat();
+            file_header = [&MAGIC[..], &FORMAT_VERSION.to_be_bytes().repeat(2)].concat();
         }
         let headers: Vec<_> = records.iter().map(|record| encode_record_header(&record.chunk)).collect();
         let mut position = Position { offset: start.offset + file_header.len() as u64, ..start };
@@ -231,7 +231,11 @@ impl Segments {
 fn check_format_version(file: &dyn File, segment: u64) -> io::Result<()> {
     let mut header = [0; FILE_HEADER_BYTES];
     file.read_at(&mut header, 0)?;
-    match header.strip_prefix(MAGIC).and_then(|version| version.try_into().ok()).map(u32::from_be_bytes) {
+    let version = match header.strip_prefix(MAGIC).map(|versions| versions.as_chunks().0) {
+        Some(&[first, second]) if first == second => Some(u16::from_be_bytes(first)),
+        _ => None,
+    };
+    match version {
         Some(version) if version > FORMAT_VERSION => Err(io::Error::other(format!(
             "segment {segment:016x} has format version {version}, but this build supports only {FORMAT_VERSION}"
         ))),

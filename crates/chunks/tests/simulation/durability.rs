@@ -244,7 +244,11 @@ fn the_index_is_rebuilt_from_the_segments_and_a_newer_segment_is_refused() {
         cluster.start_with_engine(node, Arc::default()).await.unwrap();
         cluster.assert_content(HOME, &manifest, &content).await;
 
-        cluster.get_disk(node).open_file(FIRST_SEGMENT).unwrap().write_at(&[2], 11).unwrap();
+        cluster.get_disk(node).corrupt_byte(FIRST_SEGMENT, 11).unwrap();
+        cluster.start_with_engine(node, Arc::default()).await.unwrap();
+        cluster.assert_content(HOME, &manifest, &content).await;
+
+        cluster.get_disk(node).open_file(FIRST_SEGMENT).unwrap().write_at(&[0, 2, 0, 2], 8).unwrap();
         let error = cluster.start_node(node).await.unwrap_err();
         assert!(error.to_string().contains("format version 2"), "{error}");
     });

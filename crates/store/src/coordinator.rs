@@ -5,6 +5,7 @@
 //! vector per merge, rather than one per operation, to keep causal order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -36,6 +37,10 @@ const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
 /// Four steps, and a commit that takes two.
 const ROUND_TRIPS_PER_MERGE: u32 = 6;
+/// Jobs are serial, so maintenance pauses for a multiple of its duration while there is something to merge.
+const MERGE_TIME_PER_MAINTENANCE: u32 = 3;
+const BACKLOG_TIME_PER_MAINTENANCE: u32 = 15;
+const MAX_MAINTENANCE_DELAY: Duration = Duration::from_secs(2);
 const MIN_CUT_BYTES: usize = 64 << 10;
 const MAX_CUT_BYTES: usize = 1 << 20;
 
@@ -45,6 +50,7 @@ struct Coordinator {
     directive: Directive,
     step_timeout: Duration,
     poll_time: Duration,
+    last_maintenance: Range<Duration>,
     last_trim: Duration,
     last_change: Duration,
     /// The parts of the site's position that the merge state does not hold.
@@ -66,6 +72,7 @@ impl Store {
             directive,
             step_timeout,
             poll_time: Duration::ZERO,
+            last_maintenance: now..now,
             last_trim: now,
             last_change: now,
             position: SitePosition::default(),
@@ -97,14 +104,7 @@ impl Coordinator {
         self.advance_generations();
         let merged_before = self.directive.merged.clone();
         let has_backlog = self.merge_cut(&reports).await;
-        let shards = self.store.router.layout.list_shards().zip(&reports);
-        let shards: Vec<_> = shards.filter_map(|(shard, report)| report.needs_maintenance.then_some(shard)).collect();
-        if !shards.is_empty() && self.run_job(JobKind::Maintenance, shards, self.store.load_merge_state()).await.is_ok()
-        {
-            // The rows that the job changed become stable only after the watermarks have passed it.
-            self.directive.published = self.store.router.clock.get_highest_timestamp();
-            self.last_change = self.get_time();
-        }
+        self.run_maintenance(&reports, self.directive.merged != merged_before, has_backlog).await;
         // Peers free what this site reports as complete, so only the stored value is reported. Any job stores it.
         let state = self.store.load_merge_state();
         if state.merged == merged_before && !state.complete.covers(&self.directive.complete) {
@@ -116,6 +116,25 @@ impl Coordinator {
             quiet_time if quiet_time < IDLE_DELAY => merge_interval,
             _ => IDLE_INTERVAL.max(merge_interval),
         }
+    }
+
+    /// Runs the maintenance that `reports` ask for, unless it has had its share of the time while merges are running.
+    async fn run_maintenance(&mut self, reports: &[ShardReport], has_merged: bool, has_backlog: bool) {
+        let shards = self.store.router.layout.list_shards().zip(reports);
+        let shards: Vec<_> = shards.filter_map(|(shard, report)| report.needs_maintenance.then_some(shard)).collect();
+        let (start, Range { start: last_start, end: last_end }) = (self.get_time(), self.last_maintenance.clone());
+        let ratio = if has_backlog { BACKLOG_TIME_PER_MAINTENANCE } else { MERGE_TIME_PER_MAINTENANCE };
+        if shards.is_empty()
+            || has_merged && start - last_end < MAX_MAINTENANCE_DELAY.min(ratio * (last_end - last_start))
+        {
+            return;
+        }
+        if self.run_job(JobKind::Maintenance, shards, self.store.load_merge_state()).await.is_ok() {
+            // The rows that the job changed become stable only after the watermarks have passed it.
+            self.directive.published = self.store.router.clock.get_highest_timestamp();
+            self.last_change = self.get_time();
+        }
+        self.last_maintenance = start..self.get_time();
     }
 
     /// The merge state is final only when the last job is resolved.

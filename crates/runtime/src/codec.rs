@@ -4,6 +4,7 @@
 //! needs a new version of the format that contains it.
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -40,7 +41,32 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 
 /// Appends the encoding of `value` to `output`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
-    postcard::to_extend(value, output).expect("value has a known length");
+    postcard::serialize_with_flavor(value, Appender(output)).expect("value has a known length");
+}
+
+/// Unlike `postcard::to_extend`, it copies a byte string as a whole.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+    type PushError = Infallible;
+    type FinalizeError = Infallible;
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> Result<(), Infallible> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> Result<(), Infallible> {
+        Ok(())
+    }
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {

@@ -70,6 +70,8 @@ pub struct Packet {
     pub position: u64,
     /// The version of the sender's site map.
     pub map_version: u64,
+    /// Whether the sender may skip ticks before its next packet.
+    pub is_quiet: bool,
     pub messages: Vec<Message>,
 }
 
@@ -157,9 +159,9 @@ impl Message {
         )
     }
 
-    /// Other messages wait for the next packet, which follows within a tick.
+    /// Other messages wait for the next packet, which a tick ensures.
     pub fn is_urgent(&self) -> bool {
-        !matches!(self.body, Body::HeartbeatReply { .. })
+        !matches!(self.body, Body::Heartbeat { .. } | Body::HeartbeatReply { .. })
     }
 
     /// Whether a learner can send the message.

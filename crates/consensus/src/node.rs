@@ -159,6 +159,7 @@ impl Node {
         if !is_current || packet.receiver_session != self.peers.own_session || packet.position >= NUMBER_LIMIT {
             return;
         }
+        self.peers.observe_quietness(node_index, packet.is_quiet);
         self.wal.observe_peer_position(node_index, packet.position);
         let is_disk_keeping_up = self.is_disk_keeping_up();
         for message in packet.messages {
@@ -219,7 +220,7 @@ impl Node {
     }
 
     pub fn handle_tick(&mut self) {
-        self.peers.handle_tick();
+        self.peers.handle_tick(self.wal.get_position());
         self.write_ticks += usize::from(self.wal.is_writing);
         let disk_state = match self.write_ticks {
             _ if self.disk_space.is_full() => DiskState::Full,

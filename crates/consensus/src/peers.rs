@@ -12,18 +12,24 @@
 //! reached before the node restarts again with a log that has grown past that position. A group waits for the first
 //! greeting of both its peers to succeed or fail, but no longer: if the only peer that remembers the lost writes is
 //! unreachable, the node takes part until that peer returns. A rollback of all nodes together is not detected.
+//!
+//! **Liveness.** Each peer receives a packet in every tick, or in every third one while this node is *quiet*, which
+//! means that its log has not grown for a second. A peer that misses its packet is greeted.
 
 use std::collections::VecDeque;
 use std::mem;
-use std::ops::Range;
 
 use crate::message::{Body, Message, Packet};
 
 /// A packet exceeds this many bytes of entries only if it holds a single message.
 const MAX_PACKET_ENTRY_BYTES: usize = 8 << 20;
 
-/// From a whole tick of silence until election timeouts take over.
-const SUSPECT_TICKS: Range<usize> = 2..7;
+/// A node is quiet after this many ticks without a log record.
+const QUIET_TICKS: usize = 10;
+/// The interval between the heartbeats of a quiet node, which is half of a leader's lease.
+pub const QUIET_HEARTBEAT_TICKS: usize = 3;
+/// A silent peer is greeted in this many ticks, after which election timeouts take over.
+const SUSPECT_TICKS: usize = 5;
 
 #[derive(Default)]
 struct Peer {
@@ -34,12 +40,20 @@ struct Peer {
     was_consulted: bool,
     /// The ticks since the last message of the current session.
     silent_ticks: usize,
+    is_quiet: bool,
     outbox: Vec<Message>,
+    /// Whether the next turn sends a packet even without an urgent message.
+    is_packet_due: bool,
     /// Messages with the log positions that must be durable before they are sent.
     held_messages: VecDeque<(u64, Message)>,
 }
 
 impl Peer {
+    /// The ticks since the peer has certainly missed a packet.
+    fn count_overdue_ticks(&self) -> Option<usize> {
+        self.silent_ticks.checked_sub(if self.is_quiet { QUIET_HEARTBEAT_TICKS + 2 } else { 2 })
+    }
+
     /// Of consecutive acknowledgements in one group and term, only the highest is sent.
     fn push_message(&mut self, message: Message) {
         if let Body::AppendAccepted { index } = message.body
@@ -70,11 +84,14 @@ pub enum SessionChange {
 pub struct Peers {
     pub own_session: u64,
     peers: Vec<Peer>,
+    /// This node's log position at the last tick, and the ticks for which it has had that value.
+    last_position: u64,
+    unchanged_ticks: usize,
 }
 
 impl Peers {
     pub fn new(own_session: u64) -> Self {
-        Self { own_session, peers: Vec::new() }
+        Self { own_session, peers: Vec::new(), last_position: 0, unchanged_ticks: 0 }
     }
 
     pub fn add_peer(&mut self, node_index: u16) {
@@ -114,17 +131,27 @@ impl Peers {
         peer.session == Some(session)
     }
 
+    pub fn observe_quietness(&mut self, node_index: u16, is_quiet: bool) {
+        self.find_peer(node_index).into_iter().for_each(|peer| peer.is_quiet = is_quiet);
+    }
+
     /// A peer that has just become silent is greeted too, which reveals whether its process has ended.
-    pub fn handle_tick(&mut self) {
+    pub fn handle_tick(&mut self, position: u64) {
+        let has_grown = mem::replace(&mut self.last_position, position) != position;
+        self.unchanged_ticks = if has_grown { 0 } else { self.unchanged_ticks + 1 };
+        let is_heartbeat_due =
+            self.unchanged_ticks < QUIET_TICKS || self.unchanged_ticks.is_multiple_of(QUIET_HEARTBEAT_TICKS);
         for peer in &mut self.peers {
+            peer.is_packet_due = is_heartbeat_due
+                || peer.outbox.iter().any(|message| matches!(message.body, Body::HeartbeatReply { .. }));
             peer.silent_ticks += 1;
-            peer.needs_greeting |= peer.session.is_none() || SUSPECT_TICKS.contains(&peer.silent_ticks);
+            peer.needs_greeting |=
+                peer.session.is_none() || peer.count_overdue_ticks().is_some_and(|count| count < SUSPECT_TICKS);
         }
     }
 
-    /// Whether nothing has arrived from the peer for a whole tick, although it sends a packet in each.
     pub fn is_silent(&self, node_index: u16) -> bool {
-        self.peers.iter().any(|peer| peer.node_index == node_index && peer.silent_ticks >= SUSPECT_TICKS.start)
+        self.peers.iter().any(|peer| peer.node_index == node_index && peer.count_overdue_ticks().is_some())
     }
 
     /// A peer to greet now. The caller passes the outcome to [`Self::complete_greeting`].
@@ -166,7 +193,7 @@ impl Peers {
         }
     }
 
-    /// Passes the queued messages to `send`. Without `include_idle`, only a peer with an urgent one receives a packet.
+    /// Passes the queued messages to `send`. With `include_idle`, every peer receives a packet.
     pub fn send_packets(
         &mut self,
         position: u64,
@@ -174,13 +201,16 @@ impl Peers {
         include_idle: bool,
         mut send: impl FnMut(u16, &Packet),
     ) {
-        for peer in self.peers.iter_mut().filter(|peer| include_idle || peer.outbox.iter().any(Message::is_urgent)) {
-            let Some(receiver_session) = peer.session else { continue };
+        for peer in &mut self.peers {
+            let is_due =
+                mem::take(&mut peer.is_packet_due) || include_idle || peer.outbox.iter().any(Message::is_urgent);
+            let Some(receiver_session) = peer.session.filter(|_| is_due) else { continue };
             let mut packet = Packet {
                 sender_session: self.own_session,
                 receiver_session,
                 position,
                 map_version,
+                is_quiet: self.unchanged_ticks + 1 >= QUIET_TICKS,
                 messages: Vec::new(),
             };
             let mut entry_bytes = 0;

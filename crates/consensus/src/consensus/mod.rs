@@ -301,7 +301,7 @@ impl Consensus {
         }
         self.start_greetings(node);
         let mut has_sent_packet = false;
-        node.peers.send_packets(node.wal.durable_position, node.map.version, is_urgent, |index, packet| {
+        node.peers.send_packets(node.wal.durable_position, node.map.version, is_map_new, |index, packet| {
             has_sent_packet = true;
             self.router.network.send_message(
                 NodeId { site: self.site, index },

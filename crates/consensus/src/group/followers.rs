@@ -3,6 +3,7 @@
 use raft::ProgressState;
 
 use super::{DiskState, EXTRA_ID, Group, LEASE_TICKS, MAX_INFLIGHT_APPEND_COUNT, get_rank, get_replicated_keys};
+use crate::peers::QUIET_HEARTBEAT_TICKS;
 use crate::transfer::Transfer;
 
 /// How long a follower must keep up before it can receive the leadership.
@@ -62,7 +63,9 @@ impl Group {
         for id in self.list_follower_ids() {
             let (matched_index, last_index) = (self.get_matched_index(id), self.raft.raft_log.last_index());
             let follower = &mut self.followers[get_rank(id)];
-            let is_stable = follower.can_lead && follower.silent_ticks <= 2 && matched_index >= follower.target_index;
+            let is_stable = follower.can_lead
+                && follower.silent_ticks <= QUIET_HEARTBEAT_TICKS + 1
+                && matched_index >= follower.target_index;
             follower.stable_ticks = if is_stable { follower.stable_ticks + 1 } else { 0 };
             follower.target_index = last_index;
             follower.silent_ticks += 1;

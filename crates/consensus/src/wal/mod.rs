@@ -113,6 +113,11 @@ impl Wal {
         self.states.get(&shard).copied().unwrap_or_default()
     }
 
+    /// The position after the last record, which may not be durable yet.
+    pub fn get_position(&self) -> u64 {
+        self.batch.position
+    }
+
     /// Continues to count records from `position`, if that is ahead.
     pub fn advance_position(&mut self, position: u64) {
         self.is_metadata_changed |= position > self.batch.position;

@@ -308,7 +308,7 @@ fn the_leaderships_of_a_lost_node_are_divided_evenly_and_sooner_if_its_process_h
             let mut cluster = Cluster::new(simulation, 3, 11, ConsensusOptions::default());
             cluster.start_stopped_nodes();
             cluster.check_convergence().await;
-            simulation.sleep(from_millis(simulation.generate_random_below(300))).await;
+            cluster.run_load(100, from_millis(200 + simulation.generate_random_below(300))).await;
             if has_exited {
                 cluster.kill_node(0);
             } else {
@@ -318,6 +318,26 @@ fn the_leaderships_of_a_lost_node_are_divided_evenly_and_sooner_if_its_process_h
                 |index| cluster.get_status(index).groups.iter().filter(|group| group.is_leading).count();
             let timeout = from_millis(if has_exited { 350 } else { 1000 });
             simulation.wait_until(timeout, || (1..3).all(|index| count_leaders(index) == 6)).await;
+        });
+    }
+}
+
+#[test]
+fn a_quiet_site_keeps_its_leaders_through_short_stalls_and_replaces_a_lost_one() {
+    for seed in 0..10 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            let terms = cluster.history.borrow().last_terms.clone();
+            for _ in 0..50 {
+                simulation.sleep(from_millis(1000 + simulation.generate_random_below(300))).await;
+                let process = cluster.get_process(simulation.generate_random_below(3) as usize);
+                process.pause();
+                simulation.sleep(from_millis(300)).await;
+                process.resume();
+            }
+            assert_eq!(cluster.history.borrow().last_terms, terms);
+            cluster.get_process(0).pause();
+            simulation.wait_until(from_millis(1200), || cluster.get_group_status(1).is_leading).await;
         });
     }
 }

@@ -20,8 +20,8 @@ use crate::socket_writer::delegate_output;
 const INPUT_BYTES: usize = 64 << 10;
 /// Delegated output accepts further bytes while it holds fewer than this.
 const OUTPUT_BYTES: usize = 512 << 10;
-/// Output is delegated above this utilization of the event loop.
-const DELEGATION_UTILIZATION: f32 = 0.55;
+/// Output is delegated above this utilization of the event loop. Delegation relieves the loop, but costs CPU overall.
+const DELEGATION_UTILIZATION: f32 = 0.7;
 
 thread_local! {
     /// A socket holds an input buffer only while that has unread bytes.

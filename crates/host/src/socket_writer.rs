@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::socket::SharedSocket;
 
 /// The kernel adds about 50 µs of timer slack.
-const PAUSE: Duration = Duration::from_micros(100);
+const PAUSE: Duration = Duration::from_micros(200);
 
 thread_local! {
     /// Holds each socket at most once.

@@ -3,6 +3,7 @@
 //! Version 0 is a function of the [`Layout`]. Each later version is an entry in the log of the site's topology shard,
 //! so two maps of a site with equal versions are equal, and any copy is safe to pass on.
 
+use pandofs_runtime::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Layout, Plane, REPLICA_COUNT, ShardId, SiteId};
@@ -161,6 +162,8 @@ impl SiteMap {
         };
         // Each shard goes to the three nodes with the least load, and is led by the one of those that leads least.
         let [mut replica_loads, mut leader_loads] = [(); 2].map(|()| vec![0; node_count.into()]);
+        // Rank 1 takes over from a lost leader, so each node's leaderships are divided between different successors.
+        let mut inherited_loads = HashMap::<(usize, usize), usize>::default();
         let mut nodes = Vec::from_iter(0..usize::from(node_count));
         let place_shard = |shard| {
             nodes.select_nth_unstable_by_key(REPLICA_COUNT - 1, |&index| {
@@ -169,7 +172,10 @@ impl SiteMap {
             let (replicas, weight) = (&mut nodes[..REPLICA_COUNT], layout.get_shard_weight(shard));
             replicas.sort_unstable_by_key(|&index| (leader_loads[index], index));
             replicas.iter().for_each(|&index| replica_loads[index] += weight);
-            leader_loads[replicas[0]] += weight;
+            let leader = replicas[0];
+            leader_loads[leader] += weight;
+            replicas[1..].sort_by_key(|&index| inherited_loads.get(&(leader, index)).copied());
+            *inherited_loads.entry((leader, replicas[1])).or_default() += weight;
             let replicas = std::array::from_fn(|rank| Replica { node_index: replicas[rank] as u16, generation: 0 });
             Placement { replicas, leader_rank: 0, replica_move: None }
         };

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::Consensus;
 
 /// Over this range of the event loop's utilization, the interval grows from zero to [`MAXIMUM_INTERVAL`].
-const PACED_UTILIZATION: Range<f32> = 0.6..0.9;
+const PACED_UTILIZATION: Range<f32> = 0.5..0.8;
 const MAXIMUM_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]

@@ -97,7 +97,7 @@ impl Group {
     /// Replaces the log by an empty one that follows `applied`.
     fn reset_log(&mut self, applied: EntryId) {
         let state = HardState { commit_index: applied.index, ..self.get_hard_state() };
-        let mut raft = create_raft(self.shard, self.raft.id, GroupLog::new(applied), state, applied.index);
+        let mut raft = create_raft(self.raft.id, GroupLog::new(applied), state, applied.index);
         raft.leader_id = self.raft.leader_id;
         self.raft = raft;
         self.applied = applied;

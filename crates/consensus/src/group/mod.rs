@@ -106,14 +106,14 @@ fn get_id(rank: usize) -> u64 {
     rank as u64 + 1
 }
 
-fn create_raft(shard: ShardId, id: u64, log: GroupLog, state: HardState, applied_index: u64) -> Raft<GroupLog> {
+fn create_raft(id: u64, log: GroupLog, state: HardState, applied_index: u64) -> Raft<GroupLog> {
     let config = raft::Config {
         id,
         heartbeat_tick: 1,
         election_tick: LEASE_TICKS,
         // A range of one value keeps the crate's unseeded generator from having any effect.
-        min_election_tick: get_election_ticks(shard, id),
-        max_election_tick: get_election_ticks(shard, id) + 1,
+        min_election_tick: get_election_ticks(id),
+        max_election_tick: get_election_ticks(id) + 1,
         max_size_per_msg: MAX_APPEND_BYTES,
         max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
         check_quorum: true,
@@ -159,7 +159,7 @@ impl Group {
         let mut group = Self {
             shard,
             placement,
-            raft: create_raft(shard, get_id(rank), log, state, applied.index),
+            raft: create_raft(get_id(rank), log, state, applied.index),
             table,
             applied,
             needs_load: true,

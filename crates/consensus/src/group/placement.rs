@@ -95,7 +95,7 @@ impl Group {
     }
 
     fn change_id(&mut self, id: u64) {
-        let mut raft = create_raft(self.shard, id, GroupLog::default(), self.get_hard_state(), 0);
+        let mut raft = create_raft(id, GroupLog::default(), self.get_hard_state(), 0);
         mem::swap(&mut raft.raft_log, &mut self.raft.raft_log);
         raft.become_follower(raft.term, INVALID_ID);
         self.raft = raft;

@@ -1,11 +1,10 @@
 //! Which replica campaigns when.
 //!
-//! Election timeouts are fixed, and their order alternates between shards, so that the leaderships of a lost node are
-//! divided between two others. A follower that learns that its leader's process has ended does not wait for its timeout.
-//! That knowledge can be wrong: it only starts a pre-vote, which a follower that still hears the leader ignores.
+//! Replicas campaign in the order of their ranks, after fixed timeouts. A follower that learns that its leader's process
+//! has ended does not wait for its timeout. That knowledge can be wrong: it only starts a pre-vote, which a follower that
+//! still hears the leader ignores.
 
 use pandofs_runtime::probe;
-use pandofs_transport::{REPLICA_COUNT, ShardId};
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, StateRole};
 
@@ -15,9 +14,8 @@ use crate::message::EntryId;
 /// The ticks between the campaigns of two replicas. One would split votes, because ticks are not in phase across nodes.
 const STAGGER_TICKS: usize = 2;
 
-pub fn get_election_ticks(shard: ShardId, id: u64) -> usize {
-    let order = [[0, 1, 2, 3], [0, 2, 1, 3]][shard.to_index() / REPLICA_COUNT % 2];
-    LEASE_TICKS + 1 + STAGGER_TICKS * order[get_rank(id)]
+pub fn get_election_ticks(id: u64) -> usize {
+    LEASE_TICKS + 1 + STAGGER_TICKS * get_rank(id)
 }
 
 impl Group {
@@ -40,9 +38,7 @@ impl Group {
         let Some(leader_id) = self.find_peer_id(node_index).filter(|&id| id == self.raft.leader_id) else { return };
         probe!("consensus.leader_exit_detected");
         self.raft.leader_id = INVALID_ID;
-        let own_ticks = get_election_ticks(self.shard, self.raft.id);
-        self.is_campaigning =
-            self.list_peer_ids().all(|id| id == leader_id || own_ticks < get_election_ticks(self.shard, id));
+        self.is_campaigning = self.list_peer_ids().all(|id| id == leader_id || self.raft.id < id);
         self.campaign_after_exit();
     }
 

@@ -309,15 +309,28 @@ fn the_leaderships_of_a_lost_node_are_divided_evenly_and_sooner_if_its_process_h
             cluster.start_stopped_nodes();
             cluster.check_convergence().await;
             cluster.run_load(100, from_millis(200 + simulation.generate_random_below(300))).await;
+            let (map, lost_index) = (cluster.get_map(), seed as usize % 3);
             if has_exited {
-                cluster.kill_node(0);
+                cluster.kill_node(lost_index);
             } else {
-                cluster.get_process(0).pause();
+                cluster.get_process(lost_index).pause();
             }
-            let count_leaders =
-                |index| cluster.get_status(index).groups.iter().filter(|group| group.is_leading).count();
+            let is_orphaned = |shard| usize::from(map.get_placement(shard).list_voters()[0]) == lost_index;
+            let sum_weights = |shards: Vec<_>| -> usize {
+                let orphaned = shards.into_iter().filter(|&shard| is_orphaned(shard));
+                orphaned.map(|shard| cluster.layout.get_shard_weight(shard)).sum()
+            };
+            let get_inherited_weights = || {
+                [1, 2].map(|offset| {
+                    let groups = cluster.get_status((lost_index + offset) % 3).groups;
+                    sum_weights(groups.iter().filter(|group| group.is_leading).map(|group| group.shard).collect())
+                })
+            };
+            let total_weight = sum_weights(cluster.layout.list_shards().collect());
             let timeout = from_millis(if has_exited { 350 } else { 1000 });
-            simulation.wait_until(timeout, || (1..3).all(|index| count_leaders(index) == 6)).await;
+            simulation.wait_until(timeout, || get_inherited_weights().iter().sum::<usize>() == total_weight).await;
+            let [first, second] = get_inherited_weights();
+            assert!(first.abs_diff(second) <= 1, "the successors have inherited weights {first} and {second}");
         });
     }
 }

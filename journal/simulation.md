@@ -33,6 +33,7 @@ membership changes a seed costs more; docs/testing.md has the current figure.
 | A healthy site refused its clients for 26 minutes | 1 seed of a large run | The clients had a timestamp from a node whose clock was that far ahead. No node had stored it before the site lost power, and nodes refuse a client's timestamp that is more than 10 s ahead. After a timeout, a client now reads from every leader and adopts their highest timestamp. |
 | `rmdir` of an empty directory was refused as inconsistent | 1 of 200 at one commit | The removal of its last subdirectory was applied on the entry's shard, but still prepared on the topology shard, where the two calls shared no lock. A call now locks the parent that a directory leaves. |
 | A node refused to start after one corrupted byte | 2 of 4,000 | The byte was in a segment's format version, which then looked newer. The version is now written twice. |
+| A merge and a local `unlink` wrote the same expiry row | 1 of about 7,000 | The merge took its timestamp before it waited for the file's lock, and under clock skew another node gave the `unlink` the same one. A job now takes it after its locks. |
 
 ## Wrong guesses in the checks
 

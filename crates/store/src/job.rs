@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_engine::Table;
+use pandofs_runtime::HybridClock;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -42,7 +43,7 @@ pub struct JobStep {
     /// What the previous step sent to this shard, ordered by the sending shard.
     pub messages: Vec<(ShardId, Bytes)>,
     id: TransactionId,
-    timestamp: u64,
+    clock: Rc<HybridClock>,
     leader: Rc<Leader>,
     writes: WriteBatch,
     outbound: Vec<(ShardId, Bytes)>,
@@ -81,9 +82,9 @@ impl JobStep {
     }
 
     /// A timestamp to record as the time of a row's last change, for [`crate::StableTimestamps`]. It becomes stable only
-    /// after this job has committed.
-    pub fn get_timestamp(&self) -> u64 {
-        self.timestamp
+    /// after this job has committed, and exceeds those of all earlier changes to the rows whose locks the job holds now.
+    pub fn generate_timestamp(&self) -> u64 {
+        self.clock.generate_timestamp()
     }
 
     /// The committed rows, without this job's writes. Read only rows whose lock the job holds, and never write to it.
@@ -182,7 +183,7 @@ impl Store {
             operations: if index == 0 { read_cut(&leader.table, &job) } else { Vec::new() },
             messages,
             id: job.id,
-            timestamp: self.router.clock.generate_timestamp(),
+            clock: self.router.clock.clone(),
             leader: leader.clone(),
             writes: WriteBatch::default(),
             outbound: Vec::new(),

@@ -76,7 +76,7 @@ pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -
         step.lock(get_directory_lock(inode), LockMode::Exclusive).await?;
         if let Some(record) = prune_record(state, inode, horizon) {
             probe!("namespace.placements_pruned");
-            let record = DirectoryRecord { changed_at: step.get_timestamp(), ..record };
+            let record = DirectoryRecord { changed_at: step.generate_timestamp(), ..record };
             write_directory(inode, &record, &mut |write| step.write(write));
         }
     }

@@ -31,7 +31,6 @@ fn scan_due_rows(state: &NodeState, shard: ShardId, table: &Table, row_count: us
 pub(crate) async fn purge_files(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
     let batch_size = SITE_BATCH_SIZE / usize::from(state.shards.get_data_shard_count());
     let batch_size = batch_size.clamp(MIN_SHARD_BATCH_SIZE, MAX_SHARD_BATCH_SIZE);
-    let (mut totals, now) = (FileTotals::new(step.get_timestamp()), state.get_monotonic_time());
     let mut files = Vec::new();
     for (key, value) in scan_due_rows(state, shard, step.get_table(), batch_size) {
         let Some(RowKey::Expiry { changed_at, .. }) = RowKey::decode(&key) else {
@@ -47,6 +46,7 @@ pub(crate) async fn purge_files(state: &NodeState, shard: ShardId, step: &mut Jo
     for &(inode, _) in &files {
         step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
     }
+    let (mut totals, now) = (FileTotals::new(step.generate_timestamp()), state.get_monotonic_time());
     let values = step.read_rows(files.iter().map(|&(inode, _)| RowKey::Tombstone(inode).encode()).collect()).await?;
     for ((inode, changed_at), value) in files.into_iter().zip(values) {
         step.yield_if_due().await?;

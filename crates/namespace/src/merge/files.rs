@@ -30,7 +30,6 @@ pub(super) async fn apply_operations(
         .collect();
     // The sort is stable, so the changes of each record stay in causal order.
     changes.sort_by_key(|(inode, ..)| *inode);
-    let (mut totals, mut claim_changes) = (FileTotals::new(step.get_timestamp()), Vec::new());
     let mut discarded_moves = Vec::new();
     let records = changes.chunk_by(|left, right| left.0 == right.0);
     let mut keys = Vec::new();
@@ -40,6 +39,7 @@ pub(super) async fn apply_operations(
         keys.extend((!matches!(first_change, FileChange::Create { .. })).then(|| RowKey::File(inode).encode()));
     }
     step.wait_for_locks().await?;
+    let (mut totals, mut claim_changes) = (FileTotals::new(step.generate_timestamp()), Vec::new());
     let mut values = step.read_rows(keys).await?.into_iter();
     for record_changes in records {
         step.yield_if_due().await?;

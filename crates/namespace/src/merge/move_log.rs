@@ -18,7 +18,7 @@ pub(super) async fn append_moves(step: &mut JobStep, moves: Vec<DiscardedMove>) 
     step.lock(MOVE_LOG_LOCK, LockMode::Exclusive).await?;
     let count_key = RowKey::LoggedMoveCount.encode();
     let mut move_count: u64 = step.get_table().get(&count_key).map_or(0, |value| decode_stored(&value));
-    let expires_at = step.get_timestamp().saturating_add(RETENTION_NANOSECONDS);
+    let expires_at = step.generate_timestamp().saturating_add(RETENTION_NANOSECONDS);
     for discarded in moves {
         let key = RowKey::LoggedMove { slot: move_count % LoggedMove::SLOT_COUNT }.encode();
         step.write(Write::Put { key, value: encode(&LoggedMove { expires_at, discarded }) });

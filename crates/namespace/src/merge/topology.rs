@@ -64,7 +64,7 @@ pub(super) async fn apply_operations(
     append_moves(step, discarded_moves).await?;
     for (inode, mut record) in records {
         step.yield_if_due().await?;
-        state.prepare_directory(inode, &mut record, step.get_timestamp());
+        state.prepare_directory(inode, &mut record, step.generate_timestamp());
         write_directory(inode, &record, &mut |write| step.write(write));
     }
     write_counts(Counts::from_state_changes(new_directories.len(), &changes.states), &mut |write| step.write(write));

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::mem;
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -13,10 +14,10 @@ use crate::cache::{Generation, RowCache};
 use crate::gaps::Gaps;
 use crate::index::Kind;
 use crate::layer::{FrozenLayer, Layer};
-use crate::scan::{LowerRows, collect_rows, visit_layer};
+use crate::scan::{LowerRows, collect_rows, take_rows, visit_layer};
 use crate::section::LowerReader;
 use crate::snapshot::{MIN_COPY_LIMIT, compute_copy_limit};
-use crate::{BatchRead, DeltaCombiner, Engine, KeyHead, KeyRange, ScanLimit, TableSnapshot};
+use crate::{BatchRead, DeltaCombiner, Engine, KeyHead, KeyRange, RowVisitor, ScanLimit, TableSnapshot};
 
 /// What the tables of a database share.
 pub(crate) struct Context {
@@ -140,16 +141,31 @@ impl Table {
         })
     }
 
-    /// The first rows of `range`, in ascending key order.
-    pub fn scan(&self, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, Bytes)> {
+    fn visit_rows(&self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
         self.read_layers(|reader| {
             reader.index_range(range);
             let Reader { active, gaps, lower, .. } = reader;
             let active = &active.get_view(range);
-            collect_rows(limit, |visitor| {
-                visit_layer(active, range, visitor, |visitor| gaps.visit_rows(active, lower, range, visitor))
-            })
+            visit_layer(active, range, visitor, |visitor| gaps.visit_rows(active, lower, range, visitor))
         })
+    }
+
+    /// The first rows of `range`, in ascending key order.
+    pub fn scan(&self, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, Bytes)> {
+        collect_rows(limit, |visitor| self.visit_rows(range, visitor))
+    }
+
+    /// Deletes the rows that [`Table::scan`] would return, without copying their values. Returns the last of their keys,
+    /// and whether they reach `limit`.
+    pub fn delete_rows(&self, range: &KeyRange, limit: ScanLimit) -> (Option<Bytes>, bool) {
+        let (mut keys, mut key_ranges) = (Vec::new(), Vec::new());
+        let add_key = |key: &[u8], _: &[u8]| {
+            key_ranges.push(keys.len()..keys.len() + key.len());
+            keys.extend_from_slice(key);
+        };
+        let is_limit_reached = take_rows(limit, |visitor| self.visit_rows(range, visitor), add_key);
+        key_ranges.iter().for_each(|range| self.delete(&keys[range.clone()]));
+        (key_ranges.pop().map(|range| Bytes::copy_from_slice(&keys[range])), is_limit_reached)
     }
 
     /// The current rows of `range`. If they are few, they are copied, and the time does not depend on the number of

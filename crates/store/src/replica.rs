@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pandofs_engine::{ScanLimit, Table};
-use pandofs_runtime::codec::encode;
+use pandofs_runtime::codec::{encode, encode_into};
 use pandofs_runtime::probe;
 use pandofs_transport::{ShardId, SiteId};
+use serde::Serialize;
 
 use crate::command::{Command, Effects, Intent, TransactionId};
 use crate::log::decode_items;
@@ -47,6 +48,10 @@ pub(crate) struct Replica {
     pub intents: BTreeMap<TransactionId, Intent>,
     /// The intents that have a decision row.
     committed_intents: BTreeSet<TransactionId>,
+    /// The interval and the value of the volume row that was written last.
+    last_volume: Option<(u64, Volume)>,
+    /// For encoding rows without an allocation.
+    buffer: Vec<u8>,
 }
 
 impl Replica {
@@ -59,12 +64,15 @@ impl Replica {
             marks: Marks::default(),
             intents: BTreeMap::new(),
             committed_intents: BTreeSet::new(),
+            last_volume: None,
+            buffer: Vec::new(),
         }
     }
 
     pub fn load(&mut self) {
         self.state = load_or_default(&self.table, STATE_KEY);
         self.marks = load_or_default(&self.table, MARKS_KEY);
+        self.last_volume = None;
         let decode_intent = |(_, value): (Bytes, Bytes)| match decode_stored(&value) {
             Command::Prepare(intent) => (intent.proposal.id, intent),
             command => panic!("an intent row of {} holds {command:?}", self.shard),
@@ -167,32 +175,49 @@ impl Replica {
         self.store_marks();
     }
 
-    pub fn store_marks(&self) {
-        self.table.put(MARKS_KEY, encode(&self.marks));
+    pub fn store_marks(&mut self) {
+        self.store_row(MARKS_KEY, self.marks);
+    }
+
+    fn store_row(&mut self, key: &[u8], value: impl Serialize) {
+        self.buffer.clear();
+        encode_into(&value, &mut self.buffer);
+        self.table.put(key, &self.buffer);
     }
 
     pub fn append_outbound(&mut self, id: TransactionId, timestamp: u64, items: Bytes, clock_lead: u64) {
-        let volume_key = Series::Volumes.encode_key(get_volume_interval(timestamp), None);
-        for item in decode_items(items.clone()).filter(|item| !item.is_merge_record) {
+        self.table.insert(Series::Log(self.site).encode_key(timestamp, Some(id)), &items);
+        for item in decode_items(items).filter(|item| !item.is_merge_record) {
             let attached_bytes = item.attachment.as_ref().map_or(0, |attachment| attachment.byte_count);
             let added = Volume { byte_count: attached_bytes.saturating_add(item.payload.len() as u64), clock_lead };
-            let volume: Volume = load_or_default(&self.table, &volume_key);
-            self.table.put(&volume_key, encode(&volume.add(added)));
+            self.store_volume(timestamp, self.load_volume(timestamp).unwrap_or_default().add(added));
             if let Some(superseded) = item.attachment.and_then(|attachment| attachment.superseded) {
                 self.subtract_volume(superseded);
             }
             self.marks.operation = self.marks.operation.max(timestamp);
         }
-        self.table.insert(Series::Log(self.site).encode_key(timestamp, Some(id)), items);
         self.marks.published = self.marks.published.max(timestamp);
     }
 
     /// The volume has no row if all sites have acknowledged its interval.
-    fn subtract_volume(&self, SupersededAttachment { timestamp, byte_count }: SupersededAttachment) {
-        let key = Series::Volumes.encode_key(get_volume_interval(timestamp), None);
-        if let Some(volume) = self.table.get(&key).map(|value| decode_stored::<Volume>(&value)) {
-            self.table.put(key, encode(&Volume { byte_count: volume.byte_count.saturating_sub(byte_count), ..volume }));
+    fn subtract_volume(&mut self, SupersededAttachment { timestamp, byte_count }: SupersededAttachment) {
+        if let Some(volume) = self.load_volume(timestamp) {
+            self.store_volume(timestamp, Volume { byte_count: volume.byte_count.saturating_sub(byte_count), ..volume });
         }
+    }
+
+    fn load_volume(&self, timestamp: u64) -> Option<Volume> {
+        let interval = get_volume_interval(timestamp);
+        match self.last_volume {
+            Some((last_interval, volume)) if last_interval == interval => Some(volume),
+            _ => self.table.get(&Series::Volumes.encode_key(interval, None)).map(|value| decode_stored(&value)),
+        }
+    }
+
+    fn store_volume(&mut self, timestamp: u64, volume: Volume) {
+        let interval = get_volume_interval(timestamp);
+        self.store_row(&Series::Volumes.encode_key(interval, None), volume);
+        self.last_volume = Some((interval, volume));
     }
 
     fn trim_rows(&mut self, logs: &Vector, decisions: u64) {
@@ -202,6 +227,7 @@ impl Replica {
             self.state.last_trimmed_items.raise(origin, last);
             self.state.trimmed_logs.set(origin, end);
             if origin == self.site {
+                self.last_volume = None;
                 // Each interval has a log row, which bounds the number of intervals.
                 self.delete_series(Series::Volumes, get_volume_interval(start), get_volume_interval(end), usize::MAX);
             }
@@ -214,9 +240,8 @@ impl Replica {
     /// below which none remains.
     fn delete_series(&self, series: Series, start: u64, end: u64, row_count: usize) -> (u64, u64) {
         let limit = ScanLimit { row_count, byte_count: 8 << 20 };
-        let rows = self.table.scan(&series.get_range(start, end), limit);
-        rows.iter().for_each(|(key, _)| self.table.delete(key));
-        let last = rows.last().map_or(0, |(key, _)| series.decode_timestamp(key));
-        (last, if limit.is_reached(&rows) { last } else { end.max(start) })
+        let (last_key, is_limit_reached) = self.table.delete_rows(&series.get_range(start, end), limit);
+        let last = last_key.map_or(0, |key| series.decode_timestamp(&key));
+        (last, if is_limit_reached { last } else { end.max(start) })
     }
 }

@@ -14,7 +14,8 @@
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
 
-use bytes::{BufMut, Bytes};
+use std::ops::Deref;
+
 use pandofs_engine::{KeyRange, Table};
 use pandofs_runtime::codec::decode;
 use pandofs_transport::SiteId;
@@ -107,6 +108,41 @@ impl MergeState {
     }
 }
 
+/// The key of one of these rows. It needs no allocation.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StoreKey {
+    bytes: [u8; 31],
+    length: u8,
+}
+
+impl StoreKey {
+    #[inline]
+    fn append(mut self, field: impl AsRef<[u8]>) -> Self {
+        let field = field.as_ref();
+        self.bytes[usize::from(self.length)..][..field.len()].copy_from_slice(field);
+        self.length += field.len() as u8;
+        self
+    }
+
+    fn append_id(self, id: TransactionId) -> Self {
+        self.append(id.process.to_be_bytes()).append(id.sequence.to_be_bytes())
+    }
+}
+
+impl Deref for StoreKey {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.length)]
+    }
+}
+
+impl AsRef<[u8]> for StoreKey {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
 /// Rows whose keys are a prefix, a timestamp and an optional transaction id.
 #[derive(Clone, Copy)]
 pub(crate) enum Series {
@@ -116,21 +152,13 @@ pub(crate) enum Series {
 }
 
 impl Series {
-    pub fn encode_key(self, timestamp: u64, id: Option<TransactionId>) -> Bytes {
-        let mut key = Vec::with_capacity(27);
-        match self {
-            Self::Log(origin) => {
-                key.put_u8(LOG_TAG);
-                key.put_u16(origin.0);
-            }
-            Self::Decisions => key.put_u8(DECISION_TAG),
-            Self::Volumes => key.put_u8(VOLUME_TAG),
-        }
-        key.put_u64(timestamp);
-        if let Some(id) = id {
-            put_transaction_id(&mut key, id);
-        }
-        key.into()
+    pub fn encode_key(self, timestamp: u64, id: Option<TransactionId>) -> StoreKey {
+        let key = match self {
+            Self::Log(origin) => StoreKey::default().append([LOG_TAG]).append(origin.0.to_be_bytes()),
+            Self::Decisions => StoreKey::default().append([DECISION_TAG]),
+            Self::Volumes => StoreKey::default().append([VOLUME_TAG]),
+        };
+        id.into_iter().fold(key.append(timestamp.to_be_bytes()), StoreKey::append_id)
     }
 
     pub fn decode_timestamp(self, key: &[u8]) -> u64 {
@@ -148,7 +176,7 @@ impl Series {
 
     /// The keys with a timestamp in `start..end`.
     pub fn get_range(self, start: u64, end: u64) -> KeyRange {
-        KeyRange::new(self.encode_key(start, None), self.encode_key(end.max(start), None))
+        KeyRange::new(self.encode_key(start, None).to_vec(), self.encode_key(end.max(start), None).to_vec())
     }
 }
 
@@ -156,27 +184,16 @@ pub(crate) fn get_volume_interval(timestamp: u64) -> u64 {
     timestamp & VOLUME_INTERVAL_MASK
 }
 
-pub(crate) fn encode_intent_key(id: TransactionId) -> Bytes {
-    let mut key = INTENT_PREFIX.to_vec();
-    put_transaction_id(&mut key, id);
-    key.into()
+pub(crate) fn encode_intent_key(id: TransactionId) -> StoreKey {
+    StoreKey::default().append(INTENT_PREFIX).append_id(id)
 }
 
-pub(crate) fn encode_session_key(client: u64, slot: u32) -> Bytes {
-    let mut key = Vec::with_capacity(13);
-    key.put_u8(SESSION_TAG);
-    key.put_u64(client);
-    key.put_u32(slot);
-    key.into()
+pub(crate) fn encode_session_key(client: u64, slot: u32) -> StoreKey {
+    StoreKey::default().append([SESSION_TAG]).append(client.to_be_bytes()).append(slot.to_be_bytes())
 }
 
 pub(crate) fn get_session_range() -> KeyRange {
     KeyRange::with_prefix([SESSION_TAG])
-}
-
-fn put_transaction_id(key: &mut Vec<u8>, id: TransactionId) {
-    key.put_u64(id.process);
-    key.put_u64(id.sequence);
 }
 
 /// Decodes bytes that the store wrote itself. The log and the engine verify their checksums.

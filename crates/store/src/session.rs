@@ -68,7 +68,8 @@ impl RequestId {
     pub(crate) fn record_reply(&self, transaction: &mut Transaction, reply: Bytes) {
         let value =
             encode(&Session { sequence: self.sequence, timestamp: transaction.timestamp.max(self.started_at), reply });
-        transaction.write(self.shard, Write::Put { key: encode_session_key(self.client, self.slot), value });
+        transaction
+            .write(self.shard, Write::Put { key: &encode_session_key(self.client, self.slot)[..], value: &value });
     }
 }
 

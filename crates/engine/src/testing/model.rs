@@ -43,6 +43,7 @@ enum Operation {
     },
     Clear,
     Scan(KeyRange, ScanLimit),
+    DeleteRows(KeyRange, ScanLimit),
     GetAll,
     CreateSnapshot(KeyRange),
     WriteSnapshot(u8, Option<u8>),
@@ -93,10 +94,12 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
             (key(), key()).prop_map(|(start, end)| KeyRange::new(build_key(start), build_key(end))),
         ]
     };
-    let limit = prop_oneof![
-        Just(ScanLimit::UNLIMITED),
-        (0..8usize, 0..2000usize).prop_map(|(row_count, byte_count)| ScanLimit { row_count, byte_count }),
-    ];
+    let limit = || {
+        prop_oneof![
+            Just(ScanLimit::UNLIMITED),
+            (0..8usize, 0..2000usize).prop_map(|(row_count, byte_count)| ScanLimit { row_count, byte_count }),
+        ]
+    };
     let outcome = prop_oneof![
         3 => Just(Outcome::Success), 1 => Just(Outcome::ErrorBeforeWrite), 1 => Just(Outcome::ErrorAfterWrite),
     ];
@@ -112,7 +115,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         30 => write,
         10 => (key(), key(), 0..4u8).prop_map(|(first_key, key_count, delta)| Operation::AddDeltas { first_key, key_count, delta }),
         1 => Just(Operation::Clear),
-        30 => (range(), limit).prop_map(|(range, limit)| Operation::Scan(range, limit)),
+        3 => (range(), limit()).prop_map(|(range, limit)| Operation::DeleteRows(range, limit)),
+        30 => (range(), limit()).prop_map(|(range, limit)| Operation::Scan(range, limit)),
         8 => Just(Operation::GetAll),
         3 => range().prop_map(Operation::CreateSnapshot),
         3 => (key(), value()).prop_map(|(key, value)| Operation::WriteSnapshot(key, value)),
@@ -223,6 +227,12 @@ impl Process {
                 if let Some((snapshot, snapshot_range, rows)) = snapshot {
                     assert_eq!(snapshot.scan(range, limit), scan_model(rows, &range.intersect(snapshot_range), limit));
                 }
+            }
+            Operation::DeleteRows(ref range, limit) => {
+                let deleted = scan_model(rows, range, limit);
+                let last_key = deleted.last().map(|(key, _)| key.clone());
+                assert_eq!(table.delete_rows(range, limit), (last_key, limit.is_reached(&deleted)));
+                deleted.iter().for_each(|(key, _)| drop(rows.remove(key)));
             }
             Operation::GetAll => {
                 for key in (0..KEY_COUNT).map(build_key) {

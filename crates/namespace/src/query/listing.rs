@@ -75,11 +75,14 @@ impl NamespaceService {
         if !self.state.is_split(home, directory) {
             let id = self.store.create_snapshot(home, range.clone()).await?;
             if !self.read_snapshot_header(home, id, directory)?.is_split {
-                return Ok(vec![(home, id)]);
+                return Ok(vec![Some((home, id))]);
             }
             self.store.close_snapshot(home, id);
         }
-        self.create_snapshot_parts(self.state.shards.list_partition_shards(directory, true), range).await
+        // Only the header of the home partition is needed.
+        let others = self.state.shards.list_partition_shards(directory, true).skip(1);
+        let others = others.map(|shard| (shard, ranges::get_entry_range(directory, NameHash::START)));
+        self.create_snapshot_parts(std::iter::once((home, range)).chain(others)).await
     }
 
     fn read_snapshot_header(&self, shard: ShardId, id: SnapshotId, directory: Inode) -> Result<Header, StoreError> {
@@ -101,7 +104,7 @@ impl NamespaceService {
                 *listing = Some(self.listings.borrow_mut().insert(request.directory, parts));
             }
             _ => {
-                self.store.close_snapshot(parts[0].0, parts[0].1);
+                parts[0].into_iter().for_each(|(home, id)| self.store.close_snapshot(home, id));
                 self.close_snapshot_parts(&parts[1..]).await;
             }
         }
@@ -114,7 +117,8 @@ impl NamespaceService {
         request: &ListDirectory,
         parts: &SnapshotParts,
     ) -> QueryResult<DirectoryPage> {
-        let header = self.read_snapshot_header(parts[0].0, parts[0].1, request.directory)?;
+        let (home, home_id) = parts[0].ok_or(Error::NotFound)?;
+        let header = self.read_snapshot_header(home, home_id, request.directory)?;
         if !header.is_visible() {
             return Err(Error::NotFound.into());
         }
@@ -126,13 +130,14 @@ impl NamespaceService {
         let with_attributes = request.with_attributes && check_access(AccessMask::EXECUTE).is_ok();
         let request = ListDirectory { with_attributes, ..*request };
         let index = if header.is_split { self.state.shards.get_partition_index(request.cursor) } else { 0 };
-        let (shard, id) = parts[usize::from(index)];
-        let mut page = match index {
-            0 => self.read_page(shard, id, &request).await?,
-            _ => self.call_peer(shard, &PeerRequest::ReadPage(id, request)).await?,
+        let mut page = match parts[usize::from(index)] {
+            None => DirectoryPage { entries: Vec::new(), next_cursor: None, listing: None },
+            Some((shard, id)) if index == 0 => self.read_page(shard, id, &request).await?,
+            Some((shard, id)) => self.call_peer(shard, &PeerRequest::ReadPage(id, request)).await?,
         };
-        if page.next_cursor.is_none() && usize::from(index) + 1 < parts.len() {
-            page.next_cursor = Some(self.state.shards.get_partition_start(index + 1));
+        if page.next_cursor.is_none() {
+            let next_index = (index + 1..parts.len() as u16).find(|&each| parts[usize::from(each)].is_some());
+            page.next_cursor = next_index.map(|each| self.state.shards.get_partition_start(each));
         }
         Ok(page)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
-use pandofs_engine::{KeyRange, ScanLimit};
+use pandofs_engine::{KeyRange, ScanLimit, TableSnapshot};
 use pandofs_protocol::{Call, Credentials, Inode, ListDirectory, Reply, Request, Response};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_store::{Row, SnapshotId, StoreError};
@@ -24,7 +24,7 @@ pub(super) enum PeerRequest {
     ReadHeader(Inode),
     /// `SnapshotId`.
     OpenSnapshot(KeyRange),
-    /// `()`.
+    /// `bool`: whether the snapshot has a row. Otherwise it is closed.
     SealSnapshot(SnapshotId, u64),
     /// `()`.
     CloseSnapshot(SnapshotId),
@@ -41,8 +41,8 @@ pub(super) struct RowPage {
     pub rest: Option<KeyRange>,
 }
 
-/// One snapshot of several shards.
-pub(super) type SnapshotParts = Vec<(ShardId, SnapshotId)>;
+/// One snapshot of several shards. A part without rows is `None`, and needs no further request.
+pub(super) type SnapshotParts = Vec<Option<(ShardId, SnapshotId)>>;
 
 impl NamespaceService {
     pub(super) async fn call_peer<T: DeserializeOwned>(
@@ -65,7 +65,7 @@ impl NamespaceService {
         match decode(payload).map_err(|_| StoreError::InvalidRequest)? {
             PeerRequest::ReadHeader(directory) => encode_result(self.read_header(shard, directory).await),
             PeerRequest::OpenSnapshot(range) => encode_result(store.open_snapshot(shard, range).await),
-            PeerRequest::SealSnapshot(id, timestamp) => encode_result(store.seal_snapshot(shard, id, timestamp).await),
+            PeerRequest::SealSnapshot(id, timestamp) => encode_result(self.seal_part(shard, id, timestamp).await),
             PeerRequest::CloseSnapshot(id) => {
                 store.close_snapshot(shard, id);
                 encode_result(Ok(()))
@@ -77,22 +77,32 @@ impl NamespaceService {
 
     pub(super) async fn create_snapshot_parts(
         &self,
-        shards: impl Iterator<Item = ShardId> + Clone,
-        range: KeyRange,
+        ranges: impl Iterator<Item = (ShardId, KeyRange)>,
     ) -> Result<SnapshotParts, StoreError> {
-        let request = PeerRequest::OpenSnapshot(range);
-        let ids = try_join_all(shards.clone().map(|shard| self.call_peer::<SnapshotId>(shard, &request))).await?;
-        let parts: SnapshotParts = shards.zip(ids).collect();
+        let open = async |(shard, range)| Ok((shard, self.call_peer(shard, &PeerRequest::OpenSnapshot(range)).await?));
+        let opened: Result<Vec<(ShardId, SnapshotId)>, StoreError> = try_join_all(ranges.map(open)).await;
         let timestamp = self.store.router.clock.get_highest_timestamp();
-        let seal = async |&(shard, id)| self.call_peer::<()>(shard, &PeerRequest::SealSnapshot(id, timestamp)).await;
-        try_join_all(parts.iter().map(seal)).await?;
-        Ok(parts)
+        let seal = async |(shard, id)| {
+            let has_rows: bool = self.call_peer(shard, &PeerRequest::SealSnapshot(id, timestamp)).await?;
+            Ok(has_rows.then_some((shard, id)))
+        };
+        try_join_all(opened?.into_iter().map(seal)).await
+    }
+
+    async fn seal_part(&self, shard: ShardId, id: SnapshotId, timestamp: u64) -> Result<bool, StoreError> {
+        self.store.seal_snapshot(shard, id, timestamp).await?;
+        let scan_first_row = |snapshot: &TableSnapshot| snapshot.scan(&KeyRange::all(), ScanLimit::with_row_count(1));
+        let is_empty = self.store.read_snapshot(shard, id, scan_first_row)?.is_empty();
+        if is_empty {
+            self.store.close_snapshot(shard, id);
+        }
+        Ok(!is_empty)
     }
 
     /// A part that cannot be closed expires.
-    pub(super) async fn close_snapshot_parts(&self, parts: &[(ShardId, SnapshotId)]) {
+    pub(super) async fn close_snapshot_parts(&self, parts: &[Option<(ShardId, SnapshotId)>]) {
         let close = async |&(shard, id)| self.call_peer::<()>(shard, &PeerRequest::CloseSnapshot(id)).await;
-        join_all(parts.iter().map(close)).await;
+        join_all(parts.iter().flatten().map(close)).await;
     }
 
     pub(super) async fn scan_rows(&self, shard: ShardId, range: KeyRange) -> Result<RowPage, StoreError> {

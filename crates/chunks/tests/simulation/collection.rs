@@ -196,6 +196,33 @@ fn a_writer_whose_lease_has_lapsed_cannot_commit() {
 }
 
 #[test]
+fn the_chunks_of_a_durable_base_are_checked_only_after_it_was_replaced() {
+    Simulation::run(9, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 1, 3).await, Files::default());
+        let (base, content) = cluster.write_file(16 << 10, ChunkOptions::default()).await;
+        files.versions.borrow_mut().insert(0, (base.clone(), content));
+        files.run_round(&cluster).await.unwrap();
+        let client = cluster.start_client(HOME, ChunkOptions::default());
+        client.raise_epoch(files.epoch.get());
+        let append_to_base = async |data: &[u8]| {
+            let editor = FileEditor::new(client.clone(), base.clone());
+            editor.mark_base_durable();
+            editor.append(data).await.unwrap();
+            files.commit_file(0, &editor, Vec::new()).await
+        };
+        cluster.client_traffic.call_count.take();
+        assert_eq!(append_to_base(b"first").await, Ok(()));
+        assert_eq!(cluster.client_traffic.call_count.get(), 3);
+
+        files.versions.take();
+        for _ in 0..2 {
+            files.run_round(&cluster).await.unwrap();
+        }
+        assert_eq!(append_to_base(b"second").await, Err(ChunkError::Unavailable));
+    });
+}
+
+#[test]
 fn a_duplicate_of_garbage_survives_the_round_even_if_its_nodes_restart() {
     for should_restart in [false, true] {
         Simulation::run(4, async |simulation| {

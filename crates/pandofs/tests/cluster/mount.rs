@@ -53,6 +53,15 @@ fn no_stale_page_is_read() {
         assert_eq!(&buffer[..byte_count], b"more");
     }
 
+    // This writer bypasses the page cache, because the file has no reader yet.
+    let writer = File::create(first.join("g")).unwrap();
+    let (reader, mut buffer) = (File::open(first.join("g")).unwrap(), [0; 3]);
+    for content in [b"old", b"new"] {
+        writer.write_all_at(content, 5000).unwrap();
+        reader.read_exact_at(&mut buffer, 5000).unwrap();
+        assert_eq!(&buffer, content);
+    }
+
     fs::copy("/bin/echo", second.join("echo")).unwrap();
     assert_eq!(Command::new(first.join("echo")).arg("executed").output().unwrap().stdout, b"executed\n");
 }

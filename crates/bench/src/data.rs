@@ -28,6 +28,7 @@ const STREAMS_PER_WORKER: u64 = 2;
 /// By default, a run fills at most one part in this many of the free space.
 const FREE_SPACE_DIVISOR: u64 = 4;
 const METADATA_RATE: u64 = 200;
+const WARM_UP_CALL_COUNT: u64 = 200;
 const MAX_BASELINE_DURATION: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -174,6 +175,14 @@ pub fn run_workload(group: &Arc<Group>, duration: Duration, bytes_per_site: Opti
         let exchange = Exchange::new(&worker, &deliveries, probe_directory, CALL_SIZE);
         let calls = Rc::new(MetadataCalls { worker: worker.clone(), directory });
         let load = Load { rate: METADATA_RATE, duration: MAX_BASELINE_DURATION.min(duration / 2) };
+        // The first calls of each client connect and find the leaders, which would inflate the baseline.
+        worker.announce_step("Warming up", None).await;
+        let create_file = async |_| {
+            let _ = calls.make_call().await.inspect_err(|failure| worker.report_failure(failure));
+            Ok(())
+        };
+        worker.run_closed_loop(WARM_UP_CALL_COUNT, create_file).await?;
+        worker.run_once(async || worker.sync_cluster().await).await?;
         worker.announce_step("Measuring the baseline", Some(load.duration.as_secs())).await;
         let baseline = worker.run_open_loop(&calls, load, || false).await?;
         let run = async {

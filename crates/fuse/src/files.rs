@@ -1,9 +1,8 @@
 //! Requests on open files.
 //!
 //! The page cache is write-through, and is dropped at each open, so it keeps close-to-open consistency and allows `mmap`
-//! and `execve`. Three kinds of handle bypass it. With `O_APPEND`, the kernel would split a record at a page boundary, and
+//! and `execve`. Two kinds of handle bypass it. With `O_APPEND`, the kernel would split a record at a page boundary, and
 //! its offset is only a guess. A handle on another version than the earlier handles of its inode cannot share their pages.
-//! A write-only handle of a file without readers would only waste the time that filling the cache takes.
 
 use std::ops::Deref;
 
@@ -39,7 +38,7 @@ impl Deref for OpenFile {
 
 impl Context {
     pub fn register_file(self, file: File, flags: OpenFlags) -> Registration {
-        let is_direct = flags.0 & libc::O_APPEND != 0 || file.is_diverged() || !file.has_readers();
+        let is_direct = flags.0 & libc::O_APPEND != 0 || file.is_diverged();
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         Box::new(move || (self.mount.files.insert(OpenFile { file, is_direct }), reply_flags))
@@ -89,13 +88,13 @@ impl Context {
         let file = self.mount.files.get(handle)?;
         if flags.0 & libc::O_APPEND != 0 && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             file.append(data).await?;
+            if file.is_direct && file.has_readers() {
+                // A reader may have cached the last page, which is zero beyond the previous end of the file.
+                let (notifier, inode) = (self.mount.notifier.clone(), file.get_known_attributes().inode);
+                self.client.get_runtime().run_blocking(move || invalidate_pages(&notifier, inode, offset)).await;
+            }
         } else {
             file.write_at(offset, data).await?;
-        }
-        if file.is_direct && file.has_readers() && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            // A reader may have cached these pages. The last one is zero beyond the previous end of the file.
-            let (notifier, inode) = (self.mount.notifier.clone(), file.get_known_attributes().inode);
-            self.client.get_runtime().run_blocking(move || invalidate_pages(&notifier, inode, offset)).await;
         }
         if flags.0 & libc::O_DSYNC != 0 {
             file.sync().await?;

@@ -12,10 +12,10 @@ const MIN_WRITE_BYTES: u64 = MAX_CHUNK_BYTES as u64;
 const MAX_WRITE_BYTES: u64 = 16 << 20;
 /// The target is this multiple of the shortest recent write, and at least [`MIN_TARGET`].
 const TARGET_FACTOR: u32 = 2;
-const MIN_TARGET: Duration = Duration::from_millis(3);
+const MIN_TARGET: Duration = Duration::from_millis(6);
 /// The shortest write is forgotten at one part in this many per write, so the pacer follows a device that slows down.
 const DECAY_DIVISOR: u32 = 1024;
-const PAUSE_FACTOR: u32 = 4;
+const PAUSE_FACTOR: u32 = 2;
 /// Keeps one stall from causing another, and load that is not paced from starving the node.
 const MAX_PAUSE: Duration = Duration::from_millis(15);
 
@@ -72,7 +72,7 @@ mod tests {
         assert_eq!(run_writes(&mut Pacer::default(), 20_000, 100), (16, Duration::ZERO));
         let mut pacer = Pacer::default();
         assert_eq!(run_writes(&mut pacer, 100, 150), (16, Duration::ZERO));
-        assert_eq!(run_writes(&mut pacer, 4850, 150), (1, Duration::from_millis(8)));
+        assert_eq!(run_writes(&mut pacer, 9850, 150), (1, Duration::from_millis(8)));
         assert_eq!(run_writes(&mut pacer, 100, 150), (16, Duration::ZERO));
     }
 }

@@ -53,7 +53,6 @@ fn no_stale_page_is_read() {
         assert_eq!(&buffer[..byte_count], b"more");
     }
 
-    // This writer bypasses the page cache, because the file has no reader yet.
     let writer = File::create(first.join("g")).unwrap();
     let (reader, mut buffer) = (File::open(first.join("g")).unwrap(), [0; 3]);
     for content in [b"old", b"new"] {

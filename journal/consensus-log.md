@@ -72,6 +72,6 @@ distributed disk delays did not expose.
 ## Not done
 
 - Snapshot transfers read their pages on the event loop.
-- Idle groups still exchange heartbeats, in one packet per peer and tick plus its reply.
+- Idle groups still exchange heartbeats; [log and network batching](log-and-network-batching.md) has their cost.
 - A group has no limit on entries in flight below 64 appends. A lower one would trade latency for fewer packets; it
   was not tried.

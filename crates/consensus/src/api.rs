@@ -54,7 +54,7 @@ pub enum ConsensusError {
 
 #[derive(Clone, Debug)]
 pub struct ConsensusOptions {
-    /// The heartbeat interval. A follower starts an election after 7 to 11 ticks without a message from its leader.
+    /// The heartbeat interval while the log grows. A follower starts an election after 7 to 11 ticks without a message from its leader.
     pub tick_interval: Duration,
     /// The size at which the log continues in another segment file.
     pub segment_bytes: u64,

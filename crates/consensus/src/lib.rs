@@ -5,10 +5,12 @@
 //! which does the following for all groups together:
 //!
 //! 1. packs the proposals of each group into one entry;
-//! 2. starts one log write with one `fdatasync` on another thread, unless a write is in progress;
+//! 2. starts one durable log write on another thread, unless a write is in progress;
 //! 3. sends one packet to each peer: a leader's appends at once, acknowledgements and votes when they are durable;
 //! 4. applies committed entries. An entry is committed when it is durable on two replicas, which need not include
 //!    the leader.
+//!
+//! A busy node leaves up to 1 ms between two executions of step 1, and of step 2.
 //!
 //! | Module | Job |
 //! |---|---|

@@ -42,12 +42,15 @@ every partition by as much. The store now measures the round trip after a failur
 
 ## Real processes
 
-Both runs used a debug build on a machine with a load average above 100.
+All runs used a debug build on a machine with a load average above 50.
 
 | Check | Result |
 |---|---|
-| `scripts/test-scale DIR site_loss` | The destroyed site lost 1 of 112 saved files, within its reported lag of 0.57 s. The survivors lost none of 566, had one digest, and collected everything after a delete. |
-| `scripts/test-scale DIR full_disk` | With all three disks of a site full and its logs refused, 33 writes failed and all 162 saved files were intact. A node that was killed in that state restarted once there was space. |
+| `scripts/test-scale DIR site_loss` | In two runs the destroyed site lost 1 of 112 and 145 of 421 saved files, all within its reported lag of 0.57 s and 10 s. The survivors lost none of 566 and 2,126, had one digest, and collected everything after a delete. |
+| `scripts/test-scale DIR full_disk` | With all three disks of a site full and its logs refused, 15 writes failed and all 272 saved files were intact. A node that was killed in that state restarted once there was space. |
+
+The first form of `full_disk` filled the disks to the last byte and then expected `ENOSPC`. It passed once by luck: a
+refusal is itself logged, so without the reserve the call times out. The check now tests both states in turn.
 
 ## Left
 

@@ -83,7 +83,8 @@ before and 3.8, 3.3 and 3.9 ms after, for one lookup and one commit each. The me
 
 - A follower greets a leader that has missed a packet. If the connection is refused, it campaigns at once, by pre-vote.
   Killing the topology leader at 5,000 operations/s on two sites gave one second with a p99 of 250 ms, no second below
-  4,674 operations/s, and no failed call. A paused or powerless leader still costs the election timeout of 0.9 s.
+  4,674 operations/s, and no failed call. At 6,000 on five sites, no second was below 5,405 and no call failed.
+  A paused or powerless leader still costs the election timeout of 0.9 s.
 - The first version let the second follower campaign three ticks later. It could then win against the intended successor,
   which a test noticed. It now campaigns only when it must refuse a candidate with a shorter log.
 - All shards of a lost node went to one successor. The site map now alternates the second rank. Deriving the order from
@@ -110,3 +111,7 @@ Five sites of ten nodes, per node, on the metadata thread. The first two rows ra
 The other threads add 0.1%, so the goal of 1% is missed on this machine. A node without replicas ticks once a second,
 and an idle client polls the map every 10 s. Other wake-ups that remain are the store's polls and supervision, every
 100 ms for each shard.
+
+With 4,000 clients at 1,000 operations/s on one site, each node had 4,048 descriptors and about 155 MB of heap, and p99
+was 9 to 14 ms in each second. In the first three seconds, while all clients connected, it was up to 1.8 s: TLS
+handshakes run on the event loops of both ends.

@@ -1,5 +1,7 @@
 # Storage engine
 
+This is the first design. [The apply path](apply-path.md) replaced its layer and RocksDB.
+
 ## Problem
 
 Every replica applies every call: the goal is 150,000 calls/s on each of 15 replicas on 32 cores, at several row

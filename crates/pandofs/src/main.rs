@@ -22,6 +22,9 @@ use crate::logging::{LogFormat, initialize_logging};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// How long the allocator keeps freed pages. In a virtual machine, touching a huge page again after its release can stall
+/// an event loop for 10 ms (journal/merge-speed.md).
+const PAGE_RETENTION_MILLISECONDS: std::ffi::c_long = 10_000;
 const USAGE_EXIT_STATUS: u8 = 2;
 /// `fuser` warns about each optional call that is left to the kernel.
 const SERVICE_LOG_FILTER: &str = "info,fuser=error";
@@ -48,6 +51,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PAGE_RETENTION_MILLISECONDS);
     let arguments = mount_helper::translate_arguments(std::env::args_os().collect());
     let CommandLine { command } = arguments.and_then(CommandLine::try_parse_from).unwrap_or_else(|error| error.exit());
     let log_format = match LogFormat::read_from_environment() {

@@ -17,8 +17,8 @@ use crate::maintenance::Message;
 use crate::rows::{Counts, RowKey};
 use crate::writes::{write_counts, write_directory};
 
-/// The records that one job purges, and that it prunes.
-const BATCH_SIZE: usize = 1024;
+/// The records that one job purges, and that it prunes. Each replica applies them without yielding.
+const BATCH_SIZE: usize = 512;
 /// The records that one poll tries to prune.
 const PROBE_COUNT: usize = 32;
 

@@ -19,7 +19,7 @@ transaction now writes that request as an ordinary row.
 
 **Write batches are flat.** A transaction encodes its writes once, and replicas iterate over those bytes.
 
-**Sorted runs replace RocksDB.** We already bypassed its log and its memory table. What we still needed is about 1,100
+**Sorted runs replace RocksDB.** We already bypassed its log and its memory table. What we still needed is about 1,200
 lines: immutable files of 2 KiB blocks, a manifest, and a merge. Being specific to this product, it can:
 
 - filter on the first 15 key bytes, so that a scan of an absent name group reads no block;
@@ -91,19 +91,20 @@ of several shards takes two rounds. Only merging the partitions again would remo
 
 `scripts/test-scale DIRECTORY files 12000000` runs one site of three nodes, each of which holds every file.
 
-| | Run 1, load 50 to 100 |
-|---|---|
-| Small tree, saturated | 5,117 operations/s, 183 µs each |
-| Large tree, saturated | 19,582 operations/s, 140 µs each |
-| Run files per file and node | 200 bytes |
-| Memory per file and node, after a restart | 9 bytes |
-| Resident set of a node after the load | 327 MiB |
-| From starting all nodes to the first write | at most 1 s |
-| `stat` through a mount, p50 / p99, cold page cache | 1.0 / 9.0 ms |
-| The same after another restart, warm | 0.9 / 9.4 ms |
+| | Run 1 | Run 2 |
+|---|---|---|
+| Small tree, saturated: operations/s, µs of CPU each | 5,117, 183 | 15,566, 149 |
+| Large tree | 19,582, 140 | 24,382, 124 |
+| Bytes of run files per file and node | 200 | 201 |
+| Bytes of memory per file and node, after a restart | 9 | 9 |
+| Resident set of a node after the load, MiB | 327 | 328 |
+| From starting all nodes to the first write, s | at most 1 | under 1 |
+| `stat` through a mount with a cold page cache, p50 / p99, ms | 1.0 / 9.0 | 1.9 / 9.1 |
+| The same after another restart, warm | 0.9 / 9.4 | 1.2 / 8.2 |
 
-The load from other work changed between the two throughput figures, so they show no slowdown but do not establish the
-limit of 20%. "Cold" evicts only the guest's page cache; the virtual disk's host may still have held the data.
+Other work kept the load between 50 and 100, and it changed between the two throughput figures of a run. So they show no
+slowdown, but do not establish the limit of 20%. The files are in three directories, which get a fifth of the file calls.
+"Cold" evicts only the guest's page cache; the virtual disk's host may still have held the data.
 
 ## Checks
 

@@ -8,10 +8,10 @@ use pandofs_protocol::{Call, Reply};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_transport::{ShardRouter, SiteId};
 
-use crate::cache::InodeCache;
 use crate::connection::{Connection, PendingCall};
 use crate::entries::KnownDirectory;
 use crate::file_table::FileTable;
+use crate::hints::InodeCache;
 use crate::{Credentials, Error, Inode};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
@@ -21,6 +21,8 @@ const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
 pub struct Client {
     pub(crate) shared: Rc<Shared>,
     pub(crate) credentials: Credentials,
+    /// See [`PendingCall::recalls_own_cache`].
+    pub(crate) recalls_own_cache: bool,
 }
 
 pub(crate) struct Shared {
@@ -43,12 +45,12 @@ impl Client {
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
             move_count: Cell::new(0),
         };
-        Self { shared: Rc::new(shared), credentials }
+        Self { shared: Rc::new(shared), credentials, recalls_own_cache: false }
     }
 
     /// A clone whose calls are made as another user.
     pub fn with_credentials(&self, credentials: Credentials) -> Self {
-        Self { shared: self.shared.clone(), credentials }
+        Self { shared: self.shared.clone(), credentials, recalls_own_cache: self.recalls_own_cache }
     }
 
     pub fn get_site(&self) -> SiteId {
@@ -73,6 +75,8 @@ impl Client {
     }
 
     pub(crate) async fn send_call(&self, call: Call) -> Result<Reply, Error> {
-        self.shared.connection.send_call(&mut PendingCall::new(self.credentials.clone(), call)).await
+        let mut call = PendingCall::new(self.credentials.clone(), call);
+        call.recalls_own_cache = self.recalls_own_cache;
+        self.shared.connection.send_call(&mut call).await
     }
 }

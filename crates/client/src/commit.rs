@@ -150,7 +150,8 @@ impl Client {
             CommitOutcome::Deleted { is_local_unlink: false, parent, name } => {
                 let content = describe_content(state, &manifest, mark);
                 let ancestors = state.known_path.borrow().ancestors.clone();
-                let attributes = self.revive_file(state.get_attributes(), parent, &name, ancestors, content).await?;
+                let client = Self { recalls_own_cache: true, ..self.clone() };
+                let attributes = client.revive_file(state.get_attributes(), parent, &name, ancestors, content).await?;
                 state.known_path.take();
                 state.mark_committed(attributes, manifest, mark)?;
                 probe!("client.open_file_revived");

@@ -3,19 +3,21 @@
 //! All attempts of a mutation carry one request id, so it takes effect at most once. If the timeout elapses, the error
 //! tells whether any attempt can have been executed.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use pandofs_protocol::cache::CacheRequest;
 use pandofs_protocol::{Call, Redirect, Reply, Request, Response, ShardMap};
-use pandofs_runtime::SharedRuntime;
+use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId};
 use tokio::sync::Semaphore;
 
-use crate::cache::InodeCache;
+use crate::cache::{Cache, Mutation};
 use crate::clock_recovery::ClockRecovery;
+use crate::hints::InodeCache;
 use crate::slots::{Slot, SlotPool};
-use crate::{Credentials, Error, Inode, NamespaceError};
+use crate::{Credentials, Error, Inode, NameHash, NamespaceError};
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
@@ -36,12 +38,14 @@ pub(crate) struct PendingCall {
     slot: Option<Slot>,
     needs_topology: bool,
     may_have_executed: bool,
+    /// Has the changes of a mutation recalled from this client too, because its caller does not know of them.
+    pub recalls_own_cache: bool,
 }
 
 impl PendingCall {
     pub fn new(credentials: Credentials, call: Call) -> Self {
         let request = Request::new(credentials, None, call);
-        Self { request, slot: None, needs_topology: false, may_have_executed: false }
+        Self { request, slot: None, needs_topology: false, may_have_executed: false, recalls_own_cache: false }
     }
 
     fn create_timeout_error(&self, shard: ShardId) -> Error {
@@ -55,6 +59,7 @@ impl PendingCall {
 pub(crate) struct Connection {
     pub router: Rc<ShardRouter>,
     pub site: SiteId,
+    pub cache: OnceCell<Rc<Cache>>,
     slots: Rc<SlotPool>,
     permits: Semaphore,
     split_directories: RefCell<InodeCache<()>>,
@@ -69,6 +74,7 @@ impl Connection {
     pub fn new(router: Rc<ShardRouter>, site: SiteId) -> Self {
         Self {
             site,
+            cache: OnceCell::new(),
             slots: SlotPool::new(router.runtime.generate_random()),
             permits: Semaphore::new(MAX_CONCURRENT_CALLS),
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
@@ -87,8 +93,36 @@ impl Connection {
         self.split_directories.borrow_mut().insert(directory, ());
     }
 
+    /// The shard that holds `name` of `parent`, as far as this client knows.
+    pub fn get_entry_shard(&self, parent: Inode, name: &[u8]) -> ShardId {
+        let shards = ShardMap::new(&self.router.layout);
+        match self.split_directories.borrow_mut().get(parent) {
+            Some(()) => shards.get_partition_shard(parent, NameHash::compute(name)),
+            None => shards.get_home_shard(parent),
+        }
+    }
+
     /// After [`Error::OutcomeUnknown`], `call` can be sent again to learn its outcome.
     pub async fn send_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
+        let Some(cache) = self.cache.get() else { return self.deliver_call(call).await };
+        let Request { credentials, call: body, .. } = &call.request;
+        if let Some(result) = cache.answer_call(self.select_shard(call), credentials, body) {
+            probe!("client.cache_hit");
+            return Ok(result?);
+        }
+        // The reply to a repeated mutation can describe a state that has long been replaced.
+        let updates_cache = body.is_mutation() && !call.may_have_executed && !call.recalls_own_cache;
+        let mutation = updates_cache.then(|| Mutation::start(cache, self, body));
+        call.request.cache = mutation.as_ref().map(|mutation| CacheRequest::Write(mutation.get_writer()));
+        let result = self.deliver_call(call).await;
+        if let Some(mutation) = mutation {
+            mutation.finish(&call.request.call, &result);
+        }
+        cache.wait_for_overtaken_leases().await;
+        result
+    }
+
+    async fn deliver_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let runtime = self.get_runtime();
         let (start, mut shard) = (runtime.get_monotonic_time(), self.select_shard(call));
         let is_repeated = start < self.unavailable_until[shard.to_index()].get();
@@ -101,7 +135,16 @@ impl Connection {
                 let acquire_slot = || self.slots.acquire_slot(shard, self.get_start_time());
                 call.request.request_id = Some(call.slot.get_or_insert_with(acquire_slot).request_id);
             }
+            let read = self.cache.get().and_then(|cache| Some((cache, cache.start_read(shard, &call.request.call)?)));
+            if !call.request.call.is_mutation() {
+                call.request.cache = read.map(|(_, read)| CacheRequest::Read(read.session));
+            }
             match self.send_to_shard(call, shard, start + timeout).await? {
+                Some(Response::Leased(result, values)) => {
+                    let (cache, read) = read.ok_or(Error::UnexpectedReply)?;
+                    cache.finish_read(read, result.as_ref().ok(), values);
+                    return Ok(result?);
+                }
                 Some(Response::Reply(reply)) => return Ok(reply),
                 Some(Response::Error(error @ (NamespaceError::RequestExpired | NamespaceError::SiteRefused))) => {
                     self.is_wall_time_wrong.update(|is_wrong| is_wrong || error == NamespaceError::RequestExpired);

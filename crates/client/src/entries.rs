@@ -73,7 +73,7 @@ impl Client {
 
     pub(crate) async fn lookup_entry(&self, parent: Inode, name: &[u8]) -> Result<Entry, Error> {
         let name = Bytes::copy_from_slice(name);
-        expect_reply!(self.send_call(Call::Lookup { parent, name, with_content: false }).await?, Entry)
+        expect_reply!(self.send_call(Call::Lookup { parent, name }).await?, Entry)
     }
 
     /// Creates a regular file with its content, atomically. Up to 4 KiB take one round trip. Fails if `name` exists.

@@ -156,6 +156,11 @@ impl File {
         self.state.reader_count.get() > 0
     }
 
+    /// Whether any handle of the same bytes is open for writing, or has left edits that no version holds.
+    pub fn has_writers(&self) -> bool {
+        self.state.writer_count.get() > 0 || self.state.is_dirty()
+    }
+
     /// Whether other handles of this inode are on a concurrent version, and so read other bytes than this one.
     pub fn is_diverged(&self) -> bool {
         self.state.has_siblings()

@@ -28,6 +28,7 @@ mod error;
 mod file;
 mod file_state;
 mod file_table;
+mod hints;
 mod listing;
 mod location;
 mod lock_set;
@@ -38,6 +39,7 @@ mod revival;
 mod site;
 mod slots;
 
+pub use cache::RecallHandler;
 pub use client::Client;
 pub use conflicts::Conflict;
 pub use error::Error;
@@ -45,8 +47,10 @@ pub use file::{File, OpenOptions};
 pub use listing::Listing;
 pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
 pub use pandofs_chunks::ChunkError;
+pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
 pub use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, ChangeToken, ConflictKind, Credentials, DirectoryEntry,
     Error as NamespaceError, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, NameHash, PathComponent,
-    Rename, Statistics, TimeUpdate, XattrMode, limits,
+    Rename, Statistics, TimeUpdate, VersionId, XattrMode, limits, mode_bits,
 };
+pub use pandofs_store::LeaseKey;

@@ -3,13 +3,14 @@
 use std::pin::pin;
 use std::rc::Rc;
 
-use fuser::{Errno, FileHandle, LockType, ReplyDirectory, ReplyEmpty, Request, RequestId};
+use fuser::{Errno, FileHandle, LockType, ReplyEmpty, Request, RequestId};
 use pandofs_client::{Credentials, FileLock};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::context::{Context, MountState};
 use crate::credentials::{get_primary_credentials, read_credentials};
+use crate::directories::ListingReply;
 use crate::errno::Failure;
 use crate::interrupt::{run_until, wait_for_termination_signal};
 use crate::nodes::NodeId;
@@ -99,13 +100,11 @@ impl Adapter {
         });
     }
 
-    pub fn serve_listing(&self, caller: Caller, mut reply: ReplyDirectory, handle: FileHandle, offset: u64) {
+    pub fn serve_listing(&self, caller: Caller, mut reply: impl ListingReply, handle: FileHandle, offset: u64) {
         self.queue_task(caller, async move |context, signals| {
             let work = context.read_directory(handle, offset, &mut reply);
-            match run_until(work, signals.wait_for_signal(false)).await.unwrap_or(Err(INTERRUPTED)) {
-                Ok(()) => reply.ok(),
-                Err(Failure(errno)) => reply.error(errno),
-            }
+            let result = run_until(work, signals.wait_for_signal(false)).await.unwrap_or(Err(INTERRUPTED));
+            reply.send_result(result);
         });
     }
 
@@ -159,7 +158,8 @@ impl Adapter {
             let signals = Signals { runtime: client.get_runtime().clone(), thread_id, interrupt };
             Box::pin(async move {
                 let previous_lookup = mount.last_lookups.take_lookup(thread_id);
-                task(Context { client, mount: mount.clone(), thread_id, previous_lookup }, signals).await;
+                let request = mount.kernel_cache.start_request();
+                task(Context { client, mount: mount.clone(), thread_id, request, previous_lookup }, signals).await;
                 mount.interrupts.remove_request(request_id);
             })
         })));

@@ -11,17 +11,21 @@ use crate::directories::OpenDirectory;
 use crate::files::OpenFile;
 use crate::handles::HandleTable;
 use crate::interrupt::Interrupts;
+use crate::kernel_cache::{KernelCache, RequestGuard};
 use crate::lookup::{LastLookups, Lookup};
 use crate::nodes::NodeTable;
+use crate::page_versions::PageVersions;
 
 pub(crate) struct MountState {
     pub client: Client,
     pub notifier: Notifier,
+    pub kernel_cache: Rc<KernelCache>,
     pub files: HandleTable<OpenFile>,
     pub directories: HandleTable<OpenDirectory>,
     pub interrupts: Interrupts,
     pub last_lookups: LastLookups,
     pub nodes: RefCell<NodeTable>,
+    pub page_versions: RefCell<PageVersions>,
 }
 
 /// What one request runs with.
@@ -30,11 +34,12 @@ pub(crate) struct Context {
     /// Has the credentials of the calling process.
     pub client: Client,
     pub thread_id: u32,
+    pub request: RequestGuard,
     pub previous_lookup: Option<Lookup>,
 }
 
 impl MountState {
-    pub fn new(client: Client, notifier: Notifier) -> Self {
+    pub fn new(client: Client, notifier: Notifier, kernel_cache: Rc<KernelCache>) -> Self {
         let (runtime, handler_notifier) = (client.get_runtime().clone(), notifier.clone());
         client.set_invalidation_handler(move |inode| {
             let notifier = handler_notifier.clone();
@@ -43,11 +48,13 @@ impl MountState {
         Self {
             client,
             notifier,
+            kernel_cache,
             files: HandleTable::default(),
             directories: HandleTable::default(),
             interrupts: Interrupts::default(),
             last_lookups: LastLookups::default(),
             nodes: RefCell::default(),
+            page_versions: RefCell::default(),
         }
     }
 

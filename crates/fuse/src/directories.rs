@@ -8,29 +8,36 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
-use fuser::{FileHandle, FileType, FopenFlags, INodeNo, ReplyDirectory};
-use pandofs_client::{AccessMask, Inode, Listing, NameHash};
+use fuser::{FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
+use pandofs_client::{AccessMask, DirectoryEntry, Error, FileKind, Inode, Listing, NameHash};
 use tokio::sync::Mutex;
 
-use crate::context::Context;
-use crate::convert::to_file_type;
+use crate::context::{Context, MountState};
+use crate::convert::{to_file_attr, to_file_type};
 use crate::errno::Failure;
-use crate::reply::Registration;
+use crate::nodes::NodeId;
+use crate::reply::{GENERATION, Registration, Reply};
+use crate::timeouts::TimedAttributes;
 
 const FIRST_ENTRY_OFFSET: u64 = 2;
+/// A `fuse_direntplus` with a name of up to 8 bytes.
+const MIN_PLUS_ENTRY_BYTES: usize = 160;
 
 pub(crate) struct OpenDirectory {
     pub inode: Inode,
+    node: NodeId,
     listing: Mutex<Listing>,
     /// The rest of the reply to the last control command.
     pub unread_reply: RefCell<Bytes>,
 }
 
 impl Context {
-    pub async fn open_directory(self, inode: Inode) -> Result<Registration, Failure> {
+    pub async fn open_directory(self, node: INodeNo) -> Result<Registration, Failure> {
+        let inode = self.resolve_node(node);
         self.client.check_access(inode, AccessMask::READ).await?;
         let directory = OpenDirectory {
             inode,
+            node: node.0,
             listing: Mutex::new(self.client.open_listing(inode)),
             unread_reply: RefCell::default(),
         };
@@ -42,32 +49,89 @@ impl Context {
         &self,
         handle: FileHandle,
         offset: u64,
-        reply: &mut ReplyDirectory,
+        reply: &mut impl ListingReply,
     ) -> Result<(), Failure> {
         let directory = self.mount.directories.get(handle)?;
+        self.request.mark_busy(directory.node);
         let mut listing = directory.listing.lock().await;
         if offset == 0 {
             listing.discard_snapshot();
-            if reply.add(INodeNo(directory.inode.0), 1, FileType::Directory, ".") {
+            if reply.add_name(directory.inode, 1, FileKind::Directory, b".") {
                 return Ok(());
             }
         }
         if offset < FIRST_ENTRY_OFFSET {
             let parent = self.client.get_parent(directory.inode).await?;
-            if reply.add(INodeNo(parent.0), FIRST_ENTRY_OFFSET, FileType::Directory, "..") {
+            if reply.add_name(parent, FIRST_ENTRY_OFFSET, FileKind::Directory, b"..") {
                 return Ok(());
             }
         }
-        let entries = listing.read_entries(NameHash(offset.saturating_sub(FIRST_ENTRY_OFFSET))).await?;
+        let entries = reply.read_entries(&mut listing, NameHash(offset.saturating_sub(FIRST_ENTRY_OFFSET))).await?;
         for (index, entry) in entries.iter().enumerate() {
             // A reader that stops between two names with one hash sees the first again, rather than missing the second.
             let is_last_of_hash = entries.get(index + 1).is_none_or(|next| next.hash != entry.hash);
             let next_offset = FIRST_ENTRY_OFFSET + entry.hash.0 + u64::from(is_last_of_hash);
-            if reply.add(INodeNo(entry.inode.0), next_offset, to_file_type(entry.kind), OsStr::from_bytes(&entry.name))
-            {
+            if reply.add_entry(&self.mount, directory.node, entry, next_offset) {
                 break;
             }
         }
         Ok(())
+    }
+}
+
+/// The reply to `readdir` or `readdirplus`. The methods that add to it return whether it was too full for that.
+pub(crate) trait ListingReply: Reply<Value = ()> {
+    async fn read_entries<'a>(&self, listing: &'a mut Listing, cursor: NameHash)
+    -> Result<&'a [DirectoryEntry], Error>;
+
+    fn add_name(&mut self, inode: Inode, next_offset: u64, kind: FileKind, name: &[u8]) -> bool;
+
+    fn add_entry(&mut self, _mount: &MountState, _directory: NodeId, entry: &DirectoryEntry, next_offset: u64) -> bool {
+        self.add_name(entry.inode, next_offset, entry.kind, &entry.name)
+    }
+}
+
+impl ListingReply for ReplyDirectory {
+    async fn read_entries<'a>(
+        &self,
+        listing: &'a mut Listing,
+        cursor: NameHash,
+    ) -> Result<&'a [DirectoryEntry], Error> {
+        listing.read_entries(cursor).await
+    }
+
+    fn add_name(&mut self, inode: Inode, next_offset: u64, kind: FileKind, name: &[u8]) -> bool {
+        self.add(INodeNo(inode.0), next_offset, to_file_type(kind), OsStr::from_bytes(name))
+    }
+}
+
+impl ListingReply for ReplyDirectoryPlus {
+    async fn read_entries<'a>(
+        &self,
+        listing: &'a mut Listing,
+        cursor: NameHash,
+    ) -> Result<&'a [DirectoryEntry], Error> {
+        listing.read_leased_entries(cursor, self.remaining_capacity() / MIN_PLUS_ENTRY_BYTES).await
+    }
+
+    fn add_name(&mut self, inode: Inode, next_offset: u64, kind: FileKind, name: &[u8]) -> bool {
+        self.add_without_attr(INodeNo(inode.0), next_offset, to_file_type(kind), OsStr::from_bytes(name))
+    }
+
+    /// The listing is a snapshot, so an entry gets attributes only if the client's cache shows that it is still current.
+    /// A directory gets none, because its node id depends on the lookups of [`crate::nodes`].
+    fn add_entry(&mut self, mount: &MountState, directory: NodeId, entry: &DirectoryEntry, next_offset: u64) -> bool {
+        let attributes =
+            (entry.kind != FileKind::Directory).then(|| mount.client.get_cached_attributes(entry.inode)).flatten();
+        let timed =
+            attributes.map(|attributes| mount.lease_entry((directory, entry.name.clone()), entry.inode.0, attributes));
+        match timed.filter(|timed| !timed.attribute_timeout.is_zero() && !timed.entry_timeout.is_zero()) {
+            Some(TimedAttributes { attributes, attribute_timeout, entry_timeout }) => {
+                mount.nodes.borrow_mut().clear_location(&(directory, entry.name.clone()));
+                let (name, attributes) = (OsStr::from_bytes(&entry.name), to_file_attr(&attributes));
+                self.add_with_ttls(next_offset, name, &attribute_timeout, &entry_timeout, &attributes, GENERATION)
+            }
+            None => self.add_name(entry.inode, next_offset, entry.kind, &entry.name),
+        }
     }
 }

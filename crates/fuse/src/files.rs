@@ -1,13 +1,14 @@
 //! Requests on open files.
 //!
-//! The page cache is write-through, and is dropped at each open, so it keeps close-to-open consistency and allows `mmap`
-//! and `execve`. Two kinds of handle bypass it. With `O_APPEND`, the kernel would split a record at a page boundary, and
-//! its offset is only a guess. A handle on another version than the earlier handles of its inode cannot share their pages.
+//! The page cache is write-through, and is dropped at each open of another version, so it keeps close-to-open consistency
+//! and allows `mmap` and `execve`. Three kinds of handle bypass it. With `O_APPEND`, the kernel would split a record at a
+//! page boundary, and its offset is only a guess. A handle on another version than the earlier handles of its inode cannot
+//! share their pages. And the kernel would cut reads short if it has an outdated size.
 
 use std::ops::Deref;
 
 use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenFlags, SetAttr, WriteFlags};
-use pandofs_client::{AttributeChanges, Attributes, File, Inode, LockOwner};
+use pandofs_client::{AttributeChanges, Attributes, File, Inode, LockOwner, VersionId};
 
 use crate::context::{Context, invalidate_pages};
 use crate::convert::to_attribute_changes;
@@ -19,6 +20,8 @@ pub(crate) struct OpenFile {
     /// Whether the handle bypasses the page cache. If not, the kernel keeps pages locked while it waits for a write, and
     /// invalidating them would deadlock.
     is_direct: bool,
+    /// The version at the open, if the handle reads it through the page cache and no handle was writing.
+    page_version: Option<VersionId>,
 }
 
 impl OpenFile {
@@ -37,11 +40,17 @@ impl Deref for OpenFile {
 }
 
 impl Context {
-    pub fn register_file(self, file: File, flags: OpenFlags) -> Registration {
-        let is_direct = flags.0 & libc::O_APPEND != 0 || file.is_diverged();
+    /// `is_created` tells that the reply carries the attributes too.
+    pub fn register_file(self, file: File, flags: OpenFlags, is_created: bool) -> Registration {
+        let Attributes { inode, version, .. } = file.get_known_attributes();
+        let is_size_known = is_created || self.is_size_known(inode, version);
+        let is_direct = flags.0 & libc::O_APPEND != 0 || file.is_diverged() || file.is_readable() && !is_size_known;
+        let page_version = version.filter(|_| !is_direct && !file.has_writers());
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
-        Box::new(move || (self.mount.files.insert(OpenFile { file, is_direct }), reply_flags))
+        reply_flags
+            .set(FopenFlags::FOPEN_KEEP_CACHE, self.mount.page_versions.borrow_mut().open_file(inode, page_version));
+        Box::new(move || (self.mount.files.insert(OpenFile { file, is_direct, page_version }), reply_flags))
     }
 
     pub async fn get_attributes(&self, inode: Inode, handle: Option<FileHandle>) -> Result<Attributes, Failure> {
@@ -86,15 +95,16 @@ impl Context {
         flags: OpenFlags,
     ) -> Result<u32, Failure> {
         let file = self.mount.files.get(handle)?;
-        if flags.0 & libc::O_APPEND != 0 && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+        let is_write_back = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
+        if flags.0 & libc::O_APPEND != 0 && !is_write_back {
             file.append(data).await?;
-            if file.is_direct && file.has_readers() {
-                // A reader may have cached the last page, which is zero beyond the previous end of the file.
-                let (notifier, inode) = (self.mount.notifier.clone(), file.get_known_attributes().inode);
-                self.client.get_runtime().run_blocking(move || invalidate_pages(&notifier, inode, offset)).await;
-            }
         } else {
             file.write_at(offset, data).await?;
+        }
+        if file.is_direct && file.has_readers() && !is_write_back {
+            // A reader may have cached these pages. The last one is zero beyond the previous end of the file.
+            let (notifier, inode) = (self.mount.notifier.clone(), file.get_known_attributes().inode);
+            self.client.get_runtime().run_blocking(move || invalidate_pages(&notifier, inode, offset)).await;
         }
         if flags.0 & libc::O_DSYNC != 0 {
             file.sync().await?;
@@ -135,6 +145,12 @@ impl Context {
         let file = self.mount.files.get(handle)?;
         let result = file.release_locks().await.and(file.save_edits().await);
         self.mount.files.remove(handle);
+        let Attributes { inode, version, .. } = file.get_known_attributes();
+        if let Some(version) =
+            version.filter(|_| version == file.page_version && !file.has_writers() && !file.is_diverged())
+        {
+            self.mount.page_versions.borrow_mut().insert(inode, version);
+        }
         Ok(result?)
     }
 }

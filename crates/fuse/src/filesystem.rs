@@ -9,11 +9,12 @@ use bytes::Bytes;
 use fuser::{
     AccessFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, Forget, INodeNo, InitFlags, IoctlFlags,
     KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
-    Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
+    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
 use futures_util::future::try_join;
 use pandofs_client::LockOwner::{Fcntl, Flock};
+use pandofs_client::mode_bits::ANY_EXECUTE;
 use pandofs_client::{AccessMask, FileKind, LockRange, Rename, XattrMode};
 
 use crate::adapter::{Adapter, Caller};
@@ -41,6 +42,9 @@ impl Filesystem for Adapter {
             | InitFlags::FUSE_ATOMIC_O_TRUNC
             | InitFlags::FUSE_POSIX_LOCKS
             | InitFlags::FUSE_FLOCK_LOCKS
+            | InitFlags::FUSE_DO_READDIRPLUS
+            | InitFlags::FUSE_READDIRPLUS_AUTO
+            | InitFlags::FUSE_CACHE_SYMLINKS
             | InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
         config.add_capabilities(capabilities & config.capabilities()).expect("the kernel offers the capabilities");
@@ -70,25 +74,29 @@ impl Filesystem for Adapter {
         self.forget_nodes(nodes.iter().map(|node| (node.ino().0, node.nlookup())).collect());
     }
 
-    fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         self.serve_request(Caller::new(request), reply, async move |context| {
-            let inode = resolve_file_alias(context.resolve_node(inode));
-            context.get_attributes(inode, handle).await
+            let inode = resolve_file_alias(context.resolve_node(node));
+            Ok(context.mount.lease_attributes(node.0, context.get_attributes(inode, handle).await?))
         });
     }
 
     fn setattr(
         &self,
         request: &Request,
-        inode: INodeNo,
+        node: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
         _kill_suid_gid: bool,
         reply: ReplyAttr,
     ) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let inode = context.resolve_node(inode);
-            context.set_attributes(inode, changes, handle).await
+            let inode = context.resolve_node(node);
+            let attributes = context.set_attributes(inode, changes, handle).await?;
+            if attributes.kind == FileKind::Directory && attributes.mode & ANY_EXECUTE != ANY_EXECUTE {
+                context.mount.kernel_cache.wait_for_dentries(inode).await;
+            }
+            Ok(context.mount.lease_attributes(node.0, attributes))
         });
     }
 
@@ -118,12 +126,13 @@ impl Filesystem for Adapter {
         reply: ReplyEntry,
     ) {
         let (name, mode) = (copy_name(name), mode.bits());
-        self.serve_request(Caller::with_groups(request), reply, async move |context| match to_file_kind(file_type) {
-            FileKind::Regular => Ok(context.client.create_file(context.resolve_node(parent), &name, mode, b"").await?),
-            kind => Ok(context
-                .client
-                .create_special_file(context.resolve_node(parent), &name, mode, kind, device.into())
-                .await?),
+        self.serve_request(Caller::with_groups(request), reply, async move |context| {
+            let (client, directory) = (&context.client, context.resolve_node(parent));
+            let attributes = match to_file_kind(file_type) {
+                FileKind::Regular => client.create_file(directory, &name, mode, b"").await?,
+                kind => client.create_special_file(directory, &name, mode, kind, device.into()).await?,
+            };
+            Ok(context.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
         });
     }
 
@@ -159,28 +168,37 @@ impl Filesystem for Adapter {
     ) {
         let (name, target) = (copy_name(name), copy_name(target.as_os_str()));
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.create_symlink(context.resolve_node(parent), &name, &target).await?)
+            let attributes = context.client.create_symlink(context.resolve_node(parent), &name, &target).await?;
+            Ok(context.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
         });
     }
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.create_link(context.resolve_node(inode), context.resolve_node(parent), &name).await?)
+            let attributes =
+                context.client.create_link(context.resolve_node(inode), context.resolve_node(parent), &name).await?;
+            Ok(context.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.remove_file(context.resolve_node(parent), &name).await?)
+            let parent = context.resolve_node(parent);
+            context.client.remove_file(parent, &name).await?;
+            context.mount.kernel_cache.forget_dentry(parent, &name);
+            Ok(())
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.remove_directory(context.resolve_node(parent), &name).await?)
+            let parent = context.resolve_node(parent);
+            context.client.remove_directory(parent, &name).await?;
+            context.mount.kernel_cache.forget_dentry(parent, &name);
+            Ok(())
         });
     }
 
@@ -206,9 +224,16 @@ impl Filesystem for Adapter {
                 target_parent: context.resolve_node(target_parent),
                 target_name: target.1.clone(),
                 no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
-                is_directory_hint: false,
+                is_directory_hint: context.mount.nodes.borrow().has_directory(&source),
             };
+            let (source_parent, target_parent) = (rename.source_parent, rename.target_parent);
             context.client.rename_entry(rename).await?;
+            let get_lease = |inode| context.client.get_entry_lease(target_parent, &target.1, inode);
+            context
+                .mount
+                .kernel_cache
+                .move_dentry((source_parent, &source.1), (target_parent, target.clone()), get_lease)
+                .await;
             Ok(Box::new(move || context.mount.nodes.borrow_mut().record_rename(&source, target)) as DeferredValue<()>)
         });
     }
@@ -228,16 +253,20 @@ impl Filesystem for Adapter {
     ) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let parent = context.resolve_node(parent);
-            let file = context.client.create_and_open(parent, &name, mode.bits(), to_open_options(flags)).await?;
-            Ok((file.get_known_attributes(), context.register_file(file, flags)))
+            let directory = context.resolve_node(parent);
+            let file = context.client.create_and_open(directory, &name, mode.bits(), to_open_options(flags)).await?;
+            let attributes = file.get_known_attributes();
+            Ok((
+                context.mount.lease_entry((parent.0, name), attributes.inode.0, attributes),
+                context.register_file(file, flags, true),
+            ))
         });
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _kill_suid_gid: bool, reply: ReplyOpen) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
             let file = context.client.open_file(context.resolve_node(inode), to_open_options(flags)).await?;
-            Ok(context.register_file(file, flags))
+            Ok(context.register_file(file, flags, false))
         });
     }
 
@@ -366,12 +395,15 @@ impl Filesystem for Adapter {
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let inode = context.resolve_node(inode);
             context.open_directory(inode).await
         });
     }
 
     fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory) {
+        self.serve_listing(Caller::new(request), reply, handle, offset);
+    }
+
+    fn readdirplus(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectoryPlus) {
         self.serve_listing(Caller::new(request), reply, handle, offset);
     }
 

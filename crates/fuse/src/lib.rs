@@ -1,8 +1,8 @@
 //! Mounts the tree through FUSE.
 //!
 //! One thread reads the kernel's requests and queues them for the client's event loop, which runs them concurrently
-//! and writes the replies. The kernel caches no name and no attribute, and drops a file's pages whenever it is opened.
-//! It checks no permission either: nodes do, with the credentials that each request carries.
+//! and writes the replies. The kernel caches names and attributes for as long as the client's leases allow. It checks no
+//! permission: nodes and the client's cache do, with the credentials that each request carries.
 
 mod adapter;
 mod context;
@@ -15,11 +15,15 @@ mod files;
 mod filesystem;
 mod handles;
 mod interrupt;
+mod kernel_cache;
 mod lookup;
 mod mount;
 mod nodes;
+mod notifications;
+mod page_versions;
 mod read_ahead;
 mod reply;
+mod timeouts;
 
 pub use control::{MountControl, ReplicationError, SubtreeConflicts};
 pub use mount::{MountFlags, serve_mount};

@@ -9,12 +9,13 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use pandofs_client::{Attributes, FileKind, Inode};
+use pandofs_client::{Attributes, FileKind, Inode, VersionId};
 
 use crate::context::Context;
 use crate::errno::Failure;
 use crate::nodes::{FoundDirectory, get_file_alias};
 use crate::reply::DeferredValue;
+use crate::timeouts::TimedAttributes;
 
 /// A collision between two threads only hides a race.
 const SLOT_COUNT: usize = 1 << 14;
@@ -62,10 +63,18 @@ impl Context {
     pub fn resolve_node(&self, INodeNo(id): INodeNo) -> Inode {
         let mut nodes = self.mount.nodes.borrow_mut();
         let inode = nodes.get_inode(id);
+        self.request.mark_busy(id);
         if self.previous_lookup.as_ref().is_some_and(|previous| previous.inode == Some(inode)) {
             nodes.confirm_splice(id, self.thread_id);
         }
         inode
+    }
+
+    /// Whether the kernel has been told the size of `version`, or of one that was current when this system call started.
+    /// If not, it asks before a read, but drops the reply if a write or an invalidation overtakes it.
+    pub fn is_size_known(&self, inode: Inode, version: Option<VersionId>) -> bool {
+        self.previous_lookup.as_ref().is_some_and(|previous| previous.inode == Some(inode))
+            || self.mount.kernel_cache.find_version(inode) == version
     }
 
     /// The reply to a lookup or `mkdir` of `name`, which `find_entry` performs. Its `inode` is the node id.
@@ -74,23 +83,28 @@ impl Context {
         parent: INodeNo,
         name: Bytes,
         find_entry: impl AsyncFnOnce(Self, Inode, Bytes) -> Result<Attributes, Failure>,
-    ) -> Result<DeferredValue<Attributes>, Failure> {
+    ) -> Result<DeferredValue<TimedAttributes>, Failure> {
         let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
         let rename_count = mount.nodes.borrow().get_rename_count();
-        let mut attributes = find_entry(self, parent_inode, name.clone()).await?;
+        let attributes = find_entry(self, parent_inode, name.clone()).await?;
         let needs_alias = mount.last_lookups.has_moved(thread_id);
         Ok(Box::new(move || {
             let (mut nodes, location) = (mount.nodes.borrow_mut(), (parent.0, name));
-            if attributes.kind == FileKind::Directory {
-                let found = FoundDirectory { inode: attributes.inode, location, thread_id, rename_count, needs_alias };
-                attributes.inode = Inode(nodes.record_lookup(found, mount.client.get_runtime().get_monotonic_time()));
+            let node = if attributes.kind == FileKind::Directory {
+                let found = FoundDirectory {
+                    inode: attributes.inode,
+                    location: location.clone(),
+                    thread_id,
+                    rename_count,
+                    needs_alias,
+                };
+                nodes.record_lookup(found, mount.client.get_runtime().get_monotonic_time())
             } else {
                 nodes.clear_location(&location);
-                if needs_alias {
-                    attributes.inode = Inode(get_file_alias(attributes.inode));
-                }
-            }
-            attributes
+                if needs_alias { get_file_alias(attributes.inode) } else { attributes.inode.0 }
+            };
+            drop(nodes);
+            mount.lease_entry(location, node, attributes)
         }))
     }
 
@@ -102,6 +116,13 @@ impl Context {
             Some(previous) if (previous.parent, &previous.name) == (parent, &name) => previous.source,
             previous => previous.and_then(|previous| Some((previous.parent, previous.name, previous.inode?))),
         };
+        // The kernel may have found the source in its cache.
+        let find_cached_source = || {
+            let (source_parent, source_name) = self.mount.kernel_cache.find_source(&self.request, thread_id, inode?)?;
+            ((source_parent, &source_name) != (parent, &name)).then_some((source_parent, source_name, inode?))
+        };
+        let source =
+            if source.as_ref().map(|source| source.2) == inode { source } else { find_cached_source().or(source) };
         let has_moved = match &source {
             Some((source_parent, source_name, source_inode)) if Some(*source_inode) == inode => {
                 self.client.lookup_component(*source_parent, source_name).await.ok().map(|now| now.inode) != inode

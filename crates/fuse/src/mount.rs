@@ -1,6 +1,7 @@
 //! The lifetime of a mount.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::pin::pin;
 use std::rc::Rc;
@@ -14,6 +15,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::adapter::{Adapter, Job};
 use crate::context::MountState;
+use crate::kernel_cache::KernelCache;
+use crate::notifications::Notifications;
 use crate::read_ahead::raise_read_ahead;
 
 /// How long a detached mount keeps serving the processes that still use it.
@@ -24,10 +27,15 @@ const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct MountFlags {
     pub is_read_only: bool,
     pub forbids_execution: bool,
+    /// Makes each call ask a node. That is several times slower, but the mount then relies on no clock and never delays a
+    /// writer. Set it on a host that is often paused. See `journal/cache-coherence.md`.
+    pub is_uncached: bool,
 }
 
 /// Mounts the site of `client` at `mountpoint`, and serves it until it is unmounted or the process receives SIGTERM or
 /// SIGINT. It must run on a tokio event loop, such as that of `pandofs_host::run_with_router`.
+///
+/// Unless `flags` forbid it, this enables the cache of `client`, and lets the kernel cache too.
 ///
 /// A mount by root is open to all users. Any other user mounts through `fusermount3`, and has the mount to itself.
 pub async fn serve_mount(client: Client, mountpoint: &Path, flags: MountFlags) -> io::Result<()> {
@@ -36,7 +44,12 @@ pub async fn serve_mount(client: Client, mountpoint: &Path, flags: MountFlags) -
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel::<Job>();
     let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client, flags))?;
     let (runtime, mut unmounter) = (client.get_runtime().clone(), session.unmount_callable());
-    let state = Rc::new(MountState::new(client, session.notifier()));
+    let kernel_cache = KernelCache::new(runtime.clone(), Notifications::new(session.as_fd().try_clone_to_owned()?));
+    if !flags.is_uncached {
+        let kernel_cache = kernel_cache.clone();
+        client.enable_cache(Box::new(move |key| kernel_cache.recall_key(key)));
+    }
+    let state = Rc::new(MountState::new(client, session.notifier(), kernel_cache));
 
     let (result_sender, mut session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse".into()).spawn(move || result_sender.send(session.run()))?;

@@ -77,6 +77,15 @@ impl NodeTable {
         self.nodes.get(&id).map_or(Inode(id), |node| node.inode)
     }
 
+    pub fn has_alias(&self, inode: Inode) -> bool {
+        self.ids_by_inode.get(&inode).is_some_and(|&id| id != inode.0)
+    }
+
+    /// Whether the kernel last found a directory at `location`.
+    pub fn has_directory(&self, location: &Location) -> bool {
+        self.ids_by_location.contains_key(location)
+    }
+
     pub fn get_rename_count(&self) -> u64 {
         self.rename_count
     }

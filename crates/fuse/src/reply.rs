@@ -1,23 +1,20 @@
 //! Sends the result of a request through the reply object of its type.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use fuser::{
-    Errno, FileHandle, FopenFlags, Generation, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyEmpty, ReplyEntry,
-    ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    Errno, FileHandle, FopenFlags, Generation, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use pandofs_client::limits::MAX_NAME_BYTES;
-use pandofs_client::{Attributes, FileLock, Statistics};
+use pandofs_client::{FileLock, Statistics};
 use pandofs_runtime::disk::DiskUsage;
 
 use crate::convert::to_file_attr;
 use crate::errno::Failure;
+use crate::timeouts::TimedAttributes;
 
-/// A timeout cannot keep causal order: a process would see a new `done` file beside a stale `result`.
-const CACHE_TTL: Duration = Duration::ZERO;
 /// Inode numbers are never reused.
-const GENERATION: Generation = Generation(0);
+pub(crate) const GENERATION: Generation = Generation(0);
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// No practical limit applies, but tools take a count of 0 for a full file system.
 const FREE_INODE_COUNT: u64 = 1 << 40;
@@ -63,7 +60,11 @@ implement_reply!(ReplyEmpty, |reply, (): ()| reply.ok());
 implement_reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
 implement_reply!(ReplyIoctl, |reply, output: Bytes| reply.ioctl(output.len() as i32, &output));
 implement_reply!(ReplyWrite, |reply, byte_count: u32| reply.written(byte_count));
-implement_reply!(ReplyAttr, |reply, attributes: Attributes| reply.attr(&CACHE_TTL, &to_file_attr(&attributes)));
+implement_reply!(ReplyAttr, |reply, timed: TimedAttributes| {
+    reply.attr(&timed.attribute_timeout, &to_file_attr(&timed.attributes))
+});
+implement_reply!(ReplyDirectory, |reply, (): ()| reply.ok());
+implement_reply!(ReplyDirectoryPlus, |reply, (): ()| reply.ok());
 
 implement_reply!(ReplyOpen, |reply, register: Registration| {
     let (handle, flags) = register();
@@ -77,13 +78,14 @@ implement_reply!(ReplyLock, |reply, conflict: Option<FileLock>| match conflict {
     None => reply.locked(0, 0, LockType::Unlock, 0),
 });
 
-implement_reply!(ReplyEntry, |reply, attributes: Attributes| {
-    reply.entry(&CACHE_TTL, &to_file_attr(&attributes), GENERATION)
+implement_reply!(ReplyEntry, |reply, timed: TimedAttributes| {
+    reply.entry_with_ttls(&timed.attribute_timeout, &timed.entry_timeout, &to_file_attr(&timed.attributes), GENERATION)
 });
 
-implement_reply!(ReplyCreate, |reply, (attributes, register): (Attributes, Registration)| {
+implement_reply!(ReplyCreate, |reply, (timed, register): (TimedAttributes, Registration)| {
     let (handle, flags) = register();
-    reply.created(&CACHE_TTL, &to_file_attr(&attributes), GENERATION, handle, flags)
+    let attributes = to_file_attr(&timed.attributes);
+    reply.created_with_ttls(&timed.attribute_timeout, &timed.entry_timeout, &attributes, GENERATION, handle, flags)
 });
 
 // A buffer size of 0 asks for the size of the value.

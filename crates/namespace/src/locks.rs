@@ -7,9 +7,11 @@
 //! | header | a partition's header | changes of its entries and times | changes of state and ownership, splits |
 //! | directory | a directory's record, placement and visibility | a change of another depends on them | they can change |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
+//!
+//! Clients cache rows under leases on the file, group and header locks, so no change of those rows may skip its lock.
 
 use pandofs_crdt::Inode;
-use pandofs_protocol::NameHash;
+pub(crate) use pandofs_protocol::cache::{get_file_lock, get_group_lock, get_header_lock};
 use pandofs_store::LockId;
 
 /// Never held: `Counts` changes only by deltas, and its readers accept a value that lags.
@@ -19,18 +21,6 @@ pub(crate) const MOVE_LOG_LOCK: LockId = compose_lock(6, Inode::ROOT, 0);
 
 pub(crate) fn get_directory_lock(inode: Inode) -> LockId {
     compose_lock(2, inode, 0)
-}
-
-pub(crate) fn get_file_lock(inode: Inode) -> LockId {
-    compose_lock(3, inode, 0)
-}
-
-pub(crate) fn get_header_lock(directory: Inode) -> LockId {
-    compose_lock(4, directory, 0)
-}
-
-pub(crate) fn get_group_lock(directory: Inode, hash: NameHash) -> LockId {
-    compose_lock(5, directory, hash.get_group_start().0)
 }
 
 const fn compose_lock(kind: u8, inode: Inode, detail: u64) -> LockId {

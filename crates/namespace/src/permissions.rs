@@ -4,26 +4,23 @@ use pandofs_crdt::{AttributeUpdate, FileKind, FileTime, Ownership};
 use pandofs_protocol::{AccessMask, AttributeChanges, Credentials, Error, TimeUpdate, mode_bits};
 use pandofs_transport::Role;
 
-const NOBODY: u32 = 65_534;
 const SET_UID: u32 = mode_bits::SET_UID as u32;
 const SET_GID: u32 = mode_bits::SET_GID as u32;
 const STICKY: u32 = mode_bits::STICKY as u32;
 const GROUP_EXECUTE: u32 = mode_bits::GROUP_EXECUTE as u32;
-const ANY_EXECUTE: u32 = mode_bits::ANY_EXECUTE as u32;
 const ALL_MODE_BITS: u32 = mode_bits::ALL as u32;
 
 /// The effective user of a call.
 pub(crate) struct User {
     credentials: Credentials,
-    is_root_trusted: bool,
+    pub is_root_trusted: bool,
 }
 
 impl User {
     pub fn new(mut credentials: Credentials, role: Role) -> Self {
         let is_root_trusted = role != Role::Client { is_root_trusted: false };
         if !is_root_trusted {
-            let Credentials { uid, gid, groups } = &mut credentials;
-            [uid, gid].into_iter().chain(groups).filter(|id| **id == 0).for_each(|id| *id = NOBODY);
+            credentials.squash_root();
         }
         Self { credentials, is_root_trusted }
     }
@@ -37,17 +34,7 @@ impl User {
     }
 
     pub fn check_access(&self, ownership: Ownership, kind: FileKind, mask: AccessMask) -> Result<(), Error> {
-        let Ownership { uid, gid, mode } = ownership;
-        let granted = if self.is_root() {
-            if kind == FileKind::Directory || mode & ANY_EXECUTE != 0 { 0o7 } else { 0o6 }
-        } else if self.credentials.uid == uid {
-            mode >> 6
-        } else if self.credentials.is_in_group(gid) {
-            mode >> 3
-        } else {
-            mode
-        };
-        if u32::from(mask.0) & !(granted & 0o7) == 0 { Ok(()) } else { Err(Error::AccessDenied) }
+        if self.credentials.has_access(ownership, kind, mask) { Ok(()) } else { Err(Error::AccessDenied) }
     }
 
     /// Opening a regular file reveals its manifest, so it needs at least one permission.

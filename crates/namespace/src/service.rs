@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use pandofs_protocol::limits::{MAX_GROUP_COUNT, validate_name};
+use pandofs_protocol::cache::CacheRequest;
+use pandofs_protocol::limits::{MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT, validate_name};
 use pandofs_protocol::{
     Call, Create, Error, Inode, ListDirectory, PROTOCOL_VERSION, Redirect, Rename, Reply, Request, Response,
     is_directory_inode,
@@ -79,13 +80,19 @@ impl NamespaceService {
         }
         let user = User::new(body.credentials, caller.role);
         let start_time = self.store.router.runtime.get_monotonic_time();
-        let response = match body.request_id {
+        let response = match (body.request_id, &body.cache) {
+            (_, Some(CacheRequest::Read(session))) if body.call.can_lease() => {
+                Box::pin(self.serve_leased_query(shard, &user, &body.call, *session)).await
+            }
             _ if !body.call.is_mutation() => self.serve_query(shard, &user, &body.call).await,
-            Some(request_id) => self.serve_mutation(shard, &user, request_id, &body.call).await,
-            None => Err(StoreError::InvalidRequest),
+            (Some(request_id), cache) => {
+                let writer = if let Some(CacheRequest::Write(writer)) = cache { Some(writer) } else { None };
+                self.serve_mutation(shard, &user, request_id, &body.call, writer).await
+            }
+            (None, _) => Err(StoreError::InvalidRequest),
         };
-        if matches!(response, Ok(Response::Reply(_) | Response::Error(_))) && matches!(caller.role, Role::Client { .. })
-        {
+        let is_call = !matches!(body.call, Call::PollLease { .. }) && matches!(caller.role, Role::Client { .. });
+        if is_call && matches!(response, Ok(Response::Reply(_) | Response::Error(_) | Response::Leased(..))) {
             let latency = self.store.router.runtime.get_monotonic_time() - start_time;
             self.state.latencies.borrow_mut().record_call(body.call.is_mutation(), latency);
         }
@@ -94,11 +101,13 @@ impl NamespaceService {
 
     /// The checks that need no rows.
     fn validate_request(&self, role: Role, shard: ShardId, request: &Request) -> Result<(), Error> {
-        let Request { protocol_version, credentials, call, .. } = request;
+        let Request { protocol_version, credentials, call, cache, .. } = request;
         if *protocol_version != PROTOCOL_VERSION {
             return Err(Error::UnsupportedVersion);
         }
-        if credentials.groups.len() > MAX_GROUP_COUNT {
+        let has_too_many_keys =
+            matches!(cache, Some(CacheRequest::Write(writer)) if writer.keys.len() > MAX_WRITER_KEY_COUNT);
+        if credentials.groups.len() > MAX_GROUP_COUNT || has_too_many_keys {
             return Err(Error::InvalidArgument);
         }
         let validate_directory = |inode: &Inode| is_directory_inode(*inode).then_some(()).ok_or(Error::NotDirectory);
@@ -120,6 +129,10 @@ impl NamespaceService {
             | Call::ListConflicts { directory, .. } => {
                 validate_directory(directory)?;
             }
+            Call::LeaseNames { names, .. } if names.len() > MAX_PAGE_ENTRIES as usize => {
+                return Err(Error::InvalidArgument);
+            }
+            Call::LeaseNames { parent, names } => names.iter().try_for_each(|name| validate_location(parent, name))?,
             Call::SetLocks(request) => validate_locks(&request.locks)?,
             Call::Peer { .. } if !matches!(role, Role::Node(_)) => return Err(Error::NotPermitted),
             _ => {}

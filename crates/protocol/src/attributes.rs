@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FileKind, FileTime, Inode};
+use crate::{FileKind, FileTime, Inode, Ownership};
+
+/// The id to which a squashed root is mapped.
+const NOBODY: u32 = 65_534;
 
 /// Identifies a version within its file. `origin` is the site that wrote it.
 pub type VersionId = pandofs_crdt::Timestamp;
@@ -36,6 +39,24 @@ impl Credentials {
 
     pub fn is_in_group(&self, gid: u32) -> bool {
         self.gid == gid || self.groups.contains(&gid)
+    }
+
+    pub fn squash_root(&mut self) {
+        let Self { uid, gid, groups } = self;
+        [uid, gid].into_iter().chain(groups).filter(|id| **id == 0).for_each(|id| *id = NOBODY);
+    }
+
+    pub fn has_access(&self, Ownership { uid, gid, mode }: Ownership, kind: FileKind, mask: AccessMask) -> bool {
+        let granted = if self.is_root() {
+            if kind == FileKind::Directory || mode & u32::from(mode_bits::ANY_EXECUTE) != 0 { 0o7 } else { 0o6 }
+        } else if self.uid == uid {
+            mode >> 6
+        } else if self.is_in_group(gid) {
+            mode >> 3
+        } else {
+            mode
+        };
+        u32::from(mask.0) & !(granted & 0o7) == 0
     }
 }
 
@@ -74,6 +95,12 @@ pub struct Attributes {
     pub version: Option<VersionId>,
     /// Whether this is a directory whose entries are partitioned over several shards. A split is permanent.
     pub is_split: bool,
+}
+
+impl Attributes {
+    pub fn get_ownership(&self) -> Ownership {
+        Ownership { uid: self.uid, gid: self.gid, mode: self.mode.into() }
+    }
 }
 
 /// One version of a file.

@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 use pandofs_chunks::ChunkEpochs;
+use pandofs_store::LeasePoll;
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
+use crate::cache::CacheRequest;
 use crate::{
     AccessMask, AttributeChanges, ChangeToken, Credentials, FileKind, FileLock, Inode, ListingId, LockHolder, NameHash,
     PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
@@ -17,19 +19,20 @@ pub struct Request {
     /// Makes the retries of a mutation exactly-once, and is required for one. Reads ignore it.
     pub request_id: Option<RequestId>,
     pub call: Call,
+    pub cache: Option<CacheRequest>,
 }
 
 impl Request {
     pub fn new(credentials: Credentials, request_id: Option<RequestId>, call: Call) -> Self {
-        Self { protocol_version: PROTOCOL_VERSION, credentials, request_id, call }
+        Self { protocol_version: PROTOCOL_VERSION, credentials, request_id, call, cache: None }
     }
 }
 
 /// Each variant names the [`Reply`](crate::Reply) that it gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
-    /// `Entry`. The content is included on request, if the user may read it and the record is on the entry's shard.
-    Lookup { parent: Inode, name: Bytes, with_content: bool },
+    /// `Entry`.
+    Lookup { parent: Inode, name: Bytes },
     /// `Attributes`, also of a deleted inode until it is purged. Unless `combine_partitions` is set, the times of a
     /// split directory are those of its home partition: enough for a path walk, but not for `stat`.
     GetAttributes { inode: Inode, combine_partitions: bool },
@@ -88,6 +91,10 @@ pub enum Call {
     ListRetainedVersions { shard: ShardId, cursor: Bytes },
     /// `Statistics`. The sum over all shards describes the site.
     GetStatistics { shard: ShardId },
+    /// `Lease`.
+    PollLease { shard: ShardId, poll: LeasePoll },
+    /// `Done`. Leases the entries and the attributes of those `names` that are on the shard of the first.
+    LeaseNames { parent: Inode, names: Vec<Bytes> },
     /// `Peer`. One partition's share of a call that another node serves. Needs a node certificate.
     Peer { shard: ShardId, payload: Bytes },
 }
@@ -171,7 +178,6 @@ pub struct ListDirectory {
     /// From the previous page, to continue on its snapshot. If that has expired, the node takes a new one.
     pub listing: Option<ListingId>,
     pub max_entry_count: u32,
-    pub with_attributes: bool,
 }
 
 impl Call {
@@ -194,6 +200,19 @@ impl Call {
         )
     }
 
+    /// Whether the call is a read that can return leased values.
+    pub fn can_lease(&self) -> bool {
+        matches!(
+            self,
+            Self::Lookup { .. }
+                | Self::LeaseNames { .. }
+                | Self::GetAttributes { .. }
+                | Self::CheckAccess { .. }
+                | Self::Open { .. }
+                | Self::ListDirectory(_)
+        )
+    }
+
     /// The shard that serves this call. `is_split` tells which directories the sender knows to be split.
     pub fn get_shard(&self, shards: ShardMap, is_split: impl Fn(Inode) -> bool) -> ShardId {
         let get_entry_shard = |parent: Inode, name: &[u8]| match is_split(parent) {
@@ -212,6 +231,8 @@ impl Call {
             | Self::UnlinkUnchanged { parent, name, .. }
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
+            Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
+            Self::PollLease { shard, .. } => *shard,
             Self::GetAttributes { inode, .. }
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }

@@ -5,6 +5,7 @@
 //! had no effect, and the client sends the request to the shard that it implies.
 
 mod attributes;
+pub mod cache;
 mod call;
 mod error;
 mod file_lock;
@@ -18,7 +19,7 @@ pub use attributes::{
 pub use call::{Call, Commit, Create, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
 pub use error::Error;
 pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, SetLocks};
-pub use pandofs_crdt::{FileKind, FileTime, Inode};
+pub use pandofs_crdt::{FileKind, FileTime, Inode, Ownership};
 pub use pandofs_store::RequestId;
 pub use reply::{
     CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation, ListingId,

@@ -20,6 +20,9 @@ pub const MAX_LOCKS_PER_FILE: usize = 4096;
 /// Nodes cap the entry count of a listing page at this value.
 pub const MAX_PAGE_ENTRIES: u32 = 4096;
 
+/// The keys that a mutation may exempt from recalls.
+pub const MAX_WRITER_KEY_COUNT: usize = 16;
+
 /// Accepts a name that a directory entry can have.
 pub fn validate_name(name: &[u8]) -> Result<(), Error> {
     if name.len() > MAX_NAME_BYTES {

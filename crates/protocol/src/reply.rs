@@ -1,8 +1,10 @@
 //! Responses.
 
 use bytes::Bytes;
+use pandofs_store::LeaseRenewal;
 use serde::{Deserialize, Serialize};
 
+use crate::cache::LeasedValue;
 use crate::{Attributes, Content, Error, FileKind, FileLock, FileTime, Inode, LockOutcome, NameHash, VersionId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -10,6 +12,8 @@ pub enum Response {
     Reply(Reply),
     Error(Error),
     Redirect(Redirect),
+    /// The result of a read with [`CacheRequest::Read`](crate::cache::CacheRequest::Read), and what it has leased.
+    Leased(Result<Reply, Error>, Vec<LeasedValue>),
 }
 
 /// The request had no effect, and belongs on another shard.
@@ -39,6 +43,11 @@ pub enum Reply {
     Location(FileLocation),
     RetainedVersions(RetainedVersionPage),
     Statistics(Statistics),
+    /// The renewal is `None` if the session is closed.
+    Lease {
+        renewal: Option<LeaseRenewal>,
+        is_root_trusted: bool,
+    },
     Peer(Bytes),
 }
 
@@ -49,7 +58,6 @@ pub struct Entry {
     /// `None` if the inode is on another shard. The caller then asks there; if the inode has been deleted meanwhile,
     /// it repeats the lookup, because a rename may have replaced the entry.
     pub attributes: Option<Attributes>,
-    pub content: Option<Content>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,13 +115,16 @@ pub struct RetainedVersionPage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ListingId(pub u64);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DirectoryPage {
     /// Entries with equal hashes are on the same page. A page can be empty before the end.
     pub entries: Vec<DirectoryEntry>,
     /// `None` at the end of the directory.
     pub next_cursor: Option<NameHash>,
     pub listing: Option<ListingId>,
+    /// For a split directory, a bit for each partition that has rows. They can be listed in parallel on `listing`, and no
+    /// page spans two of them.
+    pub partitions: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,8 +134,6 @@ pub struct DirectoryEntry {
     pub hash: NameHash,
     pub inode: Inode,
     pub kind: FileKind,
-    /// Present on request, if the inode is on the entry's shard.
-    pub attributes: Option<Attributes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,9 +3,13 @@
 /// The name of each probe, and the number of passed seeds from which a run fails if none has reached it.
 pub const PROBES: &[(&str, u64)] = &[
     ("chunks.missing_replica_sent", 200),
+    ("client.cache_hit", 200),
     ("client.commit_outdated", 5000),
     ("client.commit_rebased", 200),
+    ("client.lease_overtaken", 200),
     ("client.open_file_revived", 200),
+    ("client.session_lost", 200),
+    ("client.value_recalled", 200),
     ("consensus.append_dropped", 200),
     ("consensus.checkpoint_recovered", 200),
     ("consensus.leader_exit_detected", 200),
@@ -47,7 +51,9 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.commit_applied", 200),
     ("store.committed_intent_inherited", 5000),
     ("store.cut_lowered_for_dependency", 200),
+    ("store.inherited_leases_awaited", 200),
     ("store.items_relayed", 200),
+    ("store.lease_outwaited", 200),
     ("store.lock_contended", 200),
     ("store.locks_expired", 200),
     ("store.merge_aborted", 200),

@@ -5,7 +5,7 @@ use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::import::ImportRequest;
-use crate::{Vector, WriteBatch};
+use crate::{LeaseWriter, Vector, WriteBatch};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TransactionId {
@@ -22,6 +22,8 @@ pub(crate) struct Effects {
     pub items: Bytes,
     /// How far the timestamp was ahead of the wall clock, which makes the items look younger than they are.
     pub clock_lead: u64,
+    /// Only for the participant, which removes it before it logs the effects.
+    pub lease_writer: Option<Box<LeaseWriter>>,
 }
 
 /// A transaction that spans shards. It is committed exactly if it is prepared on all of `shards`.
@@ -71,4 +73,6 @@ pub(crate) enum Command {
         decisions: u64,
     },
     Import(ImportRequest),
+    /// Raises the ceiling and the lease ceiling. 0 instead records that all leases have ended.
+    SetLeaseCeiling(u64),
 }

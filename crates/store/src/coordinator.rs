@@ -382,7 +382,7 @@ impl Coordinator {
         state.complete.raise_all(&self.directive.complete);
         let writes = [Write::Put { key: MERGE_STATE_KEY, value: &encode(&state) }].into_iter().collect();
         let mut branches: Vec<_> = tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
-        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, clock_lead: 0 };
+        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, ..Effects::default() };
         self.store.commit_branches(id, timestamp, branches).await
     }
 

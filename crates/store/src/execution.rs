@@ -83,6 +83,7 @@ impl Store {
             branches: Vec::new(),
             needs_counters: false,
             is_discarded: false,
+            lease_writer: None,
         }
     }
 }
@@ -168,7 +169,11 @@ impl Transaction<'_> {
     async fn commit(&mut self) -> Result<(), StoreError> {
         let clock_lead = self.timestamp.saturating_sub(self.coordinator.runtime.get_wall_time());
         let take_effects = |Branch { shard, token, writes, items, .. }| {
-            Some((shard, token?, Effects { writes, items: items.into(), clock_lead }))
+            Some((
+                shard,
+                token?,
+                Effects { writes, items: items.into(), clock_lead, lease_writer: self.lease_writer.clone() },
+            ))
         };
         let branches = self.branches.drain(..).filter_map(take_effects).collect();
         self.store.commit_branches(self.id, self.timestamp, branches).await

@@ -23,6 +23,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::command::{Command, TransactionId};
 use crate::job::{Epoch, JobState};
+use crate::lease::Leases;
 use crate::lock::{Acquisition, LockList, LockTable};
 use crate::replica::Replica;
 use crate::snapshot::OpenSnapshots;
@@ -132,9 +133,10 @@ pub(crate) struct Leader {
     pub counters: RefCell<Range<u64>>,
     pub snapshots: RefCell<OpenSnapshots>,
     pub streams: Streams,
+    pub leases: Leases,
     /// False while the shard of an added site awaits its import.
     pub is_serving: Cell<bool>,
-    clock: Rc<HybridClock>,
+    pub clock: Rc<HybridClock>,
     consensus: Rc<Consensus>,
     is_stopped: Cell<bool>,
     /// The proposals that are not yet applied, in log order.
@@ -156,6 +158,7 @@ impl Leader {
             shard: replica.shard,
             term,
             started_at: runtime.get_monotonic_time(),
+            leases: Leases::new(state.lease_ceiling, runtime.get_monotonic_time()),
             table: replica.table.clone(),
             runtime,
             transactions: RefCell::default(),
@@ -296,7 +299,11 @@ impl Leader {
                 self.streams.record_durable(origin, through);
                 false
             }
-            Command::RaiseCeiling(_) | Command::Import(_) | Command::DeleteSessions(_) | Command::Trim { .. } => false,
+            Command::RaiseCeiling(_)
+            | Command::SetLeaseCeiling(_)
+            | Command::Import(_)
+            | Command::DeleteSessions(_)
+            | Command::Trim { .. } => false,
         };
         drop(transactions);
         replica.apply_command(application, command, entry, &mut |id, timestamp, writes| {

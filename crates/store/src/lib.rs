@@ -5,7 +5,7 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | What each replica applies | `command`, `rows`, `replica` |
-//! | What a shard's leader adds | `leader`, `lock`, `participant`, `read`, `snapshot` |
+//! | What a shard's leader adds | `leader`, `lock`, `participant`, `read`, `snapshot`, `lease` |
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
 //! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `attachment_epoch`, `gossip` |
 //! | Site-wide merges | `poll`, `cut`, `coordinator`, `job`, `time_slice` |
@@ -24,6 +24,7 @@ mod gossip;
 pub mod import;
 mod job;
 mod leader;
+mod lease;
 mod lock;
 mod log;
 mod lost_attachment;
@@ -48,6 +49,7 @@ pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, J
 pub use attachment_epoch::{ShardEpoch, UnmergedOperations};
 pub use cut::Vector;
 pub use job::{JobAborted, JobStep, RemoteOperations};
+pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, SessionId};
 pub use lock::{LockId, LockMode};
 pub use read::ReadView;
 pub use replica::AppliedCommit;

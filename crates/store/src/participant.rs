@@ -186,6 +186,11 @@ async fn prepare(
 ) -> Result<ParticipantReply, StoreError> {
     let (id, timestamp) = (proposal.id, proposal.timestamp);
     leader.join(id, Some(token))?;
+    if leader.has_leases() {
+        Box::pin(leader.recall_leases(id, &effects)).await;
+        leader.join(id, Some(token))?;
+    }
+    effects.lease_writer = None;
     let (applied, reply) = {
         let transactions = &mut *leader.transactions.borrow_mut();
         let participant = transactions.participants.get_mut(&id).expect("the transaction has joined");

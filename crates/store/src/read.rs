@@ -9,7 +9,7 @@ use pandofs_transport::ShardId;
 use crate::command::TransactionId;
 use crate::leader::Leader;
 use crate::transaction::scan_prefix;
-use crate::{Interrupt, LockId, LockMode, Row, Store, StoreError};
+use crate::{Interrupt, LeaseKey, LockId, LockMode, Row, SessionId, Store, StoreError};
 
 pub struct ReadView<'a> {
     leader: &'a Leader,
@@ -42,6 +42,11 @@ impl ReadView<'_> {
     pub fn scan(&mut self, lock: LockId, prefix: &[u8]) -> Result<Vec<Row>, Interrupt> {
         self.check_lock(lock)?;
         Ok(scan_prefix(&self.leader.table, prefix))
+    }
+
+    /// If this succeeds, the rows of `key` can be read without an interrupt, and change only after `key` is recalled.
+    pub fn grant_lease(&mut self, session: SessionId, key: LeaseKey) -> bool {
+        self.leader.grant_lease(session, key)
     }
 
     fn check_holders(&mut self, lock: LockId, least_mode: LockMode) -> Result<(), Interrupt> {

@@ -115,6 +115,11 @@ impl Replica {
             }
             Command::Import(request) => self.apply_import(application, request),
             Command::RaiseCeiling(ceiling) => self.state.ceiling = self.state.ceiling.max(ceiling),
+            Command::SetLeaseCeiling(0) => self.state.lease_ceiling = 0,
+            Command::SetLeaseCeiling(ceiling) => {
+                self.state.lease_ceiling = self.state.lease_ceiling.max(ceiling);
+                self.state.ceiling = self.state.ceiling.max(ceiling);
+            }
             Command::ReserveCounters(limit) => self.state.counter_limit = self.state.counter_limit.max(limit),
             Command::Receive { origin, through, items } => {
                 if let Some(last) = decode_items(items.clone()).last() {
@@ -148,7 +153,7 @@ impl Replica {
         application: &dyn Application,
         id: TransactionId,
         timestamp: u64,
-        Effects { writes, items, clock_lead }: Effects,
+        Effects { writes, items, clock_lead, .. }: Effects,
         observer: CommitObserver,
     ) {
         probe!("store.commit_applied" with AppliedCommit {

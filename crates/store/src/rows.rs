@@ -59,6 +59,8 @@ pub(crate) struct ShardState {
     pub import: ImportState,
     /// The vector of the imported snapshot. The payload of a log item below it is the key of a copied row.
     pub imported: Vector,
+    /// No lease ends at a greater timestamp. 0 if all leases have ended.
+    pub lease_ceiling: u64,
 }
 
 /// What a shard published in one interval of timestamps.

@@ -237,6 +237,7 @@ impl Store {
         self.router.clock.observe_timestamp(replica.state.ceiling.max(replica.marks.committed));
         leader.streams.load_positions(&replica.state);
         leader.spawn(self.get_handle().supervise_transactions(leader.clone()));
+        leader.spawn(self.get_handle().sweep_leases(leader.clone()));
         self.start_streams(leader);
         if leader.shard == ShardId::TOPOLOGY {
             self.start_gossip(leader);

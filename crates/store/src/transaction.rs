@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::TransactionId;
 use crate::leader::{Leader, Token};
 use crate::log::Item;
-use crate::{Attachment, LockId, LockMode, Store, Write, WriteBatch};
+use crate::{Attachment, LeaseWriter, LockId, LockMode, Store, Write, WriteBatch};
 
 /// A key and its value.
 pub type Row = (Bytes, Bytes);
@@ -72,6 +72,8 @@ pub struct Transaction<'a> {
     pub(crate) branches: Vec<Branch>,
     pub(crate) needs_counters: bool,
     pub(crate) is_discarded: bool,
+    /// The client that requested the transaction, if it caches rows.
+    pub lease_writer: Option<Box<LeaseWriter>>,
 }
 
 impl Transaction<'_> {

@@ -1,5 +1,6 @@
 //! The client against simulated clusters that run the production node code.
 
+mod cache;
 mod conflicts;
 mod data_collection;
 mod faults;

@@ -13,10 +13,11 @@ mod view;
 
 use bytes::Bytes;
 use pandofs_crdt::{CallContext, FileTime, Inode, Location, Plan, PlanError, plan_call};
+use pandofs_protocol::cache::{get_access_key, get_inode_key};
 use pandofs_protocol::{
     Call, Create, Credentials, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
 };
-use pandofs_store::{Interrupt, StoreError, Transaction};
+use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
 use pandofs_transport::{Role, ShardId};
 
 use self::view::LockedHeader;
@@ -48,8 +49,11 @@ impl NamespaceService {
         user: &User,
         request_id: RequestId,
         call: &Call,
+        writer: Option<&LeaseWriter>,
     ) -> Result<Response, StoreError> {
-        match self.run_mutation(shard, user, request_id, |mutation| mutation.run_call(call)).await {
+        let run =
+            |mutation: &mut Mutation| mutation.run_call(call).inspect(|reply| mutation.name_writer(writer, reply));
+        match self.run_mutation(shard, user, request_id, run).await {
             Err(StoreError::SiteRefused) => Ok(Response::Error(Error::SiteRefused)),
             Err(StoreError::RequestExpired) => Ok(Response::Error(Error::RequestExpired)),
             result => result,
@@ -124,6 +128,20 @@ impl Mutation<'_, '_> {
             Call::RemoveXattr { inode, name } => self.change_xattr(*inode, (name, None, XattrMode::Replace)),
             _ => unreachable!("{call:?} is not a mutation"),
         }
+    }
+
+    /// Exempts the keys of `writer` from recalls, and grants it those of the inode that the call has created.
+    fn name_writer(&mut self, writer: Option<&LeaseWriter>, reply: &Reply) {
+        let Some(writer) = writer else { return };
+        let mut writer = Box::new(writer.clone());
+        match (reply, *self.new_inode) {
+            (Reply::File(_), Some(file)) => writer.keys.push(get_inode_key(file).lease),
+            (Reply::Attributes(_), Some(new)) => {
+                writer.keys.extend([get_inode_key(new).lease, get_access_key(new).lease])
+            }
+            _ => {}
+        }
+        self.transaction.lease_writer = Some(writer);
     }
 
     fn change_xattr(&mut self, inode: Inode, change: (&Bytes, Option<&Bytes>, XattrMode)) -> CallResult<Reply> {

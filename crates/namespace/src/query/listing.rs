@@ -4,7 +4,9 @@
 //! cursor is a name hash, which has the same meaning in every snapshot and partitioning. So if the snapshot is lost,
 //! the listing continues on a new one, and still returns each entry that exists throughout exactly once.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use pandofs_crdt::FileKind;
 use pandofs_engine::{ScanLimit, TableSnapshot};
@@ -16,38 +18,46 @@ use pandofs_transport::ShardId;
 
 use super::QueryResult;
 use super::peer::{PeerRequest, SnapshotParts};
-use super::point::PointReader;
 use crate::permissions::User;
 use crate::rows::{Header, RowKey, decode_entry_row, ranges, read_entry_hash};
 use crate::service::{Failure, NamespaceService};
 
 const MAX_LISTING_COUNT: usize = 4096;
 
-/// The snapshots of unfinished listings, in partition order. A listing gets a new id with each page, so the lowest id
-/// is that of the least recently used one.
+/// The snapshot of one listing.
+struct OpenListing {
+    id: ListingId,
+    directory: Inode,
+    /// In partition order.
+    parts: SnapshotParts,
+    /// A bit for each part whose last page has not been read.
+    unfinished_parts: Cell<u32>,
+}
+
+/// The unfinished listings. The lowest id is that of the oldest.
 pub(crate) struct Listings {
-    next_id: u64,
-    snapshots: BTreeMap<u64, (Inode, SnapshotParts)>,
+    last_id: u64,
+    listings: BTreeMap<u64, Rc<OpenListing>>,
 }
 
 impl Listings {
     /// `seed` makes it improbable that an id of another process is valid.
     pub fn new(seed: u64) -> Self {
-        Self { next_id: seed >> 1, snapshots: BTreeMap::new() }
+        Self { last_id: seed >> 1, listings: BTreeMap::new() }
     }
 
-    fn insert(&mut self, directory: Inode, parts: SnapshotParts) -> ListingId {
-        if self.snapshots.len() >= MAX_LISTING_COUNT {
-            self.snapshots.pop_first();
+    fn insert(&mut self, directory: Inode, parts: SnapshotParts) -> Rc<OpenListing> {
+        if self.listings.len() >= MAX_LISTING_COUNT {
+            self.listings.pop_first();
         }
-        self.next_id += 1;
-        self.snapshots.insert(self.next_id, (directory, parts));
-        ListingId(self.next_id)
+        self.last_id += 1;
+        let unfinished_parts = Cell::new(get_part_mask(&parts));
+        let listing = OpenListing { id: ListingId(self.last_id), directory, parts, unfinished_parts };
+        self.listings.entry(self.last_id).or_insert(Rc::new(listing)).clone()
     }
 
-    fn take(&mut self, request: &ListDirectory) -> Option<SnapshotParts> {
-        let (directory, parts) = self.snapshots.remove(&request.listing?.0)?;
-        (directory == request.directory).then_some(parts)
+    fn find(&self, request: &ListDirectory) -> Option<Rc<OpenListing>> {
+        self.listings.get(&request.listing?.0).filter(|listing| listing.directory == request.directory).cloned()
     }
 }
 
@@ -58,16 +68,23 @@ impl NamespaceService {
         user: &User,
         request: &ListDirectory,
     ) -> QueryResult<DirectoryPage> {
-        let parts = self.listings.borrow_mut().take(request);
-        if let Some(parts) = parts {
-            match self.continue_listing(user, request, parts).await {
+        let listing = self.listings.borrow().find(request);
+        if let Some(listing) = listing {
+            match self.continue_listing(user, request, &listing).await {
                 Err(Failure::Store(StoreError::SnapshotExpired)) => {}
                 result => return result,
             }
         }
         probe!("namespace.listing_resumed_on_new_snapshot" if request.cursor != NameHash::START);
         let parts = self.create_directory_snapshot(home, request.directory).await?;
-        self.continue_listing(user, request, parts).await
+        let listing = self.listings.borrow_mut().insert(request.directory, parts);
+        listing.unfinished_parts.update(|parts| parts & u32::MAX << self.get_part_index(&listing, request.cursor));
+        self.continue_listing(user, request, &listing).await
+    }
+
+    fn get_part_index(&self, listing: &OpenListing, cursor: NameHash) -> u16 {
+        let cursor = cursor.min(NameHash(NameHash::END.0 - 1));
+        if listing.parts.len() > 1 { self.state.shards.get_partition_index(cursor) } else { 0 }
     }
 
     async fn create_directory_snapshot(&self, home: ShardId, directory: Inode) -> Result<SnapshotParts, StoreError> {
@@ -91,22 +108,27 @@ impl NamespaceService {
         Ok(Header::decode(directory, value.as_deref()))
     }
 
-    /// Reads one page, then keeps or closes the snapshot.
+    /// Reads one page. Closes the snapshot after an error, and when each of its parts has been read to its end.
     async fn continue_listing(
         &self,
         user: &User,
         request: &ListDirectory,
-        parts: SnapshotParts,
+        listing: &OpenListing,
     ) -> QueryResult<DirectoryPage> {
-        let mut result = self.read_next_page(user, request, &parts).await;
-        match &mut result {
-            Ok(DirectoryPage { next_cursor: Some(_), listing, .. }) => {
-                *listing = Some(self.listings.borrow_mut().insert(request.directory, parts));
+        let (index, parts) = (self.get_part_index(listing, request.cursor), &listing.parts);
+        let mut result = self.read_next_page(user, request, parts, index).await;
+        if let Ok(page) = &mut result {
+            (page.listing, page.partitions) = (Some(listing.id), (parts.len() > 1).then(|| get_part_mask(parts)));
+            if page.next_cursor.is_none() {
+                listing.unfinished_parts.update(|unfinished| unfinished & !(1 << index));
+                let next_index = (index + 1..parts.len() as u16).find(|&each| parts[usize::from(each)].is_some());
+                page.next_cursor = next_index.map(|each| self.state.shards.get_partition_start(each));
             }
-            _ => {
-                parts[0].into_iter().for_each(|(home, id)| self.store.close_snapshot(home, id));
-                self.close_snapshot_parts(&parts[1..]).await;
-            }
+        }
+        let is_finished = result.is_err() || listing.unfinished_parts.get() == 0;
+        if is_finished && self.listings.borrow_mut().listings.remove(&listing.id.0).is_some() {
+            parts[0].into_iter().for_each(|(home, id)| self.store.close_snapshot(home, id));
+            self.close_snapshot_parts(&parts[1..]).await;
         }
         result
     }
@@ -116,54 +138,35 @@ impl NamespaceService {
         user: &User,
         request: &ListDirectory,
         parts: &SnapshotParts,
+        index: u16,
     ) -> QueryResult<DirectoryPage> {
         let (home, home_id) = parts[0].ok_or(Error::NotFound)?;
         let header = self.read_snapshot_header(home, home_id, request.directory)?;
         if !header.is_visible() {
             return Err(Error::NotFound.into());
         }
-        let check_access = |mask| user.check_access(header.get_ownership(), FileKind::Directory, mask);
-        check_access(AccessMask::READ)?;
-        if request.cursor >= NameHash::END {
-            return Ok(DirectoryPage { entries: Vec::new(), next_cursor: None, listing: None });
-        }
-        let with_attributes = request.with_attributes && check_access(AccessMask::EXECUTE).is_ok();
-        let request = ListDirectory { with_attributes, ..*request };
-        let index = if header.is_split { self.state.shards.get_partition_index(request.cursor) } else { 0 };
-        let mut page = match parts[usize::from(index)] {
-            None => DirectoryPage { entries: Vec::new(), next_cursor: None, listing: None },
-            Some((shard, id)) if index == 0 => self.read_page(shard, id, &request).await?,
-            Some((shard, id)) => self.call_peer(shard, &PeerRequest::ReadPage(id, request)).await?,
-        };
-        if page.next_cursor.is_none() {
-            let next_index = (index + 1..parts.len() as u16).find(|&each| parts[usize::from(each)].is_some());
-            page.next_cursor = next_index.map(|each| self.state.shards.get_partition_start(each));
-        }
-        Ok(page)
+        user.check_access(header.get_ownership(), FileKind::Directory, AccessMask::READ)?;
+        Ok(match parts[usize::from(index)].filter(|_| request.cursor < NameHash::END) {
+            None => DirectoryPage::default(),
+            Some((shard, id)) if index == 0 => self.read_page(shard, id, request)?,
+            Some((shard, id)) => self.call_peer(shard, &PeerRequest::ReadPage(id, *request)).await?,
+        })
     }
 
-    /// A page of one partition. The attributes are current, and not those of the snapshot.
-    pub(super) async fn read_page(
+    /// A page of one partition.
+    pub(super) fn read_page(
         &self,
         shard: ShardId,
         id: SnapshotId,
         request: &ListDirectory,
     ) -> Result<DirectoryPage, StoreError> {
-        let mut page = self.store.read_snapshot(shard, id, |snapshot| scan_page(snapshot, request))?;
-        if request.with_attributes && !page.entries.is_empty() {
-            let (shards, mut completed_count) = (self.state.shards, 0);
-            let attributes = self.store.read(shard, |view| {
-                let mut reader = PointReader { view, shards, shard };
-                for entry in &mut page.entries[completed_count..] {
-                    entry.attributes = reader.read_attributes(entry.inode)?.filter(|each| each.link_count > 0);
-                    completed_count += 1;
-                }
-                Ok(())
-            });
-            attributes.await?;
-        }
-        Ok(page)
+        self.store.read_snapshot(shard, id, |snapshot| scan_page(snapshot, request))
     }
+}
+
+/// A bit for each part that has rows.
+fn get_part_mask(parts: &SnapshotParts) -> u32 {
+    parts.iter().enumerate().map(|(index, part)| u32::from(part.is_some()) << index).sum()
 }
 
 fn scan_page(snapshot: &TableSnapshot, request: &ListDirectory) -> DirectoryPage {
@@ -176,15 +179,15 @@ fn scan_page(snapshot: &TableSnapshot, request: &ListDirectory) -> DirectoryPage
         for row in &rows {
             let hash = read_entry_hash(&row.0);
             if entries.len() >= max_entry_count && entries.last().is_some_and(|last| last.hash != hash) {
-                return DirectoryPage { entries, next_cursor: Some(hash), listing: None };
+                return DirectoryPage { entries, next_cursor: Some(hash), ..DirectoryPage::default() };
             }
             let entry = decode_entry_row(row);
             let (inode, kind) = (entry.claim.inode, entry.claim.kind);
-            entries.push(DirectoryEntry { name: entry.name, hash, inode, kind, attributes: None });
+            entries.push(DirectoryEntry { name: entry.name, hash, inode, kind });
         }
         match rows.get(row_count - 1) {
             Some((last_key, _)) => range = range.start_after(last_key),
-            None => return DirectoryPage { entries, next_cursor: None, listing: None },
+            None => return DirectoryPage { entries, ..DirectoryPage::default() },
         }
     }
 }

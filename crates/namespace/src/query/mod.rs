@@ -3,6 +3,7 @@
 mod conflicts;
 mod directory_paths;
 mod file_locks;
+mod leased;
 mod listing;
 mod peer;
 mod point;
@@ -10,10 +11,14 @@ mod point;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 pub(crate) use listing::Listings;
-use pandofs_protocol::{Call, Error, Inode, Reply, Response, RetainedVersionPage, is_directory_inode};
-use pandofs_store::StoreError;
+use pandofs_protocol::cache::{LeasedValue, get_inode_key};
+use pandofs_protocol::{
+    Call, Error, Inode, ListDirectory, NameHash, Reply, Response, RetainedVersionPage, is_directory_inode,
+};
+use pandofs_store::{SessionId, StoreError};
 use pandofs_transport::ShardId;
 
+use self::leased::LeaseReader;
 use self::peer::{PeerRequest, RowPage};
 use self::point::PointReader;
 use crate::collection::retention::decode_retained_row;
@@ -40,6 +45,10 @@ impl NamespaceService {
             }
             Call::TestLock { inode, holder, lock } => Box::pin(self.test_lock(shard, *inode, *holder, *lock)).await,
             Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,
+            Call::PollLease { poll, .. } => {
+                let renewal = Box::pin(self.store.poll_lease(shard, *poll)).await?;
+                Ok(Reply::Lease { renewal, is_root_trusted: user.is_root_trusted })
+            }
             Call::Peer { payload, .. } => Ok(Reply::Peer(Box::pin(self.serve_peer(shard, payload)).await?)),
             _ => {
                 let shards = self.state.shards;
@@ -56,6 +65,48 @@ impl NamespaceService {
             }
         };
         create_response(result)
+    }
+
+    /// Like [`Self::serve_query`], for a `call` that can lease values.
+    pub async fn serve_leased_query(
+        &self,
+        shard: ShardId,
+        user: &User,
+        call: &Call,
+        session: SessionId,
+    ) -> Result<Response, StoreError> {
+        let (response, values) = match *call {
+            Call::ListDirectory(ListDirectory { directory, cursor: NameHash::START, .. }) => {
+                let is_granted = self.store.grant_lease(shard, session, get_inode_key(directory).lease);
+                let response = self.serve_query(shard, user, call).await?;
+                let is_whole = matches!(&response, Response::Reply(Reply::Page(page)) if page.next_cursor.is_none());
+                (response, Vec::from_iter((is_granted && is_whole).then_some(LeasedValue::Listing { directory })))
+            }
+            Call::GetAttributes { inode, combine_partitions: true } if self.state.is_split(shard, inode) => {
+                return self.serve_query(shard, user, call).await;
+            }
+            Call::ListDirectory(_) => return self.serve_query(shard, user, call).await,
+            _ => {
+                let read = self.store.read(shard, |view| {
+                    let mut reader = PointReader { view, shards: self.state.shards, shard };
+                    let response = create_response(reader.serve_call(self.store.site, user, call))?;
+                    Ok((response, LeaseReader { reader, session, user, values: Vec::new() }.lease_values(call)?))
+                });
+                match (call, read.await?) {
+                    // The read has waited for the split.
+                    (
+                        Call::GetAttributes { combine_partitions: true, .. },
+                        (Response::Reply(Reply::Attributes(attributes)), _),
+                    ) if attributes.is_split => return self.serve_query(shard, user, call).await,
+                    (_, result) => result,
+                }
+            }
+        };
+        Ok(match response {
+            Response::Reply(reply) => Response::Leased(Ok(reply), values),
+            Response::Error(error) => Response::Leased(Err(error), values),
+            response => response,
+        })
     }
 
     async fn read_header(&self, shard: ShardId, directory: Inode) -> Result<Header, StoreError> {

@@ -70,7 +70,7 @@ impl NamespaceService {
                 store.close_snapshot(shard, id);
                 encode_result(Ok(()))
             }
-            PeerRequest::ReadPage(id, request) => encode_result(self.read_page(shard, id, &request).await),
+            PeerRequest::ReadPage(id, request) => encode_result(self.read_page(shard, id, &request)),
             PeerRequest::ScanRows(range) => encode_result(self.scan_rows(shard, range).await),
         }
     }

@@ -1,6 +1,6 @@
 //! Calls that read a few rows of one shard.
 
-use pandofs_crdt::{Attributes as StoredAttributes, FileKind, Location};
+use pandofs_crdt::{Attributes as StoredAttributes, Claim, FileKind, Location};
 use pandofs_protocol::{
     AccessMask, Attributes, Call, Entry, Error, Inode, NameHash, OpenFile, Redirect, Reply, ShardMap, Statistics,
     is_directory_inode,
@@ -26,8 +26,8 @@ pub(super) struct PointReader<'a, 'b> {
 impl PointReader<'_, '_> {
     pub fn serve_call(&mut self, site: SiteId, user: &User, call: &Call) -> ReadResult<Reply> {
         Ok(match call {
-            Call::Lookup { parent, name, with_content } => {
-                Reply::Entry(self.look_up_entry(user, Location::new(*parent, name.clone()), *with_content)?)
+            Call::Lookup { parent, name } => {
+                Reply::Entry(self.look_up_entry(user, Location::new(*parent, name.clone()))?)
             }
             Call::GetAttributes { inode, .. } => {
                 Reply::Attributes(self.read_attributes(*inode)?.ok_or(Error::StaleInode)?)
@@ -57,6 +57,7 @@ impl PointReader<'_, '_> {
             Call::LocateFile { inode } => {
                 Reply::Location(self.read_file(*inode)?.ok_or(Error::StaleInode)?.get_location(site))
             }
+            Call::LeaseNames { .. } => Reply::Done,
             Call::GetStatistics { .. } => Reply::Statistics(self.read_statistics()?),
             _ => unreachable!("{call:?} is not a point read"),
         })
@@ -77,7 +78,13 @@ impl PointReader<'_, '_> {
         Ok(self.read_file(inode)?.map(|file| file.get_attributes()))
     }
 
-    fn look_up_entry(&mut self, user: &User, location: Location, with_content: bool) -> ReadResult<Entry> {
+    /// `hash` is that of the name of `location`.
+    pub fn read_claim(&mut self, location: Location, hash: NameHash) -> Result<Option<Claim>, Interrupt> {
+        let value = self.view.get(get_group_lock(location.parent, hash), &RowKey::Entry(location.clone()).encode())?;
+        Ok(value.map(|value| decode_entry(location, &value).claim))
+    }
+
+    fn look_up_entry(&mut self, user: &User, location: Location) -> ReadResult<Entry> {
         let (parent, hash) = (location.parent, NameHash::compute(&location.name));
         let header = self.read_header(parent)?;
         if header.is_split && self.shards.get_partition_shard(parent, hash) != self.shard {
@@ -89,17 +96,8 @@ impl PointReader<'_, '_> {
             return Err(Error::NotFound.into());
         }
         user.check_access(header.get_ownership(), FileKind::Directory, AccessMask::EXECUTE)?;
-        let value = self.view.get(get_group_lock(parent, hash), &RowKey::Entry(location.clone()).encode())?;
-        let claim = decode_entry(location, &value.ok_or(Error::NotFound)?).claim;
-        let mut entry = Entry { inode: claim.inode, kind: claim.kind, attributes: None, content: None };
-        if claim.is_directory() {
-            entry.attributes = self.read_attributes(claim.inode)?;
-        } else if let Some(file) = self.read_file(claim.inode)? {
-            let is_readable = || user.check_access(file.get_ownership(), claim.kind, AccessMask::READ).is_ok();
-            entry.attributes = Some(file.get_attributes());
-            entry.content = (with_content && is_readable()).then(|| file.get_content(file.get_version()));
-        }
-        Ok(entry)
+        let claim = self.read_claim(location, hash)?.ok_or(Error::NotFound)?;
+        Ok(Entry { inode: claim.inode, kind: claim.kind, attributes: self.read_attributes(claim.inode)? })
     }
 
     fn open_file(&mut self, user: &User, inode: Inode, mask: AccessMask, is_open: bool) -> ReadResult<File> {
@@ -139,12 +137,12 @@ impl PointReader<'_, '_> {
     }
 
     /// The header with its current state and ownership.
-    fn read_header(&mut self, directory: Inode) -> Result<Header, Interrupt> {
+    pub fn read_header(&mut self, directory: Inode) -> Result<Header, Interrupt> {
         let value = self.view.get(get_header_lock(directory), &RowKey::Header(directory).encode())?;
         Ok(Header::decode(directory, value.as_deref()))
     }
 
-    fn read_file(&mut self, inode: Inode) -> Result<Option<File>, Interrupt> {
+    pub fn read_file(&mut self, inode: Inode) -> Result<Option<File>, Interrupt> {
         if self.shards.get_home_shard(inode) != self.shard {
             return Ok(None);
         }

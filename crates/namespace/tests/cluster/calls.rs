@@ -96,8 +96,8 @@ fn nodes_check_permissions() {
         assert!(matches!(other.write_file(file, "x").await, Ok(CommitOutcome::Committed(each)) if each.mode == 0o777));
         owner.set_mode(file, 0o600).await.unwrap();
         assert_eq!(other.open_file(file).await, Err(Error::AccessDenied));
-        let lookup = other.call(Call::Lookup { parent: ROOT, name: to_bytes("f"), with_content: true }).await;
-        assert!(matches!(lookup, Ok(Reply::Entry(entry)) if entry.attributes.is_some() && entry.content.is_none()));
+        let lookup = other.call(Call::Lookup { parent: ROOT, name: to_bytes("f") }).await;
+        assert!(matches!(lookup, Ok(Reply::Entry(entry)) if entry.attributes.is_some()));
     });
 }
 

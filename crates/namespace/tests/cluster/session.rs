@@ -113,6 +113,7 @@ impl Session {
             shard = match self.send_request(shard, &request).await {
                 Response::Reply(reply) => return Ok(reply),
                 Response::Error(error) => return Err(error),
+                Response::Leased(..) => panic!("the request has asked for no lease"),
                 Response::Redirect(Redirect::Topology) => ShardId::TOPOLOGY,
                 Response::Redirect(Redirect::SplitDirectory(inode)) => {
                     assert!(self.split_directories.borrow_mut().insert(inode), "a redirect was repeated");
@@ -123,7 +124,7 @@ impl Session {
     }
 
     pub async fn look_up(&self, parent: Inode, name: &str) -> Result<Inode, Error> {
-        Ok(call_for!(self, Entry, Call::Lookup { parent, name: to_bytes(name), with_content: true })?.inode)
+        Ok(call_for!(self, Entry, Call::Lookup { parent, name: to_bytes(name) })?.inode)
     }
 
     pub async fn get_attributes(&self, inode: Inode) -> Result<Attributes, Error> {
@@ -230,5 +231,5 @@ impl Session {
 }
 
 pub fn create_listing(directory: Inode) -> ListDirectory {
-    ListDirectory { directory, cursor: NameHash::START, listing: None, max_entry_count: 7, with_attributes: true }
+    ListDirectory { directory, cursor: NameHash::START, listing: None, max_entry_count: 7 }
 }

@@ -58,6 +58,9 @@ pub struct MountCommand {
     /// Refuse to execute files
     #[arg(long)]
     no_exec: bool,
+    /// Cache no names or attributes. The mount then never delays a writer and relies on no clock, but is much slower
+    #[arg(long)]
+    no_cache: bool,
     /// An existing directory
     #[arg(value_name = "MOUNTPOINT")]
     mount_point: PathBuf,
@@ -97,7 +100,8 @@ impl MountCommand {
         is_root_trusted: bool,
         mount_point: &Path,
     ) -> Result<()> {
-        let flags = MountFlags { is_read_only: self.read_only, forbids_execution: self.no_exec };
+        let flags =
+            MountFlags { is_read_only: self.read_only, forbids_execution: self.no_exec, is_uncached: self.no_cache };
         let identity = Identity::Client { site, is_root_trusted };
         run_with_router(cluster, identity, async |router| {
             follow_revocations(router.runtime.clone(), router.network.clone(), cluster, identity);
@@ -112,7 +116,12 @@ impl MountCommand {
 
     fn spawn_process(&self, cluster: &ClusterDirectory, mount_point: &Path) -> Result<()> {
         let log_path = self.log_file.clone().map_or_else(create_default_log_path, Ok)?;
-        let flags = [("--squash-root", self.squash_root), ("--read-only", self.read_only), ("--no-exec", self.no_exec)];
+        let flags = [
+            ("--squash-root", self.squash_root),
+            ("--read-only", self.read_only),
+            ("--no-exec", self.no_exec),
+            ("--no-cache", self.no_cache),
+        ];
         let flags = flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag));
         let options = Vec::from_iter(["--site", &self.site].into_iter().chain(flags));
         MountProcess::spawn(&current_exe()?, &cluster.get_path().canonicalize()?, &options, mount_point, &log_path)?

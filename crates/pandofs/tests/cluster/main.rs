@@ -10,6 +10,7 @@ mod disk_space;
 mod faults;
 mod field_cases;
 mod harness;
+mod kernel_cache;
 mod locks;
 mod monitoring;
 mod mount;

@@ -3,6 +3,7 @@
 mod appends;
 mod contention;
 mod ledger;
+mod observers;
 mod races;
 mod register;
 mod tree;
@@ -20,6 +21,7 @@ use pandofs_transport::SiteId;
 
 use self::appends::Appends;
 use self::contention::Contention;
+use self::observers::Observers;
 use self::races::Races;
 use self::register::Register;
 use crate::random::Random;
@@ -39,6 +41,7 @@ pub struct Workloads {
     contention: Contention,
     appends: Appends,
     races: Races,
+    observers: Observers,
     register: Option<Register>,
 }
 
@@ -49,6 +52,10 @@ impl Workloads {
         let sites = scenario.list_lasting_sites().flat_map(|site| vec![site; scenario.client_count_per_site]);
         let create_client = |site| Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT);
         let clients: Vec<_> = sites.map(create_client).collect();
+        let cache_percent = simulation.choose(&[0, 50, 100, 100]);
+        for client in clients.iter().filter(|_| simulation.generate_bool(cache_percent)) {
+            client.enable_cache(Box::new(|_| None));
+        }
         let (ledgers, contention, appends, races) = join4(
             Ledgers::create(&simulation, &clients),
             Contention::create(&simulation, &clients[0]),
@@ -56,12 +63,13 @@ impl Workloads {
             Races::create(&simulation, &clients),
         )
         .await;
+        let observers = Observers::create(&simulation, &clients).await;
         let register = OptionFuture::from(scenario.register_site.map(|site| Register::create(cluster, site))).await;
         let sites = Vec::from_iter(scenario.list_lasting_sites());
         wait_for_replication(&cluster.administrator, &sites, &sites, SETUP_TIMEOUT)
             .await
             .expect("no fault is injected yet");
-        Self { simulation, clients, ledgers, contention, appends, races, register }
+        Self { simulation, clients, ledgers, contention, appends, races, observers, register }
     }
 
     /// Starts no step after `end_time`.
@@ -77,8 +85,16 @@ impl Workloads {
         };
         let run_ledger = |index| ledger_schedule.run_steps(move || self.ledgers.run_step(index, recorder));
         let ledgers = join_all((0..self.ledgers.get_count()).map(run_ledger));
+        let observer_schedule = create_schedule(&[0, 1, 2]);
+        let observers = observer_schedule.run_steps(|| self.observers.run_burst(&self.clients));
         let register = OptionFuture::from(self.register.as_ref().map(|register| register.run(end_time)));
-        join4(join_all(self.clients.iter().map(run_client)), ledgers, self.races.run(end_time), register).await;
+        join4(
+            join_all(self.clients.iter().map(run_client)),
+            ledgers,
+            self.races.run(end_time),
+            join(observers, register),
+        )
+        .await;
     }
 
     /// Makes calls at a site that has been added or will be lost. No check expects them to survive.

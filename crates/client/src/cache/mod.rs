@@ -1,0 +1,174 @@
+//! The cache of names, attributes, listings and small contents, under the read leases of the store.
+//!
+//! A value is used only while the lease of its shard lasts, and no writer commits a change to it in that time without
+//! this client's acknowledgement. So a cached answer is as current as one from a leader. The cache sits below all calls:
+//! [`Cache::answer_call`] stands in for a read, and [`Mutation`] keeps the values current through this client's writes.
+
+mod answers;
+mod changes;
+mod mutation;
+mod session;
+mod values;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_protocol::cache::{CacheKey, LeasedValue, get_inode_key, get_name_key};
+use pandofs_protocol::{Call, Reply, ShardMap};
+use pandofs_runtime::LocalBoxFuture;
+use pandofs_store::{LeaseKey, SessionId};
+use pandofs_transport::{ShardId, ShardRouter, SiteId};
+
+use self::changes::{ChangeLog, Stamp};
+pub(crate) use self::mutation::Mutation;
+use self::session::Session;
+use self::values::{Value, Values};
+use crate::{Attributes, Client, Inode};
+
+/// Above this estimate, the shard with the most bytes starts again with an empty cache.
+const MAX_CACHE_BYTES: usize = 384 << 20;
+
+/// Starts to drop what a further cache, such as the kernel's, holds under a key. It must not call the client. The recall
+/// is acknowledged when the returned future has completed.
+pub type RecallHandler = Box<dyn Fn(LeaseKey) -> Option<LocalBoxFuture<'static, ()>>>;
+
+pub(crate) struct Cache {
+    router: Rc<ShardRouter>,
+    site: SiteId,
+    shard_map: ShardMap,
+    /// Names this client in its sessions and its mutations.
+    holder: Cell<u64>,
+    is_root_trusted: Cell<bool>,
+    shards: Vec<RefCell<ShardCache>>,
+    changes: RefCell<ChangeLog>,
+    recall_handler: RecallHandler,
+}
+
+#[derive(Default)]
+struct ShardCache {
+    session: Session,
+    values: Values,
+}
+
+/// A read that has asked for leases.
+#[derive(Clone, Copy)]
+pub(crate) struct LeasedRead {
+    pub session: SessionId,
+    shard: ShardId,
+    start: Stamp,
+}
+
+impl Cache {
+    fn new(router: Rc<ShardRouter>, site: SiteId, recall_handler: RecallHandler) -> Self {
+        Self {
+            site,
+            shard_map: ShardMap::new(&router.layout),
+            holder: Cell::new(router.runtime.generate_random()),
+            is_root_trusted: Cell::new(false),
+            shards: router.layout.list_shards().map(|_| RefCell::default()).collect(),
+            changes: RefCell::default(),
+            recall_handler,
+            router,
+        }
+    }
+
+    /// `None` if `call` leases nothing, or `shard` has no session yet.
+    pub fn start_read(self: &Rc<Self>, shard: ShardId, call: &Call) -> Option<LeasedRead> {
+        if !call.can_lease() {
+            return None;
+        }
+        self.keep_session(shard);
+        Some(LeasedRead { session: self.get_shard(shard).borrow().session.id?, shard, start: self.get_stamp() })
+    }
+
+    /// Keeps those of `values` that have been neither recalled nor changed by this client since `read` started.
+    pub fn finish_read(&self, read: LeasedRead, reply: Option<&Reply>, values: Vec<LeasedValue>) {
+        let mut shard = self.get_shard(read.shard).borrow_mut();
+        if shard.session.id != Some(read.session) {
+            return;
+        }
+        let changes = self.changes.borrow();
+        for value in values {
+            let key = value.get_key();
+            if !changes.is_pending(key.lease) && !changes.has_changed_since(key.lease, read.start) {
+                shard.values.insert_leased(key, value, reply);
+            }
+        }
+        drop((shard, changes));
+        self.limit_size();
+    }
+
+    fn limit_size(&self) {
+        let get_size = |shard: &ShardId| self.get_shard(*shard).borrow().values.get_size();
+        let shards = self.router.layout.list_shards();
+        if shards.clone().map(|shard| get_size(&shard)).sum::<usize>() > MAX_CACHE_BYTES {
+            self.reset_shard(shards.max_by_key(get_size).expect("a site has shards"));
+        }
+    }
+
+    /// Passes the value of `key` to `read`, if it is known to be current.
+    fn read_value<T>(
+        self: &Rc<Self>,
+        shard: ShardId,
+        key: CacheKey,
+        read: impl FnOnce(&Value) -> Option<T>,
+    ) -> Option<T> {
+        let is_leased = !self.keep_session(shard).is_zero();
+        let shard = self.get_shard(shard).borrow();
+        shard.values.get(key).filter(|_| is_leased && !self.changes.borrow().is_pending(key.lease)).and_then(read)
+    }
+
+    fn get_shard(&self, shard: ShardId) -> &RefCell<ShardCache> {
+        &self.shards[shard.to_index()]
+    }
+
+    fn get_stamp(&self) -> Stamp {
+        self.changes.borrow().get_stamp()
+    }
+
+    fn get_time(&self) -> Duration {
+        self.router.runtime.get_monotonic_time()
+    }
+}
+
+impl Client {
+    /// Makes this client and its clones answer reads from a cache, with unchanged results. It has no effect if they
+    /// already do. `recall_handler` lets a further cache keep values for as long as [`Self::get_entry_lease`] and
+    /// [`Self::get_attribute_lease`] allow. It is not invoked for what this client's own calls change.
+    pub fn enable_cache(&self, recall_handler: RecallHandler) {
+        let connection = &self.shared.connection;
+        connection
+            .cache
+            .get_or_init(|| Rc::new(Cache::new(connection.router.clone(), connection.site, recall_handler)));
+    }
+
+    /// For how long `name` in `parent` stays `inode`, for every user, unless the key of the name or the access key of
+    /// `parent` is recalled.
+    pub fn get_entry_lease(&self, parent: Inode, name: &[u8], inode: Inode) -> Duration {
+        let get_lease = |cache: &Rc<Cache>| {
+            let shard = self.shared.connection.get_entry_shard(parent, name);
+            let ownership = cache.find_access(shard, parent, name)?;
+            let target = cache.read_value(shard, get_name_key(parent, name), |value| value.get_target(name))??;
+            (ownership.mode & 0o111 == 0o111 && target.0 == inode).then(|| cache.keep_session(shard))
+        };
+        self.shared.connection.cache.get().and_then(get_lease).unwrap_or_default()
+    }
+
+    /// The attributes of `inode` that a node has, if they are cached. They lack this client's uncommitted writes.
+    pub fn get_cached_attributes(&self, inode: Inode) -> Option<Attributes> {
+        self.shared.connection.cache.get()?.find_attributes(inode)
+    }
+
+    /// For how long `attributes` stay the result of [`Self::get_attributes`], unless the key of their inode is recalled or
+    /// this client changes it. The attributes of an open file have no lease.
+    pub fn get_attribute_lease(&self, attributes: &Attributes) -> Duration {
+        let get_lease = |cache: &Rc<Cache>| {
+            let is_excluded = attributes.is_split || self.shared.files.get_state(attributes.inode).is_some();
+            let shard = cache.shard_map.get_home_shard(attributes.inode);
+            let cached = cache.read_value(shard, get_inode_key(attributes.inode), Value::get_attributes)?;
+            (!is_excluded && cached == *attributes).then(|| cache.keep_session(shard))
+        };
+        self.shared.connection.cache.get().and_then(get_lease).unwrap_or_default()
+    }
+}

@@ -1,0 +1,249 @@
+//! Keeps the cache current through this client's own mutations, so that they need no recall.
+//!
+//! A mutation names the keys that it is expected to change. Nodes leave those with this client, which does not use their
+//! values meanwhile, and afterwards derives the new ones from the reply. Any key that it fails to name is recalled as
+//! usual, so a wrong expectation costs only time.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
+use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
+use pandofs_protocol::{Call, CommitOutcome, Content, Create, Rename, Reply, is_directory_inode};
+use pandofs_store::{LeaseKey, LeaseWriter};
+use pandofs_transport::ShardId;
+
+use super::Cache;
+use super::changes::Stamp;
+use super::values::{InodeValue, Target, Value, Values};
+use crate::connection::Connection;
+use crate::{Attributes, Error, FileKind, Inode, NameHash};
+
+/// If it is dropped before [`Self::finish`], its outcome counts as unknown.
+pub(crate) struct Mutation<'a> {
+    cache: &'a Rc<Cache>,
+    connection: &'a Connection,
+    keys: Vec<LeaseKey>,
+    start: Stamp,
+    /// For a rename: the inode that it moves, if that is known and differs from any that it replaces.
+    moved: Option<Target>,
+    is_finished: bool,
+}
+
+impl<'a> Mutation<'a> {
+    pub fn start(cache: &'a Rc<Cache>, connection: &'a Connection, call: &Call) -> Self {
+        let mut mutation =
+            Self { cache, connection, keys: Vec::new(), start: cache.get_stamp(), moved: None, is_finished: false };
+        match call {
+            Call::Create(Create { parent, name, .. }) | Call::MakeDirectory { parent, name, .. } => {
+                mutation.expect_entry_change(*parent, name);
+            }
+            Call::Link { inode, parent, name } => {
+                mutation.expect_entry_change(*parent, name);
+                mutation.expect_inode_change(*inode);
+            }
+            Call::Unlink { parent, name } | Call::RemoveDirectory { parent, name } => {
+                let removed = mutation.expect_entry_change(*parent, name).flatten();
+                removed.into_iter().for_each(|(inode, _)| mutation.expect_inode_change(inode));
+            }
+            Call::Rename(rename) => {
+                let moved = mutation.expect_entry_change(rename.source_parent, &rename.source_name).flatten();
+                let replaced = mutation.expect_entry_change(rename.target_parent, &rename.target_name);
+                mutation.keys.extend(moved.map(|(inode, _)| get_inode_key(inode).lease));
+                replaced.flatten().into_iter().for_each(|(inode, _)| mutation.expect_inode_change(inode));
+                mutation.moved = moved.filter(|_| replaced.is_some_and(|replaced| replaced != moved));
+            }
+            Call::SetAttributes { inode, .. } | Call::SetXattr { inode, .. } | Call::RemoveXattr { inode, .. } => {
+                mutation.expect_inode_change(*inode);
+            }
+            Call::Commit(commit) => mutation.expect_inode_change(commit.inode),
+            Call::SetLocks(request) => mutation.expect_inode_change(request.inode),
+            _ => {}
+        }
+        mutation.keys.sort();
+        mutation.keys.dedup();
+        mutation.keys.iter().for_each(|&key| cache.changes.borrow_mut().start_mutation(key));
+        mutation
+    }
+
+    pub fn get_writer(&self) -> LeaseWriter {
+        LeaseWriter { holder: self.cache.holder.get(), keys: self.keys.clone() }
+    }
+
+    /// Returns what `name` refers to, if that is known.
+    fn expect_entry_change(&mut self, parent: Inode, name: &Bytes) -> Option<Option<Target>> {
+        self.keys.extend([get_name_key(parent, name).lease, get_inode_key(parent).lease]);
+        self.cache.find_name(self.connection.get_entry_shard(parent, name), parent, name).map(|(_, target)| target)
+    }
+
+    fn expect_inode_change(&mut self, inode: Inode) {
+        self.keys.push(get_inode_key(inode).lease);
+        self.keys.extend(is_directory_inode(inode).then(|| get_access_key(inode).lease));
+    }
+
+    /// `result` must be that of an attempt that was sent after the start.
+    pub fn finish(mut self, call: &Call, result: &Result<Reply, Error>) {
+        if matches!(result, Err(Error::OutcomeUnknown { .. })) {
+            return;
+        }
+        self.is_finished = true;
+        let is_applied = self.release_keys()
+            && match result {
+                Ok(reply) => self.apply_reply(call, reply).is_some(),
+                Err(error) => matches!(error, Error::Namespace(_)),
+            };
+        if !is_applied {
+            self.keys.iter().for_each(|&key| self.drop_value(key));
+        }
+        self.cache.limit_size();
+    }
+
+    /// Returns whether nothing else has changed them meanwhile.
+    fn release_keys(&self) -> bool {
+        let mut changes = self.cache.changes.borrow_mut();
+        self.keys.iter().filter(|&&key| !changes.finish_mutation(key, self.start)).count() == 0
+    }
+
+    /// `None` if the new values are not known.
+    fn apply_reply(&self, call: &Call, reply: &Reply) -> Option<()> {
+        match (call, reply) {
+            (Call::Create(Create { parent, name, .. }), Reply::File(file)) if file.is_created => {
+                self.set_entry(*parent, name, Some((file.attributes.inode, file.attributes.kind)));
+                self.insert_inode(file.attributes, Some(file.content.clone()));
+            }
+            (Call::MakeDirectory { parent, name, .. }, Reply::Attributes(attributes)) => {
+                self.set_entry(*parent, name, Some((attributes.inode, FileKind::Directory)));
+                self.insert_inode(*attributes, None);
+            }
+            (Call::Link { parent, name, .. }, Reply::Attributes(attributes)) => {
+                self.set_entry(*parent, name, Some((attributes.inode, attributes.kind)));
+                self.set_attributes(*attributes, None);
+            }
+            (Call::Unlink { parent, name } | Call::RemoveDirectory { parent, name }, Reply::Removed(Some(removed))) => {
+                self.set_entry(*parent, name, None);
+                self.drop_inode(removed.inode);
+            }
+            (Call::Rename(rename), Reply::Removed(replaced)) => {
+                self.move_entry(rename)?;
+                replaced.iter().for_each(|replaced| self.drop_inode(replaced.inode));
+            }
+            (Call::SetAttributes { .. }, Reply::Attributes(attributes))
+                if attributes.link_count > 0 && !attributes.is_split =>
+            {
+                self.set_attributes(*attributes, None);
+                self.set_access(attributes);
+            }
+            (Call::Commit(commit), Reply::Commit(CommitOutcome::Committed(attributes))) => {
+                let content =
+                    Content { version: attributes.version?, manifest: commit.content.manifest.clone(), is_copy: false };
+                self.set_attributes(*attributes, Some(content));
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn move_entry(&self, Rename { source_parent, source_name, target_parent, target_name, .. }: &Rename) -> Option<()> {
+        // Both names are as they were at the start only if no recall can have been missed.
+        for (parent, name) in [(*source_parent, source_name), (*target_parent, target_name)] {
+            self.cache.find_name(self.connection.get_entry_shard(parent, name), parent, name)?;
+            self.update_values(self.connection.get_entry_shard(parent, name), |_| {})?;
+        }
+        let moved = self.moved?;
+        self.set_entry(*source_parent, source_name, None);
+        self.set_entry(*target_parent, target_name, Some(moved));
+        self.update_inode(moved.0, |value| value.attributes = None);
+        Some(())
+    }
+
+    fn set_entry(&self, parent: Inode, name: &Bytes, target: Option<Target>) {
+        let (key, shard) = (get_name_key(parent, name), self.connection.get_entry_shard(parent, name));
+        self.drop_value(key.lease);
+        self.update_values(shard, |values| values.insert_name(key, name, target));
+        self.update_inode(parent, |value| {
+            value.attributes = None;
+            value.entries.take_if(|entries| {
+                let position = (NameHash::compute(name), name.clone());
+                match target {
+                    Some(target) => entries.insert(position, target),
+                    None => entries.remove(&position),
+                };
+                entries.len() > MAX_PAGE_ENTRIES as usize
+            });
+        });
+    }
+
+    /// For the inode that the mutation has created.
+    fn insert_inode(&self, attributes: Attributes, content: Option<Content>) {
+        let (inode, changes) = (attributes.inode, self.cache.changes.borrow());
+        let has_changed = |key| changes.is_pending(key) || changes.has_changed_since(key, self.start);
+        if has_changed(get_inode_key(inode).lease) || has_changed(get_access_key(inode).lease) {
+            return;
+        }
+        self.set_access(&attributes);
+        self.update_values(self.cache.shard_map.get_home_shard(inode), |values| {
+            values.update_inode(get_inode_key(inode), |value| {
+                value.set_attributes(attributes, content);
+                value.entries = is_directory_inode(inode).then(Default::default);
+            });
+        });
+    }
+
+    fn set_attributes(&self, attributes: Attributes, content: Option<Content>) {
+        self.update_inode(attributes.inode, |value| value.set_attributes(attributes, content));
+    }
+
+    /// Has no effect for a file. A directory must not be split.
+    fn set_access(&self, attributes: &Attributes) {
+        let (inode, value) =
+            (attributes.inode, Value::Access { ownership: attributes.get_ownership(), is_split: false });
+        if is_directory_inode(inode) {
+            self.drop_value(get_access_key(inode).lease);
+            self.update_values(self.cache.shard_map.get_home_shard(inode), |values| {
+                values.insert(get_access_key(inode), value)
+            });
+        }
+    }
+
+    /// Has no effect unless `inode` has a value: the mutation can have locked it too weakly to be granted its key.
+    fn update_inode(&self, inode: Inode, update: impl FnOnce(&mut InodeValue)) {
+        let (key, shard) = (get_inode_key(inode), self.cache.shard_map.get_home_shard(inode));
+        let updated = self.update_values(shard, |values| {
+            if values.get(key).is_some() {
+                values.update_inode(key, update);
+            }
+        });
+        if updated.is_none() {
+            self.drop_value(key.lease);
+        }
+    }
+
+    /// `None` unless the session of `shard` is the one that it had at the start, to which the keys were granted.
+    fn update_values(&self, shard: ShardId, update: impl FnOnce(&mut Values)) -> Option<()> {
+        let mut shard = self.cache.get_shard(shard).borrow_mut();
+        (shard.session.id.is_some() && shard.session.changed_at <= self.start).then(|| update(&mut shard.values))
+    }
+
+    fn drop_inode(&self, inode: Inode) {
+        self.drop_value(get_inode_key(inode).lease);
+        if is_directory_inode(inode) {
+            self.drop_value(get_access_key(inode).lease);
+        }
+    }
+
+    /// The keys of a split directory can have values on several shards.
+    fn drop_value(&self, key: LeaseKey) {
+        self.cache.shards.iter().for_each(|shard| drop(shard.borrow_mut().values.remove(key)));
+    }
+}
+
+impl Drop for Mutation<'_> {
+    /// The mutation can still commit, without a recall from its holder. So the client becomes another holder.
+    fn drop(&mut self) {
+        if !self.is_finished {
+            self.release_keys();
+            self.cache.holder.set(self.cache.router.runtime.generate_random());
+            self.cache.router.layout.list_shards().for_each(|shard| self.cache.reset_shard(shard));
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Clients with the cache enabled.
+
+use std::time::Duration;
+
+use pandofs_client::{
+    AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError, OpenOptions, Rename,
+};
+use pandofs_store::LEASE_TIME;
+
+use crate::fixture::{AUSTIN, Fixture, list_names, run_test};
+
+const NAMES: [&str; 4] = ["a", "b", "c", "d"];
+
+fn create_caching_client(fixture: &Fixture) -> Client {
+    let client = fixture.create_client(AUSTIN);
+    client.enable_cache(Box::new(|_| None));
+    client
+}
+
+/// Reads `path` until the client has sessions and caches it.
+async fn warm_cache(client: &Client, path: &str) {
+    for _ in 0..3 {
+        client.read_file(path.as_bytes()).await.unwrap();
+        client.get_runtime().sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Everything that reads return about `directories`.
+async fn describe_directories(client: &Client, directories: &[Inode]) -> Vec<String> {
+    let mut lines = Vec::new();
+    for &directory in directories {
+        lines.push(format!(
+            "{:?} {:?}",
+            client.get_attributes(directory).await,
+            client.list_directory(directory).await
+        ));
+        for name in NAMES {
+            let attributes = client.lookup(directory, name.as_bytes()).await;
+            lines.push(format!("{name}: {attributes:?}"));
+            if let Some(attributes) = attributes.ok().filter(|attributes| attributes.kind == FileKind::Regular) {
+                let file = client.open_file(attributes.inode, OpenOptions::READ).await.unwrap();
+                lines.push(format!("{:?}", file.read_at(0, 100).await));
+            }
+        }
+    }
+    lines
+}
+
+/// Most calls are refused, which must leave the cache right too.
+async fn make_random_call(client: &Client, directories: &[Inode]) -> Result<(), Error> {
+    let choose = |count: usize| client.get_runtime().generate_random() as usize % count;
+    let choose_location = || (directories[choose(directories.len())], NAMES[choose(NAMES.len())].as_bytes());
+    let ((parent, name), (target_parent, target_name)) = (choose_location(), choose_location());
+    let changes = AttributeChanges { mode: Some(0o700 + choose(0o100) as u16), ..AttributeChanges::default() };
+    match choose(11) {
+        0 => client.create_file(parent, name, 0o644, name).await.map(drop),
+        1 => client.create_directory(parent, name, 0o755).await.map(drop),
+        2 => client.remove_file(parent, name).await,
+        3 => client.remove_directory(parent, name).await,
+        4 => client.create_link(client.lookup(parent, name).await?.inode, target_parent, target_name).await.map(drop),
+        5 => client.set_attributes(client.lookup(parent, name).await?.inode, changes).await.map(drop),
+        6 => client.set_attributes(parent, changes).await.map(drop),
+        7 => {
+            let file = client.create_and_open(parent, name, 0o644, OpenOptions::WRITE).await?;
+            file.append(b"more").await.and(file.close().await)
+        }
+        _ => {
+            let (source_name, target_name) = (name.into(), target_name.into());
+            let (source_parent, no_replace, is_directory_hint) = (parent, false, false);
+            client
+                .rename_entry(Rename {
+                    source_parent,
+                    source_name,
+                    target_parent,
+                    target_name,
+                    no_replace,
+                    is_directory_hint,
+                })
+                .await
+        }
+    }
+}
+
+#[test]
+fn cached_reads_equal_those_from_the_nodes_after_each_call() {
+    for seed in 0..4 {
+        run_test(seed, async |fixture| {
+            let (first, second) = (create_caching_client(&fixture), create_caching_client(&fixture));
+            let (uncached, mut directories) = (fixture.create_client(AUSTIN), Vec::new());
+            for path in [b"x", b"y"] {
+                directories.push(first.create_directories(path, 0o755).await.unwrap());
+            }
+            for step in 0..150 {
+                // Nothing is leased soon after a recall, so the second client acts seldom, and pauses follow.
+                let is_shared = step % 50 == 49;
+                let _ = make_random_call(if is_shared { &second } else { &first }, &directories).await;
+                let expected = describe_directories(&uncached, &directories).await;
+                assert_eq!(describe_directories(&first, &directories).await, expected, "seed {seed}, step {step}");
+                if step % 50 >= 47 {
+                    assert_eq!(describe_directories(&second, &directories).await, expected, "seed {seed}, step {step}");
+                }
+                if is_shared {
+                    fixture.cluster.simulation.sleep(Duration::from_millis(2100)).await;
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn repeated_reads_need_no_node() {
+    run_test(1, async |fixture| {
+        let (client, simulation) = (create_caching_client(&fixture), &fixture.cluster.simulation);
+        let directory = client.create_directories(b"d", 0o755).await.unwrap();
+        client.write_file(b"d/f", b"content").await.unwrap();
+        warm_cache(&client, "d/f").await;
+        list_names(&client, directory).await;
+        client.write_file(b"d/g", b"own").await.unwrap();
+
+        let start = simulation.get_time();
+        assert_eq!(client.read_file(b"d/f").await.unwrap(), "content");
+        assert_eq!(client.read_file(b"d/g").await.unwrap(), "own");
+        assert_eq!(client.lookup(directory, b"h").await, Err(NamespaceError::NotFound.into()));
+        assert_eq!(list_names(&client, directory).await, ["f", "g"]);
+        assert_eq!(simulation.get_time(), start);
+    });
+}
+
+#[test]
+fn the_cache_grants_no_access_that_a_node_refuses() {
+    run_test(2, async |fixture| {
+        let owner = create_caching_client(&fixture);
+        let other = owner.with_credentials(Credentials { uid: 7, gid: 7, groups: Vec::new() });
+        let directory = owner.create_directories(b"private", 0o700).await.unwrap();
+        let file = owner.create_file(directory, b"f", 0o600, b"secret").await.unwrap().inode;
+        warm_cache(&owner, "private/f").await;
+        list_names(&owner, directory).await;
+
+        let denied = Some(Error::from(NamespaceError::AccessDenied));
+        assert_eq!(other.lookup(directory, b"f").await.err(), denied);
+        assert_eq!(other.lookup(directory, b"absent").await.err(), denied);
+        assert_eq!(other.list_directory(directory).await.err(), denied);
+        assert_eq!(other.check_access(file, AccessMask::READ).await.err(), denied);
+        assert_eq!(other.open_file(file, OpenOptions::READ).await.err(), denied);
+        assert_eq!(owner.get_entry_lease(directory, b"f", file), Duration::ZERO);
+    });
+}
+
+#[test]
+fn a_paused_client_delays_writers_once_and_then_reads_their_writes() {
+    run_test(3, async |fixture| {
+        let (writer, simulation) = (fixture.create_client(AUSTIN), &fixture.cluster.simulation);
+        let process = simulation.start_client(AUSTIN, true);
+        let reader = Client::new(process.create_router(fixture.cluster.layout.clone()), AUSTIN, Credentials::ROOT);
+        reader.enable_cache(Box::new(|_| None));
+        for path in ["f", "g"] {
+            writer.write_file(path.as_bytes(), b"old").await.unwrap();
+            warm_cache(&reader, path).await;
+        }
+        process.pause();
+        let mut write_times = Vec::new();
+        for path in ["f", "g", "f"] {
+            let start = simulation.get_time();
+            writer.write_file(path.as_bytes(), b"new").await.unwrap();
+            write_times.push(simulation.get_time() - start);
+        }
+        assert!((LEASE_TIME / 2..LEASE_TIME * 5 / 4).contains(&write_times[0]), "{write_times:?}");
+        assert!(write_times[1..].iter().all(|time| *time < LEASE_TIME / 4), "{write_times:?}");
+
+        process.resume();
+        for path in ["f", "g", "f", "g"] {
+            assert_eq!(reader.read_file(path.as_bytes()).await.unwrap(), "new");
+        }
+    });
+}

@@ -1,0 +1,56 @@
+//! Invalidations whose result tells whether the kernel had the object. Those of `fuser` report success either way.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::OwnedFd;
+
+use bytes::BufMut;
+
+use crate::nodes::{Location, NodeId};
+
+/// `FUSE_NOTIFY_INVAL_INODE` and `FUSE_NOTIFY_INVAL_ENTRY`.
+const INVALIDATE_INODE: i32 = 2;
+const INVALIDATE_ENTRY: i32 = 3;
+/// The size of `fuse_out_header`.
+const HEADER_BYTES: usize = 16;
+
+pub(crate) struct Notifications {
+    device: File,
+}
+
+impl Notifications {
+    pub fn new(device: OwnedFd) -> Self {
+        Self { device: device.into() }
+    }
+
+    /// Also makes the kernel ignore the attributes in replies to earlier requests. It does not block.
+    pub fn expire_attributes(&self, node: NodeId) -> io::Result<()> {
+        let mut body = Vec::new();
+        body.put_u64_ne(node);
+        // A negative offset leaves the pages alone.
+        body.put_i64_ne(-1);
+        body.put_i64_ne(0);
+        self.send_notification(INVALIDATE_INODE, &body)
+    }
+
+    /// Blocks for the lock of `parent`. Merely expiring the dentry would not do: a revalidation, which holds no lock, could
+    /// renew it with an earlier reply.
+    pub fn remove_dentry(&self, (parent, name): &Location) -> io::Result<()> {
+        let mut body = Vec::new();
+        body.put_u64_ne(*parent);
+        body.put_u32_ne(name.len() as u32);
+        body.put_u32_ne(0);
+        body.put_slice(name);
+        body.put_u8(0);
+        self.send_notification(INVALIDATE_ENTRY, &body)
+    }
+
+    fn send_notification(&self, code: i32, body: &[u8]) -> io::Result<()> {
+        let mut message = Vec::with_capacity(HEADER_BYTES + body.len());
+        message.put_u32_ne((HEADER_BYTES + body.len()) as u32);
+        message.put_i32_ne(code);
+        message.put_u64_ne(0);
+        message.put_slice(body);
+        (&self.device).write_all(&message)
+    }
+}

@@ -1,0 +1,48 @@
+//! Changes through one mount while the kernel of another caches the names and attributes.
+
+use std::fs::{self, Permissions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use crate::mount::start_two_mounts;
+
+/// The mode, size and content at `path`.
+fn describe_file(path: &Path) -> Result<(u32, u64, String), ErrorKind> {
+    let metadata = fs::symlink_metadata(path).map_err(|error| error.kind())?;
+    Ok((metadata.mode() & 0o777, metadata.len(), fs::read_to_string(path).unwrap()))
+}
+
+/// Each round uses new names, because nodes do not lease what they have just recalled.
+#[test]
+fn a_change_is_visible_through_all_mounts_when_it_returns() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    let changes: [fn(&Path); 7] = [
+        |root| fs::write(root.join("d/f"), "longer").unwrap(),
+        |root| fs::write(root.join("d/f"), "new").unwrap(),
+        |root| fs::set_permissions(root.join("d/f"), Permissions::from_mode(0o600)).unwrap(),
+        |root| fs::remove_file(root.join("d/f")).unwrap(),
+        |root| fs::rename(root.join("d/f"), root.join("d/g")).unwrap(),
+        |root| fs::rename(root.join("e/f"), root.join("d/f")).unwrap(),
+        |root| fs::rename(root.join("d"), root.join("c")).and(fs::rename(root.join("e"), root.join("d"))).unwrap(),
+    ];
+    let describe_tree = |root: &Path| ["d/f", "d/g", "e/f"].map(|path| describe_file(&root.join(path)));
+    let local = tempfile::tempdir().unwrap();
+    for (round, change) in changes.iter().cycle().take(4 * changes.len()).enumerate() {
+        let [local, first, second] = [local.path(), &first, &second].map(|root| root.join(round.to_string()));
+        for root in [&local, &first] {
+            for (directory, content) in [("d", "old"), ("e", "other")] {
+                fs::create_dir_all(root.join(directory)).unwrap();
+                fs::write(root.join(directory).join("f"), content).unwrap();
+            }
+        }
+        for root in [&second, &first, &second] {
+            assert_eq!(describe_tree(root), describe_tree(&local), "round {round}, before the change");
+        }
+        change(&local);
+        change(if round % 2 == 0 { &first } else { &second });
+        for root in [&second, &first] {
+            assert_eq!(describe_tree(root), describe_tree(&local), "round {round}, through {root:?}");
+        }
+    }
+}

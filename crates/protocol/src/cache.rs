@@ -1,0 +1,98 @@
+//! What a client may cache, and the lease key that protects each kind of value.
+//!
+//! A key names the lock of the rows from which the value is derived, so the locks of those rows are defined here.
+
+use bytes::Bytes;
+use pandofs_store::{LeaseKey, LeaseWriter, LockId, LockMode, SessionId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Attributes, Content, FileKind, Inode, NameHash, Ownership, is_directory_inode};
+
+/// The part of a request that only a caching client sends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CacheRequest {
+    /// Asks for [`Response::Leased`](crate::Response::Leased), with keys in this session of the request's shard.
+    Read(SessionId),
+    /// The node adds the keys of the inode that the mutation creates.
+    Write(LeaseWriter),
+}
+
+/// A value that stays current until its key is recalled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeasedValue {
+    /// `directory` is visible, and has a partition on this shard.
+    Access {
+        directory: Inode,
+        ownership: Ownership,
+        is_split: bool,
+    },
+    Name {
+        parent: Inode,
+        name: Bytes,
+        target: Option<(Inode, FileKind)>,
+    },
+    /// The attributes of a split directory are those of its home partition.
+    Inode {
+        attributes: Attributes,
+        content: Option<Content>,
+    },
+    /// The page in the reply has all entries of `directory`.
+    Listing {
+        directory: Inode,
+    },
+}
+
+impl LeasedValue {
+    pub fn get_key(&self) -> CacheKey {
+        match self {
+            Self::Access { directory, .. } => get_access_key(*directory),
+            Self::Name { parent, name, .. } => get_name_key(*parent, name),
+            Self::Inode { attributes, .. } => get_inode_key(attributes.inode),
+            Self::Listing { directory } => get_inode_key(*directory),
+        }
+    }
+}
+
+/// Lock ids are hashes, so only the two fields together identify a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CacheKey {
+    pub lease: LeaseKey,
+    /// For a name, its parent.
+    pub inode: Inode,
+}
+
+impl CacheKey {
+    fn new(inode: Inode, lock: LockId, least_mode: LockMode) -> Self {
+        Self { lease: LeaseKey { lock, least_mode }, inode }
+    }
+}
+
+/// Protects the state and the ownership of `directory`, and whether it is split.
+pub fn get_access_key(directory: Inode) -> CacheKey {
+    CacheKey::new(directory, get_header_lock(directory), LockMode::Exclusive)
+}
+
+/// Protects all names of the name group of `name`.
+pub fn get_name_key(parent: Inode, name: &[u8]) -> CacheKey {
+    CacheKey::new(parent, get_group_lock(parent, NameHash::compute(name)), LockMode::Exclusive)
+}
+
+/// Protects the attributes and the content of `inode`. The content of a directory is its list of entries.
+pub fn get_inode_key(inode: Inode) -> CacheKey {
+    match is_directory_inode(inode) {
+        true => CacheKey::new(inode, get_header_lock(inode), LockMode::Shared),
+        false => CacheKey::new(inode, get_file_lock(inode), LockMode::Exclusive),
+    }
+}
+
+pub fn get_file_lock(inode: Inode) -> LockId {
+    LockId::new(3, inode.0, 0)
+}
+
+pub fn get_header_lock(directory: Inode) -> LockId {
+    LockId::new(4, directory.0, 0)
+}
+
+pub fn get_group_lock(directory: Inode, hash: NameHash) -> LockId {
+    LockId::new(5, directory.0, hash.get_group_start().0)
+}

@@ -1,0 +1,283 @@
+//! Which sessions hold which keys.
+//!
+//! A key stays in the table until its recall is acknowledged, so that each writer waits for it, not only the first.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_runtime::{HashMap, HashSet};
+use tokio::sync::Notify;
+
+use super::{LeaseKey, LeaseWriter, SessionId};
+use crate::{LockId, LockMode};
+
+const MAX_SESSION_COUNT: usize = 8192;
+/// A session that reaches this number is closed, and its client starts again with an empty cache.
+const MAX_SESSION_KEY_COUNT: usize = 1 << 17;
+/// At this number of keys over all sessions, grants are refused. From three quarters of it on, sessions are evicted.
+const MAX_KEY_COUNT: usize = 1 << 19;
+/// A session with more unacknowledged recalls is closed.
+const MAX_RECALL_COUNT: usize = 1 << 14;
+const MAX_CONTENDED_KEY_COUNT: usize = 1 << 16;
+const SESSION_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct LeaseEnd {
+    pub time: Duration,
+    pub timestamp: u64,
+}
+
+impl LeaseEnd {
+    fn merge(self, other: Self) -> Self {
+        Self { time: self.time.max(other.time), timestamp: self.timestamp.max(other.timestamp) }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Recall {
+    /// The number of recalls from the session, up to and including this one.
+    pub number: u64,
+    /// Each later lease is delivered together with this recall.
+    pub lease_end: LeaseEnd,
+}
+
+#[derive(Default)]
+struct RecallQueue {
+    acknowledged_count: u64,
+    /// Each with the lease that was current when it was queued.
+    keys: VecDeque<(LeaseKey, LeaseEnd)>,
+}
+
+pub(super) struct Session {
+    pub id: SessionId,
+    holder: u64,
+    lease_end: Cell<LeaseEnd>,
+    /// The leases that end up to this timestamp are released.
+    released_timestamp: Cell<u64>,
+    key_count: Cell<usize>,
+    /// A closed session gets no keys and no renewals. It is deleted when its lease has ended.
+    is_closed: Cell<bool>,
+    recalls: RefCell<RecallQueue>,
+    changed: Notify,
+}
+
+impl Session {
+    pub async fn wait_for_recall(&self) {
+        while self.recalls.borrow().keys.is_empty() {
+            self.changed.notified().await;
+        }
+    }
+
+    pub async fn wait_for_acknowledgement(&self, recall: Recall) {
+        while self.recalls.borrow().acknowledged_count < recall.number
+            && self.released_timestamp.get() < recall.lease_end.timestamp
+        {
+            self.changed.notified().await;
+        }
+    }
+
+    /// Returns the number of the recall.
+    fn queue_recall(&self, key: LeaseKey) -> u64 {
+        let mut recalls = self.recalls.borrow_mut();
+        recalls.keys.push_back((key, self.lease_end.get()));
+        self.is_closed.update(|is_closed| is_closed || recalls.keys.len() > MAX_RECALL_COUNT);
+        self.changed.notify_waiters();
+        recalls.acknowledged_count + recalls.keys.len() as u64
+    }
+
+    fn get_recall(&self, number: u64) -> Recall {
+        let recalls = self.recalls.borrow();
+        Recall { number, lease_end: recalls.keys[(number - recalls.acknowledged_count - 1) as usize].1 }
+    }
+}
+
+struct Grant {
+    session: Rc<Session>,
+    /// 0 unless the key is being recalled.
+    recall_number: u64,
+}
+
+#[derive(Default)]
+pub(super) struct LeaseTable {
+    sessions: HashMap<SessionId, Rc<Session>>,
+    /// The newest session of each holder.
+    sessions_by_holder: HashMap<u64, Rc<Session>>,
+    grants: HashMap<LeaseKey, Vec<Grant>>,
+    grant_count: usize,
+    /// The keys that were recalled under a lease since the last sweep, and since the one before. They are not granted,
+    /// so that the writers of a shared object seldom wait for its readers.
+    contended_keys: [HashSet<LeaseKey>; 2],
+    last_end: LeaseEnd,
+}
+
+impl LeaseTable {
+    pub fn is_empty(&self) -> bool {
+        self.sessions.is_empty()
+    }
+
+    pub fn open_session(&mut self, id: SessionId, holder: u64, now: Duration) -> Option<Rc<Session>> {
+        if self.sessions.len() >= MAX_SESSION_COUNT {
+            return None;
+        }
+        let session = Rc::new(Session {
+            id,
+            holder,
+            lease_end: Cell::new(LeaseEnd { time: now, timestamp: 0 }),
+            released_timestamp: Cell::new(0),
+            key_count: Cell::new(0),
+            is_closed: Cell::new(false),
+            recalls: RefCell::default(),
+            changed: Notify::new(),
+        });
+        self.sessions.insert(id, session.clone());
+        // A delayed duplicate of an `Open` closes the session in use. Until its client learns of that, it relies on the
+        // keys that its transactions add to this session.
+        if let Some(previous) = self.sessions_by_holder.insert(holder, session.clone()) {
+            previous.is_closed.set(true);
+            session.lease_end.update(|end| end.merge(previous.lease_end.get()));
+        }
+        Some(session)
+    }
+
+    pub fn acknowledge_recalls(&mut self, id: SessionId, acknowledged_count: u64) -> Option<Rc<Session>> {
+        let session = self.sessions.get(&id)?.clone();
+        let mut recalls = session.recalls.borrow_mut();
+        while recalls.acknowledged_count < acknowledged_count
+            && let Some((key, _)) = recalls.keys.pop_front()
+        {
+            recalls.acknowledged_count += 1;
+            let Entry::Occupied(mut grants) = self.grants.entry(key) else { continue };
+            let is_recalled =
+                |grant: &Grant| grant.session.id == id && grant.recall_number == recalls.acknowledged_count;
+            if let Some(index) = grants.get().iter().position(is_recalled) {
+                grants.get_mut().swap_remove(index);
+                session.key_count.update(|count| count - 1);
+                self.grant_count -= 1;
+            }
+            if grants.get().is_empty() {
+                grants.remove();
+            }
+        }
+        drop(recalls);
+        session.changed.notify_waiters();
+        Some(session)
+    }
+
+    pub fn release_lease(&self, id: SessionId, end_timestamp: u64) {
+        if let Some(session) = self.sessions.get(&id) {
+            session.released_timestamp.update(|timestamp| timestamp.max(end_timestamp));
+            session.changed.notify_waiters();
+        }
+    }
+
+    /// Returns the unacknowledged recalls, or `None` if the session is closed.
+    pub fn extend_lease(&mut self, session: &Session, end: LeaseEnd) -> Option<Vec<LeaseKey>> {
+        if session.is_closed.get() {
+            return None;
+        }
+        session.lease_end.update(|previous| previous.merge(end));
+        self.last_end = self.last_end.merge(end);
+        Some(session.recalls.borrow().keys.iter().map(|&(key, _)| key).collect())
+    }
+
+    pub fn grant_key(&mut self, id: SessionId, key: LeaseKey) -> bool {
+        let session = self.sessions.get(&id).filter(|session| !session.is_closed.get()).cloned();
+        !self.contended_keys.iter().any(|keys| keys.contains(&key))
+            && session.is_some_and(|session| self.insert_grant(&session, key))
+    }
+
+    fn insert_grant(&mut self, session: &Rc<Session>, key: LeaseKey) -> bool {
+        if self.grant_count >= MAX_KEY_COUNT {
+            return false;
+        }
+        let grants = self.grants.entry(key).or_insert_with(|| Vec::with_capacity(1));
+        if let Some(grant) = grants.iter_mut().find(|grant| grant.session.id == session.id) {
+            grant.recall_number = 0;
+            return true;
+        }
+        grants.push(Grant { session: session.clone(), recall_number: 0 });
+        self.grant_count += 1;
+        session.key_count.update(|count| count + 1);
+        session.is_closed.update(|is_closed| is_closed || session.key_count.get() >= MAX_SESSION_KEY_COUNT);
+        true
+    }
+
+    /// Recalls the keys of a transaction that holds `locks`. Returns all of their unacknowledged recalls.
+    pub fn recall_keys(
+        &mut self,
+        locks: impl Iterator<Item = (LockId, LockMode)>,
+        writer: Option<&LeaseWriter>,
+        now: Duration,
+    ) -> Vec<(Rc<Session>, Recall)> {
+        let mut recalls = Vec::new();
+        for (lock, mode) in locks {
+            for least_mode in [LockMode::Shared, LockMode::Exclusive].into_iter().filter(|&least| least <= mode) {
+                let key = LeaseKey { lock, least_mode };
+                let holder = writer.filter(|writer| writer.keys.contains(&key)).map(|writer| writer.holder);
+                let grants = self.grants.get_mut(&key).into_iter().flatten();
+                for Grant { session, recall_number } in grants.filter(|grant| Some(grant.session.holder) != holder) {
+                    if *recall_number == 0 {
+                        *recall_number = session.queue_recall(key);
+                        if session.lease_end.get().time > now && self.contended_keys[0].len() < MAX_CONTENDED_KEY_COUNT
+                        {
+                            self.contended_keys[0].insert(key);
+                        }
+                    }
+                    recalls.push((session.clone(), session.get_recall(*recall_number)));
+                }
+                if let Some(holder) = holder.filter(|_| mode == LockMode::Exclusive) {
+                    recalls.extend(self.grant_to_writer(holder, key));
+                }
+            }
+        }
+        recalls
+    }
+
+    /// The writer assumes that it has got `key`, so a refusal takes the form of a recall.
+    fn grant_to_writer(&mut self, holder: u64, key: LeaseKey) -> Option<(Rc<Session>, Recall)> {
+        let session = self.sessions_by_holder.get(&holder)?.clone();
+        if !session.is_closed.get() && self.insert_grant(&session, key) {
+            return None;
+        }
+        let recall = session.get_recall(session.queue_recall(key));
+        Some((session, recall))
+    }
+
+    /// Returns the latest end of any lease so far.
+    pub fn sweep_sessions(&mut self, now: Duration) -> LeaseEnd {
+        self.contended_keys = [HashSet::default(), std::mem::take(&mut self.contended_keys[0])];
+        self.evict_sessions();
+        let session_count = self.sessions.len();
+        self.sessions.retain(|_, session| {
+            let end = session.lease_end.get().time;
+            session.is_closed.update(|is_closed| is_closed || now > end + SESSION_TIMEOUT);
+            !session.is_closed.get() || now <= end
+        });
+        if self.sessions.len() < session_count {
+            self.sessions_by_holder.retain(|_, session| self.sessions.contains_key(&session.id));
+            self.grants.retain(|_, grants| {
+                grants.retain(|grant| self.sessions.contains_key(&grant.session.id));
+                !grants.is_empty()
+            });
+            self.grant_count = self.sessions.values().map(|session| session.key_count.get()).sum();
+        }
+        self.last_end
+    }
+
+    /// If the table is nearly full, closes the sessions that were renewed least recently, until half of it is free.
+    fn evict_sessions(&self) {
+        if self.grant_count < MAX_KEY_COUNT / 4 * 3 {
+            return;
+        }
+        let mut sessions: Vec<_> = self.sessions.values().filter(|session| !session.is_closed.get()).collect();
+        sessions.sort_by_key(|session| std::cmp::Reverse(session.lease_end.get().time));
+        let mut key_count = 0;
+        for session in sessions {
+            key_count += session.key_count.get();
+            session.is_closed.set(key_count > MAX_KEY_COUNT / 2);
+        }
+    }
+}

@@ -44,7 +44,8 @@ and spaces its writes when they get slow. `bench data --duration 6 --max-mib 100
 | Target 6 ms, pause of 2 times the excess (chosen) | 1,810 to 1,916 | 38 to 42 |
 
 Pacing harder did not lower the latency, so the remaining 40 ms have another cause, which was not found. These runs had no
-warm-up, and their baselines of 51 to 119 ms showed only the first connections.
+warm-up, and their baselines of 51 to 119 ms showed only the first connections. With a warm-up, the p99 was 37 ms against a
+baseline of 11 ms (busy), so it is not within twice the baseline.
 
 The price: on a disk that other programs saturate, a node yields to them. One sequential write fell from 246 to 149 MiB/s
 (busy, 3 ms target). A pause in proportion to the target, without a fixed limit, made a very slow disk look hung.
@@ -61,6 +62,8 @@ The price: on a disk that other programs saturate, a node yields to them. One se
 
 The read-ahead stayed. Bypassing the page cache gained nothing, because the disk limits the write, and was removed.
 Sending a sealed chunk without a copy, and a prefetch window of 16 MiB, are in all three variants and were not measured.
+Side by side (busy), the code before this work wrote 370 and read 724 MiB/s, and the final code 350 and 740. So no gain
+over it is shown for one stream. Its reads came from the nodes' page cache, and those of the final code from the disk.
 
 ## Four defects
 

@@ -64,6 +64,10 @@ membership changes a seed costs more; docs/testing.md has the current figure.
 
 All 17 planted bugs were caught again after the second run, each within 49 seeds.
 
+About 20,000 further seeds ran on eight commits during the speed work, with site changes and corrupted bytes. They found
+the last two bugs of the table above, and none in the last 9,700. Two runs each had a convergence of about 24 s, where
+the others stayed below 14 s; that was not traced.
+
 ## Stale reads
 
 Listings through the client library did not catch a leader that skips its leadership check: the router leaves a silent

@@ -200,15 +200,15 @@ impl Listing {
 /// Leases those of `entries` that the client does not cache. After an error, they are left to lookups.
 fn start_leasing(client: &Client, parent: Inode, entries: &[DirectoryEntry]) -> Option<oneshot::Receiver<()>> {
     let connection = &client.shared.connection;
-    let (cache, shard) = (connection.cache.get()?, connection.get_entry_shard(parent, &entries.first()?.name));
-    let missing = entries.iter().filter(|entry| !cache.has_entry(shard, parent, &entry.name, entry.inode));
-    let names: Vec<_> = missing.map(|entry| entry.name.clone()).collect();
-    if names.is_empty() {
-        return None;
-    }
-    let (caller, (sender, receiver)) = (client.clone(), oneshot::channel());
+    let (cache, shard) = (connection.cache.get()?.clone(), connection.get_entry_shard(parent, &entries.first()?.name));
+    let (caller, entries, (sender, receiver)) = (client.clone(), entries.to_vec(), oneshot::channel());
     client.get_runtime().spawn(async move {
-        let _ = caller.send_call(Call::LeaseNames { parent, names }).await;
+        cache.wait_for_lease(shard).await;
+        let missing = entries.into_iter().filter(|entry| !cache.has_entry(shard, parent, &entry.name, entry.inode));
+        let names: Vec<_> = missing.map(|entry| entry.name).collect();
+        if !names.is_empty() {
+            let _ = caller.send_call(Call::LeaseNames { parent, names }).await;
+        }
         drop(sender);
     });
     Some(receiver)

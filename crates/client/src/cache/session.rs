@@ -19,6 +19,7 @@ const DRIFT_MARGIN: Duration = Duration::from_millis(10);
 /// The lease of a shard is released after this time without a use. It exceeds [`LEASE_TIME`], so no further cache still
 /// relies on the lease.
 const IDLE_TIME: Duration = Duration::from_secs(1);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -46,6 +47,15 @@ impl Cache {
         }
         let wall_time = Duration::from_nanos(session.end_wall_time.saturating_sub(self.router.runtime.get_wall_time()));
         session.end_time.saturating_sub(now).min(wall_time)
+    }
+
+    /// Returns when `shard` has a session with a lease, or after [`LEASE_TIME`].
+    pub async fn wait_for_lease(self: &Rc<Self>, shard: ShardId) {
+        let deadline = self.get_time() + LEASE_TIME;
+        let has_lease = || !self.keep_session(shard).is_zero() && self.get_shard(shard).borrow().session.id.is_some();
+        while !has_lease() && self.get_time() < deadline {
+            self.router.runtime.sleep(LEASE_CHECK_INTERVAL).await;
+        }
     }
 
     /// Call before the result of a reply is shown. If a writer has stopped waiting for a lease that still lasts by this

@@ -1,6 +1,7 @@
 //! The certificate and the key with which a process authenticates itself.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -37,7 +38,15 @@ impl CredentialFiles {
     }
 
     pub fn load_credentials(&self) -> Result<Credentials, ClusterError> {
-        Ok(Credentials { certificate: self.load_certificate()?, private_key: load_pem(&self.key_path)? })
+        let private_key = load_pem(&self.key_path).map_err(|error| match error {
+            ClusterError::Io { path, cause } if cause.kind() == ErrorKind::PermissionDenied => {
+                let reason =
+                    format!("{cause}; run as the owner of this key, or `chown` it to the user of this process");
+                ClusterError::InvalidCertificate { path, reason }
+            }
+            error => error,
+        });
+        Ok(Credentials { certificate: self.load_certificate()?, private_key: private_key? })
     }
 
     /// Names the cause for which every peer would refuse the certificate.

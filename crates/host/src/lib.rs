@@ -22,6 +22,7 @@ mod load;
 mod network;
 mod peer;
 mod peer_certificate;
+mod rejection_log;
 mod reloading_key;
 mod revocation;
 mod runtime;

@@ -1,5 +1,6 @@
 //! Incoming connections.
 
+use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use crate::dispatch::Dispatcher;
 use crate::frame::{Frame, create_protocol_error};
 use crate::handshake::Handshaker;
 use crate::peer::CONNECT_TIMEOUT;
+use crate::rejection_log::RejectionLog;
 use crate::send_queue::SendQueue;
 
 const BACKLOG: u32 = 4096;
@@ -33,6 +35,7 @@ pub(crate) async fn bind_listener(address: &str) -> io::Result<TcpListener> {
 /// Never returns. Dropping the future closes the connections.
 pub(crate) async fn accept_connections(listener: TcpListener, handshaker: Rc<Handshaker>, dispatcher: Rc<Dispatcher>) {
     let mut connections = JoinSet::new();
+    let rejection_log = Rc::new(RefCell::new(RejectionLog::new()));
     loop {
         let accepted = listener.accept().await;
         while connections.try_join_next().is_some() {}
@@ -41,11 +44,12 @@ pub(crate) async fn accept_connections(listener: TcpListener, handshaker: Rc<Han
                 tracing::warn!(%address, "connection refused: the limit of {CONNECTION_LIMIT} is reached");
             }
             Ok((socket, address)) => {
-                let (handshaker, dispatcher) = (handshaker.clone(), dispatcher.clone());
+                let (handshaker, dispatcher, rejection_log) =
+                    (handshaker.clone(), dispatcher.clone(), rejection_log.clone());
                 connections.spawn_local(async move {
                     match serve_connection(socket, &handshaker, &dispatcher).await {
                         error if error.kind() == io::ErrorKind::InvalidData => {
-                            tracing::warn!(%address, %error, "connection rejected");
+                            rejection_log.borrow_mut().log_rejection(address, &error);
                         }
                         error => tracing::debug!(%address, %error, "connection closed"),
                     }

@@ -170,7 +170,8 @@ impl HostNetwork {
         let gateway = self.find_wan_source(node).and_then(|site| self.config.sites[site.to_index()].gateway.as_deref());
         let preamble = gateway.map(|_| GatewayPreamble { node, plane });
         let idle_timeout = if self.find_wan_source(node).is_some() { WAN_IDLE_TIMEOUT } else { LAN_IDLE_TIMEOUT };
-        let route = Route { node, address: gateway.unwrap_or(address).into(), preamble, idle_timeout };
+        let node_name = self.config.find_node(node).map_or_else(|| format!("{node:?}"), |entry| entry.name.clone());
+        let route = Route { node, node_name, address: gateway.unwrap_or(address).into(), preamble, idle_timeout };
 
         let (peer, handshaker) = (Rc::new(Peer::default()), self.handshaker.clone());
         let (connector, timer) = (peer.clone(), peer.clone());

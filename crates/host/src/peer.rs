@@ -30,6 +30,7 @@ const MAXIMUM_BACKOFF: Duration = Duration::from_millis(200);
 
 pub(crate) struct Route {
     pub node: NodeId,
+    pub node_name: String,
     /// The address of the node, or of a gateway if there is a `preamble`.
     pub address: String,
     pub preamble: Option<GatewayPreamble>,
@@ -76,7 +77,7 @@ impl Peer {
                     let connection = pin!(certificate.run_until_revoked(connection));
                     let idle = pin!(self.wait_until_idle(route.idle_timeout));
                     let Either::Left((error, _)) = select(connection, idle).await else { continue };
-                    tracing::info!(node = ?route.node, address = route.address, %error, "connection lost");
+                    log_lost_connection(&route, &error);
                     self.fail_requests(CallError::NoReply);
                     self.set_unreachable(error.kind() == io::ErrorKind::TimedOut);
                 }
@@ -131,12 +132,20 @@ async fn open_stream(handshaker: &Handshaker, route: &Route) -> io::Result<Strea
     handshaker.connect_stream(socket, route.node).await
 }
 
+fn log_lost_connection(route: &Route, error: &io::Error) {
+    if error.kind() == io::ErrorKind::UnexpectedEof {
+        tracing::info!(node = route.node_name, address = route.address, "connection closed by the node");
+    } else {
+        tracing::info!(node = route.node_name, address = route.address, %error, "connection lost");
+    }
+}
+
 /// A failed handshake, unlike an unreachable node, needs an administrator.
 fn log_connect_error(route: &Route, error: &io::Error) {
     if error.kind() == io::ErrorKind::InvalidData {
-        tracing::warn!(node = ?route.node, address = route.address, %error, "handshake failed");
+        tracing::warn!(node = route.node_name, address = route.address, %error, "handshake failed");
     } else {
-        tracing::info!(node = ?route.node, address = route.address, %error, "cannot connect");
+        tracing::info!(node = route.node_name, address = route.address, %error, "cannot connect");
     }
 }
 

@@ -41,7 +41,7 @@ const NODE_RULES: [NodeRule; 10] = [
         severity: Degraded,
         description: "no answer",
         is_affected: |node, _| node.state == NodeState::Unreachable && node.membership != Membership::Dead,
-        action: "Check the machine and its log, and start `pandofs server` again.",
+        action: "Check the machine and its log, and start the node again.",
     },
     NodeRule {
         severity: Degraded,
@@ -119,7 +119,12 @@ pub(crate) fn list_problems(sites: &[SiteReport], unimported_sites: &[String], n
     problems.extend(list_blocked_cleanups(sites));
     problems.extend(unimported_sites.iter().map(|name| {
         let description = "added, but serves no calls and blocks cleanup".into();
-        Problem::new(Healthy, name, description, &format!("Run `pandofs site import {name} --from PEER`."))
+        Problem::new(
+            Healthy,
+            name,
+            description,
+            &format!("Run `pandofs site import --cluster DIR {name} --from PEER`."),
+        )
     }));
     problems.sort_by_key(|problem| Reverse(problem.severity));
     problems
@@ -127,10 +132,11 @@ pub(crate) fn list_problems(sites: &[SiteReport], unimported_sites: &[String], n
 
 fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
     let create_problem = |severity, description, action: &str| Problem::new(severity, &site.name, description, action);
-    if site.list_nodes_in_state(NodeState::Unreachable).count() == site.nodes.len() {
+    if site.is_unreachable() {
         let description = format!("none of its {} nodes answers from this machine", site.nodes.len());
         let action = format!(
-            "Check the network and this machine's certificate. If {0} is lost for good, run `pandofs site retire {0}`.",
+            "Check that they run, the network, and this machine's certificate. \
+             Only if {0} is lost for good, run `pandofs site retire --cluster DIR {0}`.",
             site.name
         );
         return vec![create_problem(Unavailable, description, &action)];
@@ -141,7 +147,7 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         problems.push(create_problem(
             Unavailable,
             description,
-            "Start the nodes that are down; a shard needs two of three.",
+            "Start the nodes that are down. A shard needs two of three, and a new site all of its nodes.",
         ));
     }
     if let Some(shards) = format_shards(&site.degraded_shards) {
@@ -213,7 +219,8 @@ fn find_high_lag(site: &SiteReport, sites: &[SiteReport], cut_links: &CutLinks) 
 fn list_restored_sites(sites: &[SiteReport]) -> impl Iterator<Item = Problem> {
     let names = BTreeSet::from_iter(sites.iter().flat_map(|site| site.restored_sites.iter().flatten()));
     names.into_iter().map(|name| {
-        let action = format!("Copy what you need from its mounts, then run `pandofs site retire {name}`.");
+        let action =
+            format!("Copy what you need from its mounts, then run `pandofs site retire --cluster DIR {name}`.");
         Problem::new(Degraded, name, "refused as restored from a backup, and read-only".into(), &action)
     })
 }
@@ -227,7 +234,7 @@ fn list_blocked_cleanups(sites: &[SiteReport]) -> impl Iterator<Item = Problem> 
         }
     }
     waiting_sites.into_iter().map(|(blocking_sites, sites)| {
-        let count = sites.iter().filter_map(|site| site.tombstone_count).max();
+        let count = sites.iter().filter_map(|site| site.tombstone_count).max().filter(|&count| count > 0);
         let retained = count.map_or("tombstones".into(), |count| format!("up to {count} tombstones"));
         Problem {
             severity: Healthy,
@@ -241,7 +248,8 @@ fn list_blocked_cleanups(sites: &[SiteReport]) -> impl Iterator<Item = Problem> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{create_sites, isolate_sites};
+    use crate::ClusterReport;
+    use crate::testing::{create_sites, isolate_sites, stop_site};
 
     fn list_lines(sites: &[SiteReport]) -> Vec<String> {
         let format_problem =
@@ -260,6 +268,21 @@ mod tests {
             "Healthy austin,munich,bengaluru: cleanup waits for hsinchu, sydney, and retains up to 7 tombstones",
         ];
         assert_eq!(list_lines(&sites), expected);
+    }
+
+    #[test]
+    fn an_unreachable_site_is_named_in_the_summary() {
+        let mut sites = create_sites(2, 3);
+        isolate_sites(&mut sites, &["munich"]);
+        stop_site(&mut sites[1]);
+        sites[0].tombstone_count = Some(0);
+        let expected = [
+            "Unavailable munich: none of its 3 nodes answers from this machine",
+            "Healthy austin: cleanup waits for munich, and retains tombstones",
+        ];
+        assert_eq!(list_lines(&sites), expected);
+        let report = ClusterReport::new(0.0, sites, Vec::new(), Vec::new());
+        assert_eq!(report.summary, "this machine reaches no node at munich; the largest lag is unknown.");
     }
 
     #[test]

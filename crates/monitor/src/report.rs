@@ -125,6 +125,10 @@ impl SiteReport {
         self.nodes.iter().filter(move |node| node.state == state)
     }
 
+    pub(crate) fn is_unreachable(&self) -> bool {
+        self.nodes.iter().all(|node| node.state == NodeState::Unreachable)
+    }
+
     /// `None` if the lag to any site is unknown.
     pub fn get_largest_lag(&self) -> Option<f64> {
         self.lag.iter().try_fold(0.0, |largest, lag| Some(lag.data_seconds?.max(lag.metadata_seconds?).max(largest)))
@@ -141,11 +145,15 @@ impl NodeReport {
 
 fn describe_verdict(verdict: Verdict, sites: &[SiteReport], problems: &[Problem]) -> String {
     let is_affected =
-        |name: &&String| problems.iter().any(|problem| problem.severity == verdict && problem.sites.contains(name));
-    let names = format_names(sites.iter().map(|site| &site.name).filter(is_affected));
+        |site: &&SiteReport| problems.iter().any(|each| each.severity == verdict && each.sites.contains(&site.name));
+    let mut affected_sites = sites.iter().filter(is_affected);
+    let names = format_names(affected_sites.clone().map(|site| &site.name));
     match verdict {
         Verdict::Healthy => "every node and link is up".into(),
         Verdict::Degraded => format!("every site serves calls, but redundancy is reduced at {names}"),
+        Verdict::Unavailable if affected_sites.all(SiteReport::is_unreachable) => {
+            format!("this machine reaches no node at {names}")
+        }
         Verdict::Unavailable => format!("shards have no reachable leader at {names}"),
     }
 }

@@ -36,7 +36,8 @@ function createFormatter(units, options) {
 
 export const formatCount = createFormatter([[1, ""], [1e3, "k"], [1e6, "M"], [1e9, "G"]]);
 export const formatBytes = createFormatter(
-  ["B", "kB", "MB", "GB", "TB", "PB"].map((unit, index) => [1000 ** index, ` ${unit}`]),
+  ["B", "KiB", "MiB", "GiB", "TiB", "PiB"].map((unit, index) => [1024 ** index, ` ${unit}`]),
 );
+export const formatByteRate = createFormatter([[1, " B"], [1e3, " kB"], [1e6, " MB"], [1e9, " GB"]]);
 export const formatSeconds = createFormatter([[1e-3, " ms"], [1, " s"], [60, " min"], [3600, " h"]]);
 export const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB");

@@ -1,6 +1,6 @@
 // Polls state.json, and renders each section from it.
 
-import { createElement, createTable, formatBytes, formatCount, formatSeconds, formatTime } from "./elements.js";
+import { createElement, createTable, formatByteRate, formatBytes, formatCount, formatSeconds, formatTime } from "./elements.js";
 import { HIGH_LAG_SECONDS, createChart, createGraph, describeSite } from "./figures.js";
 
 const POLL_MILLISECONDS = 2000;
@@ -12,7 +12,7 @@ const CHARTS = [
   { title: "Lag", subtitle: "to the slowest peer", key: "lag_seconds", format: formatSeconds, minMaximum: 0.8 },
   { title: "Calls", subtitle: "per second", key: "calls_per_second", format: formatCount, minMaximum: 20 },
   { title: "Latency", subtitle: "99th percentile", key: "latency_p99_seconds", format: formatSeconds, minMaximum: 0.004 },
-  { title: "File data", subtitle: "per second, all disks", key: "data_bytes_per_second", format: formatBytes, minMaximum: 4e5 },
+  { title: "File data", subtitle: "per second, all disks", key: "data_bytes_per_second", format: formatByteRate, minMaximum: 4e5 },
 ];
 
 /** The JSON from which each section was last rendered. An unchanged section keeps its text selection and tooltips. */

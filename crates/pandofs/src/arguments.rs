@@ -11,8 +11,8 @@ const MAX_SECONDS: f64 = 1e9;
 
 #[derive(Args)]
 pub struct ClusterArgument {
-    /// The directory of connection settings and credentials, from `init` or `dev up`
-    #[arg(long = "cluster", value_name = "DIR")]
+    /// The directory of connection settings and credentials, from `init`, `certificate export` or `dev up`
+    #[arg(long = "cluster", value_name = "DIR", env = "PANDOFS_CLUSTER", hide_env_values = true)]
     path: PathBuf,
 }
 

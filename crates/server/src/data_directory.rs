@@ -50,7 +50,10 @@ impl DataDirectory {
     /// Creates the directory if it does not exist.
     pub fn open(path: &Path, identity: &NodeIdentity) -> Result<Self, ServerError> {
         let refuse = |reason: String| ServerError::DataDirectory { path: path.into(), reason };
-        let disk = HostDisk::open(path).map_err(attach_path(path))?;
+        let disk = HostDisk::open(path).map_err(|cause| match cause.kind() {
+            io::ErrorKind::PermissionDenied => refuse(format!("{cause}; `chown` it or its parent to the node's user")),
+            _ => attach_path(path)(cause),
+        })?;
         let lock_path = path.join(LOCK_FILE_NAME);
         let lock_file = fs::File::create(&lock_path).map_err(attach_path(&lock_path))?;
         lock_file.try_lock().map_err(|error| match error {

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use pandofs_cluster::{Authority, Certificate, CertificateState, DEFAULT_VALIDITY_DAYS};
+use pandofs_cluster::{Authority, Certificate, CertificateState, ClusterError, DEFAULT_VALIDITY_DAYS};
 use pandofs_transport::Role;
 use serde::Serialize;
 use time::OffsetDateTime;
@@ -148,9 +148,9 @@ impl IssueCommand {
         };
         let cluster = self.cluster.load()?;
         let authority = Authority::load(&cluster)?;
-        let issue =
-            |holder: &String| print_issued(&authority.issue_certificate(holder, role, self.validity.day_count)?);
-        self.holders.iter().try_for_each(issue)
+        print_issued(
+            self.holders.iter().map(|holder| authority.issue_certificate(holder, role, self.validity.day_count)),
+        )
     }
 }
 
@@ -168,8 +168,7 @@ impl RenewCommand {
         if self.all {
             self.holders.extend(list_current(&authority.list_certificates()?).map(|each| each.holder.clone()));
         }
-        let renew = |holder: &String| print_issued(&authority.renew_certificate(holder, self.validity.day_count)?);
-        self.holders.iter().try_for_each(renew)
+        print_issued(self.holders.iter().map(|holder| authority.renew_certificate(holder, self.validity.day_count)))
     }
 }
 
@@ -213,9 +212,11 @@ fn create_report(certificate: &Certificate, state: CertificateState) -> Certific
     }
 }
 
-fn print_issued(certificate: &Certificate) -> Result<()> {
-    let CertificateReport { name, expires, .. } = create_report(certificate, CertificateState::Current);
-    print_line(format_args!(
-        "Issued {name}, valid until {expires}. `pandofs certificate export` packs it for its machine."
-    ))
+/// Stops at the first error.
+fn print_issued(certificates: impl Iterator<Item = Result<Certificate, ClusterError>>) -> Result<()> {
+    for certificate in certificates {
+        let CertificateReport { name, expires, .. } = create_report(&certificate?, CertificateState::Current);
+        print_line(format_args!("Issued {name}, valid until {expires}."))?;
+    }
+    print_line("Run `pandofs certificate export` for each machine, and copy the result to its /etc/pandofs.")
 }

@@ -73,6 +73,7 @@ fn conflicts_of_every_kind_are_listed() {
     assert!(get_text(&conflicts[3], "path_hex").starts_with("6e65771bff"));
     let text = cluster.run_command("conflicts list --cluster DIR --site austin");
     assert!(text.contains(r"Name clash: austin named this file new\u{1b}\xff, which"), "{text}");
+    assert!(text.contains("run `pandofs conflicts resolve PATH"), "{text}");
 }
 
 #[test]

@@ -32,7 +32,8 @@ pub fn run_pandofs(directory: &Path, command_line: &str) -> Output {
         Some(suffix) => format!("{}{suffix}", directory.display()),
         None => word.to_string(),
     };
-    Command::new(env!("CARGO_BIN_EXE_pandofs")).args(command_line.split_whitespace().map(expand_word)).output().unwrap()
+    let mut command = Command::new(env!("CARGO_BIN_EXE_pandofs"));
+    command.args(command_line.split_whitespace().map(expand_word)).env_remove("PANDOFS_CLUSTER").output().unwrap()
 }
 
 /// Returns standard output, after checking the exit status and that standard error contains `expected_error`.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::assert_outcome;
+use crate::harness::{assert_outcome, run_script};
 
 /// No test starts these nodes or connects to them.
 const CLUSTER_FILE: &str = r#"format_version = 1
@@ -14,6 +14,17 @@ nodes = [
   { name = "austin-2", address = "127.0.0.1:7104", data_address = "127.0.0.1:7105" },
 ]
 "#;
+
+#[test]
+fn the_environment_names_the_cluster_unless_the_option_does() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("valid.toml"), CLUSTER_FILE).unwrap();
+    let script = "pandofs init --cluster authority valid.toml
+        PANDOFS_CLUSTER=authority pandofs certificate issue --role client build-7 build-8
+        PANDOFS_CLUSTER=missing pandofs certificate export --cluster authority --to out build-8";
+    let output = run_script(directory.path(), script);
+    assert!(output.ends_with("Exported build-8 to \"out\".\n"), "{output}");
+}
 
 #[test]
 fn wrong_usage_exits_with_status_2() {

@@ -51,6 +51,19 @@ impl User {
 }
 
 #[test]
+fn an_inaccessible_key_or_data_directory_names_the_remedy() {
+    let cluster = TestCluster::start("--sites 1 --shards 1");
+    let (user, directory) = (User::new(&cluster), tempfile::tempdir().unwrap());
+    let directory = directory.path();
+    fs::set_permissions(directory, Permissions::from_mode(0o777)).unwrap();
+    fs::write(directory.join("file.toml"), fs::read(cluster.get_directory().join("cluster.toml")).unwrap()).unwrap();
+    user.run_script(directory, "pandofs init --cluster own file.toml; mkdir -m 500 own/data");
+    user.assert_failure(directory, "server --cluster own --node austin-0", 1, "`chown` it or its parent");
+    user.run_script(directory, "chmod 0 own/certificates/administrator.key");
+    user.assert_failure(directory, "status --cluster own", 1, "run as the owner of this key");
+}
+
+#[test]
 fn sync_waits_for_the_named_sites_and_blocks_no_other_call() {
     let cluster = TestCluster::start("--sites 3 --wan none --shards 2");
     let (user, mounts) = (User::new(&cluster), cluster.list_mounts());

@@ -46,6 +46,10 @@ pub struct ListCommand {
     json: bool,
 }
 
+const RESOLUTION_HINT: &str = "
+For a path with a conflict suffix, run `pandofs conflicts resolve PATH --keep this|other|both` on a mount.
+Other entries need no action.";
+
 /// In paths, bytes that are not UTF-8 become U+FFFD.
 #[derive(Serialize)]
 struct ConflictReport {
@@ -88,9 +92,10 @@ impl ListCommand {
         } else if reports.is_empty() {
             print_line("No conflicts.")
         } else {
-            reports.iter().try_for_each(|ConflictReport { escaped_path, description, time, owner, .. }| {
-                print_line(format_args!("{escaped_path}\n    {description}\n    {time}, owner {owner}"))
-            })
+            for ConflictReport { escaped_path, description, time, owner, .. } in &reports {
+                print_line(format_args!("{escaped_path}\n    {description}\n    {time}, owner {owner}"))?;
+            }
+            print_line(RESOLUTION_HINT)
         }
     }
 

@@ -121,13 +121,14 @@ hsinchu    200 of 200  25%           7           800.00 KiB     0 B
 sydney     0 of 200    unknown       unknown     unknown        unknown
 
 munich: no leader, so calls fail and replication stops: shards topology, 3
-  -> Start the nodes that are down; a shard needs two of three.
+  -> Start the nodes that are down. A shard needs two of three, and a new site all of its nodes.
 sydney: none of its 200 nodes answers from this machine
-  -> Check the network and this machine's certificate. If sydney is lost for good, run `pandofs site retire sydney`.
+  -> Check that they run, the network, and this machine's certificate. \
+Only if sydney is lost for good, run `pandofs site retire --cluster DIR sydney`.
 munich: one failure from losing the leader: shard 4
   -> Stop no other node of the site.
 munich: no answer: munich-0, munich-1, munich-2, munich-3, munich-4 and 35 more
-  -> Check the machine and its log, and start `pandofs server` again.
+  -> Check the machine and its log, and start the node again.
 austin, munich, bengaluru, hsinchu: cleanup waits for sydney, and retains up to 7 tombstones
   -> Watch the disk space. Cleanup resumes once each such site has caught up or is retired.";
         assert_eq!(format_sites(sites), expected);

@@ -5,8 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use pandofs_runtime::codec::{self, DecodeError};
+use pandofs_runtime::codec::{self, DecodeError, InlineValue};
 use pandofs_runtime::{HashMap, HashSet, probe};
 use serde::{Deserialize, Serialize};
 
@@ -32,10 +31,10 @@ impl Entry {
     }
 
     /// Encodes everything but the visible location, which the key of a row holds.
-    pub fn encode_value(&self) -> Bytes {
+    pub fn encode_value(&self) -> InlineValue {
         let Claim { inode, link_id, kind, location, timestamp, is_revived, copy_of } = &self.claim;
         let literal_name = self.has_generated_name().then_some(&location.name);
-        codec::encode(&(inode, link_id, kind, literal_name, timestamp, is_revived, copy_of, self.is_contested))
+        codec::encode_inline(&(inode, link_id, kind, literal_name, timestamp, is_revived, copy_of, self.is_contested))
     }
 
     /// The inverse of [`encode_value`](Self::encode_value), for the entry visible at `location`.

@@ -72,7 +72,7 @@ pub(crate) fn load_record_row<S: RowSource>(
     inode: Inode,
     source: &mut S,
 ) -> Result<Option<FileRecord>, S::Error> {
-    let value = source.get_row(get_file_lock(inode), &create_key(inode).encode())?;
+    let value = source.get_row(get_file_lock(inode), &create_key(inode).encode_inline())?;
     value.map(|value| complete_record(inode, &value, source)).transpose()
 }
 

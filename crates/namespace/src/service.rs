@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use futures_util::TryFutureExt;
 use pandofs_protocol::cache::CacheRequest;
 use pandofs_protocol::limits::{MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT, validate_name};
 use pandofs_protocol::{
@@ -65,12 +66,11 @@ impl NamespaceService {
         let service = Rc::new(Self { store, state, listings, leases: RefCell::default() });
         router.runtime.spawn(service.clone().pin_stable_cycles());
         register_shard_service(&router, Service::Namespace, move |request| {
-            let service = service.clone();
-            async move { service.serve_request(request).await.map_err(StoreError::to_route_error) }
+            service.clone().serve_request(request).map_err(StoreError::to_route_error)
         });
     }
 
-    async fn serve_request(&self, request: ShardRequest<Request>) -> Result<Response, StoreError> {
+    async fn serve_request(self: Rc<Self>, request: ShardRequest<Request>) -> Result<Response, StoreError> {
         let ShardRequest { caller, shard, body } = request;
         if let Err(error) = self.validate_request(caller.role, shard, &body) {
             return Ok(Response::Error(error));
@@ -84,7 +84,7 @@ impl NamespaceService {
             (_, Some(CacheRequest::Read(session))) if body.call.can_lease() => {
                 Box::pin(self.serve_leased_query(shard, &user, &body.call, *session)).await
             }
-            _ if !body.call.is_mutation() => self.serve_query(shard, &user, &body.call).await,
+            _ if !body.call.is_mutation() => Box::pin(self.serve_query(shard, &user, &body.call)).await,
             (Some(request_id), cache) => {
                 let writer = if let Some(CacheRequest::Write(writer)) = cache { Some(writer) } else { None };
                 self.serve_mutation(shard, &user, request_id, &body.call, writer).await

@@ -1,11 +1,10 @@
 //! The row writes that follow from a change of a record or an entry. Local calls, merges and splits share them.
 
-use bytes::Bytes;
 use pandofs_crdt::{DirectoryRecord, DirectoryState, Entry, FileRecord, Inode, Version};
-use pandofs_runtime::codec::encode;
+use pandofs_runtime::codec::{InlineValue, encode_inline};
 use pandofs_store::Write;
 
-use crate::rows::{Counts, HeaderDelta, RowKey};
+use crate::rows::{Counts, HeaderDelta, InlineKey, RowKey};
 
 /// What the rows of a file record depend on, other than its claims and the value of its own row.
 pub(crate) struct FileSummary {
@@ -30,18 +29,18 @@ impl FileSummary {
         self.deleted_at.is_some()
     }
 
-    fn encode_key(&self, inode: Inode) -> Bytes {
-        if self.is_deleted() { RowKey::Tombstone(inode) } else { RowKey::File(inode) }.encode()
+    fn encode_key(&self, inode: Inode) -> InlineKey {
+        if self.is_deleted() { RowKey::Tombstone(inode) } else { RowKey::File(inode) }.encode_inline()
     }
 
     /// The value of the record's own row, which holds only the head version.
-    fn encode_value(&self, record: &FileRecord) -> Bytes {
+    fn encode_value(&self, record: &FileRecord) -> InlineValue {
         let (changed_at, has_version_rows) = (self.deleted_at.unwrap_or(0), !self.other_versions.is_empty());
         if !has_version_rows && !record.has_version_rows && record.changed_at == changed_at {
-            return encode(record);
+            return encode_inline(record);
         }
         let versions = record.get_head_version().cloned().into_iter().collect();
-        encode(&FileRecord { versions, changed_at, has_version_rows, ..record.clone() })
+        encode_inline(&FileRecord { versions, changed_at, has_version_rows, ..record.clone() })
     }
 }
 
@@ -60,11 +59,11 @@ impl FileTotals {
         Self { timestamp, counts: Counts::default(), deleted: Vec::new() }
     }
 
-    pub fn write_rows(self, write: &mut impl FnMut(Write)) {
+    pub fn write_rows(self, write: &mut impl FnMut(Write<&[u8]>)) {
         write_counts(self.counts, write);
         for inodes in self.deleted.chunks(MAX_EXPIRY_COUNT) {
-            let key = RowKey::Expiry { changed_at: self.timestamp, inode: inodes[0] }.encode();
-            write(Write::Insert { key, value: encode(inodes) });
+            let key = RowKey::Expiry { changed_at: self.timestamp, inode: inodes[0] }.encode_inline();
+            write(Write::Insert { key: &key, value: &encode_inline(inodes) });
         }
     }
 }
@@ -75,17 +74,17 @@ pub(crate) fn write_file(
     before: Option<FileSummary>,
     record: &FileRecord,
     totals: &mut FileTotals,
-    write: &mut impl FnMut(Write),
+    write: &mut impl FnMut(Write<&[u8]>),
 ) -> Vec<Inode> {
     let FileTotals { timestamp, counts, deleted } = totals;
     let mut after = FileSummary::new(record);
     after.deleted_at = after.deleted_at.and(Some(*timestamp));
-    let (key, value) = (after.encode_key(inode), after.encode_value(record));
+    let (key, value) = (&after.encode_key(inode)[..], &after.encode_value(record)[..]);
     match &before {
         Some(before) if before.is_deleted() == after.is_deleted() => write(Write::Put { key, value }),
         _ => {
             if let Some(before) = &before {
-                write(Write::Delete { key: before.encode_key(inode) });
+                write(Write::Delete { key: &before.encode_key(inode) });
                 counts.add_records(before.is_deleted(), -1);
             }
             write(Write::Insert { key, value });
@@ -97,85 +96,96 @@ pub(crate) fn write_file(
     write_versions(inode, &old_versions, &after.other_versions, write);
     let mut changed_copies = Vec::new();
     for &copy in old_copies.iter().filter(|copy| after.copies.binary_search(copy).is_err()) {
-        write(Write::Delete { key: RowKey::Alias(copy).encode() });
+        write(Write::Delete { key: &RowKey::Alias(copy).encode_inline() });
         changed_copies.push(copy);
     }
     for &copy in after.copies.iter().filter(|copy| old_copies.binary_search(copy).is_err()) {
-        write(Write::Put { key: RowKey::Alias(copy).encode(), value: encode(&inode) });
+        write(Write::Put { key: &RowKey::Alias(copy).encode_inline(), value: &encode_inline(&inode) });
         changed_copies.push(copy);
     }
     changed_copies
 }
 
 /// Deletes all rows of the deleted file `inode`.
-pub(crate) fn delete_file(inode: Inode, summary: &FileSummary, totals: &mut FileTotals, write: &mut impl FnMut(Write)) {
-    write(Write::Delete { key: summary.encode_key(inode) });
+pub(crate) fn delete_file(
+    inode: Inode,
+    summary: &FileSummary,
+    totals: &mut FileTotals,
+    write: &mut impl FnMut(Write<&[u8]>),
+) {
+    write(Write::Delete { key: &summary.encode_key(inode) });
     write_versions(inode, &summary.other_versions, &[], write);
     totals.counts.add_records(true, -1);
 }
 
 /// Writes only the versions that differ. Both lists are sorted by timestamp.
-fn write_versions(inode: Inode, before: &[Version], after: &[Version], write: &mut impl FnMut(Write)) {
-    let encode_key = |version: &Version| RowKey::Version { inode, timestamp: version.timestamp }.encode();
+fn write_versions(inode: Inode, before: &[Version], after: &[Version], write: &mut impl FnMut(Write<&[u8]>)) {
+    let encode_key = |version: &Version| RowKey::Version { inode, timestamp: version.timestamp }.encode_inline();
     let find = |versions: &[Version], version: &Version| {
         versions.binary_search_by_key(&version.timestamp, |each| each.timestamp)
     };
     for version in before.iter().filter(|version| find(after, version).is_err()) {
-        write(Write::Delete { key: encode_key(version) });
+        write(Write::Delete { key: &encode_key(version) });
     }
     for version in after.iter().filter(|version| !find(before, version).is_ok_and(|index| before[index] == **version)) {
-        write(Write::Put { key: encode_key(version), value: encode(version) });
+        write(Write::Put { key: &encode_key(version), value: &encode_inline(version) });
     }
 }
 
 /// Replaces the entry at one location, and its conflict row. Returns the change of the partition's file count.
-pub(crate) fn write_entry(before: Option<&Entry>, after: Option<&Entry>, write: &mut impl FnMut(Write)) -> i64 {
-    let encode_key = |entry: &Entry| RowKey::Entry(entry.get_location()).encode();
+pub(crate) fn write_entry(before: Option<&Entry>, after: Option<&Entry>, write: &mut impl FnMut(Write<&[u8]>)) -> i64 {
+    let encode_key = |entry: &Entry| RowKey::Entry(entry.get_location()).encode_inline();
     match (before, after) {
-        (None, Some(after)) => write(Write::Insert { key: encode_key(after), value: after.encode_value() }),
-        (Some(_), Some(after)) => write(Write::Put { key: encode_key(after), value: after.encode_value() }),
-        (Some(before), None) => write(Write::Delete { key: encode_key(before) }),
+        (None, Some(after)) => write(Write::Insert { key: &encode_key(after), value: &after.encode_value() }),
+        (Some(_), Some(after)) => write(Write::Put { key: &encode_key(after), value: &after.encode_value() }),
+        (Some(before), None) => write(Write::Delete { key: &encode_key(before) }),
         (None, None) => {}
     }
     let is_conflict = |entry: &&Entry| entry.has_generated_name() || entry.claim.is_revived;
     let encode_conflict_key = |entry: &Entry| {
-        RowKey::Conflict { is_directory: entry.claim.is_directory(), location: entry.get_location() }.encode()
+        RowKey::Conflict { is_directory: entry.claim.is_directory(), location: entry.get_location() }.encode_inline()
     };
     if let Some(before) = before.filter(is_conflict) {
-        write(Write::Delete { key: encode_conflict_key(before) });
+        write(Write::Delete { key: &encode_conflict_key(before) });
     }
     if let Some(after) = after.filter(is_conflict) {
-        write(Write::Put { key: encode_conflict_key(after), value: after.encode_value() });
+        write(Write::Put { key: &encode_conflict_key(after), value: &after.encode_value() });
     }
     let count_files = |entry: Option<&Entry>| i64::from(entry.is_some_and(|entry| !entry.claim.is_directory()));
     count_files(after) - count_files(before)
 }
 
-pub(crate) fn write_directory(inode: Inode, record: &DirectoryRecord, write: &mut impl FnMut(Write)) {
-    write(Write::Put { key: RowKey::Directory(inode).encode(), value: encode(record) });
+pub(crate) fn write_directory(inode: Inode, record: &DirectoryRecord, write: &mut impl FnMut(Write<&[u8]>)) {
+    write(Write::Put { key: &RowKey::Directory(inode).encode_inline(), value: &encode_inline(record) });
 }
 
 /// `is_inactive` must be set if the partition has an `Inactive` row and `delta` sets the state.
-pub(crate) fn write_header(directory: Inode, delta: &HeaderDelta, is_inactive: bool, write: &mut impl FnMut(Write)) {
+pub(crate) fn write_header(
+    directory: Inode,
+    delta: &HeaderDelta,
+    is_inactive: bool,
+    write: &mut impl FnMut(Write<&[u8]>),
+) {
     if *delta != HeaderDelta::default() {
-        write(Write::Delta { key: RowKey::Header(directory).encode(), delta: encode(delta) });
+        write(Write::Delta { key: &RowKey::Header(directory).encode_inline(), delta: &encode_inline(delta) });
     }
-    let encode_key = || RowKey::Inactive(directory).encode();
+    let encode_key = || RowKey::Inactive(directory).encode_inline();
     match delta.state {
-        Some(DirectoryState::Live) if is_inactive => write(Write::Delete { key: encode_key() }),
+        Some(DirectoryState::Live) if is_inactive => write(Write::Delete { key: &encode_key() }),
         Some(DirectoryState::Live) | None => {}
-        Some(_) => write(Write::Put { key: encode_key(), value: Bytes::new() }),
+        Some(_) => write(Write::Put { key: &encode_key(), value: &[] }),
     }
 }
 
-pub(crate) fn write_counts(delta: Counts, write: &mut impl FnMut(Write)) {
+pub(crate) fn write_counts(delta: Counts, write: &mut impl FnMut(Write<&[u8]>)) {
     if delta != Counts::default() {
-        write(Write::Delta { key: RowKey::Counts.encode(), delta: encode(&delta) });
+        write(Write::Delta { key: &RowKey::Counts.encode_inline(), delta: &encode_inline(&delta) });
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use pandofs_crdt::{Content, FileChange, FileKind, FileTime, Location, Ownership, Stamp, Timestamp};
 
     use super::*;
@@ -204,7 +214,9 @@ mod tests {
 
         let (before, mut writes) = (FileSummary::new(&record), Vec::new());
         apply_write(&mut record, 3000, 2999);
-        write_file(Inode(5), Some(before), &record, &mut FileTotals::new(3000), &mut |write| writes.push(write));
+        write_file(Inode(5), Some(before), &record, &mut FileTotals::new(3000), &mut |write| {
+            writes.push(write.map(Bytes::copy_from_slice))
+        });
         assert!(matches!(&writes[..], [Write::Put { value, .. }] if value.len() < 200), "{writes:?}");
     }
 }

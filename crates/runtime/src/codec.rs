@@ -8,11 +8,16 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
+use smallvec::SmallVec;
 
 /// A value up to this size is serialized once and copied. A larger one is measured first, and is not copied.
 const SCRATCH_BYTES: usize = 32 << 10;
 /// Copying the fields of a shorter input costs less than sharing it.
 const MINIMUM_SHARED_BYTES: usize = 1 << 10;
+const INLINE_BYTES: usize = 256;
+
+/// An encoded value that needs no allocation unless it is large.
+pub type InlineValue = SmallVec<[u8; INLINE_BYTES]>;
 
 thread_local! {
     static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -37,6 +42,16 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
         encode_into(value, &mut buffer);
         buffer.into()
     })
+}
+
+/// Like [`encode`], for a value that is copied elsewhere at once.
+#[inline]
+pub fn encode_inline<T: Serialize + ?Sized>(value: &T) -> InlineValue {
+    let mut buffer = [0; INLINE_BYTES];
+    match postcard::to_slice(value, &mut buffer).map(|encoded| encoded.len()) {
+        Ok(length) => SmallVec::from_buf_and_len(buffer, length),
+        Err(_) => SmallVec::from_vec(encode(value).into()),
+    }
 }
 
 /// Appends the encoding of `value` to `output`.
@@ -106,6 +121,14 @@ mod tests {
         number: u64,
         #[serde(deserialize_with = "share_bytes")]
         payload: Bytes,
+    }
+
+    #[test]
+    fn encode_inline_equals_encode_around_the_inline_limit() {
+        for length in INLINE_BYTES - 8..INLINE_BYTES + 8 {
+            let message = Message { number: 7, payload: vec![9; length].into() };
+            assert_eq!(encode_inline(&message)[..], encode(&message)[..]);
+        }
     }
 
     #[test]

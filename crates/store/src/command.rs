@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::import::ImportRequest;
 use crate::{LeaseWriter, Vector, WriteBatch};
@@ -31,7 +32,7 @@ pub(crate) struct Effects {
 pub(crate) struct Proposal {
     pub id: TransactionId,
     pub timestamp: u64,
-    pub shards: Vec<ShardId>,
+    pub shards: SmallVec<[ShardId; 8]>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -32,25 +32,27 @@ impl Store {
         &self,
         id: TransactionId,
         timestamp: u64,
-        branches: Vec<(ShardId, Token, Effects)>,
+        mut branches: Vec<(ShardId, Token, Effects)>,
     ) -> Result<(), StoreError> {
         let proposal = Proposal { id, timestamp, shards: branches.iter().map(|branch| branch.0).collect() };
         let prepare = |(shard, token, effects)| {
             self.call_participant(shard, ParticipantRequest::Prepare { proposal: proposal.clone(), token, effects })
         };
-        let replies = join_all(branches.into_iter().map(prepare)).await;
-        match replies.as_slice() {
-            [Ok(ParticipantReply::Committed)] => Ok(()),
-            [Err(error @ StoreError::InvalidRequest)] => Err(*error),
-            [Err(StoreError::NotLeader { .. } | StoreError::Aborted)] => Err(StoreError::Aborted),
-            // `Absent` can also answer a duplicate of a request that was executed.
-            [_] => Err(StoreError::OutcomeUnknown),
-            _ if replies.iter().all(|reply| *reply == Ok(ParticipantReply::Prepared)) => {
-                self.announce_outcome(&proposal, true);
-                Ok(())
-            }
-            _ => self.recover_transaction(&proposal).await,
+        if branches.len() == 1 {
+            return match prepare(branches.swap_remove(0)).await {
+                Ok(ParticipantReply::Committed) => Ok(()),
+                Err(error @ StoreError::InvalidRequest) => Err(error),
+                Err(StoreError::NotLeader { .. } | StoreError::Aborted) => Err(StoreError::Aborted),
+                // `Absent` can also answer a duplicate of a request that was executed.
+                _ => Err(StoreError::OutcomeUnknown),
+            };
         }
+        let replies = join_all(branches.into_iter().map(prepare)).await;
+        if !replies.iter().all(|reply| *reply == Ok(ParticipantReply::Prepared)) {
+            return self.recover_transaction(&proposal).await;
+        }
+        self.announce_outcome(&proposal, true);
+        Ok(())
     }
 
     async fn recover_transaction(&self, proposal: &Proposal) -> Result<(), StoreError> {
@@ -82,7 +84,12 @@ impl Store {
             let stalled = self.collect_stalled(&leader, now);
             let recoveries: FuturesUnordered<_> = stalled.iter().map(|each| self.recover_transaction(each)).collect();
             recoveries.count().await;
-            leader.runtime.sleep(SUPERVISION_INTERVAL).await;
+            // A transaction that joins from now on is not overdue before `RECOVERY_DELAY`.
+            let is_idle = leader.transactions.borrow().participants.is_empty();
+            let interval = if is_idle { RECOVERY_DELAY } else { SUPERVISION_INTERVAL };
+            // All shards of a node tick together, so they wake its event loop once.
+            let elapsed = leader.runtime.get_monotonic_time().as_nanos() % interval.as_nanos();
+            leader.runtime.sleep(interval - Duration::from_nanos(elapsed as u64)).await;
         }
     }
 

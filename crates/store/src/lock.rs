@@ -40,19 +40,19 @@ const fn mix_bits(mut value: u64) -> u64 {
 
 /// The locks of one transaction, as its intent stores them: 8 bytes each, with the lowest bit set if exclusive.
 #[derive(Default)]
-pub(crate) struct LockList(Vec<u8>);
+pub(crate) struct LockList(SmallVec<[[u8; 8]; 6]>);
 
 impl LockList {
     pub fn push(&mut self, lock: LockId, mode: LockMode) {
-        self.0.extend((lock.0 | u64::from(mode == LockMode::Exclusive)).to_le_bytes());
+        self.0.push((lock.0 | u64::from(mode == LockMode::Exclusive)).to_le_bytes());
     }
 
     pub fn iterate(&self) -> impl Iterator<Item = (LockId, LockMode)> {
-        Self::decode(&self.0)
+        Self::decode(self.0.as_flattened())
     }
 
     pub fn encode(&self) -> Bytes {
-        Bytes::copy_from_slice(&self.0)
+        Bytes::copy_from_slice(self.0.as_flattened())
     }
 
     pub fn decode(bytes: &[u8]) -> impl Iterator<Item = (LockId, LockMode)> {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Effects, Intent, Proposal, TransactionId};
 use crate::leader::{Leader, Phase, Token};
-use crate::transaction::Access;
-use crate::{Row, Store, StoreError};
+use crate::transaction::{Access, QueryResult};
+use crate::{Store, StoreError};
 
 /// How long a participant's answer may take, beyond any wait for a lock.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,7 +53,7 @@ pub(crate) enum ParticipantRequest {
 pub(crate) enum ParticipantReply {
     Acquired {
         token: Token,
-        results: Vec<Vec<Row>>,
+        results: Vec<QueryResult>,
     },
     /// The access with this index could not be locked, and the transaction was released.
     Contended(usize),
@@ -73,18 +73,17 @@ impl Store {
             return self.serve_participant(&leader, request).await;
         }
         let wait = if let ParticipantRequest::Acquire { wait, .. } = &request { wait.timeout } else { Duration::ZERO };
-        Ok(self.router.call_leader(self.site, shard, Service::Transaction, &request, CALL_TIMEOUT + wait).await?)
+        // Boxed, because every transaction's future would otherwise have room for it.
+        let call = self.router.call_leader(self.site, shard, Service::Transaction, &request, CALL_TIMEOUT + wait);
+        Ok(Box::pin(call).await?)
     }
 
-    /// Sends a `Release` or `Resolve` without waiting. If it is lost, the participant's own timeouts take over.
+    /// Sends a `Release` or `Resolve` to the node that has last answered for `shard`. If it is lost, the participant's own timeouts take over.
     pub(crate) fn notify_participant(&self, shard: ShardId, request: ParticipantRequest) {
         match (self.get_leader(shard), request) {
             (Ok(leader), ParticipantRequest::Release { id }) => leader.transactions.borrow_mut().abandon(id),
             (Ok(leader), ParticipantRequest::Resolve { id, is_committed }) => self.resolve(&leader, id, is_committed),
-            (_, request) => {
-                let store = self.get_handle();
-                self.router.runtime.spawn(async move { drop(store.call_participant(shard, request).await) });
-            }
+            (_, request) => self.router.notify_leader(self.site, shard, Service::Transaction, &request),
         }
     }
 

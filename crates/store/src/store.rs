@@ -6,6 +6,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::{FutureExt, TryFutureExt};
 use pandofs_consensus::{Consensus, NotLeader, StateMachine};
 use pandofs_engine::Database;
 use pandofs_transport::{RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, register_shard_service};
@@ -264,19 +265,18 @@ impl Store {
     fn register_service<Q, R, F>(&self, service: Service, serve: impl Fn(Rc<Self>, Rc<Leader>, Q) -> F + 'static)
     where
         Q: DeserializeOwned,
-        R: Serialize,
+        R: Serialize + 'static,
         F: Future<Output = Result<R, StoreError>> + 'static,
     {
         let store = self.get_handle();
         register_shard_service(&self.router, service, move |ShardRequest { shard, body, .. }| {
             let leader = if service == Service::Import { store.get_any_leader(shard) } else { store.get_leader(shard) };
-            let reply = leader.map(|leader| serve(store.clone(), leader, body));
-            async move {
-                // The leader is the right node even if it fails the request, so the router must not try another.
-                let failed = |error| {
-                    if error == StoreError::InvalidRequest { RouteError::Rejected } else { RouteError::NoReply }
-                };
-                reply.map_err(StoreError::to_route_error)?.await.map_err(failed)
+            // The leader is the right node even if it fails the request, so the router must not try another.
+            let failed =
+                |error| if error == StoreError::InvalidRequest { RouteError::Rejected } else { RouteError::NoReply };
+            match leader {
+                Ok(leader) => serve(store.clone(), leader, body).map_err(failed).left_future(),
+                Err(error) => std::future::ready(Err(error.to_route_error())).right_future(),
             }
         });
     }

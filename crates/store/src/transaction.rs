@@ -7,6 +7,7 @@ use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::command::TransactionId;
 use crate::leader::{Leader, Token};
@@ -24,16 +25,26 @@ pub struct Interrupt(pub(crate) ());
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Query {
     Lock,
-    Key(Bytes),
-    Prefix(Bytes),
+    Key(QueryKey),
+    Prefix(QueryKey),
+}
+
+type QueryKey = SmallVec<[u8; 48]>;
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct QueryResult {
+    /// For [`Query::Key`].
+    value: Option<Bytes>,
+    /// For [`Query::Prefix`].
+    rows: Vec<Row>,
 }
 
 impl Query {
-    pub fn evaluate(&self, table: &Table) -> Vec<Row> {
+    pub fn evaluate(&self, table: &Table) -> QueryResult {
         match self {
-            Self::Lock => Vec::new(),
-            Self::Key(key) => table.get(key).map(|value| (key.clone(), value)).into_iter().collect(),
-            Self::Prefix(prefix) => scan_prefix(table, prefix),
+            Self::Lock => QueryResult::default(),
+            Self::Key(key) => QueryResult { value: table.get(key), rows: Vec::new() },
+            Self::Prefix(prefix) => QueryResult { value: None, rows: scan_prefix(table, prefix) },
         }
     }
 }
@@ -58,7 +69,7 @@ pub(crate) struct Branch {
     /// Set once the shard's leader has registered the transaction.
     pub token: Option<Token>,
     pub missing: Vec<Access>,
-    pub fetched: HashMap<Access, Vec<Row>>,
+    pub fetched: HashMap<Access, QueryResult>,
     pub writes: WriteBatch,
     pub items: Vec<u8>,
 }
@@ -100,8 +111,7 @@ impl Transaction<'_> {
         if let Some(table) = self.try_local_lock(shard, lock, mode) {
             return Ok(table.get(key));
         }
-        let rows = self.get_fetched(shard, Access { lock, mode, query: Query::Key(Bytes::copy_from_slice(key)) })?;
-        Ok(rows.first().map(|(_, value)| value.clone()))
+        Ok(self.get_fetched(shard, Access { lock, mode, query: Query::Key(QueryKey::from_slice(key)) })?.value.clone())
     }
 
     /// All rows whose key starts with `prefix`, in key order.
@@ -109,7 +119,8 @@ impl Transaction<'_> {
         if let Some(table) = self.try_local_lock(shard, lock, mode) {
             return Ok(scan_prefix(table, prefix));
         }
-        self.get_fetched(shard, Access { lock, mode, query: Query::Prefix(Bytes::copy_from_slice(prefix)) }).cloned()
+        let query = Query::Prefix(QueryKey::from_slice(prefix));
+        Ok(self.get_fetched(shard, Access { lock, mode, query })?.rows.clone())
     }
 
     /// A value that no other call at this site returns. Values are dense enough to fit 41 bits.
@@ -169,10 +180,12 @@ impl Transaction<'_> {
         leader.try_lock(id, lock, mode).ok()?.then_some(&leader.table)
     }
 
-    fn get_fetched(&mut self, shard: ShardId, access: Access) -> Result<&Vec<Row>, Interrupt> {
+    fn get_fetched(&mut self, shard: ShardId, access: Access) -> Result<&QueryResult, Interrupt> {
         let branch = self.get_branch(shard);
         branch.fetched.get(&access).ok_or_else(|| {
-            branch.missing.push(access);
+            if !branch.missing.contains(&access) {
+                branch.missing.push(access);
+            }
             Interrupt(())
         })
     }

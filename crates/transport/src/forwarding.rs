@@ -76,6 +76,15 @@ impl ShardRouter {
         self.network.call(forwarder, Service::Forward, encode(&call), timeout)
     }
 
+    /// Sends a message that has no reply, through the forwarder of `node` if it has one.
+    pub(crate) fn send_routed(&self, node: NodeId, service: Service, payload: Bytes) {
+        let Some(forwarder) = self.forwarding.find_forwarder(node, service) else {
+            return self.network.send_message(node, service, payload);
+        };
+        let call = ForwardedCall { node_index: node.index, service, timeout: PING_TIMEOUT, payload };
+        self.network.send_message(forwarder, Service::Forward, encode(&call));
+    }
+
     /// Looks for another route to `node`, a replica of `shard`, in the background.
     pub(crate) fn check_route(self: &Rc<Self>, shard: ShardId, node: NodeId) {
         let mut forwarders = self.forwarding.forwarders.borrow_mut();

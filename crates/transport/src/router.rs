@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use pandofs_runtime::codec::{decode_shared, encode};
 use pandofs_runtime::{HashMap, HybridClock, SharedRuntime};
@@ -131,6 +132,12 @@ impl ShardRouter {
         }
     }
 
+    /// Sends `body` to the last known leader once, and asks for no reply.
+    pub fn notify_leader<Q: Serialize>(&self, site: SiteId, shard: ShardId, service: Service, body: &Q) {
+        let (node, timestamp) = (self.get_leader(site, shard), self.clock.get_highest_timestamp());
+        self.send_routed(node, service, encode(&Envelope { shard, timestamp, body }));
+    }
+
     /// Like [`Self::call_once`], but tries each replica while the request is known to have had no effect.
     pub async fn call_leader<Q: Serialize, R: DeserializeOwned>(
         self: &Rc<Self>,
@@ -236,10 +243,10 @@ pub fn register_shard_service<Q, R, F>(
         }
         clock.observe_timestamp(timestamp);
         let (reply, clock) = (handle(ShardRequest { caller, shard, body }), clock.clone());
-        runtime.spawn(async move {
-            let body = reply.await;
+        // An `async` block would hold `reply` twice: as a capture, and as the awaited future.
+        runtime.spawn(reply.map(move |body| {
             responder(Ok(encode(&Envelope { shard, timestamp: clock.get_highest_timestamp(), body })));
-        });
+        }));
     };
     router.network.register_handler(service, Rc::new(handler));
 }

@@ -128,7 +128,7 @@ impl SiteRows {
     }
 
     pub fn insert_entry(&mut self, shard: ShardId, entry: &Entry) {
-        self.rows.insert((shard, RowKey::Entry(entry.get_location()).encode()), entry.encode_value());
+        self.rows.insert((shard, RowKey::Entry(entry.get_location()).encode()), entry.encode_value().into_vec().into());
     }
 
     /// Stores `entry` under a new literal name, in a directory that is not split.

@@ -111,7 +111,7 @@ impl<V: View> Draft<'_, '_, V> {
     fn create_placement_change(&mut self, inode: Inode, placement: Placement) -> PlanResult<DirectoryChange, V> {
         let (origin, horizon) = (self.context.origin, self.get_horizon());
         let retracted = self.load_directory(inode)?.find_excess_placement(origin, horizon);
-        self.placed.insert(inode);
+        self.placed.push(inode);
         Ok(DirectoryChange { placement: Some(placement), retracted, ..DirectoryChange::default() })
     }
 

@@ -1,10 +1,9 @@
 //! A local transaction under construction: its operations, applied to private copies of the records that they change.
 
-use std::collections::BTreeMap;
-
-use pandofs_runtime::HashSet;
+use smallvec::SmallVec;
 
 use super::reader::{PlanResult, Reader};
+use super::small_map::SmallMap;
 use super::{CallContext, FileUpdate, Plan, TopologyLock, View};
 use crate::{
     Change, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, Stamp, StateChange, Timestamp, diff_claims,
@@ -20,10 +19,10 @@ pub(super) struct Draft<'a, 'v, V> {
     pub reader: &'a mut Reader<'v, V>,
     pub context: &'a CallContext<'a>,
     /// The directories that the draft has given a placement.
-    pub placed: HashSet<Inode>,
+    pub placed: SmallVec<[Inode; 2]>,
     operations: Vec<Operation>,
-    files: BTreeMap<Inode, FileRecord>,
-    directories: BTreeMap<Inode, DirectoryRecord>,
+    files: SmallMap<Inode, FileRecord, 1>,
+    directories: SmallMap<Inode, DirectoryRecord, 1>,
 }
 
 /// The visible effects of a draft.
@@ -34,8 +33,8 @@ pub(super) struct Effects {
 
 impl<'a, 'v, V: View> Draft<'a, 'v, V> {
     pub fn new(reader: &'a mut Reader<'v, V>, context: &'a CallContext<'a>) -> Self {
-        let (files, directories) = (BTreeMap::new(), BTreeMap::new());
-        Self { reader, context, placed: HashSet::default(), operations: Vec::new(), files, directories }
+        let (files, directories) = (SmallMap::default(), SmallMap::default());
+        Self { reader, context, placed: SmallVec::new(), operations: Vec::with_capacity(2), files, directories }
     }
 
     /// The timestamp of the next operation.
@@ -45,20 +44,15 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
 
     /// The record of a file that the draft is about to change.
     pub fn load_file(&mut self, inode: Inode) -> Result<&mut FileRecord, V::Error> {
-        if !self.files.contains_key(&inode) {
-            self.files.insert(inode, self.reader.read_file(inode)?.cloned().unwrap_or_default());
-        }
-        Ok(self.files.entry(inode).or_default())
+        self.files.get_or_try_insert(&inode, || Ok(self.reader.read_file(inode)?.cloned().unwrap_or_default()))
     }
 
     /// The record of a directory that the draft is about to change.
     pub fn load_directory(&mut self, inode: Inode) -> Result<&mut DirectoryRecord, V::Error> {
-        if !self.directories.contains_key(&inode) {
+        self.directories.get_or_try_insert(&inode, || {
             self.reader.view.lock_topology(TopologyLock::Write(inode))?;
-            let record = self.reader.read_topology(|topology| topology.get_record(inode))?;
-            self.directories.insert(inode, record.unwrap_or_default());
-        }
-        Ok(self.directories.entry(inode).or_default())
+            self.reader.read_topology(|topology| topology.get_record(inode).unwrap_or_default())
+        })
     }
 
     pub fn emit_operation(
@@ -80,9 +74,9 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
     /// Derives the effects in the same way as a merge, and locks the directories that they reach.
     pub fn evaluate_effects(&mut self) -> PlanResult<Effects, V> {
         let (mut claims, mut states) = (Vec::new(), Vec::new());
-        if !self.directories.is_empty() {
-            let records: Vec<_> = self.directories.iter().map(|(inode, record)| (*inode, record.clone())).collect();
-            let changes = self.reader.view.access_topology(|topology| topology.evaluate_records(&records))?;
+        let records = self.directories.as_slice();
+        if !records.is_empty() {
+            let changes = self.reader.view.access_topology(|topology| topology.evaluate_records(records))?;
             for inode in changes.written.into_iter().filter(|inode| !self.directories.contains_key(inode)) {
                 self.reader.view.lock_topology(TopologyLock::Write(inode))?;
             }
@@ -91,22 +85,16 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
             }
             (claims, states) = (changes.claims, changes.states);
         }
-        for (&inode, record) in &self.files {
+        for &(inode, ref record) in self.files.as_slice() {
             let before = self.reader.read_file(inode)?.map(|record| record.list_claims(inode));
             diff_claims(before.unwrap_or_default(), record.list_claims(inode), &mut claims);
         }
         Ok(Effects { entries: update_entries(self.reader, &claims, self.context.site_names)?, states })
     }
 
-    pub fn into_plan(self, Effects { entries, states }: Effects) -> Plan {
+    pub fn into_plan(mut self, Effects { entries, states }: Effects) -> Plan {
         let create_update = |(inode, after)| FileUpdate { inode, before: self.reader.take_file(inode), after };
-        let files = self.files.into_iter().map(create_update).collect();
-        Plan {
-            operations: self.operations,
-            files,
-            directories: self.directories.into_iter().collect(),
-            entries,
-            states,
-        }
+        let files = self.files.drain().map(create_update).collect();
+        Plan { operations: self.operations, files, directories: self.directories.drain().collect(), entries, states }
     }
 }

@@ -10,6 +10,7 @@ mod directories;
 mod draft;
 mod files;
 mod reader;
+mod small_map;
 
 use std::collections::BTreeMap;
 
@@ -88,7 +89,7 @@ impl<'a> Intent<'a> {
         let mut intent = Self::default();
         match call {
             Call::MakeDirectory { location, inode, .. } | Call::CreateFile { location, inode, .. } => {
-                reader.declare_absent_file(*inode);
+                reader.declare_absent_file(*inode)?;
                 intent.added_location = Some((location, *inode));
             }
             Call::WriteFile { inode, base, .. } => {

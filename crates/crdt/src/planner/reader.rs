@@ -1,9 +1,6 @@
 //! The reads of one call. Each entry and record is read from the view once, however many drafts the call needs.
 
-use std::collections::hash_map;
-
-use pandofs_runtime::HashMap;
-
+use super::small_map::SmallMap;
 use super::{PlanError, View};
 use crate::{Claim, Entry, EntrySource, FileRecord, Inode, Location, NameGroup, Topology};
 
@@ -11,28 +8,28 @@ pub(super) type PlanResult<T, V> = Result<T, PlanError<<V as EntrySource>::Error
 
 pub(super) struct Reader<'a, V> {
     pub view: &'a mut V,
-    entries: HashMap<Location, Option<Entry>>,
-    groups: HashMap<NameGroup, Vec<Entry>>,
-    files: HashMap<Inode, Option<FileRecord>>,
+    entries: SmallMap<Location, Option<Entry>, 2>,
+    groups: SmallMap<NameGroup, Vec<Entry>, 1>,
+    files: SmallMap<Inode, Option<FileRecord>, 1>,
 }
 
 impl<'a, V: View> Reader<'a, V> {
     pub fn new(view: &'a mut V) -> Self {
-        Self { view, entries: HashMap::default(), groups: HashMap::default(), files: HashMap::default() }
+        Self { view, entries: SmallMap::default(), groups: SmallMap::default(), files: SmallMap::default() }
     }
 
     pub fn read_file(&mut self, inode: Inode) -> Result<Option<&FileRecord>, V::Error> {
-        Ok(get_or_read(self.files.entry(inode), || self.view.read_file(inode))?.as_ref())
+        Ok(self.files.get_or_try_insert(&inode, || self.view.read_file(inode))?.as_ref())
     }
 
     /// Declares that the newly allocated `inode` has no record, which saves reading it.
-    pub fn declare_absent_file(&mut self, inode: Inode) {
-        self.files.insert(inode, None);
+    pub fn declare_absent_file(&mut self, inode: Inode) -> Result<(), V::Error> {
+        self.files.get_or_try_insert(&inode, || Ok(None)).map(drop)
     }
 
-    /// Removes a record that has been read from the cache.
+    /// Takes a record that has been read. It must not be read again.
     pub fn take_file(&mut self, inode: Inode) -> Option<FileRecord> {
-        self.files.remove(&inode).flatten()
+        self.files.get_mut(&inode)?.take()
     }
 
     /// The entry that holds `claim`, under its literal name or a generated one.
@@ -63,8 +60,8 @@ impl<'a, V: View> Reader<'a, V> {
         self.view.access_topology(|topology| read(topology))
     }
 
-    fn read_cached_group(&mut self, group: NameGroup) -> Result<&Vec<Entry>, V::Error> {
-        get_or_read(self.groups.entry(group), || self.view.read_name_group(group))
+    fn read_cached_group(&mut self, group: NameGroup) -> Result<&mut Vec<Entry>, V::Error> {
+        self.groups.get_or_try_insert(&group, || self.view.read_name_group(group))
     }
 }
 
@@ -72,17 +69,10 @@ impl<V: View> EntrySource for Reader<'_, V> {
     type Error = V::Error;
 
     fn read_entry(&mut self, location: &Location) -> Result<Option<Entry>, V::Error> {
-        get_or_read(self.entries.entry(location.clone()), || self.view.read_entry(location)).cloned()
+        self.entries.get_or_try_insert(location, || self.view.read_entry(location)).cloned()
     }
 
     fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, V::Error> {
         self.read_cached_group(group).cloned()
     }
-}
-
-fn get_or_read<'a, K, T, E>(slot: hash_map::Entry<'a, K, T>, read: impl FnOnce() -> Result<T, E>) -> Result<&'a T, E> {
-    Ok(match slot {
-        hash_map::Entry::Occupied(slot) => slot.into_mut(),
-        hash_map::Entry::Vacant(slot) => slot.insert(read()?),
-    })
 }

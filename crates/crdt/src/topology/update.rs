@@ -65,7 +65,7 @@ impl<'a> Update<'a> {
         }
         let node = self.topology.nodes.get_or_insert(inode);
         let is_mkdir = !node.has_record() && placements.len() == 1;
-        node.encoded_record = record.map(|record| Vec::from(codec::encode(record)).into()).unwrap_or_default();
+        node.encoded_record = record.map(|record| codec::encode_inline(record)[..].into()).unwrap_or_default();
         node.has_token = record.is_some_and(|record| !record.tokens.is_empty());
         node.has_files = record.is_some_and(|record| record.file_partitions != 0);
         self.set_parent(inode, placements.iter().nth_back(self.topology.get_pop_count(inode)));

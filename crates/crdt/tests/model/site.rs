@@ -248,7 +248,7 @@ impl Site {
             assert_eq!(self.get_entry(location), *before);
             let key = (location.get_group(), location.name.clone());
             match after {
-                Some(entry) => self.entries.insert(key, entry.encode_value()),
+                Some(entry) => self.entries.insert(key, entry.encode_value().into_vec().into()),
                 None => self.entries.remove(&key),
             };
         }

@@ -53,7 +53,7 @@ pub(crate) async fn purge_files(state: &NodeState, shard: ShardId, step: &mut Jo
         let Ok(record) = value.map(|value| complete_record(inode, &value, &mut step.get_table())).transpose();
         // A later change has its own `Expiry` row.
         let Some(record) = record.filter(|record| record.changed_at == changed_at) else { continue };
-        let (summary, write) = (FileSummary::new(&record), &mut |write| step.write(write));
+        let (summary, write) = (FileSummary::new(&record), &mut |write: Write<&[u8]>| step.write(write));
         if state.leases.borrow_mut().has_lease(inode, now) {
             write_file(inode, Some(summary), &record, &mut totals, write);
         } else {

@@ -1,11 +1,10 @@
 //! Turns a plan into the writes and stream items of its transaction.
 
-use std::collections::BTreeMap;
-
 use pandofs_crdt::{EntryChange, FileUpdate, Inode, Plan, Stamp};
 use pandofs_protocol::NameHash;
-use pandofs_store::{Interrupt, LockMode};
+use pandofs_store::{Interrupt, LockMode, Write};
 use pandofs_transport::ShardId;
+use smallvec::SmallVec;
 
 use super::Mutation;
 use crate::locks::get_file_lock;
@@ -13,11 +12,23 @@ use crate::rows::{Counts, HeaderDelta};
 use crate::stream::publish_operation;
 use crate::writes::{FileSummary, FileTotals, write_counts, write_directory, write_entry, write_file, write_header};
 
-type HeaderDeltas = BTreeMap<(Inode, ShardId), HeaderDelta>;
+/// By directory and shard. Most calls change one or two headers.
+#[derive(Default)]
+struct HeaderDeltas(SmallVec<[((Inode, ShardId), HeaderDelta); 4]>);
+
+impl HeaderDeltas {
+    fn get_delta(&mut self, directory: Inode, shard: ShardId) -> &mut HeaderDelta {
+        let index = self.0.binary_search_by_key(&(directory, shard), |(key, _)| *key).unwrap_or_else(|index| {
+            self.0.insert(index, ((directory, shard), HeaderDelta::default()));
+            index
+        });
+        &mut self.0[index].1
+    }
+}
 
 impl Mutation<'_, '_> {
     pub(super) fn apply_plan(&mut self, plan: &Plan) -> Result<(), Interrupt> {
-        let mut deltas = HeaderDeltas::new();
+        let mut deltas = HeaderDeltas::default();
         for update in &plan.files {
             self.apply_file_update(update)?;
         }
@@ -36,7 +47,7 @@ impl Mutation<'_, '_> {
             }
             publish_operation(self.transaction, self.state.shards, operation, &plan.files);
         }
-        for (&(directory, shard), delta) in &mut deltas {
+        for &mut ((directory, shard), ref mut delta) in &mut deltas.0 {
             delta.set_xattr_horizon(|| self.state.get_stable_timestamps(self.shard).horizon);
             write_header(directory, delta, Some(directory) != *self.new_inode, &mut |write| {
                 self.transaction.write(shard, write)
@@ -47,7 +58,7 @@ impl Mutation<'_, '_> {
             }
         }
         let new_record_count = plan.directories.iter().filter(|(inode, _)| Some(*inode) == *self.new_inode).count();
-        let write = &mut |write| self.transaction.write(ShardId::TOPOLOGY, write);
+        let write = &mut |write: Write<&[u8]>| self.transaction.write(ShardId::TOPOLOGY, write);
         plan.directories.iter().for_each(|(inode, record)| write_directory(*inode, record, write));
         write_counts(Counts::from_state_changes(new_record_count, &plan.states), write);
         Ok(())
@@ -59,7 +70,7 @@ impl Mutation<'_, '_> {
             self.transaction.lock(shard, get_file_lock(*inode), LockMode::Exclusive)?;
         }
         let mut totals = FileTotals::new(self.transaction.get_timestamp());
-        let write = &mut |write| self.transaction.write(shard, write);
+        let write = &mut |write: Write<&[u8]>| self.transaction.write(shard, write);
         let copies = write_file(*inode, before.as_ref().map(FileSummary::new), after, &mut totals, write);
         totals.write_rows(write);
         let results =
@@ -70,7 +81,7 @@ impl Mutation<'_, '_> {
     fn apply_entry_change(&mut self, change: &EntryChange, deltas: &mut HeaderDeltas) -> Result<(), Interrupt> {
         let (parent, before, after) = (change.location.parent, change.before.as_ref(), change.after.as_ref());
         let shard = self.lock_partition(parent, NameHash::compute(&change.location.name))?.shard;
-        deltas.entry((parent, shard)).or_default().file_count +=
+        deltas.get_delta(parent, shard).file_count +=
             write_entry(before, after, &mut |write| self.transaction.write(shard, write));
         let [was_directory, is_directory] =
             [before, after].map(|entry| entry.is_some_and(|each| each.claim.is_directory()));
@@ -84,7 +95,7 @@ impl Mutation<'_, '_> {
     /// Any partition can take the new mtime, so it goes to one that is locked already.
     fn add_touch(&mut self, directory: Inode, stamp: Stamp, deltas: &mut HeaderDeltas) -> Result<(), Interrupt> {
         match self.headers.iter().find(|each| each.directory == directory) {
-            Some(locked) => deltas.entry((directory, locked.shard)).or_default().merge(HeaderDelta::from_touch(stamp)),
+            Some(locked) => deltas.get_delta(directory, locked.shard).merge(HeaderDelta::from_touch(stamp)),
             None => self.add_header_delta(directory, HeaderDelta::from_touch(stamp), deltas)?,
         }
         Ok(())
@@ -99,12 +110,12 @@ impl Mutation<'_, '_> {
     ) -> Result<(), Interrupt> {
         if delta.is_exclusive() {
             for shard in self.lock_all_partitions(directory)?.0.into_iter().skip(1) {
-                deltas.entry((directory, shard)).or_default().merge(delta.to_partition_copy());
+                deltas.get_delta(directory, shard).merge(delta.to_partition_copy());
             }
         } else {
             self.lock_home_header(directory, LockMode::Shared)?;
         }
-        deltas.entry((directory, self.state.shards.get_home_shard(directory))).or_default().merge(delta);
+        deltas.get_delta(directory, self.state.shards.get_home_shard(directory)).merge(delta);
         Ok(())
     }
 }

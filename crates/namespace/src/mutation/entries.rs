@@ -37,6 +37,7 @@ impl Mutation<'_, '_> {
         let header = &self.lock_partition(location.parent, NameHash::compute(&location.name))?.header;
         let directory = header.is_visible().then(|| header.get_ownership()).ok_or(Error::NotFound)?;
         self.user.check_access(directory, FileKind::Directory, AccessMask::EXECUTE)?;
+        self.checked_entries.push((location.clone(), entry.clone()));
         Ok(Slot { directory, entry })
     }
 
@@ -146,7 +147,10 @@ impl Mutation<'_, '_> {
         if claim.is_directory() {
             return Ok(self.lock_home_header(claim.inode, LockMode::Shared)?.get_ownership());
         }
-        Ok(self.lock_file(claim.inode)?.get_ownership())
+        let file = self.lock_file(claim.inode)?;
+        let ownership = file.get_ownership();
+        self.checked_file = (!file.is_copy).then_some((file.inode, file.record));
+        Ok(ownership)
     }
 }
 

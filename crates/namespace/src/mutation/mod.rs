@@ -12,13 +12,14 @@ mod file_locks;
 mod view;
 
 use bytes::Bytes;
-use pandofs_crdt::{CallContext, FileTime, Inode, Location, Plan, PlanError, plan_call};
+use pandofs_crdt::{CallContext, Entry, FileRecord, FileTime, Inode, Location, Plan, PlanError, plan_call};
 use pandofs_protocol::cache::{get_access_key, get_inode_key};
 use pandofs_protocol::{
     Call, Create, Credentials, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
 };
 use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
 use pandofs_transport::{Role, ShardId};
+use smallvec::SmallVec;
 
 use self::view::LockedHeader;
 use crate::application::NodeState;
@@ -39,7 +40,10 @@ struct Mutation<'a, 'b> {
     now: FileTime,
     /// Kept across runs, because the locks that a call needs depend on it.
     new_inode: &'a mut Option<Inode>,
-    headers: Vec<LockedHeader>,
+    headers: SmallVec<[LockedHeader; 4]>,
+    /// The entries and records that the call's checks have read. The planner takes them over.
+    checked_entries: SmallVec<[(Location, Option<Entry>); 2]>,
+    checked_file: Option<(Inode, FileRecord)>,
 }
 
 impl NamespaceService {
@@ -78,8 +82,18 @@ impl NamespaceService {
         let mut allocated_inode = None;
         let body = |transaction: &mut Transaction| {
             let now = FileTime::from_nanoseconds(self.store.router.runtime.get_wall_time());
-            let (state, new_inode, headers) = (&*self.state, &mut allocated_inode, Vec::new());
-            let mut mutation = Mutation { service: self, state, transaction, shard, user, now, new_inode, headers };
+            let mut mutation = Mutation {
+                service: self,
+                state: &self.state,
+                transaction,
+                shard,
+                user,
+                now,
+                new_inode: &mut allocated_inode,
+                headers: SmallVec::new(),
+                checked_entries: SmallVec::new(),
+                checked_file: None,
+            };
             let response = create_response(run(&mut mutation))?;
             if matches!(response, Response::Redirect(_)) {
                 transaction.discard();

@@ -36,7 +36,7 @@ impl Mutation<'_, '_> {
                     shard,
                     get_header_lock(directory),
                     mode,
-                    &RowKey::Header(directory).encode(),
+                    &RowKey::Header(directory).encode_inline(),
                 )?;
                 let header = Header::decode(directory, value.as_deref());
                 self.headers.push(LockedHeader { shard, directory, mode, header });
@@ -86,7 +86,7 @@ impl Mutation<'_, '_> {
         location: &Location,
         hash: NameHash,
     ) -> Result<Option<Entry>, Interrupt> {
-        let (lock, key) = (get_group_lock(location.parent, hash), RowKey::Entry(location.clone()).encode());
+        let (lock, key) = (get_group_lock(location.parent, hash), RowKey::Entry(location.clone()).encode_inline());
         let value = self.transaction.get(shard, lock, LockMode::Exclusive, &key)?;
         Ok(value.map(|value| decode_entry(location.clone(), &value)))
     }
@@ -96,6 +96,9 @@ impl EntrySource for Mutation<'_, '_> {
     type Error = Failure<Interrupt>;
 
     fn read_entry(&mut self, location: &Location) -> CallResult<Option<Entry>> {
+        if let Some(index) = self.checked_entries.iter().position(|(checked, _)| checked == location) {
+            return Ok(self.checked_entries.swap_remove(index).1);
+        }
         let hash = NameHash::compute(&location.name);
         let expected_shard = self.state.get_entry_shard(self.shard, location.parent, hash);
         let shard = self.lock_partition(location.parent, hash).map(|partition| partition.shard);
@@ -113,6 +116,9 @@ impl EntrySource for Mutation<'_, '_> {
 
 impl View for Mutation<'_, '_> {
     fn read_file(&mut self, inode: Inode) -> CallResult<Option<FileRecord>> {
+        if let Some((_, record)) = self.checked_file.take_if(|(checked, _)| *checked == inode) {
+            return Ok(Some(record));
+        }
         let shard = self.state.shards.get_home_shard(inode);
         Ok(load_record(inode, &mut (&mut *self.transaction, shard))?)
     }

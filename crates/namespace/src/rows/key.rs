@@ -1,9 +1,10 @@
 //! Row keys and key ranges.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use pandofs_crdt::{Inode, Location, Timestamp};
 use pandofs_protocol::NameHash;
 use pandofs_transport::SiteId;
+use smallvec::SmallVec;
 
 const FILE: u8 = 1;
 const TOMBSTONE: u8 = 2;
@@ -34,6 +35,8 @@ const HASH_SHIFT: u32 = 2;
 const GROUP_BYTES: usize = 5;
 const TIMESTAMP_BYTES: usize = 14;
 
+pub(crate) type InlineKey = SmallVec<[u8; 64]>;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RowKey {
     File(Inode),
@@ -57,36 +60,40 @@ pub enum RowKey {
 
 impl RowKey {
     pub fn encode(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.encode_inline())
+    }
+
+    /// Like [`Self::encode`], without an allocation unless the key has a long name.
+    #[inline]
+    pub(crate) fn encode_inline(&self) -> InlineKey {
         match self {
-            Self::File(inode) => encode_prefix(&[FILE], *inode, &[], 0),
-            Self::Tombstone(inode) => encode_prefix(&[TOMBSTONE], *inode, &[], 0),
-            Self::Alias(inode) => encode_prefix(&[ALIAS], *inode, &[], 0),
-            Self::Header(inode) => encode_prefix(&[PARTITION], *inode, &[HEADER], 0),
+            Self::File(inode) => encode_prefix(&[FILE], *inode, &[]),
+            Self::Tombstone(inode) => encode_prefix(&[TOMBSTONE], *inode, &[]),
+            Self::Alias(inode) => encode_prefix(&[ALIAS], *inode, &[]),
+            Self::Header(inode) => encode_prefix(&[PARTITION], *inode, &[HEADER]),
             Self::Entry(location) => encode_location(&[PARTITION], location, &[ENTRY]),
             Self::Conflict { is_directory, location } => {
                 encode_location(&[CONFLICT, u8::from(!is_directory)], location, &[])
             }
-            Self::Split(inode) => encode_prefix(&[SPLIT], *inode, &[], 0),
-            Self::Directory(inode) => encode_prefix(&[DIRECTORY], *inode, &[], 0),
-            Self::Version { inode, timestamp } => encode_prefix(&[VERSION], *inode, &encode_timestamp(*timestamp), 0),
+            Self::Split(inode) => encode_prefix(&[SPLIT], *inode, &[]),
+            Self::Directory(inode) => encode_prefix(&[DIRECTORY], *inode, &[]),
+            Self::Version { inode, timestamp } => encode_prefix(&[VERSION], *inode, &encode_timestamp(*timestamp)),
             Self::Expiry { changed_at, inode } => {
-                [&[EXPIRY][..], &changed_at.to_be_bytes(), &inode.0.to_be_bytes()].concat()
+                join_fields([&[EXPIRY], &changed_at.to_be_bytes(), &inode.0.to_be_bytes()])
             }
-            Self::Retained { inode, timestamp } => encode_prefix(&[RETAINED], *inode, &encode_timestamp(*timestamp), 0),
-            Self::Incomplete { timestamp, inode } => [
-                &[INCOMPLETE][..],
+            Self::Retained { inode, timestamp } => encode_prefix(&[RETAINED], *inode, &encode_timestamp(*timestamp)),
+            Self::Incomplete { timestamp, inode } => join_fields([
+                &[INCOMPLETE],
                 &timestamp.origin.0.to_be_bytes(),
                 &encode_timestamp(*timestamp),
                 &inode.0.to_be_bytes(),
-            ]
-            .concat(),
-            Self::SplitRequest(inode) => encode_prefix(&[SPLIT_REQUEST], *inode, &[], 0),
-            Self::LoggedMove { slot } => [&[MOVE_LOG][..], &slot.to_be_bytes()].concat(),
-            Self::LoggedMoveCount => vec![MOVE_COUNT],
-            Self::Inactive(inode) => encode_prefix(&[INACTIVE], *inode, &[], 0),
-            Self::Counts => return Bytes::from_static(&[COUNTS]),
+            ]),
+            Self::SplitRequest(inode) => encode_prefix(&[SPLIT_REQUEST], *inode, &[]),
+            Self::LoggedMove { slot } => join_fields([&[MOVE_LOG], &slot.to_be_bytes()]),
+            Self::LoggedMoveCount => join_fields([&[MOVE_COUNT]]),
+            Self::Inactive(inode) => encode_prefix(&[INACTIVE], *inode, &[]),
+            Self::Counts => join_fields([&[COUNTS]]),
         }
-        .into()
     }
 
     /// `None` for a key of another layer, or a malformed one.
@@ -130,12 +137,16 @@ impl RowKey {
     }
 }
 
-fn encode_prefix(before: &[u8], inode: Inode, after: &[u8], extra_capacity: usize) -> Vec<u8> {
-    let mut key = Vec::with_capacity(before.len() + 8 + after.len() + extra_capacity);
-    key.put_slice(before);
-    key.put_u64(inode.0);
-    key.put_slice(after);
+#[inline]
+fn join_fields<const N: usize>(fields: [&[u8]; N]) -> InlineKey {
+    let mut key = InlineKey::new();
+    fields.into_iter().for_each(|field| key.extend_from_slice(field));
     key
+}
+
+#[inline]
+fn encode_prefix(before: &[u8], inode: Inode, after: &[u8]) -> InlineKey {
+    join_fields([before, &inode.0.to_be_bytes(), after])
 }
 
 fn encode_timestamp(Timestamp { time, origin, sequence }: Timestamp) -> Vec<u8> {
@@ -150,11 +161,9 @@ fn decode_timestamp(mut bytes: &[u8]) -> Option<Timestamp> {
     })
 }
 
-fn encode_location(before: &[u8], location: &Location, after: &[u8]) -> Vec<u8> {
-    let mut key = encode_prefix(before, location.parent, after, 8 + location.name.len());
-    key.put_u64(NameHash::compute(&location.name).0 << HASH_SHIFT);
-    key.put_slice(&location.name);
-    key
+fn encode_location(before: &[u8], location: &Location, after: &[u8]) -> InlineKey {
+    let hash = NameHash::compute(&location.name).0 << HASH_SHIFT;
+    join_fields([before, &location.parent.0.to_be_bytes(), after, &hash.to_be_bytes(), &location.name])
 }
 
 /// The hash in the key of an `Entry` row.
@@ -169,7 +178,7 @@ pub(crate) mod ranges {
 
     /// The header and the entries of `directory`.
     pub fn get_partition_range(directory: Inode) -> KeyRange {
-        KeyRange::with_prefix(encode_prefix(&[PARTITION], directory, &[], 0))
+        KeyRange::with_prefix(encode_prefix(&[PARTITION], directory, &[]).into_vec())
     }
 
     /// The entries of `directory` from `start` on, which is below [`NameHash::END`].
@@ -213,7 +222,7 @@ pub(crate) mod ranges {
     }
 
     pub fn get_version_prefix(inode: Inode) -> Vec<u8> {
-        encode_prefix(&[VERSION], inode, &[], 0)
+        encode_prefix(&[VERSION], inode, &[]).into_vec()
     }
 
     /// The `Expiry` rows of the tombstones that last changed up to `through`.
@@ -223,7 +232,7 @@ pub(crate) mod ranges {
 
     /// The `Retained` rows of `inode`, or with `None` of all files.
     pub fn get_retained_range(inode: Option<Inode>) -> KeyRange {
-        KeyRange::with_prefix(inode.map_or(vec![RETAINED], |inode| encode_prefix(&[RETAINED], inode, &[], 0)))
+        KeyRange::with_prefix(inode.map_or(vec![RETAINED], |inode| encode_prefix(&[RETAINED], inode, &[]).into_vec()))
     }
 
     /// The `Incomplete` rows of the operations that `origin` ran from `first` through `last`.
@@ -243,9 +252,8 @@ pub(crate) mod ranges {
     }
 
     fn encode_entry_prefix(directory: Inode, hash: NameHash) -> Vec<u8> {
-        let mut prefix = encode_prefix(&[PARTITION], directory, &[ENTRY], 8);
-        prefix.put_u64(hash.0 << HASH_SHIFT);
-        prefix
+        join_fields([&[PARTITION], &directory.0.to_be_bytes(), &[ENTRY], &(hash.0 << HASH_SHIFT).to_be_bytes()])
+            .into_vec()
     }
 }
 

@@ -38,7 +38,7 @@ pub use header::Header;
 pub(crate) use header::HeaderDelta;
 pub use key::RowKey;
 pub use key::ranges::list_manifest_ranges;
-pub(crate) use key::{ranges, read_entry_hash};
+pub(crate) use key::{InlineKey, ranges, read_entry_hash};
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{
     DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Version,

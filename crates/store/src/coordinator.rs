@@ -5,7 +5,7 @@
 //! vector per merge, rather than one per operation, to keep causal order.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use crate::cut::{MergeRecord, choose_cut};
 use crate::job::{JobDescription, Mailboxes, StepRequest};
 use crate::leader::{Leader, Token};
 use crate::log::{Item, read_segment};
+use crate::pacing::Pacing;
 use crate::participant::ParticipantRequest;
 use crate::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
 use crate::progress::SitePosition;
@@ -35,22 +36,13 @@ const TRIM_INTERVAL: Duration = Duration::from_millis(250);
 /// The timeout of a step doubles with each failed job, up to the maximum.
 const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
-/// Four steps, and a commit that takes two.
-const ROUND_TRIPS_PER_MERGE: u32 = 6;
-/// Jobs are serial, so maintenance pauses for a multiple of its duration while there is something to merge.
-const MERGE_TIME_PER_MAINTENANCE: u32 = 3;
-const BACKLOG_TIME_PER_MAINTENANCE: u32 = 15;
-const MAX_MAINTENANCE_DELAY: Duration = Duration::from_secs(2);
-const MIN_CUT_BYTES: usize = 64 << 10;
-const MAX_CUT_BYTES: usize = 1 << 20;
 
 struct Coordinator {
     store: Rc<Store>,
     leader: Rc<Leader>,
     directive: Directive,
     step_timeout: Duration,
-    poll_time: Duration,
-    last_maintenance: Range<Duration>,
+    pacing: Pacing,
     last_trim: Duration,
     last_change: Duration,
     /// The parts of the site's position that the merge state does not hold.
@@ -64,15 +56,15 @@ struct Coordinator {
 impl Store {
     pub(crate) async fn coordinate_jobs(self: Rc<Self>, leader: Rc<Leader>) {
         let now = leader.runtime.get_monotonic_time();
-        let directive = Directive { epoch: (leader.term, 0), cut_bytes: MIN_CUT_BYTES, ..Directive::default() };
+        let directive = Directive { epoch: (leader.term, 0), ..Directive::default() };
+        let pacing = Pacing::new(self.options.merge_time_budget);
         let (store, step_timeout) = (self, MIN_STEP_TIMEOUT);
         let mut coordinator = Coordinator {
             store,
             leader,
             directive,
             step_timeout,
-            poll_time: Duration::ZERO,
-            last_maintenance: now..now,
+            pacing,
             last_trim: now,
             last_change: now,
             position: SitePosition::default(),
@@ -100,7 +92,7 @@ impl Coordinator {
         self.update_sites().await;
         let start = self.get_time();
         let Some(reports) = self.poll_shards().await else { return merge_interval };
-        self.poll_time = self.get_time() - start;
+        self.pacing.record_poll(self.get_time() - start);
         self.advance_generations();
         let merged_before = self.directive.merged.clone();
         let has_backlog = self.merge_cut(&reports).await;
@@ -122,11 +114,8 @@ impl Coordinator {
     async fn run_maintenance(&mut self, reports: &[ShardReport], has_merged: bool, has_backlog: bool) {
         let shards = self.store.router.layout.list_shards().zip(reports);
         let shards: Vec<_> = shards.filter_map(|(shard, report)| report.needs_maintenance.then_some(shard)).collect();
-        let (start, Range { start: last_start, end: last_end }) = (self.get_time(), self.last_maintenance.clone());
-        let ratio = if has_backlog { BACKLOG_TIME_PER_MAINTENANCE } else { MERGE_TIME_PER_MAINTENANCE };
-        if shards.is_empty()
-            || has_merged && start - last_end < MAX_MAINTENANCE_DELAY.min(ratio * (last_end - last_start))
-        {
+        let start = self.get_time();
+        if shards.is_empty() || has_merged && !self.pacing.is_maintenance_due(start, has_backlog) {
             return;
         }
         if self.run_job(JobKind::Maintenance, shards, self.store.load_merge_state()).await.is_ok() {
@@ -134,7 +123,7 @@ impl Coordinator {
             self.directive.published = self.store.router.clock.get_highest_timestamp();
             self.last_change = self.get_time();
         }
-        self.last_maintenance = start..self.get_time();
+        self.pacing.record_maintenance(start..self.get_time());
     }
 
     /// The merge state is final only when the last job is resolved.
@@ -153,6 +142,7 @@ impl Coordinator {
         self.update_directive();
         let now = self.get_time();
         self.directive.epoch.1 += 1;
+        self.directive.cut_bytes = self.pacing.get_cut_bytes();
         self.directive.should_trim = now - self.last_trim >= TRIM_INTERVAL;
         if self.directive.should_trim {
             self.last_trim = now;
@@ -267,7 +257,7 @@ impl Coordinator {
             let is_merged = self.run_job(JobKind::Merge, shards, state).await.is_ok();
             probe!("store.merge_aborted" if !is_merged);
             has_backlog = is_merged && reports.iter().any(|report| report.has_backlog);
-            self.resize_cuts(self.get_time() - start, has_backlog);
+            self.pacing.record_merge(self.get_time() - start, has_backlog);
             tracing::debug!(has_backlog, cut_bytes = self.directive.cut_bytes, time = ?self.get_time() - start, "ran a merge");
         }
         let MergeState { merged, import_source, .. } = self.store.load_merge_state();
@@ -296,17 +286,6 @@ impl Coordinator {
             }));
         }
         records
-    }
-
-    fn resize_cuts(&mut self, merge_time: Duration, has_backlog: bool) {
-        // A smaller cut would not shorten the round trips, which are slow in a busy site or one with a slow network.
-        let budget = self.store.options.merge_time_budget + ROUND_TRIPS_PER_MERGE * self.poll_time;
-        let cut_bytes = &mut self.directive.cut_bytes;
-        if merge_time > 2 * budget {
-            *cut_bytes = MIN_CUT_BYTES.max(*cut_bytes * 3 / 4);
-        } else if has_backlog && merge_time < budget {
-            *cut_bytes = MAX_CUT_BYTES.min(*cut_bytes * 3 / 2);
-        }
     }
 
     /// Runs a job whose first step is on `shards`. A merge goes up to `state.merged`. The job stores `state`.

@@ -8,7 +8,7 @@
 //! | What a shard's leader adds | `leader`, `lock`, `participant`, `read`, `snapshot`, `lease` |
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
 //! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `attachment_epoch`, `gossip` |
-//! | Site-wide merges | `poll`, `cut`, `coordinator`, `job`, `time_slice` |
+//! | Site-wide merges | `poll`, `cut`, `coordinator`, `job`, `pacing`, `time_slice` |
 //! | Lag, garbage collection, lost and added sites | [`progress`], `stability`, [`retirement`], [`import`] |
 
 mod application;
@@ -28,6 +28,7 @@ mod lease;
 mod lock;
 mod log;
 mod lost_attachment;
+mod pacing;
 mod participant;
 mod poll;
 pub mod progress;

@@ -28,7 +28,7 @@ use crate::time_slice::TimeSlice;
 pub struct StoreOptions {
     /// The pause between two merges. A longer one makes merges cheaper per operation and remote writes visible later.
     pub merge_interval: Duration,
-    /// Cuts are sized so that a merge takes about this long.
+    /// Cuts are sized so that a merge takes about this long, plus a multiple of the round trip inside the site.
     pub merge_time_budget: Duration,
     /// How long a cut waits for the attachments of its operations.
     pub attachment_delay: Duration,
@@ -44,7 +44,7 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             merge_interval: Duration::from_millis(20),
-            merge_time_budget: Duration::from_millis(100),
+            merge_time_budget: Duration::from_millis(60),
             attachment_delay: Duration::from_millis(300),
             stream_batch_bytes: 256 << 10,
             session_retention: Duration::from_secs(15 * 60),

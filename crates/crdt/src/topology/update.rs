@@ -12,11 +12,14 @@ use std::iter;
 use std::num::NonZeroU64;
 
 use pandofs_runtime::codec;
-use pandofs_runtime::probe;
+use pandofs_runtime::{HashSet, probe};
 
 use super::pop_log::Member;
 use super::{StateChange, Topology, TopologyChanges};
 use crate::{Claim, ClaimChange, DirectoryRecord, DirectoryState, Inode, Placement};
+
+/// With this many walks left, it pays to record where earlier ones went.
+const MIN_SHARED_WALK_COUNT: usize = 3;
 
 pub(super) struct Update<'a> {
     topology: &'a mut Topology,
@@ -25,6 +28,8 @@ pub(super) struct Update<'a> {
     detached: Vec<Inode>,
     /// Every cycle contains one of these directories.
     reparented: Vec<Inode>,
+    /// In a large batch: the directories whose walk has reached the root. No pop changes those.
+    acyclic: HashSet<Inode>,
     /// The directories that the update has looked at, if the effects are requested.
     read: Vec<Inode>,
 }
@@ -32,7 +37,14 @@ pub(super) struct Update<'a> {
 impl<'a> Update<'a> {
     pub fn new(topology: &'a mut Topology, reports_effects: bool) -> Self {
         let snapshots = reports_effects.then(BTreeMap::new);
-        Self { topology, snapshots, detached: Vec::new(), reparented: Vec::new(), read: Vec::new() }
+        Self {
+            topology,
+            snapshots,
+            detached: Vec::new(),
+            reparented: Vec::new(),
+            acyclic: HashSet::default(),
+            read: Vec::new(),
+        }
     }
 
     pub fn apply_records<'r>(
@@ -45,6 +57,9 @@ impl<'a> Update<'a> {
         while let Some(start) = self.reparented.pop() {
             while let Some(member) = self.find_cycle_member(start) {
                 self.pop_cycle(member);
+            }
+            if self.reparented.len() >= MIN_SHARED_WALK_COUNT {
+                self.topology.list_ancestors(start).find(|&inode| !self.acyclic.insert(inode));
             }
         }
         while let Some(inode) = self.detached.pop() {
@@ -99,6 +114,9 @@ impl<'a> Update<'a> {
         for (inode, step_count) in self.topology.list_ancestors(start).skip(1).zip(1u64..) {
             if self.snapshots.is_some() {
                 self.read.push(inode);
+            }
+            if self.acyclic.contains(&inode) {
+                break;
             }
             if inode == checkpoint {
                 return Some(inode);

@@ -3,12 +3,12 @@
 //! | Step | Data shards | Topology shard |
 //! |---|---|---|
 //! | 0 | apply file operations; send claim changes and header deltas | announces token removals |
-//! | 1 | update entries and headers; report whether announced and non-live directories have files | |
-//! | 2 | | applies directory operations; sends claim and state changes |
+//! | 1 | update entries and headers; report whether announced and non-live directories have files | applies directory operations |
+//! | 2 | | adds the reports; sends claim and state changes |
 //! | 3 | update entries and headers | |
 //!
 //! Step 1 keeps each header that it read locked, so no local call can invalidate a report, or delete a directory that
-//! is getting a file. Step 2 locks only the directories that it changes, and those on which its result depends.
+//! is getting a file. The topology shard locks only the directories that it changes, and those on which its result depends.
 
 mod entries;
 mod files;
@@ -33,15 +33,22 @@ const REPORTING_STEP: u32 = 1;
 pub(crate) struct MergeWorker {
     state: Rc<NodeState>,
     shard: ShardId,
-    /// On the topology shard: the operations that await step 2.
+    /// On the topology shard: the operations that await step 1, and the result that awaits step 2.
     directory_operations: Vec<Operation>,
+    draft: topology::Draft,
     /// On a data shard: the changes of step 1, which step 3 reads on top of the committed rows.
     entry_changes: Vec<EntryChange>,
 }
 
 impl MergeWorker {
     pub fn new(state: Rc<NodeState>, shard: ShardId) -> Self {
-        Self { state, shard, directory_operations: Vec::new(), entry_changes: Vec::new() }
+        Self {
+            state,
+            shard,
+            directory_operations: Vec::new(),
+            draft: topology::Draft::default(),
+            entry_changes: Vec::new(),
+        }
     }
 }
 
@@ -55,9 +62,12 @@ impl JobWorker for MergeWorker {
                     topology::announce_directories(&self.directory_operations, &mut outbox);
                     outbox.schedule_next_step();
                 }
-                (ShardId::TOPOLOGY, REPORTING_STEP) => outbox.schedule_next_step(),
+                (ShardId::TOPOLOGY, REPORTING_STEP) => {
+                    self.draft = topology::draft_records(&self.state, step, &self.directory_operations).await?;
+                    outbox.schedule_next_step();
+                }
                 (ShardId::TOPOLOGY, _) => {
-                    topology::apply_operations(&self.state, step, &self.directory_operations, &mut outbox).await?;
+                    topology::write_records(&self.state, step, std::mem::take(&mut self.draft), &mut outbox).await?;
                 }
                 (_, ROUTING_STEP) => {
                     let operations = route_operations(step, &mut outbox).await?;

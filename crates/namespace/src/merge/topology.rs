@@ -1,4 +1,4 @@
-//! Steps 0 and 2 of a merge on the topology shard.
+//! Steps 0 to 2 of a merge on the topology shard.
 
 use pandofs_crdt::{
     Change, DirectoryChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Operation, TopologyChanges,
@@ -26,41 +26,77 @@ pub(super) fn announce_directories(operations: &[Operation], outbox: &mut Outbox
     }
 }
 
-pub(super) async fn apply_operations(
+/// The directory records that a cut changes, all locked, and their effects.
+#[derive(Default)]
+pub(super) struct Draft {
+    /// Sorted by inode.
+    records: Vec<(Inode, DirectoryRecord)>,
+    new_directories: Vec<Inode>,
+    effects: (TopologyChanges, Vec<DiscardedMove>),
+}
+
+/// Runs while the data shards update their entries. Their reports seldom change the result.
+pub(super) async fn draft_records(
     state: &NodeState,
     step: &mut JobStep,
     operations: &[Operation],
-    outbox: &mut Outbox<'_>,
-) -> Result<(), JobAborted> {
-    let messages: Vec<_> = take_messages(step).collect();
-    let reported = messages.iter().flat_map(|(_, message)| &message.reports).map(|&(directory, _)| directory);
-    for inode in list_changes(operations).map(|(operation, _)| operation.inode).chain(reported) {
+) -> Result<Draft, JobAborted> {
+    for (operation, _) in list_changes(operations) {
         step.yield_if_due().await?;
-        step.request_lock(get_directory_lock(inode), LockMode::Exclusive)?;
+        step.request_lock(get_directory_lock(operation.inode), LockMode::Exclusive)?;
     }
     step.wait_for_locks().await?;
-    let mut records: HashMap<Inode, DirectoryRecord> = HashMap::default();
-    let load_record = |inode| state.topology.borrow().get_record(inode).unwrap_or_default();
-    let mut new_directories = Vec::new();
+    let (mut records, mut new_directories) = (HashMap::default(), Vec::new());
     for (operation, change) in list_changes(operations) {
         step.yield_if_due().await?;
-        let record = records.entry(operation.inode).or_insert_with(|| load_record(operation.inode));
+        let record = records.entry(operation.inode).or_insert_with(|| load_record(state, operation.inode));
         new_directories.extend(record.placements.is_empty().then_some(operation.inode));
         record.apply_change(operation.stamp.timestamp, change);
     }
-    for (sender, message) in messages {
+    lock_ancestors(state, step, &records).await?;
+    let mut records = Vec::from_iter(records);
+    records.sort_unstable_by_key(|&(inode, _)| inode);
+    let effects = evaluate_records(state, step, &records).await?;
+    Ok(Draft { records, new_directories, effects })
+}
+
+fn load_record(state: &NodeState, inode: Inode) -> DirectoryRecord {
+    state.topology.borrow().get_record(inode).unwrap_or_default()
+}
+
+/// Records which partitions of the directories without a token have files.
+async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<(), JobAborted> {
+    let mut has_changed = false;
+    for (sender, message) in take_messages(step) {
         for (directory, has_files) in message.reports {
-            let record = records.entry(directory).or_insert_with(|| load_record(directory));
+            step.lock(get_directory_lock(directory), LockMode::Exclusive).await?;
+            let index = draft.records.binary_search_by_key(&directory, |&(inode, _)| inode).unwrap_or_else(|index| {
+                draft.records.insert(index, (directory, load_record(state, directory)));
+                index
+            });
+            let record = &mut draft.records[index].1;
             let index = state.shards.list_partition_shards(directory, true).position(|shard| shard == sender);
             let bit = 1 << index.expect("a report comes from a partition");
-            if record.tokens.is_empty() {
-                record.file_partitions = record.file_partitions & !bit | if has_files { bit } else { 0 };
+            if record.tokens.is_empty() && has_files != (record.file_partitions & bit != 0) {
+                record.file_partitions ^= bit;
+                has_changed = true;
             }
         }
     }
-    lock_ancestors(state, step, &records).await?;
-    let records: Vec<_> = records.into_iter().collect();
-    let (changes, discarded_moves) = evaluate_records(state, step, &records).await?;
+    if has_changed {
+        draft.effects = evaluate_records(state, step, &draft.records).await?;
+    }
+    Ok(())
+}
+
+pub(super) async fn write_records(
+    state: &NodeState,
+    step: &mut JobStep,
+    mut draft: Draft,
+    outbox: &mut Outbox<'_>,
+) -> Result<(), JobAborted> {
+    apply_reports(state, step, &mut draft).await?;
+    let Draft { records, mut new_directories, effects: (changes, discarded_moves) } = draft;
     append_moves(step, discarded_moves).await?;
     for (inode, mut record) in records {
         step.yield_if_due().await?;

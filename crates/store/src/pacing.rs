@@ -1,0 +1,76 @@
+//! How large the next cut may be, and when maintenance may delay it.
+//!
+//! Each replica applies a merge without yielding, so a large cut delays local calls. A small one spends most of its time
+//! on round trips, and cannot keep up. Cuts are therefore sized to a time budget that grows with the round trip.
+
+use std::ops::Range;
+use std::time::Duration;
+
+const MIN_CUT_BYTES: usize = 32 << 10;
+const MAX_CUT_BYTES: usize = 512 << 10;
+/// A round needs about 7 round trips. With this many in the budget, they take at most a third of it.
+const ROUND_TRIPS_PER_BUDGET: u32 = 20;
+/// Jobs are serial, so maintenance pauses for a multiple of its duration while there is something to merge.
+const MERGE_TIME_PER_MAINTENANCE: u32 = 3;
+const BACKLOG_TIME_PER_MAINTENANCE: u32 = 15;
+const MAX_MAINTENANCE_DELAY: Duration = Duration::from_secs(2);
+
+pub(crate) struct Pacing {
+    base_budget: Duration,
+    /// Follows the fastest polls, because a poll also waits for the previous merge to be applied.
+    round_trip: Duration,
+    cut_bytes: usize,
+    last_maintenance: Range<Duration>,
+}
+
+impl Pacing {
+    pub fn new(base_budget: Duration) -> Self {
+        Self { base_budget, round_trip: Duration::ZERO, cut_bytes: MIN_CUT_BYTES, last_maintenance: Range::default() }
+    }
+
+    /// The most bytes of one origin's log that one shard contributes to a cut.
+    pub fn get_cut_bytes(&self) -> usize {
+        self.cut_bytes
+    }
+
+    pub fn record_poll(&mut self, duration: Duration) {
+        self.round_trip = duration.min(self.round_trip + duration / 32);
+    }
+
+    /// `has_backlog` tells whether the size of the cut was limited. Only then does its duration say much about the limit.
+    pub fn record_merge(&mut self, duration: Duration, has_backlog: bool) {
+        let budget = self.base_budget + ROUND_TRIPS_PER_BUDGET * self.round_trip;
+        let factor = budget.div_duration_f64(duration).clamp(0.5, if has_backlog { 1.5 } else { 1.0 });
+        self.cut_bytes = ((self.cut_bytes as f64 * factor) as usize).clamp(MIN_CUT_BYTES, MAX_CUT_BYTES);
+    }
+
+    pub fn record_maintenance(&mut self, interval: Range<Duration>) {
+        self.last_maintenance = interval;
+    }
+
+    pub fn is_maintenance_due(&self, now: Duration, has_backlog: bool) -> bool {
+        let Range { start, end } = self.last_maintenance;
+        let ratio = if has_backlog { BACKLOG_TIME_PER_MAINTENANCE } else { MERGE_TIME_PER_MAINTENANCE };
+        now - end >= MAX_MAINTENANCE_DELAY.min(ratio * (end - start))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The cut size that a site settles on, if a merge takes 7 round trips and 1 ms per KiB.
+    fn settle_cut_kib(round_trip: Duration) -> usize {
+        let mut pacing = Pacing::new(Duration::from_millis(60));
+        for _ in 0..200 {
+            pacing.record_poll(round_trip);
+            pacing.record_merge(7 * round_trip + Duration::from_millis(pacing.get_cut_bytes() as u64 >> 10), true);
+        }
+        pacing.get_cut_bytes() >> 10
+    }
+
+    #[test]
+    fn slow_network_gives_larger_cuts() {
+        assert_eq!([0, 10].map(|milliseconds| settle_cut_kib(Duration::from_millis(milliseconds))), [60, 190]);
+    }
+}

@@ -17,15 +17,22 @@ const MAX_MAINTENANCE_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Pacing {
     base_budget: Duration,
-    /// Follows the fastest polls, because a poll also waits for the previous merge to be applied.
+    /// Follows the fastest polls. It does not rise while large cuts are merged, because those slow the polls down.
     round_trip: Duration,
+    has_backlog: bool,
     cut_bytes: usize,
     last_maintenance: Range<Duration>,
 }
 
 impl Pacing {
     pub fn new(base_budget: Duration) -> Self {
-        Self { base_budget, round_trip: Duration::ZERO, cut_bytes: MIN_CUT_BYTES, last_maintenance: Range::default() }
+        Self {
+            base_budget,
+            round_trip: Duration::ZERO,
+            has_backlog: false,
+            cut_bytes: MIN_CUT_BYTES,
+            last_maintenance: Range::default(),
+        }
     }
 
     /// The most bytes of one origin's log that one shard contributes to a cut.
@@ -34,11 +41,13 @@ impl Pacing {
     }
 
     pub fn record_poll(&mut self, duration: Duration) {
-        self.round_trip = duration.min(self.round_trip + duration / 32);
+        let is_rising = !self.has_backlog || self.cut_bytes == MIN_CUT_BYTES;
+        self.round_trip = duration.min(self.round_trip + if is_rising { duration / 32 } else { Duration::ZERO });
     }
 
     /// `has_backlog` tells whether the size of the cut was limited. Only then does its duration say much about the limit.
     pub fn record_merge(&mut self, duration: Duration, has_backlog: bool) {
+        self.has_backlog = has_backlog;
         let budget = self.base_budget + ROUND_TRIPS_PER_BUDGET * self.round_trip;
         let factor = budget.div_duration_f64(duration).clamp(0.5, if has_backlog { 1.5 } else { 1.0 });
         self.cut_bytes = ((self.cut_bytes as f64 * factor) as usize).clamp(MIN_CUT_BYTES, MAX_CUT_BYTES);
@@ -62,6 +71,7 @@ mod tests {
     /// The cut size that a site settles on, if a merge takes 7 round trips and 1 ms per KiB.
     fn settle_cut_kib(round_trip: Duration) -> usize {
         let mut pacing = Pacing::new(Duration::from_millis(60));
+        (0..32).for_each(|_| pacing.record_poll(round_trip));
         for _ in 0..200 {
             pacing.record_poll(round_trip);
             pacing.record_merge(7 * round_trip + Duration::from_millis(pacing.get_cut_bytes() as u64 >> 10), true);

@@ -25,6 +25,8 @@ use crate::{Application, SupersededAttachment, Vector, Write, WriteBatch};
 
 /// The most rows that one `Trim` deletes from one series.
 const TRIM_ROW_COUNT: usize = 4096;
+/// It reads them without yielding.
+const TRIM_BYTES: usize = 1 << 20;
 
 /// Receives the id, timestamp and writes of each transaction that is applied.
 pub(crate) type CommitObserver<'a> = &'a mut dyn FnMut(TransactionId, u64, &WriteBatch);
@@ -244,7 +246,7 @@ impl Replica {
     /// Deletes at most `row_count` rows of `start..end`. Returns the timestamp of the last one, or 0, and the timestamp
     /// below which none remains.
     fn delete_series(&self, series: Series, start: u64, end: u64, row_count: usize) -> (u64, u64) {
-        let limit = ScanLimit { row_count, byte_count: 8 << 20 };
+        let limit = ScanLimit { row_count, byte_count: TRIM_BYTES };
         let (last_key, is_limit_reached) = self.table.delete_rows(&series.get_range(start, end), limit);
         let last = last_key.map_or(0, |key| series.decode_timestamp(&key));
         (last, if is_limit_reached { last } else { end.max(start) })

@@ -19,7 +19,7 @@ use crate::command::{Effects, TransactionId};
 use crate::cut::{MergeRecord, choose_cut};
 use crate::job::{JobDescription, Mailboxes, StepRequest};
 use crate::leader::{Leader, Token};
-use crate::log::{Item, read_segment};
+use crate::log::Item;
 use crate::pacing::Pacing;
 use crate::participant::ParticipantRequest;
 use crate::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
@@ -277,9 +277,10 @@ impl Coordinator {
     fn read_merge_records(&self, limits: &Vector) -> Vec<MergeRecord> {
         let mut records = Vec::new();
         for (origin, limit) in limits.iterate() {
-            let segment =
-                read_segment(&self.leader.table, origin, self.directive.merged.get(origin), limit, usize::MAX);
-            records.extend(segment.items.iter().filter(|item| item.is_merge_record).map(|item| MergeRecord {
+            let mut unmerged = self.leader.streams.get_log(origin).unmerged.borrow_mut();
+            let interval = (self.directive.merged.get(origin), limit);
+            let (items, _) = unmerged.read_items(&self.leader.table, origin, interval, usize::MAX);
+            records.extend(items.filter(|item| item.is_merge_record).map(|item| MergeRecord {
                 origin,
                 timestamp: item.timestamp,
                 dependencies: decode(&item.payload).expect("a site's merge record holds a vector"),

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::command::TransactionId;
 use crate::leader::{Leader, Token};
-use crate::log::read_segment;
+
 use crate::time_slice::TimeSlice;
 use crate::{JobKind, JobWorker, LockId, LockMode, Store, StoreError, Vector, Write, WriteBatch};
 
@@ -180,7 +180,7 @@ impl Store {
         self.job_slice.start_if_idle(leader.runtime.get_monotonic_time());
         let mut step = JobStep {
             index,
-            operations: if index == 0 { read_cut(&leader.table, &job) } else { Vec::new() },
+            operations: if index == 0 { read_cut(&leader, &job) } else { Vec::new() },
             messages,
             id: job.id,
             clock: self.router.clock.clone(),
@@ -200,15 +200,16 @@ impl Store {
     }
 }
 
-fn read_cut(table: &Table, job: &JobDescription) -> Vec<RemoteOperations> {
+fn read_cut(leader: &Leader, job: &JobDescription) -> Vec<RemoteOperations> {
     let mut operations = Vec::new();
-    for (origin, through) in job.through.iterate() {
-        let items = read_segment(table, origin, job.after.get(origin), through, usize::MAX).items;
-        let items = items.into_iter().filter(|item| !item.is_merge_record);
+    for (origin, through) in job.through.iterate().filter(|&(origin, through)| through > job.after.get(origin)) {
+        let mut unmerged = leader.streams.get_log(origin).unmerged.borrow_mut();
+        let (items, _) = unmerged.read_items(&leader.table, origin, (job.after.get(origin), through), usize::MAX);
+        let items = items.filter(|item| !item.is_merge_record);
         operations.extend(items.map(|item| RemoteOperations {
             origin,
             timestamp: item.timestamp,
-            payload: item.payload,
+            payload: item.payload.clone(),
         }));
     }
     // An operation's timestamp exceeds those of its dependencies. The sort is stable, as one transaction requires.

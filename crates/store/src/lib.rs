@@ -8,7 +8,7 @@
 //! | What a shard's leader adds | `leader`, `lock`, `participant`, `read`, `snapshot`, `lease` |
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
 //! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `attachment_epoch`, `gossip` |
-//! | Site-wide merges | `poll`, `cut`, `coordinator`, `job`, `pacing`, `time_slice` |
+//! | Site-wide merges | `poll`, `unmerged`, `cut`, `coordinator`, `job`, `pacing`, `time_slice` |
 //! | Lag, garbage collection, lost and added sites | [`progress`], `stability`, [`retirement`], [`import`] |
 
 mod application;
@@ -44,6 +44,7 @@ mod store;
 mod stream;
 mod time_slice;
 mod transaction;
+mod unmerged;
 mod write;
 
 pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, SupersededAttachment};

@@ -27,8 +27,13 @@ pub(crate) struct Item {
 }
 
 impl Item {
+    /// The encoded size, without the attachment.
+    pub fn get_byte_count(&self) -> usize {
+        FIXED_BYTES + self.payload.len()
+    }
+
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        buffer.reserve(FIXED_BYTES + self.payload.len());
+        buffer.reserve(self.get_byte_count());
         buffer.put_u64(self.timestamp);
         buffer.put_u8(match (self.is_merge_record, &self.attachment) {
             (true, _) => MERGE_RECORD,
@@ -112,7 +117,7 @@ pub(crate) fn read_segment(table: &Table, origin: SiteId, after: u64, through: u
                 return Segment { items, through: item.timestamp - 1 };
             }
             if item.timestamp > after {
-                byte_count += FIXED_BYTES + item.payload.len();
+                byte_count += item.get_byte_count();
                 items.push(item);
             }
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::Command;
 use crate::job::{Epoch, StepReply, StepRequest};
 use crate::leader::Leader;
-use crate::log::read_segment;
+
 use crate::retirement::Retirements;
 use crate::{StableTimestamps, Store, StoreError, Vector};
 
@@ -133,12 +133,12 @@ impl Store {
             let log = leader.streams.get_log(origin);
             let available = directive.retirements.limit(origin, log.available.get());
             let mergeable = log.attachments.find_mergeable(available, now, self.options.attachment_delay);
-            let segment =
-                read_segment(&leader.table, origin, directive.merged.get(origin), mergeable, directive.cut_bytes);
-            let first_operation = segment.items.iter().find(|item| !item.is_merge_record);
+            let (mut unmerged, interval) = (log.unmerged.borrow_mut(), (directive.merged.get(origin), mergeable));
+            let (mut items, limit) = unmerged.read_items(&leader.table, origin, interval, directive.cut_bytes);
+            let first_operation = items.find(|item| !item.is_merge_record);
             report.first_operations.extend(first_operation.map(|item| (origin, item.timestamp)));
-            report.has_backlog |= segment.through < mergeable;
-            report.limits.set(origin, segment.through);
+            report.has_backlog |= limit < mergeable;
+            report.limits.set(origin, limit);
             report.received.set(origin, available);
             report.complete.set(origin, log.attachments.complete.get());
         }

@@ -26,6 +26,7 @@ use crate::leader::Leader;
 use crate::log::{Item, read_segment};
 use crate::poll::Directive;
 use crate::rows::ShardState;
+use crate::unmerged::UnmergedItems;
 use crate::{Store, StoreError};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
@@ -63,6 +64,7 @@ pub(crate) struct OriginLog {
     /// Like `available`, including the proposed batches.
     accepted: Cell<StreamPosition>,
     pub attachments: AttachmentProgress,
+    pub unmerged: RefCell<UnmergedItems>,
     /// Notified when `available` rises or the relay duties change.
     pub changed: Notify,
     /// Peers that keep up all ask for the same batch.

@@ -25,6 +25,8 @@ pub(crate) struct Mutation<'a> {
     connection: &'a Connection,
     keys: Vec<LeaseKey>,
     start: Stamp,
+    /// The names that it changes, each with the shard that held it at the start, as far as this client knew.
+    names: Vec<(Inode, Bytes, ShardId)>,
     /// For a rename: the inode that it moves, if that is known and differs from any that it replaces.
     moved: Option<Target>,
     is_finished: bool,
@@ -32,8 +34,8 @@ pub(crate) struct Mutation<'a> {
 
 impl<'a> Mutation<'a> {
     pub fn start(cache: &'a Rc<Cache>, connection: &'a Connection, call: &Call) -> Self {
-        let mut mutation =
-            Self { cache, connection, keys: Vec::new(), start: cache.get_stamp(), moved: None, is_finished: false };
+        let (keys, names, start) = (Vec::new(), Vec::new(), cache.get_stamp());
+        let mut mutation = Self { cache, connection, keys, start, names, moved: None, is_finished: false };
         match call {
             Call::Create(Create { parent, name, .. }) | Call::MakeDirectory { parent, name, .. } => {
                 mutation.expect_entry_change(*parent, name);
@@ -73,7 +75,9 @@ impl<'a> Mutation<'a> {
     /// Returns what `name` refers to, if that is known.
     fn expect_entry_change(&mut self, parent: Inode, name: &Bytes) -> Option<Option<Target>> {
         self.keys.extend([get_name_key(parent, name).lease, get_inode_key(parent).lease]);
-        self.cache.find_name(self.connection.get_entry_shard(parent, name), parent, name).map(|(_, target)| target)
+        let shard = self.connection.get_entry_shard(parent, name);
+        self.names.push((parent, name.clone(), shard));
+        self.cache.find_name(shard, parent, name).map(|(_, target)| target)
     }
 
     fn expect_inode_change(&mut self, inode: Inode) {
@@ -88,6 +92,7 @@ impl<'a> Mutation<'a> {
         }
         self.is_finished = true;
         let is_applied = self.release_keys()
+            && !self.has_moved_names()
             && match result {
                 Ok(reply) => self.apply_reply(call, reply).is_some(),
                 Err(error) => matches!(error, Error::Namespace(_)),
@@ -102,6 +107,12 @@ impl<'a> Mutation<'a> {
     fn release_keys(&self) -> bool {
         let mut changes = self.cache.changes.borrow_mut();
         self.keys.iter().filter(|&&key| !changes.finish_mutation(key, self.start)).count() == 0
+    }
+
+    /// Whether this client has learnt of a split since the start. The key of a name can then have been granted on the
+    /// home shard before the split, where the writers of its new partition do not recall it.
+    fn has_moved_names(&self) -> bool {
+        self.names.iter().any(|(parent, name, shard)| self.connection.get_entry_shard(*parent, name) != *shard)
     }
 
     /// `None` if the new values are not known.

@@ -11,7 +11,7 @@ use crate::fixture::{AUSTIN, Fixture, list_names, run_test};
 
 const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 
-fn create_caching_client(fixture: &Fixture) -> Client {
+pub fn create_caching_client(fixture: &Fixture) -> Client {
     let client = fixture.create_client(AUSTIN);
     client.enable_cache(Box::new(|_| None));
     client

@@ -18,9 +18,13 @@ pub struct Fixture {
 
 /// Runs `test` on two sites of three nodes.
 pub fn run_test(seed: u64, test: impl AsyncFnOnce(Fixture)) {
+    run_test_with_options(seed, NodeOptions::default(), test);
+}
+
+pub fn run_test_with_options(seed: u64, options: NodeOptions, test: impl AsyncFnOnce(Fixture)) {
     Simulation::run(seed, async |simulation| {
         let layout = Layout::create_uniform(&["austin", "munich"], 3, DATA_SHARD_COUNT);
-        test(Fixture { cluster: SimulatedCluster::start(simulation, layout, NodeOptions::default()).await }).await;
+        test(Fixture { cluster: SimulatedCluster::start(simulation, layout, options).await }).await;
     });
 }
 

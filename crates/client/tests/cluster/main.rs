@@ -1,6 +1,7 @@
 //! The client against simulated clusters that run the production node code.
 
 mod cache;
+mod cache_splits;
 mod conflicts;
 mod data_collection;
 mod faults;

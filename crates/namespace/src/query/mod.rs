@@ -13,7 +13,8 @@ use futures_util::future::try_join_all;
 pub(crate) use listing::Listings;
 use pandofs_protocol::cache::{LeasedValue, get_inode_key};
 use pandofs_protocol::{
-    Call, Error, Inode, ListDirectory, NameHash, Reply, Response, RetainedVersionPage, is_directory_inode,
+    Call, DirectoryPage, Error, Inode, ListDirectory, NameHash, Reply, Response, RetainedVersionPage,
+    is_directory_inode,
 };
 use pandofs_store::{SessionId, StoreError};
 use pandofs_transport::ShardId;
@@ -76,10 +77,14 @@ impl NamespaceService {
         session: SessionId,
     ) -> Result<Response, StoreError> {
         let (response, values) = match *call {
-            Call::ListDirectory(ListDirectory { directory, cursor: NameHash::START, .. }) => {
+            Call::ListDirectory(ListDirectory { directory, cursor: NameHash::START, listing: None, .. }) => {
                 let is_granted = self.store.grant_lease(shard, session, get_inode_key(directory).lease);
                 let response = self.serve_query(shard, user, call).await?;
-                let is_whole = matches!(&response, Response::Reply(Reply::Page(page)) if page.next_cursor.is_none());
+                // The other partitions of a split directory can be empty now, and change without a recall on this shard.
+                let is_whole = matches!(
+                    &response,
+                    Response::Reply(Reply::Page(DirectoryPage { next_cursor: None, partitions: None, .. }))
+                );
                 (response, Vec::from_iter((is_granted && is_whole).then_some(LeasedValue::Listing { directory })))
             }
             Call::GetAttributes { inode, combine_partitions: true } if self.state.is_split(shard, inode) => {

@@ -53,6 +53,21 @@ fn write_and_delete_rows(database: &Rc<Database>, runtime: &TestRuntime, row_cou
     runtime.run_to_completion(database.write_checkpoint()).unwrap();
 }
 
+/// Tables skip a range of tombstones in later scans only if the engine reports them.
+#[test]
+fn scan_reports_tombstones_that_are_too_few_for_a_compaction() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let engine = Arc::new(LsmEngine::open(directory.path()).unwrap());
+    write_and_delete_rows(&Database::new(runtime.clone(), engine.clone()), &runtime, 100, &Vec::from_iter(3..100));
+    let mut counts = [0; 2];
+    let count_row = &mut |_: &[u8], value: Option<&[u8]>| {
+        counts[usize::from(value.is_none())] += 1;
+        ControlFlow::Continue(())
+    };
+    engine.scan(ShardId(1), &KeyRange::all(), count_row).unwrap();
+    assert_eq!(counts, [3, 97]);
+}
+
 #[test]
 fn merges_preserve_rows_with_long_common_prefixes() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());

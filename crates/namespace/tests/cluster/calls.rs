@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures_util::future::{join, join_all};
+use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
     AccessMask, Call, CommitOutcome, Create, Error, FileKind, FileTime, Inode, NewContent, NewFile, Rename, Reply,
     Request, Response, TimeUpdate, XattrMode,
@@ -96,8 +97,18 @@ fn nodes_check_permissions() {
         assert!(matches!(other.write_file(file, "x").await, Ok(CommitOutcome::Committed(each)) if each.mode == 0o777));
         owner.set_mode(file, 0o600).await.unwrap();
         assert_eq!(other.open_file(file).await, Err(Error::AccessDenied));
-        let lookup = other.call(Call::Lookup { parent: ROOT, name: to_bytes("f") }).await;
-        assert!(matches!(lookup, Ok(Reply::Entry(entry)) if entry.attributes.is_some()));
+        let lookup = Call::Lookup { parent: ROOT, name: to_bytes("f") };
+        assert!(matches!(other.call(lookup.clone()).await, Ok(Reply::Entry(entry)) if entry.attributes.is_some()));
+        let open = Call::Open { inode: file, mask: AccessMask::READ, is_open: false };
+        for call in [lookup, open, Call::GetAttributes { inode: file, combine_partitions: false }] {
+            for (session, may_read) in [(&owner, true), (&other, false)] {
+                let has_content = session.lease_values(call.clone()).await.into_iter().find_map(|value| match value {
+                    LeasedValue::Inode { content, .. } => Some(content.is_some()),
+                    _ => None,
+                });
+                assert_eq!(has_content, Some(may_read), "{call:?}");
+            }
+        }
     });
 }
 

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
+use pandofs_protocol::cache::{CacheRequest, LeasedValue};
 use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, Call, Commit, CommitOutcome, Conflict, Create, Credentials,
     DirectoryEntry, DirectoryPage, Error, Inode, ListDirectory, NameHash, NewContent, NewFile, OpenFile, Redirect,
     Rename, Reply, Request, RequestId, Response, ShardMap, Statistics, VersionId,
 };
 use pandofs_server::SimulatedCluster;
+use pandofs_store::LeasePoll;
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 
 /// Awaits the reply to a call, and unwraps its variant.
@@ -120,6 +122,19 @@ impl Session {
                     self.get_shard(&request.call)
                 }
             }
+        }
+    }
+
+    /// The values that the read `call` leases in a new lease session.
+    pub async fn lease_values(&self, call: Call) -> Vec<LeasedValue> {
+        let (shard, poll) = (self.get_shard(&call), LeasePoll::Open { holder: self.client });
+        let Ok(Reply::Lease { renewal: Some(renewal), .. }) = self.call(Call::PollLease { shard, poll }).await else {
+            panic!("{shard} has refused a lease session");
+        };
+        let request = Request { cache: Some(CacheRequest::Read(renewal.session)), ..self.create_request(call) };
+        match self.send_request(shard, &request).await {
+            Response::Leased(_, values) => values,
+            response => panic!("{request:?} has leased nothing: {response:?}"),
         }
     }
 

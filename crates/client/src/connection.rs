@@ -115,10 +115,10 @@ impl Connection {
         let mutation = updates_cache.then(|| Mutation::start(cache, self, body));
         call.request.cache = mutation.as_ref().map(|mutation| CacheRequest::Write(mutation.get_writer()));
         let result = self.deliver_call(call).await;
+        cache.wait_for_overtaken_leases().await;
         if let Some(mutation) = mutation {
             mutation.finish(&call.request.call, &result);
         }
-        cache.wait_for_overtaken_leases().await;
         result
     }
 
@@ -142,6 +142,7 @@ impl Connection {
             match self.send_to_shard(call, shard, start + timeout).await? {
                 Some(Response::Leased(result, values)) => {
                     let (cache, read) = read.ok_or(Error::UnexpectedReply)?;
+                    cache.wait_for_overtaken_leases().await;
                     cache.finish_read(read, result.as_ref().ok(), values);
                     return Ok(result?);
                 }

@@ -58,8 +58,8 @@ impl Cache {
         }
     }
 
-    /// Call before the result of a reply is shown. If a writer has stopped waiting for a lease that still lasts by this
-    /// host's clock, as after the host was suspended, the reply can be newer than cached values. They expire first.
+    /// Call before a reply is shown or cached. If a writer has stopped waiting for a lease that still lasts by this host's
+    /// clock, as after the host was suspended, the reply can be newer than cached values. They expire first.
     pub async fn wait_for_overtaken_leases(&self) {
         let timestamp = self.router.clock.get_highest_timestamp();
         loop {

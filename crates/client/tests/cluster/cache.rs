@@ -1,5 +1,6 @@
 //! Clients with the cache enabled.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use pandofs_client::{
@@ -171,5 +172,25 @@ fn a_paused_client_delays_writers_once_and_then_reads_their_writes() {
         for path in ["f", "g", "f", "g"] {
             assert_eq!(reader.read_file(path.as_bytes()).await.unwrap(), "new");
         }
+    });
+}
+
+/// To a client, a jump of the nodes' clocks looks like a stop of its own.
+#[test]
+fn a_reply_that_overtakes_a_lease_is_not_cached_while_it_is_held_back() {
+    run_test(4, async |fixture| {
+        let (reader, writer) = (create_caching_client(&fixture), fixture.create_client(AUSTIN));
+        let file = writer.create_file(Inode::ROOT, b"done", 0o644, b"").await.unwrap().inode;
+        writer.write_file(b"result", b"old").await.unwrap();
+        warm_cache(&reader, "result").await;
+        for node in fixture.cluster.list_nodes() {
+            fixture.cluster.get_process(node).set_clock_offset(10_000_000_000);
+        }
+        writer.write_file(b"other", b"").await.unwrap();
+
+        let mut read = pin!(reader.get_attributes(file));
+        assert!(reader.get_runtime().run_with_timeout(LEASE_TIME / 4, &mut read).await.is_err());
+        assert_eq!(reader.get_cached_attributes(file), None);
+        assert_eq!(Some(read.await.unwrap()), reader.get_cached_attributes(file));
     });
 }

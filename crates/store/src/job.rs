@@ -168,6 +168,11 @@ pub(crate) type Mailboxes = BTreeMap<ShardId, Vec<(ShardId, Bytes)>>;
 impl Store {
     pub(crate) async fn run_step(&self, leader: Rc<Leader>, request: StepRequest) -> Result<StepReply, StoreError> {
         let StepRequest { job, token, index, messages } = request;
+        // After a failover, the leader's cluster file can lack an added site that its predecessor has reported on.
+        let is_unknown = |origin: SiteId| origin.to_index() >= self.router.layout.sites.len();
+        if job.through.iterate().any(|(origin, through)| is_unknown(origin) && through > job.after.get(origin)) {
+            return Err(StoreError::Aborted);
+        }
         let token = leader.join_job(job.id, job.epoch, token)?;
         let worker = leader.update_job(job.id, |state| {
             let is_new = index >= state.next_index;

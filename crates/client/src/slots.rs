@@ -4,15 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use pandofs_protocol::RequestId;
+use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
 
-/// The most recently released slot is reused first: nodes store a row for each slot that was ever used, so their
-/// number follows the peak of concurrent mutations.
+/// A shard stores a row for each slot that was ever used on it. A slot therefore stays with one shard, and the most
+/// recently released one is reused first: the rows follow the peak of concurrent mutations, and few of them are in use.
 pub(crate) struct SlotPool {
     client: u64,
     slot_count: Cell<u32>,
     last_sequence: Cell<u64>,
-    free_slots: RefCell<Vec<u32>>,
+    free_slots: RefCell<HashMap<ShardId, Vec<u32>>>,
 }
 
 /// Releases its slot when dropped.
@@ -28,7 +29,7 @@ impl SlotPool {
 
     /// `shard` is the destination of the first attempt.
     pub fn acquire_slot(self: &Rc<Self>, shard: ShardId, started_at: u64) -> Slot {
-        let free_slot = self.free_slots.borrow_mut().pop();
+        let free_slot = self.free_slots.borrow_mut().get_mut(&shard).and_then(Vec::pop);
         let slot = free_slot.unwrap_or_else(|| self.slot_count.replace(self.slot_count.get() + 1));
         self.last_sequence.set(self.last_sequence.get() + 1);
         let request_id = RequestId { client: self.client, slot, sequence: self.last_sequence.get(), shard, started_at };
@@ -38,6 +39,6 @@ impl SlotPool {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.pool.free_slots.borrow_mut().push(self.request_id.slot);
+        self.pool.free_slots.borrow_mut().entry(self.request_id.shard).or_default().push(self.request_id.slot);
     }
 }

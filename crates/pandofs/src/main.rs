@@ -1,5 +1,6 @@
 //! The `pandofs` command: argument parsing and exit status.
 
+mod allocator;
 mod arguments;
 mod commands;
 mod logging;
@@ -20,7 +21,7 @@ use crate::commands::Command;
 use crate::logging::{LogFormat, initialize_logging};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
 
 /// How long the allocator keeps freed pages. In a virtual machine, touching a huge page again after its release can stall
 /// an event loop for 10 ms (journal/merge-speed.md).

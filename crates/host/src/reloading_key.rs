@@ -18,12 +18,20 @@ use crate::HostError;
 pub(crate) struct ReloadingKey {
     files: CredentialFiles,
     provider: Arc<CryptoProvider>,
-    current: Mutex<Arc<CertifiedKey>>,
+    state: Mutex<KeyState>,
+}
+
+#[derive(Debug)]
+struct KeyState {
+    key: Arc<CertifiedKey>,
+    /// The error of the previous handshake's reload, which is not logged again.
+    last_error: Option<String>,
 }
 
 impl ReloadingKey {
     pub fn load(files: CredentialFiles, provider: Arc<CryptoProvider>) -> Result<Self, HostError> {
-        Ok(Self { current: Mutex::new(load_key(&files, &provider)?), files, provider })
+        let state = Mutex::new(KeyState { key: load_key(&files, &provider)?, last_error: None });
+        Ok(Self { files, provider, state })
     }
 
     /// Of the certificate that the next handshake presents, in seconds since the Unix epoch.
@@ -33,18 +41,24 @@ impl ReloadingKey {
     }
 
     fn refresh_key(&self) -> Arc<CertifiedKey> {
-        let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
-        if !self.files.load_certificate().is_ok_and(|certificate| current.cert == [certificate.der]) {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let last_error = state.last_error.take();
+        if !self.files.load_certificate().is_ok_and(|certificate| state.key.cert == [certificate.der]) {
             let checked = self.files.check_certificate().map_err(HostError::from);
             match checked.and_then(|()| load_key(&self.files, &self.provider)) {
                 Ok(key) => {
                     tracing::info!(path = ?self.files.certificate_path, "certificate reloaded");
-                    *current = key;
+                    state.key = key;
                 }
-                Err(error) => tracing::warn!(%error, "cannot reload the certificate; the previous one stays in use"),
+                Err(error) => {
+                    state.last_error = Some(error.to_string());
+                    if state.last_error != last_error {
+                        tracing::warn!(%error, "cannot reload the certificate; the previous one stays in use");
+                    }
+                }
             }
         }
-        current.clone()
+        state.key.clone()
     }
 }
 

@@ -82,9 +82,15 @@ fn all_certificates_are_replaced_without_a_restart() {
     // A damaged file does not replace the working certificate.
     fs::write(cluster.get_directory().join("certificates/node-austin-0.pem"), "truncated").unwrap();
     let directory = ClusterDirectory::load(&cluster.get_directory()).unwrap();
-    assert!(
-        run_with_router(&directory, Identity::Administrator, async |router| is_answered(&router, 0).await).unwrap()
-    );
+    for _ in 0..3 {
+        assert!(
+            run_with_router(&directory, Identity::Administrator, async |router| is_answered(&router, 0).await).unwrap()
+        );
+    }
+    // Each of the node's two planes logs a cause once.
+    let log = read_log(&cluster, "austin-0");
+    let last_warning = log.lines().rfind(|line| line.contains("cannot reload the certificate")).unwrap();
+    assert!(log.matches(last_warning.split_once("error=").unwrap().1).count() <= 2, "{log}");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use futures_util::future::{join, join_all, try_join_all};
 use pandofs_engine::KeyRange;
 use pandofs_store::import::list_unimported_sites;
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
-use pandofs_store::{Row, SiteSnapshot, SnapshotError, StoreError};
+use pandofs_store::{FIRST_RESERVED_TAG, Row, SiteSnapshot, SnapshotError, StoreError};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
 
 use crate::report::{Violations, report};
@@ -18,8 +18,6 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 /// Counts the failures that have already waited for a leader, and so not `StoreError::SnapshotExpired`.
 const MAX_CREATION_FAILURE_COUNT: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Keys from this byte on belong to the store and to consensus.
-const FIRST_RESERVED_TAG: u8 = 0xF0;
 
 /// Checks all sites that are neither retired nor awaiting their import, in parallel. Their snapshots are not taken at
 /// one instant.

@@ -5,16 +5,14 @@
 
 use std::cmp::Reverse;
 
+use pandofs_runtime::hash::mix_bits;
 use pandofs_transport::{Membership, NodeId, REPLICA_COUNT, SiteId};
 
 use crate::chunk::ChunkId;
 
-/// The SplitMix64 finalizer of the chunk's hash and the node's index. Changing it moves stored chunks.
+/// Changing this function moves stored chunks.
 fn compute_weight(chunk: &ChunkId, node_index: u16) -> u64 {
-    let mut weight = chunk.get_fingerprint().wrapping_add(u64::from(node_index).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    weight = (weight ^ (weight >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    weight = (weight ^ (weight >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    weight ^ (weight >> 31)
+    mix_bits(chunk.get_fingerprint().wrapping_add(u64::from(node_index).wrapping_mul(0x9e37_79b9_7f4a_7c15)))
 }
 
 fn select_nodes(site: SiteId, node_indexes: &[u16], chunk: &ChunkId) -> [NodeId; REPLICA_COUNT] {

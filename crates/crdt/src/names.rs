@@ -3,6 +3,7 @@
 //! Invariant: a generated name has the stem of the name that it was generated from. Names are therefore assigned
 //! independently in each [`NameGroup`]. The stem and its hash are part of the stored format.
 
+use pandofs_runtime::hash::mix_bits;
 use serde::{Deserialize, Serialize};
 
 use crate::{Inode, Location, Name};
@@ -47,10 +48,7 @@ pub fn get_stem(name: &[u8]) -> &[u8] {
 /// A uniform 63-bit hash of the stem of `name`: FNV-1a, followed by the SplitMix64 finalizer.
 pub fn hash_name(name: &[u8]) -> u64 {
     let add_byte = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x0100_0000_01b3);
-    let mut hash = get_stem(name).iter().fold(0xcbf2_9ce4_8422_2325, add_byte);
-    hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    (hash ^ (hash >> 31)) >> 1
+    mix_bits(get_stem(name).iter().fold(0xcbf2_9ce4_8422_2325, add_byte)) >> 1
 }
 
 /// `NAME.conflict-SITE-ID`, followed by `-ORDINAL` if `ordinal` exceeds 1, with NAME shortened to fit.

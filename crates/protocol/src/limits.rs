@@ -8,7 +8,7 @@ pub const MAX_SYMLINK_BYTES: usize = 4095;
 /// ancestor can take a directory deeper.
 pub const MAX_DIRECTORY_DEPTH: usize = 2048;
 pub const MAX_LINK_COUNT: u32 = 1024;
-pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
+pub const MAX_FILE_BYTES: u64 = pandofs_chunks::MAX_FILE_BYTES;
 pub const MAX_GROUP_COUNT: usize = 65_536;
 pub const MAX_XATTR_NAME_BYTES: usize = 255;
 pub const MAX_XATTR_VALUE_BYTES: usize = 65_536;

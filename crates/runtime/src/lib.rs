@@ -7,6 +7,7 @@
 mod clock;
 pub mod codec;
 pub mod disk;
+pub mod hash;
 pub mod probe;
 
 use std::future::Future;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use pandofs_runtime::hash::mix_bits;
+
 /// SplitMix64.
 #[derive(Clone)]
 pub(crate) struct Random(pub u64);
@@ -9,9 +11,7 @@ pub(crate) struct Random(pub u64);
 impl Random {
     pub fn generate(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0x9E37_79B9_7F4A_7C15);
-        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
-        mixed ^ (mixed >> 31)
+        mix_bits(self.0)
     }
 
     pub fn generate_below(&mut self, limit: u64) -> u64 {

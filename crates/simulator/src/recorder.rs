@@ -13,14 +13,12 @@ use pandofs_namespace::rows::RowKey;
 use pandofs_runtime::probe::set_observer;
 use pandofs_runtime::{HashMap, probe};
 use pandofs_server::SimulatedCluster;
-use pandofs_store::{AppliedCommit, SiteSnapshot, SnapshotError, Write};
+use pandofs_store::{AppliedCommit, FIRST_RESERVED_TAG, SiteSnapshot, SnapshotError, Write};
 use pandofs_transport::{ShardId, SiteId};
 use tokio::sync::oneshot;
 
 use crate::random::Random;
 
-/// Keys from this byte on belong to the store and to consensus.
-const FIRST_RESERVED_TAG: u8 = 0xF0;
 const MAX_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The namespace rows of one site.

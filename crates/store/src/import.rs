@@ -21,6 +21,7 @@ use crate::log::Item;
 use crate::progress::{SyncError, get_site_position};
 use crate::replica::Replica;
 use crate::retirement::list_active_sites;
+use crate::rows::FIRST_RESERVED_TAG;
 use crate::rows::{MERGE_STATE_KEY, MergeState, Series};
 use crate::{Application, Row, SiteSnapshot, SnapshotError, Store, StoreError};
 
@@ -89,7 +90,7 @@ pub enum ImportError {
 }
 
 fn get_application_range() -> KeyRange {
-    KeyRange::new(Bytes::new(), Bytes::from_static(&[0xF0]))
+    KeyRange::new(Bytes::new(), Bytes::from_static(&[FIRST_RESERVED_TAG]))
 }
 
 impl Replica {

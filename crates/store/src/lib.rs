@@ -55,7 +55,7 @@ pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, Sess
 pub use lock::{LockId, LockMode};
 pub use read::ReadView;
 pub use replica::AppliedCommit;
-pub use rows::SITE_LOCAL_TAG;
+pub use rows::{FIRST_RESERVED_TAG, SITE_LOCAL_TAG};
 pub use session::RequestId;
 pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
 pub use stability::{MAX_GENERATION_COUNT, StableTimestamps};

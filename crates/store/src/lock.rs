@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use pandofs_runtime::HashMap;
+use pandofs_runtime::hash::mix_bits;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -29,13 +30,6 @@ impl LockId {
     pub(crate) fn for_session(client: u64, slot: u32) -> Self {
         Self::new(0xF1, client, slot.into())
     }
-}
-
-/// The SplitMix64 finalizer. Intents store its results.
-const fn mix_bits(mut value: u64) -> u64 {
-    value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ value >> 31
 }
 
 /// The locks of one transaction, as its intent stores them: 8 bytes each, with the lowest bit set if exclusive.

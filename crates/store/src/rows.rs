@@ -27,6 +27,9 @@ use crate::command::TransactionId;
 use crate::import::ImportState;
 use crate::retirement::Retirements;
 
+/// Keys that start with this byte or a higher one belong to the store and to consensus, except under [`SITE_LOCAL_TAG`].
+pub const FIRST_RESERVED_TAG: u8 = 0xF0;
+
 pub(crate) const STATE_KEY: &[u8] = &[0xF0];
 pub(crate) const MARKS_KEY: &[u8] = &[0xF1];
 const LOG_TAG: u8 = 0xF2;

@@ -90,7 +90,10 @@ impl SiteRows {
             let (snapshot, mut rows) =
                 (SiteSnapshot::create(&cluster.administrator, AUSTIN).await.unwrap(), BTreeMap::new());
             for shard in cluster.layout.list_shards() {
-                let page = snapshot.scan_page(shard, KeyRange::new(Vec::new(), vec![0xF0])).await.unwrap();
+                let page = snapshot
+                    .scan_page(shard, KeyRange::new(Vec::new(), vec![pandofs_store::FIRST_RESERVED_TAG]))
+                    .await
+                    .unwrap();
                 rows.extend(page.into_iter().map(|(key, value)| ((shard, key), value)));
             }
             Self { layout: (*cluster.layout).clone(), rows }

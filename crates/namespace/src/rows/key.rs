@@ -23,8 +23,6 @@ const MOVE_LOG: u8 = 14;
 const MOVE_COUNT: u8 = 15;
 const INACTIVE: u8 = 16;
 const LAST_TAG: u8 = INACTIVE;
-/// The first tag of the store's own rows.
-const RESERVED: u8 = 0xF0;
 
 const HEADER: u8 = 0;
 const ENTRY: u8 = 1;
@@ -248,7 +246,7 @@ pub(crate) mod ranges {
 
     /// The rows that only a newer build writes.
     pub fn get_unknown_range() -> KeyRange {
-        KeyRange::new(vec![LAST_TAG + 1], vec![RESERVED])
+        KeyRange::new(vec![LAST_TAG + 1], vec![pandofs_store::FIRST_RESERVED_TAG])
     }
 
     fn encode_entry_prefix(directory: Inode, hash: NameHash) -> Vec<u8> {

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::table::{LeaseEnd, LeaseTable, Session};
 use crate::command::{Command, Effects, TransactionId};
 use crate::leader::Leader;
-use crate::{LockId, LockMode, Store, StoreError, Write};
+use crate::{FIRST_RESERVED_TAG, LockId, LockMode, Store, StoreError, Write};
 
 pub const LEASE_TIME: Duration = Duration::from_millis(250);
 const LEASE_NANOSECONDS: u64 = LEASE_TIME.as_nanos() as u64;
@@ -35,8 +35,6 @@ const POLL_TIME: Duration = Duration::from_millis(60);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// After this time without a lease, the shard's state records that there is none.
 const UNLEASED_TIME: Duration = Duration::from_secs(5);
-/// Rows from this tag on belong to the store, and are never cached.
-const FIRST_RESERVED_TAG: u8 = 0xF0;
 
 /// Recalled by each transaction that holds `lock` in `least_mode` or a stronger one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

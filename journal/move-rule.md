@@ -102,7 +102,7 @@ The other refinements do not change any scenario:
 
 ## Checks
 
-`PANDOFS_SEED_COUNT=30000 cargo test --release -p pandofs-crdt` passed once: 30,000 histories of 250 steps on 1 to 5
+`PANDOFS_SEEDS=0..30000 cargo test --release -p pandofs-crdt` passed once: 30,000 histories of 250 steps on 1 to 5
 sites, and 30,000 dense topologies. After every step the incremental tree equals that of a naive resolver of the
 operation set, and every local call has exactly its POSIX effect. Checked steps with an undone move: 46,713; a revived
 directory: 156,069; a revived file: 299,074; a conflict copy: 422,054; a name clash: 465,096; a shortened name: 125,889.

@@ -9,7 +9,7 @@ use futures_util::future::{join, join_all};
 use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Inode};
 use pandofs_server::{NodeOptions, NodeStorage, SimulatedCluster, SiteImportError, import_added_site};
-use pandofs_sim::Simulation;
+use pandofs_sim::{Simulation, select_seeds};
 use pandofs_store::progress::{SyncError, wait_for_replication};
 use pandofs_transport::{Layout, SiteId};
 
@@ -79,12 +79,9 @@ async fn write_files(client: &Client, directory: Inode, is_stopped: &Cell<bool>)
     }
 }
 
-/// `PANDOFS_SEEDS=FIRST..END` selects other seeds.
 #[test]
 fn a_site_added_under_load_converges_and_collects() {
-    let seeds = std::env::var("PANDOFS_SEEDS").unwrap_or("0..3".into());
-    let (first, end) = seeds.split_once("..").expect("PANDOFS_SEEDS has the form FIRST..END");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in select_seeds(0..3) {
         Simulation::run(seed, add_site_under_load);
     }
 }

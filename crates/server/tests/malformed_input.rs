@@ -1,7 +1,7 @@
 //! What a host with a client certificate can send to a node.
 //!
 //! The fuzz test records the requests of a real workload, so it covers each service that clients use in its current
-//! format, and sends seeded mutations of them. `PANDOFS_FUZZ_SEEDS=N` runs more seeds.
+//! format, and sends seeded mutations of them.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -18,7 +18,7 @@ use pandofs_protocol::Request;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::{LocalBoxFuture, Runtime};
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_sim::Simulation;
+use pandofs_sim::{Simulation, select_seeds};
 use pandofs_store::progress::get_site_progress;
 use pandofs_transport::{
     CallError, Envelope, Handler, Layout, MapCache, Network, NodeId, Role, Service, ShardRouter, SharedNetwork, SiteId,
@@ -176,8 +176,7 @@ fn list_services() -> impl Iterator<Item = Service> {
 
 #[test]
 fn mutated_requests_leave_the_cluster_running_and_consistent() {
-    let seed_count = std::env::var("PANDOFS_FUZZ_SEEDS").map_or(3, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    for seed in select_seeds(0..3) {
         run_test(seed, async |cluster| {
             let plain = cluster.create_client_router(AUSTIN, true);
             let recorder = Rc::new(RecordingNetwork { inner: plain.network.clone(), samples: RefCell::default() });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Credentials, Inode, NamespaceError};
 use pandofs_server::{NodeOptions, SimulatedCluster, get_node_status};
-use pandofs_sim::Simulation;
+use pandofs_sim::{Simulation, select_seeds};
 use pandofs_transport::{ChangeError, Layout, NodeId, NodeState, SiteId};
 
 const AUSTIN: SiteId = SiteId(0);
@@ -110,12 +110,9 @@ fn a_dead_node_is_rebuilt_elsewhere_and_receives_its_share_when_it_returns() {
     });
 }
 
-/// `PANDOFS_SEEDS=FIRST..END` selects other seeds.
 #[test]
 fn a_node_is_replaced_while_nodes_lose_power() {
-    let seeds = std::env::var("PANDOFS_SEEDS").unwrap_or("0..3".into());
-    let (first, end) = seeds.split_once("..").expect("PANDOFS_SEEDS has the form FIRST..END");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in select_seeds(0..3) {
         run_under_load(seed, 3, async |cluster| {
             let (simulation, is_retired) = (&cluster.simulation, Cell::new(false));
             let added = cluster.add_node(AUSTIN).await.unwrap();

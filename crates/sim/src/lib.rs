@@ -27,9 +27,11 @@ mod links;
 mod network;
 mod process;
 mod random;
+mod seeds;
 mod simulation;
 
 pub use disk::SimulatedDisk;
 pub use links::{Endpoint, LinkConditions};
 pub use process::Process;
+pub use seeds::select_seeds;
 pub use simulation::Simulation;

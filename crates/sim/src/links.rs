@@ -1,6 +1,5 @@
 //! Delay, loss and partitions between locations.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pandofs_transport::{NodeId, SiteId};
@@ -73,14 +72,13 @@ impl Endpoint {
 pub(crate) struct Links {
     pub lan: LinkConditions,
     pub wan: LinkConditions,
-    pub overrides: BTreeMap<(SiteId, SiteId), LinkConditions>,
     /// Pairs of source and destination.
     pub blocked: Vec<(Endpoint, Endpoint)>,
 }
 
 impl Default for Links {
     fn default() -> Self {
-        Self { lan: LinkConditions::LAN, wan: LinkConditions::WAN, overrides: BTreeMap::new(), blocked: Vec::new() }
+        Self { lan: LinkConditions::LAN, wan: LinkConditions::WAN, blocked: Vec::new() }
     }
 }
 
@@ -90,7 +88,6 @@ impl Links {
             _ if is_loopback(source, destination) => {
                 LinkConditions::with_delay(Duration::from_micros(1), Duration::ZERO)
             }
-            Some(sites) if self.overrides.contains_key(&sites) => self.overrides[&sites],
             Some((source, destination)) if source != destination => self.wan,
             _ => self.lan,
         }

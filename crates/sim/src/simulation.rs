@@ -157,20 +157,14 @@ impl Simulation {
         SimulatedDisk::new(self.0.world.executor.borrow_random().generate())
     }
 
-    /// Sets the default conditions within sites.
+    /// Sets the conditions within sites.
     pub fn set_lan_conditions(&self, conditions: LinkConditions) {
         self.0.world.links.borrow_mut().lan = conditions;
     }
 
-    /// Sets the default conditions between sites.
+    /// Sets the conditions between sites.
     pub fn set_wan_conditions(&self, conditions: LinkConditions) {
         self.0.world.links.borrow_mut().wan = conditions;
-    }
-
-    /// Overrides the default conditions in both directions between two sites, or within one.
-    pub fn set_link_conditions(&self, first: SiteId, second: SiteId, conditions: LinkConditions) {
-        let overrides = [((first, second), conditions), ((second, first), conditions)];
-        self.0.world.links.borrow_mut().overrides.extend(overrides);
     }
 
     /// Drops the messages from `source` to `destination`, in that direction only.

@@ -1,9 +1,7 @@
 //! Random faults and moves of replicas under load. `Machine` checks the invariants at every callback and barrier.
-//!
-//! `PANDOFS_SEEDS=FIRST..END` selects other seeds.
 
 use pandofs_consensus::ConsensusOptions;
-use pandofs_sim::{LinkConditions, Simulation};
+use pandofs_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_transport::{Placement, ShardId};
 
 use crate::cluster::{Cluster, create_tiny_options, from_millis, get_node_id};
@@ -90,10 +88,8 @@ fn run_seed(seed: u64) -> Outcome {
 
 #[test]
 fn replicas_apply_one_history_under_random_faults() {
-    let seeds = std::env::var("PANDOFS_SEEDS").unwrap_or("0..40".into());
-    let (first, end) = seeds.split_once("..").expect("PANDOFS_SEEDS has the form FIRST..END");
     let (mut command_count, mut snapshot_count, mut move_count) = (0, 0, 0);
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in select_seeds(0..40) {
         println!("seed {seed}");
         let outcome = run_seed(seed);
         command_count += outcome.command_count;

@@ -1,4 +1,4 @@
-//! Seeded random histories with arbitrary causal delivery. `PANDOFS_SEED_COUNT` sets the number of seeds.
+//! Seeded random histories with arbitrary causal delivery.
 
 use std::collections::BTreeMap;
 use std::panic;
@@ -6,6 +6,7 @@ use std::panic;
 use bytes::Bytes;
 use pandofs_crdt::*;
 use pandofs_runtime::HashSet;
+use pandofs_sim::select_seeds;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -47,10 +48,6 @@ const PROFILES: [&[(Action, u32)]; 4] = {
         &[(Create, 1), (Write, 8), (StaleWrite, 4), (SetAttributes, 4), (Link, 2), (Remove, 6), (RenameFile, 4)],
     ]
 };
-
-pub fn get_seed_count(default: u64) -> u64 {
-    std::env::var("PANDOFS_SEED_COUNT").map_or(default, |text| text.parse().expect("PANDOFS_SEED_COUNT is a number"))
-}
 
 /// The number of times that each rare case was reached.
 type Coverage = BTreeMap<&'static str, usize>;
@@ -303,7 +300,7 @@ fn check_history(seed: u64, coverage: &mut Coverage) {
 #[test]
 fn random_histories_match_the_oracle_and_converge() {
     let mut coverage = Coverage::new();
-    for seed in 0..get_seed_count(200) {
+    for seed in select_seeds(0..200) {
         let result = panic::catch_unwind(panic::AssertUnwindSafe(|| check_history(seed, &mut coverage)));
         assert!(result.is_ok(), "seed {seed} failed");
     }

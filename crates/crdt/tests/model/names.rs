@@ -1,11 +1,10 @@
 //! Conflict suffixes and name groups.
 
 use pandofs_crdt::*;
+use pandofs_sim::select_seeds;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
-
-use crate::histories::get_seed_count;
 
 #[test]
 fn suffix_follows_the_extension() {
@@ -31,7 +30,7 @@ fn generated_names_stay_in_the_group_of_their_literal_name() {
     let fragments: [&[u8]; 9] =
         [b"a", b".", b"-", b".conflict", b".conflict-", b"conflict-", "é".as_bytes(), "😀".as_bytes(), b"\xff"];
     let mut rng = Pcg64::seed_from_u64(0);
-    for _ in 0..get_seed_count(200) * 100 {
+    for _ in 0..select_seeds(0..200).count() * 100 {
         let fragments = &fragments[..rng.random_range(8..=9)];
         let mut name = vec![b'x'; *[0, 130, 140, 150, 230].choose(&mut rng).unwrap()];
         let min_length = rng.random_range(1..=245);

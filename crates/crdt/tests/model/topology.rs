@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use pandofs_crdt::*;
+use pandofs_sim::select_seeds;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
-use crate::histories::get_seed_count;
 use crate::oracle::{list_visible_directories, resolve_placements};
 
 type Records = BTreeMap<Inode, DirectoryRecord>;
@@ -111,7 +111,7 @@ fn check_topology(seed: u64) -> usize {
 
 #[test]
 fn incremental_popping_matches_the_oracle() {
-    assert!((0..get_seed_count(300)).map(check_topology).sum::<usize>() > 1000);
+    assert!(select_seeds(0..300).map(check_topology).sum::<usize>() > 1000);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use futures_util::future::{join, join_all};
 use pandofs_check::check_cluster;
 use pandofs_protocol::{AttributeChanges, ConflictKind, DirectoryEntry, Error, FileKind, FileTime, Inode, TimeUpdate};
 use pandofs_server::SimulatedCluster;
-use pandofs_sim::Simulation;
+use pandofs_sim::{Simulation, select_seeds};
 use pandofs_transport::SiteId;
 
 use crate::collection::assert_collected;
@@ -138,13 +138,10 @@ async fn run_history(simulation: &Simulation, split_threshold: u64, slowdown: u3
     conflicts.iter().map(|conflict| conflict.kind).collect()
 }
 
-/// `PANDOFS_SEEDS=FIRST..END` selects other seeds.
 #[test]
 fn random_histories_converge_to_one_valid_tree() {
-    let seeds = std::env::var("PANDOFS_SEEDS").unwrap_or("0..12".into());
-    let (first, end) = seeds.split_once("..").expect("PANDOFS_SEEDS is a range");
     let mut kinds = BTreeSet::new();
-    for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
+    for seed in select_seeds(0..12) {
         println!("seed {seed}");
         let split_threshold = [2, 6, 4000][seed as usize % 3];
         let slowdown = [1, 5][seed as usize % 2];

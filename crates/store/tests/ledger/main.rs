@@ -12,7 +12,7 @@ use std::time::Duration;
 use application::{Counter, Request};
 use cluster::Cluster;
 use futures_util::future::{join, join_all, join3};
-use pandofs_sim::{LinkConditions, Simulation};
+use pandofs_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_store::RequestId;
 use pandofs_store::progress::{SyncError, get_site_progress, wait_for_replication};
 use pandofs_transport::{NodeId, RouteError, Service, ShardRouter, SiteId};
@@ -169,9 +169,7 @@ async fn run_history(simulation: &Simulation, seed: u64) -> usize {
 
 #[test]
 fn invariants_hold_under_random_faults() {
-    let read_variable = |name, default| std::env::var(name).map_or(default, |value| value.parse::<u64>().unwrap());
-    let first_seed = read_variable("PANDOFS_FIRST_SEED", 0);
-    for seed in first_seed..first_seed + read_variable("PANDOFS_SEED_COUNT", 12) {
+    for seed in select_seeds(0..12) {
         println!("seed {seed}");
         assert!(Simulation::run(seed, async |simulation| run_history(simulation, seed).await) > 0);
     }

@@ -14,7 +14,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `consensus` | The public handle, and the tasks that wait for time, disk and network |
+//! | `consensus` | The public handle, the turn, and the tasks that wait for time, disk and network |
 //! | `node` | The synchronous state of all groups, back-pressure, checkpoints and trimming |
 //! | `groups` | The creation and removal of replicas |
 //! | `group` | One replica: Raft, read barriers, handover, admission, replacement and snapshot installation |

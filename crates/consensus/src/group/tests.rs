@@ -9,6 +9,7 @@ use pandofs_transport::{Layout, SiteId};
 
 use super::*;
 use crate::ConsensusOptions;
+use crate::message::VoteKind;
 use crate::message::{SnapshotReply, SnapshotRequest, SnapshotStep};
 
 const SHARD: ShardId = ShardId(1);

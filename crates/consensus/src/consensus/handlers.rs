@@ -1,0 +1,48 @@
+//! The requests of peers. Only nodes of this site are served, and each request schedules a turn.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use pandofs_transport::{CallError, NodeId, Request, Role, Service};
+
+use super::Consensus;
+use crate::message::{Call, Packet, decode_versioned, encode_versioned};
+
+impl Consensus {
+    pub(super) fn register_handlers(self: &Rc<Self>) {
+        self.register_handler(Service::Raft, Self::handle_packet);
+        self.register_handler(Service::RaftTransfer, Self::handle_call);
+    }
+
+    /// `handle` receives the node index of the authenticated caller, and returns the reply.
+    fn register_handler(self: &Rc<Self>, service: Service, handle: fn(&Self, u16, &Bytes) -> Option<Bytes>) {
+        let consensus = Rc::downgrade(self);
+        let handler = move |Request { caller, payload, responder }| {
+            let Some(consensus) = consensus.upgrade().filter(|consensus| !consensus.has_failed()) else { return };
+            let reply = match caller.role {
+                Role::Node(sender) if sender.site == consensus.site => handle(&consensus, sender.index, &payload),
+                _ => None,
+            };
+            responder(reply.ok_or(CallError::Rejected));
+            consensus.schedule_turn();
+        };
+        self.router.network.register_handler(service, Rc::new(handler));
+    }
+
+    fn handle_packet(&self, node_index: u16, payload: &Bytes) -> Option<Bytes> {
+        let packet: Packet = decode_versioned(payload)?;
+        if packet.map_version > self.node.borrow().map.version {
+            self.router.membership.request_map(NodeId { site: self.site, index: node_index });
+        }
+        self.node.borrow_mut().handle_packet(node_index, packet);
+        Some(Bytes::new())
+    }
+
+    fn handle_call(&self, node_index: u16, payload: &Bytes) -> Option<Bytes> {
+        let mut node = self.node.borrow_mut();
+        Some(match decode_versioned(payload)? {
+            Call::Greeting { session } => encode_versioned(&node.handle_greeting(node_index, session)),
+            Call::Snapshot(request) => encode_versioned(&node.handle_snapshot_request(node_index, request)),
+        })
+    }
+}

@@ -176,7 +176,7 @@ impl Collector {
             }
             self.stored_epoch.set(epoch);
         }
-        // A chunk that is moving between nodes can evade the probes.
+        // A chunk that is moving between nodes can be missed by the probes.
         let is_settled = membership.get_map(*site).chunk_nodes.previous.is_empty();
         let is_absent = is_settled && self.replicas.is_chunk_absent(page, &[*site], 0).await?;
         if is_absent { Ok(()) } else { Err(ChunkError::Unavailable) }

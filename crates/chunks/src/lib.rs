@@ -6,8 +6,8 @@
 //! - A [`ChunkServer`] stores the replicas of one node.
 //! - A [`Collector`] frees the chunks of a site that nothing refers to.
 //!
-//! A chunk is identified by its BLAKE3 hash, so every request is idempotent, any copy at any site is as good as any
-//! other, and a read either returns the right bytes or fails.
+//! A chunk is identified by its BLAKE3 hash, so every request is idempotent, all copies at all sites are
+//! equivalent, and a read either returns the right bytes or fails.
 
 mod cache;
 mod chunk;

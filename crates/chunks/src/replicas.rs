@@ -219,8 +219,8 @@ impl Replicas {
 
     /// Returns once the chunk is durable on a quorum of its replicas at this site.
     pub async fn write_chunk(self: &Rc<Self>, message: &PutMessage) -> Result<(), ChunkError> {
-        let place = || place_chunk(&self.membership, self.site, &message.chunk);
-        self.retry_with_newer_map(async || self.write_quorum(place(), &message.payload).await).await
+        let list_holders = || place_chunk(&self.membership, self.site, &message.chunk);
+        self.retry_with_newer_map(async || self.write_quorum(list_holders(), &message.payload).await).await
     }
 
     /// Repeats `operation` if it has failed and the site's chunk nodes have changed since it started.

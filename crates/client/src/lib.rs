@@ -1,6 +1,6 @@
 //! The client library that mounts, commands and benchmarks share.
 //!
-//! A [`Client`] is single-threaded, runs any number of calls concurrently, and talks straight to the shard leaders of
+//! A [`Client`] is single-threaded, runs any number of calls concurrently, and sends them directly to the shard leaders of
 //! one site. A namespace call is saved when it returns; the data of a [`File`] when `sync` or `close` returns.
 //!
 //! ```no_run

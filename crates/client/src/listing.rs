@@ -119,7 +119,7 @@ impl Listing {
         // Names with equal hashes stay together.
         let last_hash = entries[(index + count.max(1)).min(entries.len()) - 1].hash;
         let end = entries.partition_point(|entry| entry.hash <= last_hash);
-        // A reader that wants only names asks for the attributes of its first entries too.
+        // A reader that needs only names requests the attributes of its first entries too.
         let prefetch_count = if cursor == NameHash::START { 0 } else { PREFETCHED_BATCH_COUNT * LEASE_BATCH_SIZE };
         page.leased_count = page.leased_count.max(index);
         while page.leased_count < (end + prefetch_count).min(entries.len()) {

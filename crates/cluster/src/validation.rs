@@ -63,7 +63,7 @@ impl ClusterConfig {
             |Violation { path, message }| ConfigError::new(text, find_offset(text, &path).unwrap_or(0), message);
         // A newer format may have unknown keys, so its version is checked before them.
         let VersionHeader { format_version } = toml::from_str(text).map_err(convert_error)?;
-        check(format_version == FORMAT_VERSION, "format_version", || {
+        check_value(format_version == FORMAT_VERSION, "format_version", || {
             format!("format_version is {format_version}, but this program reads only version {FORMAT_VERSION}")
         })
         .map_err(locate)?;
@@ -90,12 +90,12 @@ fn find_offset(text: &str, path: &str) -> Option<usize> {
     Some(offset)
 }
 
-fn check(is_valid: bool, path: &str, format_message: impl FnOnce() -> String) -> Result<(), Violation> {
+fn check_value(is_valid: bool, path: &str, format_message: impl FnOnce() -> String) -> Result<(), Violation> {
     if is_valid { Ok(()) } else { Err(Violation { path: path.into(), message: format_message() }) }
 }
 
 fn check_range(path: &str, subject: &str, value: usize, range: RangeInclusive<usize>) -> Result<(), Violation> {
-    check(range.contains(&value), path, || {
+    check_value(range.contains(&value), path, || {
         format!("{subject} is {value}; expected {} to {}", range.start(), range.end())
     })
 }
@@ -107,9 +107,9 @@ fn check_address(path: &str, address: &str) -> Result<(), Violation> {
     let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
         port.parse::<u16>().is_ok_and(|port| port != 0) && (is_host_name(host) || address.parse::<SocketAddr>().is_ok())
     });
-    check(is_valid, path, || format!("address {address:?} is not HOST:PORT with a port from 1 to 65535"))?;
+    check_value(is_valid, path, || format!("address {address:?} is not HOST:PORT with a port from 1 to 65535"))?;
     let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified());
-    check(!is_wildcard, path, || format!("address {address:?} is a wildcard; other machines must connect to it"))
+    check_value(!is_wildcard, path, || format!("address {address:?} is a wildcard; other machines must connect to it"))
 }
 
 /// The name of a node or of the holder of a certificate, which becomes part of file names.
@@ -126,7 +126,7 @@ struct Validator {
 
 impl Validator {
     fn check_unique(&mut self, path: &str, kind: &'static str, value: &str) -> Result<(), Violation> {
-        check(self.seen_values.insert((kind, value.to_ascii_lowercase())), path, || {
+        check_value(self.seen_values.insert((kind, value.to_ascii_lowercase())), path, || {
             format!("duplicate {kind} {value:?}")
         })
     }
@@ -146,16 +146,16 @@ impl Validator {
             .iter()
             .enumerate()
             .try_for_each(|(index, site)| self.check_site(&format!("sites.{index}"), site))?;
-        check(!config.sites[0].is_added, "sites.0.added", || "the first site cannot have added = true".into())?;
+        check_value(!config.sites[0].is_added, "sites.0.added", || "the first site cannot have added = true".into())?;
         for (index, (previous, site)) in (1..).zip(config.sites.iter().zip(&config.sites[1..])) {
-            check(site.is_added || !previous.is_added, &format!("sites.{index}.name"), || {
+            check_value(site.is_added || !previous.is_added, &format!("sites.{index}.name"), || {
                 format!("site {:?} follows an added site, so it needs added = true", site.name)
             })?;
         }
         for (site_name, nodes) in &config.added_nodes {
             let path = &format!("added_nodes.{site_name}");
             let site = config.sites.iter().find(|site| site.name == *site_name);
-            check(site.is_some(), path, || format!("added_nodes names {site_name:?}, which is not a site"))?;
+            check_value(site.is_some(), path, || format!("added_nodes names {site_name:?}, which is not a site"))?;
             let node_count = site.map_or(0, |site| site.nodes.len()) + nodes.len();
             check_range(path, &format!("the number of nodes of site {site_name:?}"), node_count, NODE_COUNTS)?;
             nodes.iter().enumerate().try_for_each(|(index, node)| self.check_node(&format!("{path}.{index}"), node))?;
@@ -165,7 +165,7 @@ impl Validator {
 
     fn check_site(&mut self, path: &str, site: &SiteConfig) -> Result<(), Violation> {
         let (name, name_path) = (&site.name, &format!("{path}.name"));
-        check(name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit()), name_path, || {
+        check_value(name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit()), name_path, || {
             format!("site name {name:?} may contain only a-z and 0-9, because it becomes part of conflict suffixes")
         })?;
         check_range(name_path, "the length of the site name", name.len(), SITE_NAME_LENGTHS)?;
@@ -181,7 +181,7 @@ impl Validator {
     fn check_node(&mut self, path: &str, node: &NodeConfig) -> Result<(), Violation> {
         let (name, name_path) = (&node.name, &format!("{path}.name"));
         check_range(name_path, "the length of the node name", name.len(), NODE_NAME_LENGTHS)?;
-        check(is_valid_machine_name(name), name_path, || {
+        check_value(is_valid_machine_name(name), name_path, || {
             format!(
                 "node name {name:?} may contain only letters, digits, '_', and after its first character '.' and '-'"
             )
@@ -193,6 +193,6 @@ impl Validator {
             self.check_unique(address_path, "address", address)?;
         }
         let is_empty = node.data_directory.as_ref().is_some_and(|directory| directory.as_os_str().is_empty());
-        check(!is_empty, &format!("{path}.data_directory"), || "data_directory is empty".into())
+        check_value(!is_empty, &format!("{path}.data_directory"), || "data_directory is empty".into())
     }
 }

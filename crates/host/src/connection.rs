@@ -3,7 +3,7 @@
 //! Both ends tick while the connection is in use. The dialer pings in each tick in which it expects input and got
 //! none, and gives up after [`SILENT_TICK_LIMIT`] such ticks. The acceptor pings in each tick in which it got input and
 //! sent nothing, so a long upload or a slow handler is not taken for a failure. An idle connection has no timer. Ticks
-//! are counted instead of time, so a process that was paused does not blame its peers.
+//! are counted instead of time, so a process that was paused does not time out its peers.
 
 use std::future::poll_fn;
 use std::io;

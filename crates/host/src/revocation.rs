@@ -67,7 +67,7 @@ pub fn follow_revocations(
             timer.sleep(EXPIRY_CHECK_INTERVAL).await;
         }
     });
-    // The first nodes of the own site answer at once, which shortens the time in which a new process is uninformed.
+    // The first nodes of the own site answer at once, which shortens the time in which a new process has an old list.
     let site = identity.get_site();
     let nodes = Vec::from_iter(cluster.get_config().list_nodes().map(|(node, _)| node));
     let local_nodes = Vec::from_iter(nodes.iter().copied().filter(|node| Some(node.site) == site));

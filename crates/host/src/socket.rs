@@ -20,7 +20,7 @@ use crate::socket_writer::delegate_output;
 const INPUT_BYTES: usize = 64 << 10;
 /// Delegated output accepts further bytes while it holds fewer than this.
 const OUTPUT_BYTES: usize = 512 << 10;
-/// Output is delegated above this utilization of the event loop. Delegation relieves the loop, but costs CPU overall.
+/// Output is delegated above this utilization of the event loop. Delegation unloads the loop, but costs CPU overall.
 const DELEGATION_UTILIZATION: f32 = 0.7;
 
 thread_local! {
@@ -206,7 +206,7 @@ mod tests {
     use super::*;
     use crate::run_on_runtime;
 
-    /// The reader shares the writer's event loop and starts late, so the socket fills and output changes hands often.
+    /// The reader shares the writer's event loop and starts late, so the socket fills and the writing thread changes often.
     #[test]
     fn bytes_keep_their_order_when_output_changes_threads() {
         run_on_runtime(async |_| {

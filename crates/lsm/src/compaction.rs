@@ -69,8 +69,8 @@ impl Compactor {
 
     /// Gives up after a timeout: compaction may be waiting for disk space that only a checkpoint can release.
     pub fn wait_for_capacity(&self) {
-        let is_crowded = || self.directory.get_tables().0.values().any(|runs| runs.len() >= MAX_RUN_COUNT);
-        let must_wait = |schedule: &mut Schedule| schedule.worker_count > 0 && is_crowded();
+        let is_at_run_limit = || self.directory.get_tables().0.values().any(|runs| runs.len() >= MAX_RUN_COUNT);
+        let must_wait = |schedule: &mut Schedule| schedule.worker_count > 0 && is_at_run_limit();
         drop(self.merge_ended.wait_timeout_while(lock(&self.schedule), STALL_TIMEOUT, must_wait));
     }
 

@@ -108,7 +108,7 @@ pub(crate) fn visit_changes<'a>(
     for (age, run) in runs.enumerate() {
         if let Some(cursor) = Cursor::open(run, age, range)? {
             cursors.insert(0, cursor);
-            sink_cursor(&mut cursors);
+            sift_cursor(&mut cursors);
         }
     }
     let end = range.end.as_deref().map(|end| (KeyHead::new(end), end));
@@ -122,7 +122,7 @@ pub(crate) fn visit_changes<'a>(
         }
         for index in (0..=last_index).rev() {
             if cursors[index].advance()? {
-                sink_cursor(&mut cursors[index..]);
+                sift_cursor(&mut cursors[index..]);
             } else {
                 cursors.remove(index);
             }
@@ -133,7 +133,7 @@ pub(crate) fn visit_changes<'a>(
 
 /// Moves the first of `cursors` to its position among the others, which are ordered.
 #[inline]
-fn sink_cursor(cursors: &mut [Box<Cursor>]) {
+fn sift_cursor(cursors: &mut [Box<Cursor>]) {
     for index in 1..cursors.len() {
         if cursors[index - 1].precedes(&cursors[index]) {
             break;

@@ -12,7 +12,7 @@ use crate::run::{Run, TagStatistics};
 /// once each time that its table grows by this factor.
 const GROWTH_FACTOR: u64 = 5;
 /// From this number of runs on, any merge that doubles the size is accepted.
-const CROWDED_RUN_COUNT: usize = 24;
+const EAGER_MERGE_RUN_COUNT: usize = 24;
 /// A smaller run counts as this large, because rewriting it costs less than the sync.
 const MIN_RUN_BYTES: u64 = 256 << 10;
 const MIN_GARBAGE_BYTES: u64 = 16 << 10;
@@ -24,7 +24,7 @@ pub(crate) fn select_inputs(runs: &[Arc<Run>], idle_count: usize) -> Option<Rang
     if idle_count == runs.len() && estimate_garbage(runs) >= MIN_GARBAGE_BYTES.max(sizes.iter().sum::<u64>() / 2) {
         return Some(0..runs.len());
     }
-    select_similar_runs(&sizes[..idle_count], if runs.len() < CROWDED_RUN_COUNT { GROWTH_FACTOR } else { 2 })
+    select_similar_runs(&sizes[..idle_count], if runs.len() < EAGER_MERGE_RUN_COUNT { GROWTH_FACTOR } else { 2 })
 }
 
 /// The longest range of `sizes` whose sum is at least `growth_factor` times its maximum.
@@ -68,7 +68,7 @@ mod tests {
                 sizes.splice(range, [size]);
                 rewritten_bytes += size;
             }
-            assert!(sizes.len() < CROWDED_RUN_COUNT, "{sizes:?}");
+            assert!(sizes.len() < EAGER_MERGE_RUN_COUNT, "{sizes:?}");
         }
         assert!(rewritten_bytes < 4 * added_bytes);
     }

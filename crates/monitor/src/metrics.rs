@@ -40,10 +40,10 @@ const LINK_GAUGES: &[Definition<LinkValue>] = &[
     ("lag_metadata_seconds", "Age of the oldest write that the peer has not merged", |_, lag| lag.metadata_seconds),
     ("lag_data_seconds", "Age of the oldest write that the peer lacks, data included", |_, lag| lag.data_seconds),
     ("lag_data_bytes", "File data that the peer lacks", |_, lag| Some(lag.data_bytes? as f64)),
-    ("link_silent", "1 if no message arrives directly from the peer", |site, lag| test_peer(&site.silent_sites, lag)),
-    ("cleanup_blocked", "1 if garbage collection waits for the peer", |site, lag| test_peer(&site.blocking_sites, lag)),
+    ("link_silent", "1 if no message arrives directly from the peer", |site, lag| get_peer_flag(&site.silent_sites, lag)),
+    ("cleanup_blocked", "1 if garbage collection waits for the peer", |site, lag| get_peer_flag(&site.blocking_sites, lag)),
     ("peer_restored", "1 if the peer is refused as restored from a backup",
-        |site, lag| test_peer(&site.restored_sites, lag)),
+        |site, lag| get_peer_flag(&site.restored_sites, lag)),
 ];
 
 #[rustfmt::skip]
@@ -82,7 +82,7 @@ const DATA_COUNTERS: &[Definition<DataValue>] = &[
     ("repaired_chunks", "Corrupt or missing replicas that were replaced", |data| data.counters.repaired_chunk_count),
 ];
 
-fn test_peer(names: &Option<Vec<String>>, lag: &LagReport) -> Option<f64> {
+fn get_peer_flag(names: &Option<Vec<String>>, lag: &LagReport) -> Option<f64> {
     Some(names.as_ref()?.contains(&lag.to).into())
 }
 

@@ -3,7 +3,7 @@
 //! A file with locks has one row on its home shard, under the file's lock. The key is [`SITE_LOCAL_TAG`], `01` and the
 //! inode; the value is a list of [`Holding`]. Raft replicates it within the site, and it never leaves the site.
 //!
-//! Leases live only in the leader's memory, so renewing one writes nothing, and a new leader starts them all afresh.
+//! Leases live only in the leader's memory, so renewing one writes nothing, and a new leader restarts them all.
 //! They decide only when a holder may be evicted. Safety rests on the row: a commit that names an absent holder fails.
 
 use std::time::Duration;

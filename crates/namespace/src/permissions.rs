@@ -174,7 +174,7 @@ mod tests {
         Ownership { uid: 10, gid: 20, mode }
     }
 
-    fn change(user: &User, mode: u32, changes: AttributeChanges) -> Result<Option<Ownership>, Error> {
+    fn check_changes(user: &User, mode: u32, changes: AttributeChanges) -> Result<Option<Ownership>, Error> {
         Ok(user.authorize_changes(create_ownership(mode), FILE, &changes, FileTime::default())?.ownership)
     }
 
@@ -201,11 +201,11 @@ mod tests {
     fn owner_changes_only_the_group_and_loses_set_id_bits() {
         let (owner, none) = (create_user(10, &[30]), AttributeChanges::default());
         let expected = Ownership { uid: 10, gid: 30, mode: 0o755 };
-        assert_eq!(change(&owner, 0o6755, AttributeChanges { gid: Some(30), ..none }), Ok(Some(expected)));
-        assert_eq!(change(&owner, 0o755, AttributeChanges { gid: Some(31), ..none }), Err(Error::NotPermitted));
-        assert_eq!(change(&owner, 0o755, AttributeChanges { uid: Some(11), ..none }), Err(Error::NotPermitted));
+        assert_eq!(check_changes(&owner, 0o6755, AttributeChanges { gid: Some(30), ..none }), Ok(Some(expected)));
+        assert_eq!(check_changes(&owner, 0o755, AttributeChanges { gid: Some(31), ..none }), Err(Error::NotPermitted));
+        assert_eq!(check_changes(&owner, 0o755, AttributeChanges { uid: Some(11), ..none }), Err(Error::NotPermitted));
         assert_eq!(
-            change(&owner, 0, AttributeChanges { mode: Some(0o2755), ..none }),
+            check_changes(&owner, 0, AttributeChanges { mode: Some(0o2755), ..none }),
             Ok(Some(create_ownership(0o755)))
         );
     }
@@ -213,12 +213,12 @@ mod tests {
     #[test]
     fn writer_can_only_clear_set_id_bits_and_touch() {
         let (writer, none) = (create_user(11, &[]), AttributeChanges::default());
-        let set_mode = |from, to| change(&writer, from, AttributeChanges { mode: Some(to), ..none });
+        let set_mode = |from, to| check_changes(&writer, from, AttributeChanges { mode: Some(to), ..none });
         assert_eq!(set_mode(0o4777, 0o777), Ok(Some(create_ownership(0o777))));
         assert_eq!(set_mode(0o4777, 0o2777), Err(Error::NotPermitted));
         assert_eq!(set_mode(0o4777, 0o775), Err(Error::NotPermitted));
         assert_eq!(set_mode(0o777, 0o777), Err(Error::NotPermitted));
-        let set_mtime = |mode, update| change(&writer, mode, AttributeChanges { mtime: Some(update), ..none });
+        let set_mtime = |mode, update| check_changes(&writer, mode, AttributeChanges { mtime: Some(update), ..none });
         assert_eq!(set_mtime(0o666, TimeUpdate::Now), Ok(None));
         assert_eq!(set_mtime(0o644, TimeUpdate::Now), Err(Error::AccessDenied));
         assert_eq!(set_mtime(0o666, TimeUpdate::At(FileTime::default())), Err(Error::NotPermitted));

@@ -49,7 +49,7 @@ impl MountedPath {
         Ok(Self { path, directory, control })
     }
 
-    pub fn ask_mount<T>(&self, send: impl FnOnce(&MountControl) -> io::Result<T>) -> Result<T> {
+    pub fn query_mount<T>(&self, send: impl FnOnce(&MountControl) -> io::Result<T>) -> Result<T> {
         send(&self.control).map_err(|error| match error.raw_os_error().map(nix::Error::from_raw) {
             Some(nix::Error::ENOTTY | nix::Error::ENOSYS | nix::Error::EINVAL | nix::Error::EOPNOTSUPP) => {
                 UsageError(format!("PATH {:?} is not on a mount of this version of PandoFS", self.path)).into()
@@ -60,7 +60,7 @@ impl MountedPath {
 
     /// For a directory, the conflicts of its subtree. For a file, its own and those that compete for its name.
     pub fn list_conflicts(&self) -> Result<Vec<LocalConflict>> {
-        let subtree = self.ask_mount(MountControl::list_conflicts)?;
+        let subtree = self.query_mount(MountControl::list_conflicts)?;
         let get_local_path = |path: &[u8]| {
             let mut bases = to_path(&subtree.directory_path).ancestors().zip(self.directory.ancestors());
             let local_path = bases.find_map(|(base, local)| Some((local, to_path(path).strip_prefix(base).ok()?)));

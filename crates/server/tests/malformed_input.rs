@@ -224,22 +224,22 @@ fn a_client_reaches_only_the_client_services() {
 fn a_client_cannot_advance_the_clocks_but_can_carry_a_skewed_one() {
     const DAY: Duration = Duration::from_secs(86_400);
     run_test(1, async |cluster| {
-        let (honest, forger) = (create_client(cluster), create_client(cluster));
-        let next_hour = honest.get_runtime().get_wall_time() + DAY.as_nanos() as u64 / 24;
-        forger.get_router().clock.observe_timestamp(next_hour);
-        // An honest client is in the same state after all nodes have forgotten a clock jump, and has to recover.
-        forger.create_directory(Inode::ROOT, b"recovered", 0o755).await.unwrap();
-        assert!(forger.get_router().clock.get_highest_timestamp() < next_hour);
+        let (correct_client, skewed_client) = (create_client(cluster), create_client(cluster));
+        let next_hour = correct_client.get_runtime().get_wall_time() + DAY.as_nanos() as u64 / 24;
+        skewed_client.get_router().clock.observe_timestamp(next_hour);
+        // A correct client is in the same state after all nodes have forgotten a clock jump, and has to recover.
+        skewed_client.create_directory(Inode::ROOT, b"recovered", 0o755).await.unwrap();
+        assert!(skewed_client.get_router().clock.get_highest_timestamp() < next_hour);
         let process = cluster.simulation.start_client(AUSTIN, true);
         process.set_clock_offset(DAY.as_nanos() as i64);
         let router = ShardRouter::new(process.get_runtime(), process.get_network(), cluster.layout.clone());
         Client::new(router, AUSTIN, Credentials::ROOT).write_file(b"f", b"").await.unwrap();
-        honest.write_file(b"f", b"").await.unwrap();
-        assert!(honest.get_router().clock.get_highest_timestamp() < next_hour);
+        correct_client.write_file(b"f", b"").await.unwrap();
+        assert!(correct_client.get_router().clock.get_highest_timestamp() < next_hour);
 
         cluster.get_process(NodeId { site: AUSTIN, index: 1 }).set_clock_offset(DAY.as_nanos() as i64);
-        run_workload(&honest).await.unwrap();
-        assert!(honest.get_router().clock.get_highest_timestamp() > next_hour);
+        run_workload(&correct_client).await.unwrap();
+        assert!(correct_client.get_router().clock.get_highest_timestamp() > next_hour);
     });
 }
 

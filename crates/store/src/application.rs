@@ -92,7 +92,7 @@ pub trait Application {
     }
 
     /// Called when the attachment of the operation of `origin` at `timestamp` is unavailable. If the operation is merged
-    /// into `shard`, returns the descriptors that the site needs in its stead: none if its data was purged since.
+    /// into `shard`, returns the descriptors that the site needs instead: none if its data was purged since.
     fn list_replacements(&self, _shard: ShardId, _origin: SiteId, _timestamp: u64) -> Option<Vec<Bytes>> {
         None
     }

@@ -232,7 +232,7 @@ pub fn register_shard_service<Q, R, F>(
             Ok(envelope) if envelope.shard.0 <= last_shard && envelope.timestamp < TIMESTAMP_LIMIT => envelope,
             _ => return responder(Err(CallError::Rejected)),
         };
-        // An honest client has its timestamp from a node, so this one will learn it from its peers. Serving the request
+        // A correct client has its timestamp from a node, so this one will learn it from its peers. Serving the request
         // at a lower timestamp instead would break the client's causal order.
         if matches!(caller.role, Role::Client { .. })
             && timestamp > clock.get_highest_timestamp()

@@ -17,7 +17,7 @@ const MEASURED_TIME: u64 = 10_000_000;
 /// One call every 25 µs, and one change from another site with every fourth.
 const CALL_INTERVAL: u64 = 25;
 const MERGE_INTERVAL: u64 = 20_000;
-/// One more mount is paused for good at this interval.
+/// One more mount is paused permanently at this interval.
 const PAUSE_INTERVAL: u64 = 2_000_000;
 
 /// The time until a mount has applied an invalidation: 50 µs, and 5 ms for one in a hundred.

@@ -29,20 +29,20 @@ impl Timestamps {
     }
 
     /// Returns the time for one parallel round of requests to `shards`.
-    fn ask_shards(&mut self, site: &mut Site, mount: usize, shards: &HashSet<u64>, now: u64, round_time: u64) -> u64 {
+    fn query_shards(&mut self, site: &mut Site, mount: usize, shards: &HashSet<u64>, now: u64, round_time: u64) -> u64 {
         site.request_count += shards.len() as u64;
         self.watermarks.extend(shards.iter().map(|&shard| ((mount, shard), now)));
         if shards.is_empty() { 0 } else { round_time }
     }
 
     fn fetch_key(&mut self, site: &mut Site, mount: usize, key: Key, now: u64) -> u64 {
-        let latency = self.ask_shards(site, mount, &HashSet::from([site.get_shard(key)]), now, READ_TIME);
+        let latency = self.query_shards(site, mount, &HashSet::from([site.get_shard(key)]), now, READ_TIME);
         site.cache_key(mount, key);
         let timestamp = self.commit_times.get(&key).copied().unwrap_or(0);
         let get_watermark =
             |shard| self.watermarks.get(&(mount, shard)).map_or(0, |time| now - (now - time) % POLL_TIME);
         let lagging = site.list_polled_shards(mount, now).into_iter().filter(|&shard| get_watermark(shard) < timestamp);
-        latency + self.ask_shards(site, mount, &lagging.collect(), now, ROUND_TRIP_TIME)
+        latency + self.query_shards(site, mount, &lagging.collect(), now, ROUND_TRIP_TIME)
     }
 }
 
@@ -61,7 +61,7 @@ impl Protocol for Timestamps {
             }
         }
         if call.kind != CallKind::Stat {
-            latency += self.ask_shards(site, mount, &unverified_shards, now, READ_TIME);
+            latency += self.query_shards(site, mount, &unverified_shards, now, READ_TIME);
         }
         if call.kind == CallKind::Write {
             (latency, site.request_count) = (latency + COMMIT_TIME, site.request_count + 1);

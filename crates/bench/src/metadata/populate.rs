@@ -1,4 +1,4 @@
-//! The setup: every worker creates its share of the files, and deals them out to the workers of all sites.
+//! The setup: every worker creates its share of the files, and distributes them to the workers of all sites.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -55,14 +55,14 @@ impl MetadataCalls {
         let empty_count = (file_count / DIRECTORIES_PER_EMPTY_DIRECTORY).max(MIN_OBJECT_COUNT * worker_count);
         let shared_count = (size.shared_entry_count * SHARED_DIRECTORY_COUNT) as u64;
         worker.announce_step("Creating files", Some(shared_count + file_count + empty_count)).await;
-        let deal_object = |index: u64, object| {
+        let distribute_object = |index: u64, object| {
             let worker_index = worker.group.select_local_worker(index as usize + worker.index);
             self.shared.initial_objects.lock_queue(worker_index).push_back(object);
         };
         let create_file = async |index, directory, is_shared| {
             let mut link = self.draw_new_file(directory, is_shared);
             link.inode = worker.set_up_file(link.get_location(), &link.generate_content()).await?;
-            deal_object(index, Object::File(link));
+            distribute_object(index, Object::File(link));
             Ok(())
         };
         for &directory in &self.tree.shared_directories {
@@ -74,7 +74,7 @@ impl MetadataCalls {
         let create_empty_directory = async |index| {
             let directory = self.draw_new_directory();
             let inode = worker.set_up_directory(directory.get_location()).await?;
-            deal_object(index, Object::EmptyDirectory(Directory { inode, ..directory }));
+            distribute_object(index, Object::EmptyDirectory(Directory { inode, ..directory }));
             Ok(())
         };
         worker.run_closed_loop(worker.get_share(empty_count), create_empty_directory).await

@@ -40,9 +40,9 @@ fn compare_priorities(left: &Claim, right: &Claim) -> Ordering {
 
 /// `claims` are those of one directory, sorted by name and then by priority. Returns whether any was renamed.
 fn rename_losers(claims: &mut [Claim], layout: &Layout) -> bool {
-    for rivals in claims.chunk_by_mut(|left, right| left.entry.name == right.entry.name) {
-        let is_contested = rivals.len() > 1;
-        rivals.iter_mut().for_each(|claim| claim.entry.is_contested = is_contested);
+    for competitors in claims.chunk_by_mut(|left, right| left.entry.name == right.entry.name) {
+        let is_contested = competitors.len() > 1;
+        competitors.iter_mut().for_each(|claim| claim.entry.is_contested = is_contested);
     }
     let is_loser = |index: usize| {
         claims[index].copy_of.is_some() || index > 0 && claims[index - 1].entry.name == claims[index].entry.name

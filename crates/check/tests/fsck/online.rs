@@ -114,17 +114,22 @@ fn repeated_leader_changes_between_opening_and_sealing_only_delay_the_check() {
 
 /// A call on a few paths that both sites share, so that many calls conflict. Many also fail.
 async fn make_random_call(simulation: &Simulation, client: &Client) -> Result<(), Error> {
-    let draw = |limit| simulation.generate_random_below(limit);
-    let draw_path = || Vec::from_iter((0..=draw(3) / 2 + draw(2)).map(|_| ["a", "b", "c"][draw(3) as usize])).join("/");
-    let path = draw_path();
+    let generate_below = |limit| simulation.generate_random_below(limit);
+    let generate_path = || {
+        Vec::from_iter(
+            (0..=generate_below(3) / 2 + generate_below(2)).map(|_| ["a", "b", "c"][generate_below(3) as usize]),
+        )
+        .join("/")
+    };
+    let path = generate_path();
     let (parent, name) = client.resolve_parent(path.as_bytes()).await?;
-    match draw(9) {
+    match generate_below(9) {
         0 | 1 => client.create_directory(parent, name, 0o755).await.map(drop),
-        2 => client.write_file(path.as_bytes(), &[draw(4) as u8]).await,
+        2 => client.write_file(path.as_bytes(), &[generate_below(4) as u8]).await,
         3 => client.remove_file(parent, name).await,
         4 | 5 => client.remove_directory(parent, name).await,
-        6 => client.create_link(client.resolve_path(draw_path().as_bytes()).await?, parent, name).await.map(drop),
-        _ => rename_path(client, &path, &draw_path()).await,
+        6 => client.create_link(client.resolve_path(generate_path().as_bytes()).await?, parent, name).await.map(drop),
+        _ => rename_path(client, &path, &generate_path()).await,
     }
 }
 

@@ -126,11 +126,11 @@ impl Balancer {
     }
 
     async fn balance_records(&self, records: &[(ChunkId, RecordRow)], failed_nodes: &mut BTreeSet<NodeId>) {
-        let place = |chunk: &ChunkId| place_chunk(&self.replicas.membership, self.node.site, chunk);
+        let list_holders = |chunk: &ChunkId| place_chunk(&self.replicas.membership, self.node.site, chunk);
         // Keyed by the target, and by whether this node hands the chunks over.
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for (chunk, _) in records {
-            let nodes = place(chunk);
+            let nodes = list_holders(chunk);
             for &node in nodes.iter().filter(|&&node| node != self.node) {
                 batches.entry((node, !nodes.contains(&self.node))).or_default().push(*chunk);
             }
@@ -151,7 +151,7 @@ impl Balancer {
             };
             // The new holders protect the chunk only up to the epoch that they were told.
             let Some(current) = self.store.index.find_record(chunk) else { continue };
-            if current.epoch == row.epoch && place(chunk).iter().all(|node| holders.contains(node)) {
+            if current.epoch == row.epoch && list_holders(chunk).iter().all(|node| holders.contains(node)) {
                 self.store.free_records(&[(*chunk, current)]);
             } else {
                 self.request_pass();

@@ -108,7 +108,7 @@ fn a_paused_writer_gets_an_error_and_leaves_the_file_intact() {
 }
 
 #[test]
-fn deleting_a_file_makes_room_on_full_disks() {
+fn deleting_a_file_frees_space_on_full_disks() {
     run_test(4, async |fixture| {
         for node in fixture.cluster.list_nodes() {
             fixture.cluster.get_storage(node).chunk_disk.set_capacity(16 << 20);

@@ -51,9 +51,9 @@ fn locks_conflict_by_range_mode_and_family() {
         assert_eq!(second.try_lock(create_range_lock(10, 20)).await, Err(Error::Locked));
         let conflict = second.find_conflicting_lock(create_range_lock(50, 50)).await;
         assert_eq!(conflict, Ok(Some(FileLock { pid: 0, ..create_range_lock(20, 99) })));
-        let local_rival = FileLock { owner: LockOwner::Fcntl(2), ..create_range_lock(5, 5) };
-        assert_eq!(first.try_lock(local_rival).await, Err(Error::Locked));
-        assert_eq!(first.find_conflicting_lock(local_rival).await, Ok(Some(create_range_lock(0, 9))));
+        let local_contender = FileLock { owner: LockOwner::Fcntl(2), ..create_range_lock(5, 5) };
+        assert_eq!(first.try_lock(local_contender).await, Err(Error::Locked));
+        assert_eq!(first.find_conflicting_lock(local_contender).await, Ok(Some(create_range_lock(0, 9))));
         second.try_lock(FileLock { owner: LockOwner::Flock(1), ..EXCLUSIVE }).await.unwrap();
 
         second.release_owner(OWNER).await.unwrap();
@@ -104,10 +104,10 @@ fn a_counter_under_a_lock_loses_no_increment_while_nodes_restart() {
 #[test]
 fn a_lock_outlasts_its_lease_and_an_outage_of_all_nodes() {
     run_test(2, async |fixture| {
-        let [holder, rival] = fixture.open_from_clients().await;
+        let [holder, contender] = fixture.open_from_clients().await;
         holder.try_lock(EXCLUSIVE).await.unwrap();
         fixture.sleep(LOCK_LEASE * 3).await;
-        assert_eq!(rival.try_lock(SHARED).await, Err(Error::Locked));
+        assert_eq!(contender.try_lock(SHARED).await, Err(Error::Locked));
 
         holder.write_at(0, b"1").await.unwrap();
         let nodes = (0..3).map(|index| NodeId { site: AUSTIN, index });
@@ -115,28 +115,28 @@ fn a_lock_outlasts_its_lease_and_an_outage_of_all_nodes() {
         fixture.sleep(LOCK_LEASE * 3).await;
         nodes.for_each(|node| fixture.cluster.restart_node(node));
         for _ in 0..30 {
-            assert_eq!(rival.try_lock(SHARED).await, Err(Error::Locked));
+            assert_eq!(contender.try_lock(SHARED).await, Err(Error::Locked));
             fixture.sleep(Duration::from_secs(1)).await;
         }
         holder.close().await.unwrap();
-        rival.try_lock(SHARED).await.unwrap();
-        assert_eq!(read_whole_file(&rival).await, "1");
+        contender.try_lock(SHARED).await.unwrap();
+        assert_eq!(read_whole_file(&contender).await, "1");
     });
 }
 
 #[test]
 fn an_evicted_client_cannot_commit() {
     run_test(3, async |fixture| {
-        let [rival] = fixture.open_from_clients().await;
+        let [contender] = fixture.open_from_clients().await;
         let (process, client) = fixture.create_pausable_client();
         let holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
         holder.try_lock(EXCLUSIVE).await.unwrap();
         holder.write_at(0, b"stale").await.unwrap();
 
         process.pause();
-        rival.wait_for_lock(EXCLUSIVE).await.unwrap();
-        rival.write_at(0, b"1").await.unwrap();
-        rival.close().await.unwrap();
+        contender.wait_for_lock(EXCLUSIVE).await.unwrap();
+        contender.write_at(0, b"1").await.unwrap();
+        contender.close().await.unwrap();
         process.resume();
 
         assert_eq!(holder.sync().await, LOCKS_LOST);

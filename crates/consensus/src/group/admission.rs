@@ -71,7 +71,7 @@ impl Group {
         }
     }
 
-    /// Starts the admission anew, because this node's disk has turned out to be old, or its rank has changed hands.
+    /// Restarts the admission, because this node's disk was detected as old, or its rank was reassigned.
     pub fn revoke_admission(&mut self) {
         self.admission = Admission::default();
         self.raft.become_follower(self.raft.term, INVALID_ID);

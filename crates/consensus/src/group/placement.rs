@@ -33,7 +33,7 @@ pub fn encode_map_entry(map: &SiteMap) -> Bytes {
 }
 
 /// The rank that the node holds, or is handing over. Its right to vote lasts only as long as this value.
-fn find_tenure(placement: &Placement, node_index: u16) -> Option<Replica> {
+fn find_held_rank(placement: &Placement, node_index: u16) -> Option<Replica> {
     let predecessor = match placement.replica_move {
         Some(ReplicaMove::Promoting { predecessor, .. }) => Some(predecessor),
         _ => None,
@@ -81,7 +81,7 @@ impl Group {
         if self.raft.leader_id != INVALID_ID && is_replaced(self.raft.leader_id) {
             self.raft.become_follower(self.raft.term, INVALID_ID);
         }
-        if find_tenure(&previous, own_index) != find_tenure(&placement, own_index) {
+        if find_held_rank(&previous, own_index) != find_held_rank(&placement, own_index) {
             self.revoke_admission();
         }
         if previous.get_generation() != placement.get_generation() {

@@ -49,7 +49,7 @@ impl Group {
         }
     }
 
-    /// Takes the place of a candidate whose log is too short to win this replica's vote.
+    /// Campaigns instead of a candidate whose log is too short to win this replica's vote.
     pub(super) fn campaign_if_ahead(&mut self, candidate_last: EntryId) {
         if self.raft.leader_id == INVALID_ID && self.get_last_entry() > candidate_last {
             self.campaign();

@@ -55,7 +55,7 @@ impl NamespaceService {
             self.store.router.call_leader(self.store.site, shard, Service::Namespace, &request, PEER_TIMEOUT);
         match response.await {
             Ok(Response::Reply(Reply::Peer(payload))) => decode(&payload).unwrap_or(Err(StoreError::InvalidRequest)),
-            // The calls that use peers change nothing, so a lost reply leaves no doubt about their effect.
+            // The calls that use peers change nothing, so a lost reply does not make their outcome unknown.
             _ => Err(StoreError::Aborted),
         }
     }

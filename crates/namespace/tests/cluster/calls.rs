@@ -192,8 +192,9 @@ fn racing_calls_at_one_site_have_one_winner() {
                 join(sessions[0].rename((parent, "a"), (b, "a")), sessions[1].rename((parent, "b"), (a, "b"))).await;
             assert_ne!(moves.0.is_ok(), moves.1.is_ok());
 
-            let doomed = root.make_directory(parent, "c").await.unwrap();
-            let results = join(sessions[0].remove(parent, "c", true), sessions[1].create_file(doomed, "f", "")).await;
+            let removed_directory = root.make_directory(parent, "c").await.unwrap();
+            let results =
+                join(sessions[0].remove(parent, "c", true), sessions[1].create_file(removed_directory, "f", "")).await;
             assert_ne!(results.0.is_ok(), results.1.is_ok());
         }
         read_tree(&root).await;

@@ -26,7 +26,7 @@ struct Actor<'a> {
 }
 
 impl Actor<'_> {
-    fn draw(&self, limit: usize) -> usize {
+    fn generate_below(&self, limit: usize) -> usize {
         self.simulation.generate_random_below(limit as u64) as usize
     }
 
@@ -35,8 +35,10 @@ impl Actor<'_> {
         let mut directory = Inode::ROOT;
         loop {
             let entries = self.session.list_directory(directory).await?;
-            match entries.get(self.draw(entries.len().max(1))) {
-                Some(entry) if entry.kind == FileKind::Directory && self.draw(3) > 0 => directory = entry.inode,
+            match entries.get(self.generate_below(entries.len().max(1))) {
+                Some(entry) if entry.kind == FileKind::Directory && self.generate_below(3) > 0 => {
+                    directory = entry.inode
+                }
                 entry => return Ok((directory, entry.cloned())),
             }
         }
@@ -44,8 +46,8 @@ impl Actor<'_> {
 
     async fn choose_target(&self) -> Result<(Inode, String), Error> {
         let (parent, entry) = self.choose_entry().await?;
-        let existing_name = entry.filter(|_| self.draw(4) == 0).map(|entry| to_text(&entry.name));
-        Ok((parent, existing_name.unwrap_or_else(|| ["a", "b", "c", "d"][self.draw(4)].to_string())))
+        let existing_name = entry.filter(|_| self.generate_below(4) == 0).map(|entry| to_text(&entry.name));
+        Ok((parent, existing_name.unwrap_or_else(|| ["a", "b", "c", "d"][self.generate_below(4)].to_string())))
     }
 
     async fn remove_recursively(&self, parent: Inode, entry: &DirectoryEntry) -> Result<(), Error> {
@@ -59,9 +61,9 @@ impl Actor<'_> {
     }
 
     async fn run_call(&self) -> Result<(), Error> {
-        let (session, text) = (&self.session, self.draw(5).to_string());
+        let (session, text) = (&self.session, self.generate_below(5).to_string());
         let ((parent, entry), (target_parent, target_name)) = (self.choose_entry().await?, self.choose_target().await?);
-        match (self.draw(20), entry) {
+        match (self.generate_below(20), entry) {
             (0..4, _) | (_, None) => session.create_file(target_parent, &target_name, &text).await.map(drop),
             (4..8, _) => session.make_directory(target_parent, &target_name).await.map(drop),
             (8..11, Some(entry)) => session.write_file(entry.inode, &text).await.map(drop),
@@ -70,8 +72,10 @@ impl Actor<'_> {
             }
             (16, Some(entry)) => session.link(entry.inode, target_parent, &target_name).await.map(drop),
             (17, Some(entry)) => {
-                let mtime = Some(TimeUpdate::At(FileTime { seconds: self.draw(1000) as i64, nanoseconds: 0 }));
-                let changes = AttributeChanges { mode: Some(self.draw(0o1000) as u16), mtime, ..Default::default() };
+                let mtime =
+                    Some(TimeUpdate::At(FileTime { seconds: self.generate_below(1000) as i64, nanoseconds: 0 }));
+                let changes =
+                    AttributeChanges { mode: Some(self.generate_below(0o1000) as u16), mtime, ..Default::default() };
                 session.set_attributes(entry.inode, changes).await.map(drop)
             }
             (_, Some(entry)) => self.remove_recursively(parent, &entry).await,
@@ -85,7 +89,7 @@ impl Actor<'_> {
                 Ok(()) => success_count += 1,
                 Err(error) => assert_ne!(error.to_errno(), Error::Inconsistent.to_errno(), "{error}"),
             }
-            self.simulation.sleep(Duration::from_millis(self.draw(self.max_pause) as u64)).await;
+            self.simulation.sleep(Duration::from_millis(self.generate_below(self.max_pause) as u64)).await;
         }
         success_count
     }

@@ -132,11 +132,11 @@ impl MountCommand {
 /// `fusermount3` too opens the device with the rights of its caller.
 fn check_fuse_device() -> Result<()> {
     let Err(error) = fs::File::options().read(true).write(true).open(FUSE_DEVICE) else { return Ok(()) };
-    let remedy = match error.kind() {
+    let hint = match error.kind() {
         ErrorKind::PermissionDenied => "ask an administrator to grant access to it, or to mount as root for all users",
         _ => "run `modprobe fuse` as root, or pass the device to this container",
     };
-    bail!("cannot open {FUSE_DEVICE}: {error}; {remedy}")
+    bail!("cannot open {FUSE_DEVICE}: {error}; {hint}")
 }
 
 fn create_default_log_path() -> Result<PathBuf> {

@@ -27,7 +27,7 @@ pub enum NodeCommand {
     /// Move all replicas and file data off a node, and wait until it holds nothing
     #[command(after_help = "Example:\n  pandofs node drain --cluster /etc/pandofs austin-1")]
     Drain(DrainArguments),
-    /// Drain a node, running or dead, and then remove it for good
+    /// Drain a node, running or dead, and then remove it permanently
     #[command(after_help = "Example:\n  pandofs node remove --cluster /etc/pandofs austin-1")]
     Remove(DrainArguments),
     OkToStop(OkToStopCommand),

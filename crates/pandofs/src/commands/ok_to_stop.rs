@@ -29,7 +29,7 @@ pub struct OkToStopCommand {
     cluster: ClusterArgument,
     /// The name of the node in the cluster file
     name: String,
-    /// Exit with status 1 after this time, and name the obstacle
+    /// Exit with status 1 after this time, and name the reason
     #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_seconds)]
     timeout: Duration,
 }
@@ -40,17 +40,17 @@ impl OkToStopCommand {
         let node = cluster.find_node(&self.name)?;
         run_with_router(&cluster, Identity::Administrator, async |router| {
             let deadline = router.runtime.get_monotonic_time() + self.timeout;
-            let (mut earlier, mut last_obstacle) = (SiteSample::collect(&router, node.site).await, String::new());
+            let (mut earlier, mut last_reason) = (SiteSample::collect(&router, node.site).await, String::new());
             loop {
                 router.runtime.sleep(POLL_INTERVAL).await;
                 let sample = SiteSample::collect(&router, node.site).await;
-                let Err(obstacle) = sample.check_redundancy(node.index, &earlier) else {
+                let Err(reason) = sample.check_redundancy(node.index, &earlier) else {
                     return print_line(format_args!("{} can stop.", self.name));
                 };
-                ensure!(router.runtime.get_monotonic_time() < deadline, "{} must not stop: {obstacle}", self.name);
-                if obstacle.to_string() != last_obstacle {
-                    last_obstacle = obstacle.to_string();
-                    eprintln!("waiting: {last_obstacle}");
+                ensure!(router.runtime.get_monotonic_time() < deadline, "{} must not stop: {reason}", self.name);
+                if reason.to_string() != last_reason {
+                    last_reason = reason.to_string();
+                    eprintln!("waiting: {last_reason}");
                 }
                 earlier = sample;
             }

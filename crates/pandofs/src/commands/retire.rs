@@ -14,7 +14,7 @@ use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites, retire_si
 use crate::arguments::{ClusterArgument, parse_seconds};
 use crate::output::{escape_path, print_line};
 
-/// Remove sites that are lost for good. This cannot be undone
+/// Remove sites that are permanently lost. This cannot be undone
 ///
 /// All other sites must be reachable. Writes that reached none of them are lost. Each file whose data was lost falls back
 /// to its last complete version, and is printed as soon as it has. After a failure, run the same command again.

@@ -60,7 +60,7 @@ impl SyncCommand {
             File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot save {path:?}"))?;
         }
         tracing::info!(target: "progress", "waiting for the other sites");
-        let result = mounted.ask_mount(|mount| mount.wait_for_replication(self.site_names.clone(), self.timeout))?;
+        let result = mounted.query_mount(|mount| mount.wait_for_replication(self.site_names.clone(), self.timeout))?;
         result.map_err(|error| match error {
             ReplicationError::TimedOut(cause) => self.create_timeout_error(&cause),
             ReplicationError::UnknownSite { .. } => UsageError(error.to_string()).into(),

@@ -1,6 +1,6 @@
 //! All clients make random calls on one small subtree, which causes name clashes, cycles and revivals.
 //!
-//! The results of these calls are not predicted; `fsck` and the digests judge the trees. Only the *permanent* files,
+//! The results of these calls are not predicted; `fsck` and the digests verify the trees. Only the *permanent* files,
 //! which no call removes or renames, must each exist once in the end, whatever has happened to their ancestors.
 
 use std::cell::RefCell;

@@ -241,7 +241,7 @@ fn check_resumed_listing(names: &[String], directory: Inode, states: &[State]) {
     let is_valid = names.is_sorted_by(|left, right| left < right)
         && names.iter().all(|name| count_states(name) > 0)
         && states[0].list_names(directory).all(|name| names.contains(name) || count_states(name) < states.len());
-    assert!(is_valid, "the resumed listing {names:?} of directory {directory} repeats, invents or omits a name");
+    assert!(is_valid, "the resumed listing {names:?} of directory {directory} repeats, adds or omits a name");
 }
 
 async fn execute_step(client: &Client, step: &Step) -> Result<(), Error> {

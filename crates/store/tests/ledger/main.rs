@@ -49,7 +49,7 @@ impl Client {
     }
 
     async fn try_transfer(&self) -> Result<i64, RouteError> {
-        let draw = |limit: u8| (self.router.runtime.generate_random() % u64::from(limit)) as u8;
+        let generate_below = |limit: u8| (self.router.runtime.generate_random() % u64::from(limit)) as u8;
         let (client, counter) = (self.index, Counter::Transfers(self.index));
         self.transfer_count.set(self.transfer_count.get() + 1);
         let id = RequestId {
@@ -59,8 +59,13 @@ impl Client {
             shard: counter.get_shard(),
             started_at: self.router.clock.generate_timestamp(),
         };
-        let request =
-            Request::Transfer { id, client, source: draw(16), target: draw(16), other_client: draw(CLIENT_COUNT) };
+        let request = Request::Transfer {
+            id,
+            client,
+            source: generate_below(16),
+            target: generate_below(16),
+            other_client: generate_below(CLIENT_COUNT),
+        };
         self.send_request(counter, request).await
     }
 
@@ -84,11 +89,11 @@ fn check_snapshot(site: SiteId, counters: &BTreeMap<Counter, i64>) {
 
 async fn inject_fault(cluster: &Cluster) {
     let simulation = &cluster.simulation;
-    let draw = |limit: u64| simulation.generate_random_below(limit);
-    let site = SITES[draw(3) as usize];
-    let node = NodeId { site, index: draw(cluster.layout.get_node_count(site).into()) as u16 };
-    let wait = || simulation.sleep(Duration::from_millis(draw(4000)));
-    match draw(7) {
+    let generate_below = |limit: u64| simulation.generate_random_below(limit);
+    let site = SITES[generate_below(3) as usize];
+    let node = NodeId { site, index: generate_below(cluster.layout.get_node_count(site).into()) as u16 };
+    let wait = || simulation.sleep(Duration::from_millis(generate_below(4000)));
+    match generate_below(7) {
         0 => {
             cluster.crash_node(node);
             wait().await;
@@ -103,18 +108,18 @@ async fn inject_fault(cluster: &Cluster) {
             wait().await;
             cluster.get_process(node).resume();
         }
-        3 => cluster.get_process(node).set_clock_offset(draw(20_000_000_000) as i64 - 10_000_000_000),
+        3 => cluster.get_process(node).set_clock_offset(generate_below(20_000_000_000) as i64 - 10_000_000_000),
         kind => {
             match kind {
                 4 => simulation.isolate_node(node),
-                5 => simulation.block_link(node, NodeId { site, index: draw(3) as u16 }),
-                _ => simulation.cut_link(site, SITES[draw(3) as usize]),
+                5 => simulation.block_link(node, NodeId { site, index: generate_below(3) as u16 }),
+                _ => simulation.cut_link(site, SITES[generate_below(3) as usize]),
             }
             wait().await;
             simulation.heal_network();
         }
     }
-    simulation.sleep(Duration::from_millis(draw(1000))).await;
+    simulation.sleep(Duration::from_millis(generate_below(1000))).await;
 }
 
 /// Returns the number of snapshots that were checked.

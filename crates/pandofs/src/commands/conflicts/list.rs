@@ -75,7 +75,7 @@ struct ConflictReport {
 impl ListCommand {
     pub fn run(self) -> Result<()> {
         let conflicts: Vec<_> = match self.cluster.as_ref().zip(self.site.as_ref()) {
-            Some((cluster, site)) => self.ask_site(cluster, site)?.into_iter().map(|each| (each, None)).collect(),
+            Some((cluster, site)) => self.query_site(cluster, site)?.into_iter().map(|each| (each, None)).collect(),
             None => {
                 let conflicts = MountedPath::open(self.path.as_deref().unwrap_or(".".as_ref()))?.list_conflicts()?;
                 conflicts.into_iter().map(|each| (each.conflict, Some(each.local_path))).collect()
@@ -99,7 +99,7 @@ impl ListCommand {
         }
     }
 
-    fn ask_site(&self, cluster_path: &Path, site_name: &str) -> Result<Vec<Conflict>> {
+    fn query_site(&self, cluster_path: &Path, site_name: &str) -> Result<Vec<Conflict>> {
         let cluster = load_cluster(cluster_path)?;
         let (site, path) = (cluster.find_site(site_name)?, self.path.clone().unwrap_or_else(|| "/".into()));
         let conflicts = run_with_router(&cluster, Identity::Administrator, async |router| {

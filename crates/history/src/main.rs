@@ -1,6 +1,6 @@
 //! A history checker for real processes. It knows PandoFS only through its mounts and its command line.
 //!
-//! `docs/promises.md` lists the promises, the checks that cover them, and the commands of a run.
+//! `docs/history-checker.md` lists the checks, and the commands of a run.
 
 mod check;
 mod cluster;

@@ -1,3 +1,5 @@
+//! Writes, trimming and recovery of the log on a simulated disk.
+
 use bytes::Bytes;
 use pandofs_sim::SimulatedDisk;
 

@@ -11,7 +11,7 @@ use crate::event::{Microseconds, SECOND};
 const MAXIMUM_EXAMPLE_COUNT: usize = 5;
 const MAXIMUM_EXAMPLE_LENGTH: usize = 2000;
 
-/// `docs/promises.md` states the rule of each check. The time limits come last.
+/// `docs/history-checker.md` states the rule of each check. The time limits come last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Check {
     DurableData,

@@ -1,3 +1,5 @@
+//! The planner and the requested changes, on synthetic maps and node statuses.
+
 use pandofs_consensus::{ConsensusStatus, GroupStatus};
 use pandofs_transport::{Layout, NodeAddresses, Placement, ReplicaMove};
 

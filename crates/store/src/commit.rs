@@ -14,8 +14,9 @@ use pandofs_runtime::probe;
 use pandofs_transport::ShardId;
 
 use crate::command::{Effects, Proposal, TransactionId};
-use crate::leader::{Leader, Phase, Token};
+use crate::leader::Leader;
 use crate::participant::{ParticipantReply, ParticipantRequest};
+use crate::transaction_table::{Phase, Token};
 use crate::{Store, StoreError};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);

@@ -18,7 +18,7 @@ use pandofs_transport::{Service, ShardId};
 use crate::command::{Effects, TransactionId};
 use crate::cut::{MergeRecord, choose_cut};
 use crate::job::{JobDescription, Mailboxes, StepRequest};
-use crate::leader::{Leader, Token};
+use crate::leader::Leader;
 use crate::log::Item;
 use crate::pacing::Pacing;
 use crate::participant::ParticipantRequest;
@@ -26,6 +26,7 @@ use crate::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
 use crate::progress::SitePosition;
 use crate::rows::{MERGE_STATE_KEY, MergeState};
 use crate::stability::{Announcement, Generations, LocalProgress};
+use crate::transaction_table::Token;
 use crate::{JobKind, LockId, LockMode, Store, StoreError, Vector, Write};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(700);

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::command::TransactionId;
-use crate::leader::{Leader, Token};
+use crate::leader::Leader;
+use crate::transaction_table::Token;
 
 use crate::time_slice::TimeSlice;
 use crate::{JobKind, JobWorker, LockId, LockMode, Store, StoreError, Vector, Write, WriteBatch};

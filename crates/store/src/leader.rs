@@ -17,17 +17,18 @@ use futures_util::future::{AbortHandle, abortable};
 use pandofs_consensus::{Consensus, MAX_COMMAND_BYTES};
 use pandofs_engine::Table;
 use pandofs_runtime::codec::encode;
-use pandofs_runtime::{HashMap, HybridClock, SharedRuntime, probe};
+use pandofs_runtime::{HybridClock, SharedRuntime, probe};
 use pandofs_transport::ShardId;
 use tokio::sync::{Notify, oneshot};
 
 use crate::command::{Command, TransactionId};
 use crate::job::{Epoch, JobState};
 use crate::lease::Leases;
-use crate::lock::{Acquisition, LockList, LockTable};
+use crate::lock::LockList;
 use crate::replica::Replica;
 use crate::snapshot::OpenSnapshots;
 use crate::stream::Streams;
+use crate::transaction_table::{Phase, Token, Transactions};
 use crate::{Application, LockId, LockMode, Store, StoreError};
 
 /// How far a ceiling lies ahead of the watermark. It is below the election timeout, so a new leader's clock does not
@@ -38,89 +39,6 @@ const COUNTER_BLOCK: u64 = 1 << 14;
 const RESOLVE_DELAY: Duration = Duration::from_millis(5);
 
 const DEPOSED: StoreError = StoreError::NotLeader { leader_index: None };
-
-/// Proves that a transaction has been registered without interruption, so that it still holds its locks.
-pub(crate) type Token = (u64, u64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Phase {
-    /// Holds locks in memory only. The leader may drop it at any time.
-    Joined,
-    /// Its `Commit` is proposed.
-    Committing,
-    /// Its `Prepare` is proposed.
-    Preparing,
-    Prepared,
-    /// Its locks are released and its `Resolve` is proposed.
-    Resolving,
-}
-
-pub(crate) struct Participant {
-    pub token: Option<Token>,
-    pub phase: Phase,
-    /// The transaction's timestamp exceeds this value.
-    pub hold: u64,
-    pub locks: LockList,
-    pub last_activity: Duration,
-    pub job: Option<Box<JobState>>,
-    /// Dropped when the locks are released.
-    watchers: Vec<oneshot::Sender<()>>,
-}
-
-#[derive(Default)]
-pub(crate) struct Transactions {
-    pub participants: HashMap<TransactionId, Participant>,
-    pub locks: LockTable,
-    /// The newest job that has joined.
-    pub job: Option<TransactionId>,
-    epoch: Epoch,
-    token_count: u64,
-}
-
-impl Transactions {
-    pub fn release_locks(&mut self, id: TransactionId) {
-        if let Some(participant) = self.participants.get_mut(&id) {
-            std::mem::take(&mut participant.locks).iterate().for_each(|(lock, _)| self.locks.release(lock, id));
-            participant.watchers.clear();
-        }
-    }
-
-    fn remove(&mut self, id: TransactionId) {
-        self.release_locks(id);
-        self.participants.remove(&id);
-    }
-
-    pub fn get_phase(&self, id: TransactionId) -> Option<Phase> {
-        self.participants.get(&id).map(|participant| participant.phase)
-    }
-
-    /// Drops the transaction if nothing of it is in the log.
-    pub fn abandon(&mut self, id: TransactionId) {
-        if self.get_phase(id) == Some(Phase::Joined) {
-            self.remove(id);
-        }
-    }
-
-    fn is_prepared(&self, id: TransactionId) -> bool {
-        matches!(self.get_phase(id), Some(Phase::Preparing | Phase::Prepared))
-    }
-
-    fn add(&mut self, id: TransactionId, token: Option<Token>, phase: Phase, hold: u64, now: Duration) {
-        let (locks, watchers) = (LockList::default(), Vec::new());
-        self.participants
-            .insert(id, Participant { token, phase, hold, locks, last_activity: now, job: None, watchers });
-    }
-
-    /// `None` unless the transaction is in `phase`.
-    fn try_lock(&mut self, id: TransactionId, phase: Phase, lock: LockId, mode: LockMode) -> Option<bool> {
-        let participant = self.participants.get_mut(&id).filter(|participant| participant.phase == phase)?;
-        let acquisition = self.locks.try_acquire(lock, id, mode);
-        if acquisition == Acquisition::Acquired {
-            participant.locks.push(lock, mode);
-        }
-        Some(acquisition != Acquisition::Contended)
-    }
-}
 
 pub(crate) struct Leader {
     pub shard: ShardId,

@@ -5,7 +5,7 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | What each replica applies | `command`, `rows`, `replica` |
-//! | What a shard's leader adds | `leader`, `lock`, `participant`, `read`, `snapshot`, `lease` |
+//! | What a shard's leader adds | `leader`, `transaction_table`, `lock`, `participant`, `read`, `snapshot`, `lease` |
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
 //! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `attachment_epoch`, `gossip` |
 //! | Site-wide merges | `poll`, `unmerged`, `cut`, `coordinator`, `job`, `pacing`, `time_slice` |
@@ -44,6 +44,7 @@ mod store;
 mod stream;
 mod time_slice;
 mod transaction;
+mod transaction_table;
 mod unmerged;
 mod write;
 

@@ -7,8 +7,9 @@ use pandofs_transport::{Service, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Effects, Intent, Proposal, TransactionId};
-use crate::leader::{Leader, Phase, Token};
+use crate::leader::Leader;
 use crate::transaction::{Access, QueryResult};
+use crate::transaction_table::{Phase, Token};
 use crate::{Store, StoreError};
 
 /// How long a participant's answer may take, beyond any wait for a lock.

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::command::TransactionId;
-use crate::leader::{Leader, Token};
+use crate::leader::Leader;
 use crate::log::Item;
+use crate::transaction_table::Token;
 use crate::{Attachment, LeaseWriter, LockId, LockMode, Store, Write, WriteBatch};
 
 /// A key and its value.

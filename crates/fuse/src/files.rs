@@ -7,6 +7,7 @@
 
 use std::ops::Deref;
 
+use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenFlags, SetAttr, WriteFlags};
 use pandofs_client::{AttributeChanges, Attributes, File, Inode, LockOwner, VersionId};
 
@@ -20,6 +21,8 @@ pub(crate) struct OpenFile {
     /// Whether the handle bypasses the page cache. If not, the kernel keeps pages locked while it waits for a write, and
     /// invalidating them would deadlock.
     is_direct: bool,
+    /// Whether the mount checks for a new size before a read past the end, as the kernel does for the page cache.
+    checks_size: bool,
     /// The version at the open, if the handle reads it through the page cache and no handle was writing.
     page_version: Option<VersionId>,
 }
@@ -44,13 +47,24 @@ impl Context {
     pub fn register_file(self, file: File, flags: OpenFlags, is_created: bool) -> Registration {
         let Attributes { inode, version, .. } = file.get_known_attributes();
         let is_size_known = is_created || self.is_size_known(inode, version);
-        let is_direct = flags.0 & libc::O_APPEND != 0 || file.is_diverged() || file.is_readable() && !is_size_known;
+        let checks_size = file.is_readable() && !is_size_known && !file.is_diverged();
+        let is_direct = flags.0 & libc::O_APPEND != 0 || file.is_diverged() || checks_size;
         let page_version = version.filter(|_| !is_direct && !file.has_writers());
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         reply_flags
             .set(FopenFlags::FOPEN_KEEP_CACHE, self.mount.page_versions.borrow_mut().open_file(inode, page_version));
-        Box::new(move || (self.mount.files.insert(OpenFile { file, is_direct, page_version }), reply_flags))
+        Box::new(move || {
+            (self.mount.files.insert(OpenFile { file, is_direct, checks_size, page_version }), reply_flags)
+        })
+    }
+
+    pub async fn read_file(&self, handle: FileHandle, offset: u64, length: u32) -> Result<Bytes, Failure> {
+        let file = self.mount.files.get(handle)?;
+        if file.checks_size && offset.saturating_add(length.into()) > file.get_size() {
+            file.get_attributes().await?;
+        }
+        Ok(file.read_at(offset, length as usize).await?)
     }
 
     pub async fn get_attributes(&self, inode: Inode, handle: Option<FileHandle>) -> Result<Attributes, Failure> {

@@ -282,7 +282,7 @@ impl Filesystem for Adapter {
         reply: ReplyData,
     ) {
         self.serve_request(Caller::new(request), reply, async move |context| {
-            Ok(context.mount.files.get(handle)?.read_at(offset, length as usize).await?)
+            context.read_file(handle, offset, length).await
         });
     }
 

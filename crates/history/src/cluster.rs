@@ -51,6 +51,13 @@ impl Cluster {
         run_command(Command::new(&self.binary).arg("dev").args(subcommand).arg(&self.directory).args(arguments))
     }
 
+    /// Returns the command `pandofs SUBCOMMAND --cluster DIR`.
+    pub fn create_command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args([subcommand, "--cluster"]).arg(&self.directory).stdin(Stdio::null());
+        command
+    }
+
     pub fn read_local_sites(&self) -> Result<Vec<LocalSite>> {
         let path = self.directory.join("cluster.json");
         let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -60,8 +67,8 @@ impl Cluster {
     /// Runs `status` or `fsck`. The exit status is ignored, because `fsck` also prints its report when it fails.
     pub fn take_sample<Site: DeserializeOwned>(&self, subcommand: &str) -> Result<Sample<Site>> {
         let start = get_time();
-        let mut command = Command::new(&self.binary);
-        command.args([subcommand, "--json", "--cluster"]).arg(&self.directory).stdin(Stdio::null());
+        let mut command = self.create_command(subcommand);
+        command.arg("--json");
         let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
         let list: SiteList<Site> = serde_json::from_slice(&output.stdout)
             .with_context(|| format!("no report from {subcommand}: {}", String::from_utf8_lossy(&output.stderr)))?;

@@ -11,6 +11,7 @@ use nix::errno::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::content::Content;
+use crate::flag::Flag;
 
 /// A duration, or a wall-clock time since the Unix epoch.
 pub type Microseconds = i64;
@@ -55,6 +56,8 @@ pub enum Workload {
     Tokens,
     Races,
     Moves,
+    FlagWrites,
+    FlagReads,
 }
 
 /// One call of a client, which consists of one or more system calls.
@@ -74,7 +77,7 @@ pub struct Operation {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
-    /// Creates an empty file with `O_EXCL`.
+    /// Creates an empty file with `O_EXCL`, or the objects of a flag.
     Create,
     /// Saves the record with this id.
     Write(u64),
@@ -83,6 +86,8 @@ pub enum Call {
     Unlink,
     Read,
     Lookup,
+    SetFlag(Flag),
+    ReadFlag(Flag),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,7 +95,13 @@ pub enum Call {
 pub enum Outcome {
     Done,
     Content(Content),
-    Failed { system_call: String, errno: i32, is_effect_possible: bool },
+    /// Whether the flag is set.
+    Flag(bool),
+    Failed {
+        system_call: String,
+        errno: i32,
+        is_effect_possible: bool,
+    },
 }
 
 impl Operation {
@@ -99,7 +110,7 @@ impl Operation {
     }
 
     pub fn is_mutation(&self) -> bool {
-        !matches!(self.call, Call::Read | Call::Lookup)
+        !matches!(self.call, Call::Read | Call::Lookup | Call::ReadFlag(_))
     }
 
     pub fn is_acknowledged(&self) -> bool {
@@ -149,12 +160,13 @@ pub enum FaultKind {
     QuorumLoss,
     Partition,
     Cut,
+    MountPause,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {
     pub kind: FaultKind,
-    /// The affected nodes, or for a network fault the sites that lost a link.
+    /// The affected nodes or mount, or for a network fault the sites that lost a link.
     pub targets: Vec<String>,
     /// The fault had no effect before `start`, and its full effect from `injected` until `repair_start`.
     pub start: Microseconds,
@@ -167,8 +179,8 @@ pub struct Fault {
 }
 
 impl Fault {
-    pub fn is_network_fault(&self) -> bool {
-        matches!(self.kind, FaultKind::Partition | FaultKind::Cut)
+    pub fn is_node_fault(&self) -> bool {
+        !matches!(self.kind, FaultKind::Partition | FaultKind::Cut | FaultKind::MountPause)
     }
 
     pub fn affects_site(&self, site: &str) -> bool {

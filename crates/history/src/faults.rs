@@ -1,25 +1,29 @@
 //! Seeded faults on a local cluster.
 //!
-//! One thread per site stops its nodes, and one more cuts the network, so faults at different sites overlap. A site's
-//! next fault waits until `status` shows all of its nodes as up: two disks are never empty or old at the same time.
+//! One thread per site stops its nodes, one pauses its observer, and one cuts the network, so faults overlap. A site's
+//! next node fault waits until `status` shows all of its nodes as up: two disks are never empty or old at the same time.
 //! The seed fixes each thread's sequence of faults, but not their interleaving.
 
 use std::process::Command;
 use std::sync::Mutex;
 
 use anyhow::{Result, bail, ensure};
+use nix::sys::signal::Signal;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
 use crate::cluster::{Cluster, LocalNode, LocalSite, run_command};
 use crate::event::{Event, EventWriter, Fault, FaultKind, Microseconds, SECOND, SiteStatus, get_time, sleep_until};
+use crate::flag::{FLAG_ROUND_PERIOD, FLAG_SET_DELAY};
+use crate::observer::Observer;
 use crate::parallel::{map_in_parallel, run_both};
 
 const NODE_FAULTS: [FaultKind; 5] =
     [FaultKind::Kill, FaultKind::QuorumLoss, FaultKind::Pause, FaultKind::Wipe, FaultKind::Rollback];
 /// Longer than the 15 s within which a call must be refused.
 const QUORUM_LOSS_DURATION: Microseconds = 18 * SECOND;
+const MOUNT_PAUSE_DURATION: Microseconds = 2 * SECOND;
 const RECOVERY_TIMEOUT: Microseconds = 120 * SECOND;
 
 struct Injector<'a> {
@@ -32,13 +36,25 @@ struct Injector<'a> {
 }
 
 /// Injects faults until `end`, and returns when the last one is repaired.
-pub fn inject_faults(cluster: &Cluster, writer: &EventWriter, seed: u64, end: Microseconds) -> Result<()> {
+pub fn inject_faults(
+    cluster: &Cluster,
+    observers: &[Observer],
+    writer: &EventWriter,
+    seed: u64,
+    end: Microseconds,
+) -> Result<()> {
     let sites = cluster.read_local_sites()?;
     ensure!(sites.len() >= 2 && sites.iter().all(|site| site.nodes.len() == 3), "faults need 2 to 5 sites of 3 nodes");
     let injector = Injector { cluster, writer, end, command_lock: Mutex::new(()) };
     let create_random = |index: usize| Pcg64::seed_from_u64(seed.rotate_left(8) ^ index as u64);
     run_both(
-        || injector.run_network_faults(&sites, create_random(sites.len())),
+        || {
+            let run_observer = |(observer, index)| injector.run_mount_faults(observer, create_random(index));
+            run_both(
+                || injector.run_network_faults(&sites, create_random(sites.len())),
+                || map_in_parallel(observers.iter().zip(sites.len() + 1..), run_observer).map(drop),
+            )
+        },
         || {
             let run_site = |(index, site)| injector.run_node_faults(site, index, create_random(index));
             map_in_parallel(sites.iter().enumerate(), run_site).map(drop)
@@ -64,6 +80,26 @@ impl Injector<'_> {
     fn control_nodes(&self, action: &str, nodes: &[&LocalNode]) -> Result<Microseconds> {
         let control_node = |node: &&LocalNode| self.run_dev_command(&["node", action], &[&node.name]);
         Ok(nodes.iter().map(control_node).collect::<Result<Vec<_>>>()?[0])
+    }
+
+    /// Pauses `observer` in some rounds, around the time at which the flags that it has cached are set.
+    fn run_mount_faults(&self, observer: &Observer, mut random: Pcg64) -> Result<()> {
+        loop {
+            let round = get_time() / FLAG_ROUND_PERIOD + random.random_range(1..=4);
+            let start = round * FLAG_ROUND_PERIOD + FLAG_SET_DELAY + random.random_range(-SECOND / 4..SECOND / 20);
+            if start + MOUNT_PAUSE_DURATION > self.end {
+                return Ok(());
+            }
+            sleep_until(start);
+            observer.send_signal(Signal::SIGSTOP)?;
+            let injected = get_time();
+            sleep_until(injected + MOUNT_PAUSE_DURATION);
+            let repair_start = get_time();
+            observer.send_signal(Signal::SIGCONT)?;
+            let (kind, targets) = (FaultKind::MountPause, vec![observer.mount.name.clone()]);
+            let fault = Fault { kind, targets, start, injected, repair_start, end: get_time(), recovery_error: None };
+            self.writer.write_event(&Event::Fault(fault))?;
+        }
     }
 
     fn run_network_faults(&self, sites: &[LocalSite], mut random: Pcg64) -> Result<()> {

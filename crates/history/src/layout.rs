@@ -21,6 +21,10 @@ pub fn get_register_path(mount: &str, suffix: &str) -> String {
     format!("registers/{mount}.{suffix}")
 }
 
+pub fn get_flag_directory(site: &str, round: i64) -> String {
+    format!("flags/{site}/{round}")
+}
+
 /// Consecutive indexes are in different directories, so that a rename changes two of them.
 pub fn get_token_path(site: &str, index: u64) -> String {
     format!("tokens/{}/{site}.{index}", index % 2)

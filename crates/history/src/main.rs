@@ -7,7 +7,9 @@ mod cluster;
 mod content;
 mod event;
 mod faults;
+mod flag;
 mod layout;
+mod observer;
 mod parallel;
 mod record;
 
@@ -20,6 +22,7 @@ use clap::{Args, Parser};
 use check::CheckOptions;
 use cluster::{Cluster, run_command};
 use event::{Event, EventWriter, MILLISECOND, Microseconds, SECOND, SiteFsck, get_time, sleep_until};
+use observer::Observer;
 use parallel::run_both;
 use record::Mount;
 
@@ -34,7 +37,7 @@ enum Subcommand {
     Run {
         #[command(flatten)]
         cluster: Cluster,
-        /// The number of sites, each with three nodes and two mounts
+        /// The number of sites, each with three nodes, two mounts and an observer
         #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(2..=5))]
         sites: u8,
         #[command(flatten)]
@@ -155,7 +158,7 @@ fn run_subcommand(subcommand: Subcommand) -> Result<()> {
             cluster.record_samples(&recording.create_writer("samples")?, recording.get_end_time())
         }
         Subcommand::Faults { cluster, recording, seed } => {
-            faults::inject_faults(&cluster, &recording.create_writer("faults")?, seed, recording.get_end_time())
+            faults::inject_faults(&cluster, &[], &recording.create_writer("faults")?, seed, recording.get_end_time())
         }
         Subcommand::ReadBack { recording, mounts } => {
             record::read_back_trees(&mounts, &recording.output_directory, recording.get_end_time())
@@ -165,13 +168,15 @@ fn run_subcommand(subcommand: Subcommand) -> Result<()> {
 }
 
 fn record_local_cluster(cluster: &Cluster, recording: &Recording, load: &Load) -> Result<()> {
-    let mut mounts = Vec::new();
+    let (mut mounts, mut observers) = (Vec::new(), Vec::new());
     for site in cluster.read_local_sites()? {
+        observers.push(Observer::start(cluster, &site.name)?);
         let create_mount = |(index, mount_point)| Mount { name: format!("{}-{index}", site.name), mount_point };
         mounts.extend(site.mounts.into_iter().enumerate().map(create_mount));
     }
     let mount_names: Vec<_> = mounts.iter().map(|mount| mount.name.clone()).collect();
     record::prepare_tree(&mounts[0].mount_point, &mount_names)?;
+    mounts.extend(observers.iter().map(|observer| observer.mount.clone()));
     mounts.iter().try_for_each(|mount| record::wait_for_mount_names(mount).map(drop))?;
 
     // The clients run in their own process, because this one starts child processes.
@@ -185,7 +190,7 @@ fn record_local_cluster(cluster: &Cluster, recording: &Recording, load: &Load) -
     let end = recording.get_end_time();
     let result = run_both(
         || run_both(|| run_command(&mut recorder), || cluster.record_samples(&sample_writer, end)),
-        || faults::inject_faults(cluster, &fault_writer, load.seed, end),
+        || faults::inject_faults(cluster, &observers, &fault_writer, load.seed, end),
     );
     wait_for_equal_digests(cluster, &sample_writer)?;
     record::read_back_trees(&mounts, &recording.output_directory, get_time() + CONVERGENCE_TIMEOUT)?;

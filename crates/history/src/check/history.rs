@@ -13,7 +13,7 @@ use crate::event::*;
 #[derive(Default)]
 pub struct History {
     pub clock_tolerance: Microseconds,
-    /// The operations of one client are in program order.
+    /// The operations of one client are in program order, except polls of flags.
     pub operations: Vec<Operation>,
     pub faults: Vec<Fault>,
     pub status_samples: Vec<Sample<SiteStatus>>,

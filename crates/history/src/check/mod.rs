@@ -7,6 +7,7 @@
 mod appends;
 mod availability;
 mod causality;
+mod flags;
 mod history;
 mod names;
 mod races;
@@ -37,6 +38,7 @@ pub fn check_history(history: &History) -> Report {
     let mut report = Report::default();
     let registers = registers::check_registers(history, &mut report);
     causality::check_causality(history, &registers, &mut report);
+    flags::check_flags(history, &mut report);
     appends::check_appends(history, &mut report);
     names::check_exclusive_creates(history, &mut report);
     names::check_tokens(history, &mut report);

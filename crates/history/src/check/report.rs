@@ -35,10 +35,13 @@ pub enum Check {
     ExclusiveCreate,
     AppendOrder,
     RenameOrder,
+    CachedCausalOrder,
+    CachedSiteOrder,
     RefusalTime,
     FailoverTime,
     ConvergenceTime,
     PartitionLatency,
+    LeaseDelay,
 }
 
 impl Check {

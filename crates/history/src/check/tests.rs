@@ -5,16 +5,22 @@ use nix::errno::Errno;
 use super::*;
 use crate::content::Content;
 use crate::event::*;
+use crate::flag::Flag;
 use crate::layout::{MOVED_DIRECTORY_COUNT, get_moved_directory_name, get_token_path};
 
 const REGISTER: &str = "registers/austin-0.replace";
 const OTHER_REGISTER: &str = "registers/munich-0.replace";
 const LOG: &str = "appends/austin.1";
+const FLAGS: &str = "flags/austin/1";
 const LOCK: &str = "exclusive/austin/1";
 
 /// Creates an operation that takes 1 ms, on the workload that owns `path`.
 fn create_operation(mount: &str, start_ms: i64, path: &str, call: Call, outcome: Outcome) -> Operation {
-    let workload = serde_json::from_value(path.split('/').next().into()).unwrap();
+    let workload = match call {
+        Call::SetFlag(_) => Workload::FlagWrites,
+        Call::ReadFlag(_) => Workload::FlagReads,
+        _ => serde_json::from_value(path.split('/').next().into()).unwrap(),
+    };
     let (start, end) = (start_ms * MILLISECOND, (start_ms + 1) * MILLISECOND);
     let slowest_system_call = ("open".into(), end - start);
     Operation { mount: mount.into(), workload, path: path.into(), call, outcome, start, end, slowest_system_call }
@@ -34,6 +40,14 @@ fn create_token_lookup(mount: &str, start_ms: i64, index: u64) -> Operation {
 
 fn create_token_rename(mount: &str, start_ms: i64, index: u64) -> Operation {
     Operation { call: Call::Rename(get_token_path("austin", index + 1)), ..create_token_lookup(mount, start_ms, index) }
+}
+
+fn create_flag_write(start_ms: i64, flag: Flag) -> Operation {
+    create_operation("austin-0", start_ms, &flag.get_path(FLAGS), Call::SetFlag(flag), Outcome::Done)
+}
+
+fn create_flag_poll(mount: &str, start_ms: i64, flag: Flag, is_set: bool) -> Operation {
+    create_operation(mount, start_ms, &flag.get_path(FLAGS), Call::ReadFlag(flag), Outcome::Flag(is_set))
 }
 
 fn set_error(operation: Operation, errno: Errno) -> Operation {
@@ -329,6 +343,40 @@ fn detects_a_name_that_is_used_after_its_rename() {
 }
 
 #[test]
+fn detects_a_stale_flag_at_the_site_that_has_set_or_seen_it() {
+    let create = |polls: &[Operation]| create_history(&[&[create_flag_write(0, Flag::Mode)], polls].concat(), &[]);
+    assert_detected(Check::CachedSiteOrder, "munich-0", "austin-1", |mount| {
+        create(&[create_flag_poll(mount, 10, Flag::Mode, false)])
+    });
+    assert_detected(Check::CachedSiteOrder, "sydney-0", "munich-1", |mount| {
+        create(&[create_flag_poll(mount, 10, Flag::Mode, true), create_flag_poll("munich-0", 20, Flag::Mode, false)])
+    });
+}
+
+#[test]
+fn detects_a_flag_that_is_unset_after_a_later_one_was_seen() {
+    let writes = [create_flag_write(0, Flag::Size), create_flag_write(10, Flag::Create)];
+    assert_detected(
+        Check::CachedCausalOrder,
+        (Flag::Size, Flag::Create),
+        (Flag::Create, Flag::Size),
+        |(set, unset)| {
+            let polls = [create_flag_poll("munich-0", 20, set, true), create_flag_poll("munich-0", 30, unset, false)];
+            History { clock_tolerance: SECOND, ..create_history(&[writes.clone(), polls].concat(), &[]) }
+        },
+    );
+}
+
+#[test]
+fn detects_a_flag_that_is_lost_or_has_no_cause() {
+    let (write, path) = (create_flag_write(0, Flag::Content), Flag::Content.get_path(FLAGS));
+    assert_detected(Check::DurableNames, 1, 0, |id| create_history(std::slice::from_ref(&write), &[(&path, &[id])]));
+    assert_detected(Check::RefusalHasNoEffect, Errno::ETIMEDOUT, Errno::EIO, |errno| {
+        create_history(&[set_error(write.clone(), errno), create_flag_poll("munich-0", 10, Flag::Content, true)], &[])
+    });
+}
+
+#[test]
 fn detects_slow_refusals_failovers_and_partitioned_calls() {
     let write = create_write("austin-0", 2000, LOG, 1);
     let refusal = set_error(write.clone(), Errno::EIO);
@@ -336,6 +384,7 @@ fn detects_slow_refusals_failovers_and_partitioned_calls() {
         (Check::RefusalTime, FaultKind::QuorumLoss, &refusal, 15 * SECOND),
         (Check::FailoverTime, FaultKind::Kill, &write, 2 * SECOND),
         (Check::PartitionLatency, FaultKind::Partition, &write, 2 * SECOND),
+        (Check::LeaseDelay, FaultKind::MountPause, &write, SECOND),
     ] {
         assert_detected(check, limit, limit + 1, |duration| {
             create_fault_history(kind, set_duration(operation.clone(), duration))

@@ -48,13 +48,13 @@ pub struct Client<'a> {
 
 /// The system calls of one operation.
 #[derive(Default)]
-struct SystemCalls {
+pub struct SystemCalls {
     slowest: (&'static str, Microseconds),
 }
 
 impl SystemCalls {
     /// Times `function`, and converts its error to an outcome.
-    fn run_call<T>(&mut self, name: &'static str, function: impl FnOnce() -> io::Result<T>) -> Result<T, Outcome> {
+    pub fn run_call<T>(&mut self, name: &'static str, function: impl FnOnce() -> io::Result<T>) -> Result<T, Outcome> {
         let start = get_time();
         let result = function();
         self.slowest = std::cmp::max_by_key(self.slowest, (name, get_time() - start), |(_, duration)| *duration);
@@ -65,7 +65,7 @@ impl SystemCalls {
         })
     }
 
-    fn close_file(&mut self, file: File) -> Result<(), Outcome> {
+    pub fn close_file(&mut self, file: File) -> Result<(), Outcome> {
         self.run_call("close", || Ok(nix::unistd::close(file)?))
     }
 
@@ -97,7 +97,7 @@ impl<'a> Client<'a> {
         writer: &'a EventWriter,
         seed: u64,
     ) -> Self {
-        let mount_index = mount_names.iter().position(|name| *name == mount.name).expect("the mount was prepared");
+        let mount_index = mount_names.iter().position(|name| *name == mount.name).unwrap_or(mount_names.len());
         // In decimal, an id reads as the mount index, one digit for the workload, and nine for the counter.
         let last_id = (mount_index as u64 * 10 + workload as u64) * 1_000_000_000;
         let random = Pcg64::seed_from_u64(seed.rotate_left(48) ^ last_id);
@@ -111,16 +111,31 @@ impl<'a> Client<'a> {
         self.last_id
     }
 
-    fn run_operation(
+    pub fn run_operation(
         &self,
         path: &str,
         call: Call,
         function: impl FnOnce(&mut SystemCalls, &Path) -> Result<Outcome, Outcome>,
     ) -> Result<Operation> {
+        let operation = self.time_operation(path, call, function);
+        self.log_operation(&operation).map(|()| operation)
+    }
+
+    pub fn log_operation(&self, operation: &Operation) -> Result<()> {
+        self.writer.write_event(&Event::Operation(operation.clone()))
+    }
+
+    /// Runs an operation without logging it.
+    pub fn time_operation(
+        &self,
+        path: &str,
+        call: Call,
+        function: impl FnOnce(&mut SystemCalls, &Path) -> Result<Outcome, Outcome>,
+    ) -> Operation {
         let mut system_calls = SystemCalls::default();
         let start = get_time();
         let (Ok(outcome) | Err(outcome)) = function(&mut system_calls, &self.root.join(path));
-        let operation = Operation {
+        Operation {
             mount: self.mount_name.into(),
             workload: self.workload,
             path: path.into(),
@@ -129,9 +144,7 @@ impl<'a> Client<'a> {
             start,
             end: get_time(),
             slowest_system_call: (system_calls.slowest.0.into(), system_calls.slowest.1),
-        };
-        self.writer.write_event(&Event::Operation(operation.clone()))?;
-        Ok(operation)
+        }
     }
 
     pub fn write_record(&mut self, path: &str, mode: WriteMode, body_length: usize) -> Result<Operation> {

@@ -4,6 +4,7 @@
 //! and each `close` saves a file's edits, complete or not.
 
 mod client;
+mod flags;
 mod walk;
 mod workloads;
 
@@ -16,18 +17,32 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 
 use crate::content::{MINIMUM_BODY_LENGTH, encode_record};
-use crate::event::{Event, EventWriter, Microseconds, ReadBack, SECOND, Tree, get_site, get_time, sleep_until};
+use crate::event::{
+    Event, EventWriter, Microseconds, ReadBack, SECOND, Tree, Workload, get_site, get_time, sleep_until,
+};
 use crate::layout::*;
 use crate::parallel::map_in_parallel;
 use client::Client;
 
 const PREPARATION_TIMEOUT: Microseconds = 60 * SECOND;
+const OBSERVER_SUFFIX: &str = "-observer";
 
-/// A mount, given as `SITE-INDEX=MOUNTPOINT`.
+/// A mount, given as `SITE-INDEX=MOUNTPOINT`. With the index `observer` it only polls flags, and needs no preparation.
 #[derive(Clone)]
 pub struct Mount {
     pub name: String,
     pub mount_point: PathBuf,
+}
+
+impl Mount {
+    pub fn create_observer(site: &str, parent_directory: &Path) -> Self {
+        let name = format!("{site}{OBSERVER_SUFFIX}");
+        Self { mount_point: parent_directory.join(&name), name }
+    }
+
+    fn is_observer(&self) -> bool {
+        self.name.ends_with(OBSERVER_SUFFIX)
+    }
 }
 
 impl FromStr for Mount {
@@ -52,6 +67,7 @@ pub fn prepare_tree(mount_point: &Path, mount_names: &[String]) -> Result<()> {
     }
     for site in mount_names.iter().map(|name| get_site(name)).collect::<BTreeSet<_>>() {
         fs::create_dir_all(root.join("exclusive").join(site))?;
+        fs::create_dir_all(root.join("flags").join(site))?;
         fs::write(root.join(get_token_path(site, 0)), "")?;
     }
     for name in mount_names {
@@ -76,7 +92,11 @@ pub fn wait_for_mount_names(mount: &Mount) -> Result<Vec<String>> {
     }
     let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}; run `prepare`", path.display()))?;
     let names: Vec<String> = text.lines().map(String::from).collect();
-    ensure!(names.contains(&mount.name), "mount {} is not among the prepared mounts {names:?}", mount.name);
+    ensure!(
+        mount.is_observer() || names.contains(&mount.name),
+        "mount {} is not among the prepared mounts {names:?}",
+        mount.name
+    );
     Ok(names)
 }
 
@@ -91,7 +111,8 @@ pub fn record_workloads(
     let record_mount = |mount: &Mount| {
         let mount_names = wait_for_mount_names(mount)?;
         let writer = EventWriter::create(output_directory, &format!("record-{}", mount.name))?;
-        map_in_parallel(workloads::WORKLOADS, |workload| {
+        let workloads = if mount.is_observer() { &[Workload::FlagReads] } else { &workloads::WORKLOADS[..] };
+        map_in_parallel(workloads, |&workload| {
             workloads::run_workload(Client::new(mount, &mount_names, workload, &writer, seed), interval, end)
         })
     };
@@ -100,7 +121,8 @@ pub fn record_workloads(
 
 /// Walks the whole tree at each mount repeatedly, until `end` or until all mounts of the cluster show the same tree.
 pub fn read_back_trees(mounts: &[Mount], output_directory: &Path, end: Microseconds) -> Result<()> {
-    let has_all_mounts = wait_for_mount_names(&mounts[0])?.len() == mounts.len();
+    let has_all_mounts =
+        wait_for_mount_names(&mounts[0])?.len() == mounts.iter().filter(|mount| !mount.is_observer()).count();
     let writer = EventWriter::create(output_directory, &format!("read-back-{}", mounts[0].name))?;
     loop {
         let is_last_round = get_time() >= end;

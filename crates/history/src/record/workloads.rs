@@ -8,13 +8,22 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::client::{Client, READ_BUFFER_LENGTH, WriteMode};
+use super::flags::{run_flag_read_step, run_flag_write_step};
 use super::walk::walk_tree;
 use crate::content::MINIMUM_BODY_LENGTH;
 use crate::event::{Event, MILLISECOND, Microseconds, SECOND, Tree, Workload, get_site, get_time, sleep_until};
 use crate::layout::*;
 
-pub const WORKLOADS: [Workload; 6] =
-    [Workload::Registers, Workload::Exclusive, Workload::Appends, Workload::Tokens, Workload::Races, Workload::Moves];
+pub const WORKLOADS: [Workload; 8] = [
+    Workload::Registers,
+    Workload::Exclusive,
+    Workload::Appends,
+    Workload::Tokens,
+    Workload::Races,
+    Workload::Moves,
+    Workload::FlagWrites,
+    Workload::FlagReads,
+];
 
 const APPEND_FILE_PERIOD: Microseconds = 10 * SECOND;
 const RACE_PERIOD: Microseconds = 3 * SECOND;
@@ -31,6 +40,8 @@ pub fn run_workload(mut client: Client, interval: Microseconds, end: Microsecond
             Workload::Tokens => run_token_step(&mut client, &mut token_indexes)?,
             Workload::Races => run_race_step(&mut client)?,
             Workload::Moves => run_move_step(&mut client)?,
+            Workload::FlagWrites => run_flag_write_step(&mut client)?,
+            Workload::FlagReads => run_flag_read_step(&mut client)?,
         }
         sleep_until(get_time() + client.random.random_range(0..=2 * interval));
     }
@@ -38,18 +49,18 @@ pub fn run_workload(mut client: Client, interval: Microseconds, end: Microsecond
 }
 
 /// Waits for the start of the next period, and returns its number.
-fn wait_for_next_period(period: Microseconds) -> i64 {
+pub fn wait_for_next_period(period: Microseconds) -> i64 {
     let number = get_time() / period + 1;
     sleep_until(number * period);
     number
 }
 
 fn choose_mount<'a>(client: &mut Client<'a>) -> &'a str {
-    client.mount_names.choose(&mut client.random).expect("the client's own mount is listed")
+    client.mount_names.choose(&mut client.random).expect("the list has a mount")
 }
 
 /// Returns the client's own site or a random one, with equal probability.
-fn choose_site<'a>(client: &mut Client<'a>) -> &'a str {
+pub fn choose_site<'a>(client: &mut Client<'a>) -> &'a str {
     get_site(if client.random.random_bool(0.5) { client.mount_name } else { choose_mount(client) })
 }
 

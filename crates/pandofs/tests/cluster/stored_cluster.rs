@@ -75,7 +75,6 @@ fn has_split_directory(cluster: &TestCluster) -> bool {
 }
 
 #[test]
-#[ignore = "tests/fixtures has no archive yet"]
 fn the_stored_clusters_of_all_releases_open() {
     let archives = Vec::from_iter(fs::read_dir(get_fixture_directory()).unwrap().map(|entry| entry.unwrap().path()));
     assert!(!archives.is_empty());

@@ -22,8 +22,8 @@ use crate::{Credentials, Error, Inode, NameHash, NamespaceError};
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A call that starts this soon after another timed out on its shard gets only [`ATTEMPT_TIMEOUT`]. The kernel repeats
-/// a failed lookup at once, which would otherwise double the time until the application sees the refusal.
+/// A call that starts this soon after another timed out gets only [`ATTEMPT_TIMEOUT`]. The kernel repeats a failed lookup
+/// at once, and runs renames one after the other, either of which would multiply the time until a refusal.
 const REPEATED_CALL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// A rename can be redirected for each of its two parents, and then to the topology shard.
@@ -63,8 +63,8 @@ pub(crate) struct Connection {
     slots: Rc<SlotPool>,
     permits: Semaphore,
     split_directories: RefCell<InodeCache<()>>,
-    /// For each shard, the end of the last [`REPEATED_CALL_INTERVAL`].
-    unavailable_until: Vec<Cell<Duration>>,
+    /// The end of the last [`REPEATED_CALL_INTERVAL`].
+    unavailable_until: Cell<Duration>,
     clock_recovery: Rc<ClockRecovery>,
     /// Set when a node has refused a start time, which shows that this host's wall time is far from the site's.
     is_wall_time_wrong: Cell<bool>,
@@ -78,7 +78,7 @@ impl Connection {
             slots: SlotPool::new(router.runtime.generate_random()),
             permits: Semaphore::new(MAX_CONCURRENT_CALLS),
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
-            unavailable_until: router.layout.list_shards().map(|_| Cell::default()).collect(),
+            unavailable_until: Cell::default(),
             clock_recovery: Rc::default(),
             is_wall_time_wrong: Cell::new(false),
             router,
@@ -125,8 +125,7 @@ impl Connection {
     async fn deliver_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let runtime = self.get_runtime();
         let (start, mut shard) = (runtime.get_monotonic_time(), self.select_shard(call));
-        let is_repeated = start < self.unavailable_until[shard.to_index()].get();
-        let timeout = if is_repeated { ATTEMPT_TIMEOUT } else { CALL_TIMEOUT };
+        let timeout = if start < self.unavailable_until.get() { ATTEMPT_TIMEOUT } else { CALL_TIMEOUT };
         let Ok(_permit) = runtime.run_with_timeout(timeout, self.permits.acquire()).await else {
             return Err(call.create_timeout_error(shard));
         };
@@ -160,10 +159,7 @@ impl Connection {
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
                 Some(Response::Redirect(Redirect::Topology)) => call.needs_topology = true,
                 None => {
-                    if !is_repeated {
-                        let end = runtime.get_monotonic_time() + REPEATED_CALL_INTERVAL;
-                        self.unavailable_until[shard.to_index()].set(end);
-                    }
+                    self.unavailable_until.set(runtime.get_monotonic_time() + REPEATED_CALL_INTERVAL);
                     return Err(call.create_timeout_error(shard));
                 }
             }

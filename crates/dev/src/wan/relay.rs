@@ -26,6 +26,8 @@ const WINDOW_BYTES: usize = 48 << 20;
 const SEGMENT_OVERHEAD_BYTES: usize = 128;
 const RESERVE_BYTES: usize = MAX_SEGMENT_BYTES + SEGMENT_OVERHEAD_BYTES;
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A node abandons a new connection after this long. Holding it longer only uses up the emulator's file descriptors.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Empty `bytes` mark the end of the stream.
 struct Segment<'a> {
@@ -50,7 +52,7 @@ pub async fn relay_connection(
 ) -> io::Result<()> {
     // The TCP handshake takes one round trip.
     sleep(forward_link.round_trip_time).await;
-    wait_until_connected(forward_link).await?;
+    timeout(CONNECT_TIMEOUT, wait_until_connected(forward_link)).await??;
     let mut destination = TcpStream::connect(destination).await?;
     source.set_nodelay(true)?;
     destination.set_nodelay(true)?;

@@ -33,7 +33,7 @@ machines share the load, presumably because each then sends one call per packet.
    waits was taken. Not fixed, and the first thing to fix.
 6. **The WAN emulator stopped answering** on its control socket during a partition of 1,000 local processes. The likely
    cause is its limit of 20,000 descriptors: it held each new connection over a cut link for 15 s, while the nodes gave up
-   after 4 s and tried others. It now drops them after 4 s.
+   after 4 s and tried others. It now drops them after 4 s. The run has not been repeated, so the fix is unconfirmed.
 
 ## Metadata on all nodes or on a subset
 

@@ -95,9 +95,10 @@ impl Gossip {
         let choose_relay = |&origin: &SiteId| {
             let candidates = self.iterate().filter(|(other, _)| *other != site && !is_silent(other));
             // A site that hears the origin stays the best choice, whereas the most advanced one keeps changing.
+            // Only `merged` is durable: a failover can take a site back below what it has reported as received.
             let rank = |other: &SitePosition| match other.silent_sites.contains(&origin) {
-                true => other.received.get(origin),
-                false => u64::MAX,
+                true => (other.merged.get(origin), other.received.get(origin)),
+                false => (u64::MAX, u64::MAX),
             };
             candidates.max_by_key(|(_, report)| rank(&report.position)).map(|(relay, _)| (origin, relay))
         };
@@ -168,5 +169,28 @@ impl Store {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_relay_of_a_silent_origin_is_the_site_that_has_merged_most() {
+        let (site, origin) = (SiteId(0), SiteId(3));
+        let create_report = |(received, merged)| {
+            let [received, merged] = [received, merged].map(|timestamp| Vector::from_iter([(origin, timestamp)]));
+            let position = SitePosition { received, merged, silent_sites: vec![origin], ..SitePosition::default() };
+            SiteReport { position, ..SiteReport::default() }
+        };
+        let now = 2 * SILENCE_TIMEOUT;
+        let mut gossip = Gossip {
+            reports: [(0, 0), (90, 10), (20, 20), (0, 0)].map(create_report).into(),
+            last_contact: vec![now, now, now, Duration::ZERO],
+            change_count: 0,
+        };
+        gossip.update_report(site, 1, now, SitePosition::default(), &Announcement::default());
+        assert_eq!(gossip.list_relay_duties(SiteId(2)), [(origin, site)]);
     }
 }

@@ -51,6 +51,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.commit_applied", 200),
     ("store.committed_intent_inherited", 5000),
     ("store.cut_lowered_for_dependency", 200),
+    ("store.deposed_leader_polled", 10_000),
     ("store.inherited_leases_awaited", 200),
     ("store.items_relayed", 200),
     ("store.lease_outwaited", 200),

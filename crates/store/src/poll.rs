@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use pandofs_runtime::probe;
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +76,15 @@ impl Store {
     ) -> Result<CoordinatorReply, StoreError> {
         Ok(match request {
             CoordinatorRequest::Poll(directive) => {
+                // The directive's merged vector extends the logs. That is valid only on the current leader: a deposed
+                // one lacks the newest items, and would skip them when it fetches attachments or relays.
+                let is_log_extended =
+                    |origin| directive.merged.get(origin) > leader.streams.get_log(origin).available.get();
+                if self.list_peer_sites().any(is_log_extended) {
+                    let result = leader.confirm_leadership().await;
+                    probe!("store.deposed_leader_polled" if result.is_err());
+                    result?;
+                }
                 if leader.observe_epoch(directive.epoch) {
                     self.follow_directive(&leader, directive.clone());
                 }

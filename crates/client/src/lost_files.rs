@@ -9,11 +9,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::{ChunkEpochs, Manifest};
-use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, RetainedVersion};
+use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, RetainedVersion, VersionId};
 use pandofs_store::Vector;
-use pandofs_store::progress::{SitePosition, SyncError, get_site_position, wait_for_replication};
+use pandofs_store::progress::{SitePosition, SyncError, get_site_position, wait_for_merges, wait_for_replication};
 use pandofs_store::retirement::{Retirement, SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
 
@@ -32,6 +32,13 @@ pub struct LostFile {
     /// The size and mtime of the version that the file has now. `None` if no version with content was complete, so that
     /// the file is empty.
     pub fallback: Option<(u64, FileTime)>,
+}
+
+/// The current version of a file, whose data no survivor holds.
+struct AbsentContent {
+    inode: Inode,
+    version: VersionId,
+    size: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -88,18 +95,29 @@ async fn check_positions(
 }
 
 impl Client {
-    async fn restore_files(&self, survivors: &[SiteId], report: impl Fn(LostFile)) -> Result<(), Error> {
-        for shard in self.get_router().layout.list_shards() {
-            let restore_file = async |(inode, versions): (Inode, Vec<RetainedVersion>)| {
-                let copies: BTreeSet<_> = versions.iter().filter_map(|version| version.copy_inode).collect();
-                for inode in [inode].into_iter().chain(copies) {
-                    self.restore_file(inode, &versions, survivors).await?.into_iter().for_each(&report);
-                }
-                Ok::<_, Error>(())
+    async fn restore_files(&self, survivors: &[SiteId], report: impl Fn(LostFile)) -> Result<(), RecoveryError> {
+        let router = self.get_router();
+        for shard in router.layout.list_shards() {
+            let retained = self.list_retained_versions(shard).await?;
+            let candidates = retained.iter().flat_map(|(&inode, versions)| {
+                let copies = versions.iter().filter_map(|version| version.copy_inode);
+                BTreeSet::from_iter(copies.chain([inode])).into_iter().map(move |inode| (inode, versions))
+            });
+            let find_file = async |(inode, versions)| {
+                Ok::<_, Error>(self.find_absent_content(inode, survivors).await?.map(|absent| (absent, versions)))
             };
-            let files = stream::iter(self.list_retained_versions(shard).await?);
+            let files = stream::iter(candidates).map(find_file).buffer_unordered(FILE_CONCURRENCY);
+            let files: Vec<_> = files.try_filter_map(async |file| Ok(file)).try_collect().await?;
+            if files.is_empty() {
+                continue;
+            }
+            // A survivor frees the data that it has overwritten. Once that write is merged here, the commit is refused.
+            wait_for_merges(router, survivors, self.get_site(), ROUND_TIMEOUT).await?;
+            let restore_file = async |(absent, versions): (AbsentContent, &Vec<RetainedVersion>)| {
+                self.restore_file(absent, versions, survivors).await.map(|file| file.into_iter().for_each(&report))
+            };
             // An error must not cancel the other files, whose changes would go unreported.
-            let results = files.map(restore_file).buffer_unordered(FILE_CONCURRENCY);
+            let results = stream::iter(files).map(restore_file).buffer_unordered(FILE_CONCURRENCY);
             results.fold(Ok(()), async |outcome, result| outcome.and(result)).await?;
         }
         Ok(())
@@ -117,19 +135,22 @@ impl Client {
         Ok(files)
     }
 
-    async fn restore_file(
-        &self,
-        inode: Inode,
-        versions: &[RetainedVersion],
-        survivors: &[SiteId],
-    ) -> Result<Option<LostFile>, Error> {
+    async fn find_absent_content(&self, inode: Inode, survivors: &[SiteId]) -> Result<Option<AbsentContent>, Error> {
         let file = match self.fetch_file(inode, AccessMask::READ, false).await {
             Err(error) if error.is_not_found() => return Ok(None),
             result => result?,
         };
-        if !self.shared.chunks.is_content_lost(&Manifest::decode(file.content.manifest)?, survivors).await? {
-            return Ok(None);
-        }
+        let is_absent =
+            self.shared.chunks.is_content_lost(&Manifest::decode(file.content.manifest)?, survivors).await?;
+        Ok(is_absent.then_some(AbsentContent { inode, version: file.content.version, size: file.attributes.size }))
+    }
+
+    async fn restore_file(
+        &self,
+        AbsentContent { inode, version: base, size: lost_size }: AbsentContent,
+        versions: &[RetainedVersion],
+        survivors: &[SiteId],
+    ) -> Result<Option<LostFile>, Error> {
         let (mut content, mut fallback) = (NewContent::EMPTY, None);
         for version in versions.iter().rev() {
             let manifest = Manifest::decode(version.manifest.clone())?;
@@ -142,7 +163,7 @@ impl Client {
                 break;
             }
         }
-        let commit = Commit { inode, base: file.content.version, content, rebase_on_remote: true, lock_holder: None };
+        let commit = Commit { inode, base, content, rebase_on_remote: true, lock_holder: None };
         let result = self.send_call(Call::Commit(commit)).await;
         if let Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })) = result {
             // The next round protects the chunks in that epoch.
@@ -156,6 +177,6 @@ impl Client {
         let mut names: Vec<_> =
             self.get_path(location.parent).await?.into_iter().map(|component| component.name).collect();
         names.push(location.name);
-        Ok(Some(LostFile { path: names.join(&b'/').into(), lost_size: file.attributes.size, fallback }))
+        Ok(Some(LostFile { path: names.join(&b'/').into(), lost_size, fallback }))
     }
 }

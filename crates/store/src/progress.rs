@@ -159,7 +159,7 @@ pub async fn wait_for_replication(
 }
 
 /// Like [`wait_for_replication`], but does not wait for file data.
-pub(crate) async fn wait_for_merges(
+pub async fn wait_for_merges(
     router: &Rc<ShardRouter>,
     origins: &[SiteId],
     target: SiteId,

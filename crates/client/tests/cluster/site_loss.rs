@@ -36,9 +36,9 @@ fn generate_version(file_index: usize, version: usize) -> Vec<u8> {
     format!("{version:05} {file_index:03}\n").repeat(4000).into_bytes()
 }
 
-/// The operations of the lost site are still sent, but their data is gone.
-fn destroy_file_data(cluster: &SimulatedCluster) {
-    for node in cluster.layout.list_nodes(LOST_SITE) {
+/// The operations of `site` are still sent, but their data is gone.
+fn destroy_file_data(cluster: &SimulatedCluster, site: SiteId) {
+    for node in cluster.layout.list_nodes(site) {
         let empty = NodeStorage::create_empty(&cluster.simulation);
         let (chunk_disk, chunk_engine) = (empty.chunk_disk, empty.chunk_engine);
         cluster.restart_node_with_storage(node, NodeStorage { chunk_disk, chunk_engine, ..cluster.get_storage(node) });
@@ -120,7 +120,7 @@ fn file_without_a_complete_version_becomes_empty_and_the_retired_site_read_only(
         let directory = writer.create_directory(Inode::ROOT, b"d", 0o755).await.unwrap().inode;
         cluster.wait_for_replication().await;
         writer.create_file(directory, b"new", 0o644, &generate_version(0, 0)).await.unwrap();
-        destroy_file_data(&cluster);
+        destroy_file_data(&cluster, LOST_SITE);
         simulation.sleep(Duration::from_secs(15)).await;
 
         let retirements = retire_sites(&cluster.administrator, &[LOST_SITE], TIMEOUT).await.unwrap();
@@ -144,7 +144,7 @@ fn lost_conflict_copies_and_deleted_files_do_not_block_the_recovery() {
         writer.write_file(b"deleted", &generate_version(1, 0)).await.unwrap();
         simulation.sleep(Duration::from_secs(1)).await;
         survivor.write_file(b"shared", &generate_version(0, 2)).await.unwrap();
-        destroy_file_data(&cluster);
+        destroy_file_data(&cluster, LOST_SITE);
         simulation.heal_network();
         simulation.sleep(Duration::from_secs(15)).await;
         cluster.layout.list_nodes(LOST_SITE).for_each(|node| cluster.kill_node(node));
@@ -162,6 +162,31 @@ fn lost_conflict_copies_and_deleted_files_do_not_block_the_recovery() {
 }
 
 #[test]
+fn a_version_that_a_survivor_has_overwritten_is_not_lost() {
+    Simulation::run(9, async |simulation| {
+        let cluster = start_cluster(simulation).await;
+        let [reader, writer] = SURVIVORS.map(|site| create_client(&cluster, site));
+        cluster.layout.list_nodes(LOST_SITE).for_each(|node| cluster.kill_node(node));
+        let retirements = retire_sites(&cluster.administrator, &[LOST_SITE], TIMEOUT).await.unwrap();
+        // The reader's site merges the first version without its data, as if the overwrite had already freed it.
+        simulation.partition_sites(&[&SURVIVORS[..1], &SURVIVORS[1..]]);
+        writer.write_file(b"f", &generate_version(0, 0)).await.unwrap();
+        destroy_file_data(&cluster, SURVIVORS[1]);
+        simulation.heal_network();
+        simulation.sleep(Duration::from_secs(15)).await;
+        simulation.partition_sites(&[&SURVIVORS[..1], &SURVIVORS[1..]]);
+        writer.write_file(b"f", &generate_version(0, 1)).await.unwrap();
+
+        let report = |file| panic!("{file:?} was declared lost");
+        assert!(recover_lost_files(&cluster.administrator, &retirements, Duration::ZERO, report).await.is_err());
+        simulation.heal_network();
+        assert_eq!(recover_files(&cluster, &retirements).await, Ok(Vec::new()));
+        assert!(reader.read_file(b"f").await.unwrap() == generate_version(0, 1));
+        assert_eq!(reader.list_conflicts(Inode::ROOT).await.unwrap(), []);
+    });
+}
+
+#[test]
 fn a_hidden_version_of_a_deleted_file_stays_in_the_lag_until_its_data_arrives() {
     Simulation::run(7, async |simulation| {
         let cluster = start_cluster(simulation).await;
@@ -174,7 +199,7 @@ fn a_hidden_version_of_a_deleted_file_stays_in_the_lag_until_its_data_arrives() 
         writer.remove_file(Inode::ROOT, b"f").await.unwrap();
         let storages =
             Vec::from_iter(cluster.layout.list_nodes(LOST_SITE).map(|node| (node, cluster.get_storage(node))));
-        destroy_file_data(&cluster);
+        destroy_file_data(&cluster, LOST_SITE);
         deleter.write_file(b"f", &generate_version(0, 2)).await.unwrap();
         simulation.sleep(Duration::from_secs(1)).await;
 
@@ -208,7 +233,7 @@ fn an_imported_site_holds_the_last_complete_version_of_its_snapshot() {
         original.wait_for_replication().await;
         simulation.partition_sites(&[&SURVIVORS, &[LOST_SITE]]);
         writer.write_file(b"f", &generate_version(0, 1)).await.unwrap();
-        destroy_file_data(&original);
+        destroy_file_data(&original, LOST_SITE);
         simulation.heal_network();
         simulation.sleep(Duration::from_secs(5)).await;
 

@@ -37,6 +37,37 @@ Two longer runs used `bc6da08` with an equivalent of the rename fix `b45fce1`, a
 | 30 minutes, five sites on an idle 8-core machine | 164 kills, 84 pauses, 91 wipes, 92 rollbacks, 75 losses of quorum, and partitions | Every check had cases. With one node down, the longest write took 1.17 s. |
 | 8 minutes on 20 machines, default round trips, 1% loss between sites | 16 power losses of one node, 3 of all nodes, 5 partitions | The four checks that need a fault log had no case. |
 
+## After the rewrite of the engine, and with caches
+
+A mount does not cache a value for 1 to 2 s after its recall, and the first workloads change their files several times a
+second. So they could say little about caches. Flags were added: values that rest for 3 s, change once, and are polled all the
+time. Only the first poll that finds a flag set and the last that finds it unset are logged, which keeps the history small.
+The new rules were shown to fail on written histories, but not on a mount with a planted bug.
+
+| Commit | Run | Result |
+|---|---|---|
+| `3aa1f92` | 6 minutes on a busy 32-core machine | Two renames took 18.4 and 19.3 s in a loss of quorum, which `5c50a03` fixes. An observer died of the SIGHUP that a stopped process gets when the shell that started the run exits, which is no fault of the product. |
+| `5c50a03` | Twice 6 minutes on 8 cores, steps of 80 ms | No violation. Longest write with one node down 1.33 s, and with a paused mount 0.54 s. Slowest refusal 13.0 s. |
+| `5c50a03` | 30 minutes on 8 cores: 166 kills, 91 pauses, 97 wipes, 77 rollbacks, 78 losses of quorum, pauses of mounts, and partitions | **One violation of `conflict-suffixes`** in 2,995 cases, described below, and no other. Longest write with one node down 1.17 s, and with a paused mount 0.68 s. Slowest refusal 13.9 s. |
+| `5c50a03` | 8 minutes on 21 machines with 1% loss between sites and a write buffer of 1 MiB: 19 power losses of one node, 5 of all nodes, 3 partitions | No violation. Longest write with one node down 1.27 s. |
+| `2ef4fd2` | 5 minutes likewise: 6 power losses of one node, 6 of all nodes, 5 partitions | No violation |
+| `2ef4fd2` | 12 minutes on 8 cores, steps of 100 ms | No violation |
+| `ad25d0e` | 3 minutes on 8 cores, steps of 80 ms | No violation |
+
+The violation is open. Two mounts of one site appended to a file while another site's delete arrived. Each recreated the file
+with its own record, so nothing was lost, and the second got a suffix. Its ID is that of neither new file. The client
+passes the number of the deleted file, which the rule cannot know, because it looks only at the final tree. The rule was left as
+it is, so a long run can report this again. To settle it, record inode numbers and accept exactly that one, or let the second
+mount append to the first one's file, which would also restore P9's order for this race.
+
+The fault log of the runs on separate machines was derived from the nodes' lifetimes, with a clock tolerance of 50 ms. They
+therefore say nothing about `node-recovery`, `partition-latency` or `lease-delay`. Their last walks started 15 s after the
+last write, and ended after up to 65 s.
+
+A script on `3aa1f92` covered, once, what the flags do not: another user's access after `chmod` or `chown` of an ancestor,
+extended attributes, symlinks, a 3 MB file and a split directory, on the same mount, another mount and another site. None of
+the 45 values was stale. A killed mount and a paused one each delayed the first write by 0.23 s, and the next by 0.02 s.
+
 ## Findings
 
 - **Two equal renames both succeeded**, in 36 of 220 races and without any fault. The likely cause is in the kernel: it

@@ -91,3 +91,13 @@ as restored, and it refuses writes.
 
 So the aim of at most 1.2 is missed, clearly for listings of emptied directories. A run of 10 million on a shared
 32-core machine was stopped after eight minutes, while it was still creating files.
+
+## Ten million deletes
+
+`bench deletes --count 10000000` at `5c50a03`, with five sites on a 32-core machine. One run, verified. The changes since
+the run above are in [apply-path](apply-path.md) and [merge-speed](merge-speed.md), and `docs/performance.md` has the figures.
+
+The medians meet the aim of 1.2, except for the listing of an emptied directory: 1.31 (1.15 against 0.88 ms), down from
+3.6. With one million deletes it was 1.00. Such a directory stays split, so a listing asks 12 shards; why that is slower
+while cleanup is blocked is not established. Joining the partitions of an emptied directory would remove the fan-out.
+The run needed 52 GiB of disk, and nearly filled it.

@@ -60,3 +60,17 @@ smaller batches. The default of 12 stays.
   refused 18. The two nodes that joined received their replicas within 8 s.
 - The first failover measurement polled `fsck` while its setup overloaded the topology shard, and one `fsck` failed
   without an entry count. Its output was not kept, so the cause is unknown. The script no longer polls.
+
+## The topology leader's ceiling
+
+A profile of directory calls alone, on one site of a busy 32-core machine, showed the leader's event loop 80% busy at
+6,800 calls/s. It coordinates each call: two rounds of locks, a commit on up to four shards, and its own apply. Above its
+capacity, thousands of moves in flight also conflict on ancestors, and the rate falls. One run each, at 12,000 calls/s offered:
+
+| Limit of concurrent calls | Completed per second | p99, ms |
+|---|---|---|
+| None | 9,900 | 948 |
+| 256 | 10,800, and 11,700 at 20,000 offered | 346 |
+| 64 | 7,600 | 1,997 |
+
+The limit was not adopted. Calls that wait for a shard without a leader would hold its permits, and stall the others.

@@ -108,7 +108,12 @@ fn check_that_editors_and_redirections_leave_only_final_names(Case { cluster, au
 fn git_works_after_concurrent_commits_are_resolved() {
     let cluster = TestCluster::start("--sites 2 --wan none --shards 4");
     let mounts = cluster.list_mounts();
-    run_script(&mounts[0], "git init -q -b main --template=; echo 0 > top.v; git add .; git commit -qm base");
+    // The date fixes the commit's hash, which must not already create the directory of the object of `shared`.
+    run_script(
+        &mounts[0],
+        "export GIT_AUTHOR_DATE='1700000000 +0000' GIT_COMMITTER_DATE='1700000000 +0000'
+         git init -q -b main --template=; echo 0 > top.v; git add .; git commit -qm base",
+    );
     cluster.sync_sites();
     cluster.run_command("dev partition DIR munich");
     // Both sites write the object of `shared`, and so both create its directory.

@@ -72,3 +72,10 @@ without purging, and 46 ms without huge pages. Pages are now kept for 10 s.
 3. Fold only the header that a call reads. A read now folds all pending deltas of its table: 8% of a loop in catch-up.
 4. Purge and prune without a site-wide job, and delete log rows by range, without reading them.
 5. Keep the row cache across checkpoints.
+
+## A burst is not a capacity
+
+Five-second steps completed 25,000 operations/s per site, and 15,000 looked nearly sustainable. A ten-minute run at 15,000
+filled the disk after seven: lag had reached 230 s, and 4.6 million tombstones were waiting at each site. Merges get at most
+half of a saturated event loop, and nothing slows local calls down when they fall behind. The run at 8,000 was stable, and no
+rate between the two was tried. Giving a backlog of merges priority over local calls is the obvious next change.

@@ -15,9 +15,11 @@ use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::probe;
 use pandofs_transport::{Service, ShardId};
 
+use crate::admission::divide_call_rate;
+use crate::backlog::Backlog;
 use crate::command::{Effects, TransactionId};
 use crate::cut::{MergeRecord, choose_cut};
-use crate::job::{JobDescription, Mailboxes, StepRequest};
+use crate::job::{CallCounts, JobDescription, Mailboxes, StepRequest};
 use crate::leader::Leader;
 use crate::log::Item;
 use crate::pacing::Pacing;
@@ -44,6 +46,7 @@ struct Coordinator {
     directive: Directive,
     step_timeout: Duration,
     pacing: Pacing,
+    backlog: Backlog,
     last_trim: Duration,
     last_change: Duration,
     /// The parts of the site's position that the merge state does not hold.
@@ -66,6 +69,7 @@ impl Store {
             directive,
             step_timeout,
             pacing,
+            backlog: Backlog::default(),
             last_trim: now,
             last_change: now,
             position: SitePosition::default(),
@@ -92,11 +96,17 @@ impl Coordinator {
         }
         self.update_sites().await;
         let start = self.get_time();
-        let Some(reports) = self.poll_shards().await else { return merge_interval };
+        let Some(reports) = self.poll_shards().await else {
+            self.backlog.clear();
+            self.directive.call_rates.clear();
+            return merge_interval;
+        };
         self.pacing.record_poll(self.get_time() - start);
         self.advance_generations();
         let merged_before = self.directive.merged.clone();
-        let has_backlog = self.merge_cut(&reports).await;
+        self.merge_cut(&reports).await;
+        self.limit_calls(&reports);
+        let has_backlog = !self.backlog.is_empty();
         self.run_maintenance(&reports, self.directive.merged != merged_before, has_backlog).await;
         // Peers free what this site reports as complete, so only the stored value is reported. Any job stores it.
         let state = self.store.load_merge_state();
@@ -109,6 +119,12 @@ impl Coordinator {
             quiet_time if quiet_time < IDLE_DELAY => merge_interval,
             _ => IDLE_INTERVAL.max(merge_interval),
         }
+    }
+
+    fn limit_calls(&mut self, reports: &[ShardReport]) {
+        let demands: Vec<_> = reports.iter().map(|report| report.call_demand).collect();
+        let call_rate = self.backlog.compute_call_rate().map(|rate| rate.max(self.store.options.min_call_rate.into()));
+        self.directive.call_rates = call_rate.map(|rate| divide_call_rate(rate, &demands)).unwrap_or_default();
     }
 
     /// Runs the maintenance that `reports` ask for, unless it has had its share of the time while merges are running.
@@ -238,26 +254,32 @@ impl Coordinator {
         let _ = self.run_job(JobKind::Maintenance, Vec::new(), state).await;
     }
 
-    /// Merges as much as `reports` allow. Returns whether a cut was merged and more is waiting.
-    async fn merge_cut(&mut self, reports: &[ShardReport]) -> bool {
+    /// Merges as much as `reports` allow.
+    async fn merge_cut(&mut self, reports: &[ShardReport]) {
         let peers = self.store.list_peer_sites();
         let find_minimum = |get_vector: fn(&ShardReport) -> &Vector| -> Vector {
             let find = |origin| reports.iter().map(|report| get_vector(report).get(origin)).min().unwrap_or(0);
             peers.clone().map(|origin| (origin, find(origin))).collect()
         };
         let (received, complete) = (find_minimum(|report| &report.received), find_minimum(|report| &report.complete));
-        let limits = find_minimum(|report| &report.limits);
+        let (limits, mergeable) = (find_minimum(|report| &report.limits), find_minimum(|report| &report.mergeable));
         let cut = choose_cut(self.store.site, limits.clone(), &self.read_merge_records(&limits));
-        let (start, mut has_backlog) = (self.get_time(), false);
-        if !self.directive.merged.covers(&cut) {
+        let start = self.get_time();
+        if self.directive.merged.covers(&cut) {
+            self.backlog.clear();
+        } else {
             let has_operations =
                 |report: &ShardReport| report.first_operations.iter().any(|&(origin, first)| first <= cut.get(origin));
             let shards = self.store.router.layout.list_shards().zip(reports);
             let shards = shards.filter_map(|(shard, report)| has_operations(report).then_some(shard)).collect();
-            let state = MergeState { merged: cut, ..self.store.load_merge_state() };
-            let is_merged = self.run_job(JobKind::Merge, shards, state).await.is_ok();
-            probe!("store.merge_aborted" if !is_merged);
-            has_backlog = is_merged && reports.iter().any(|report| report.has_backlog);
+            let state = MergeState { merged: cut.clone(), ..self.store.load_merge_state() };
+            let result = self.run_job(JobKind::Merge, shards, state).await;
+            probe!("store.merge_aborted" if result.is_err());
+            match result {
+                Ok(call_counts) => self.backlog.record_merge(self.get_time(), &cut, &limits, mergeable, call_counts),
+                Err(_) => self.backlog.clear(),
+            }
+            let has_backlog = !self.backlog.is_empty();
             self.pacing.record_merge(self.get_time() - start, has_backlog);
             tracing::debug!(has_backlog, cut_bytes = self.directive.cut_bytes, time = ?self.get_time() - start, "ran a merge");
         }
@@ -272,7 +294,6 @@ impl Coordinator {
         }
         self.position.received = received;
         self.update_directive();
-        has_backlog
     }
 
     fn read_merge_records(&self, limits: &Vector) -> Vec<MergeRecord> {
@@ -291,7 +312,12 @@ impl Coordinator {
     }
 
     /// Runs a job whose first step is on `shards`. A merge goes up to `state.merged`. The job stores `state`.
-    async fn run_job(&mut self, kind: JobKind, shards: Vec<ShardId>, state: MergeState) -> Result<(), StoreError> {
+    async fn run_job(
+        &mut self,
+        kind: JobKind,
+        shards: Vec<ShardId>,
+        state: MergeState,
+    ) -> Result<CallCounts, StoreError> {
         self.directive.epoch.1 += 1;
         let (id, epoch, after) = (self.store.generate_id(), self.directive.epoch, self.store.load_merge_state().merged);
         let job = JobDescription { id, epoch, kind, after, through: state.merged.clone() };
@@ -302,7 +328,7 @@ impl Coordinator {
         // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
         let needs_record = kind == JobKind::Merge && !shards.is_empty();
         let result = match self.run_steps(&job, shards, &mut tokens).await {
-            Ok(()) => self.commit_job(id, state, needs_record, &tokens).await,
+            Ok(call_counts) => self.commit_job(id, state, needs_record, &tokens).await.map(|()| call_counts),
             Err(error) => Err(error),
         };
         self.step_timeout = if result.is_ok() { MIN_STEP_TIMEOUT } else { MAX_STEP_TIMEOUT.min(2 * self.step_timeout) };
@@ -320,7 +346,8 @@ impl Coordinator {
         job: &JobDescription,
         shards: Vec<ShardId>,
         tokens: &mut BTreeMap<ShardId, Token>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<CallCounts, StoreError> {
+        let mut call_counts = CallCounts::default();
         let mut mailboxes: Mailboxes = shards.into_iter().map(|shard| (shard, Vec::new())).collect();
         for index in 0.. {
             if mailboxes.is_empty() {
@@ -340,13 +367,14 @@ impl Coordinator {
                     continue;
                 };
                 tokens.insert(shard, reply.token);
+                call_counts.add_all(&reply.call_counts);
                 for (destination, message) in reply.outbound {
                     mailboxes.entry(destination).or_default().push((shard, message));
                 }
             }
             result?;
         }
-        Ok(())
+        Ok(call_counts)
     }
 
     async fn commit_job(

@@ -53,6 +53,7 @@ impl Store {
         if leader.streams.directive.borrow().is_refused {
             return Err(StoreError::SiteRefused);
         }
+        leader.admission.wait_for_turn(&*leader.runtime).await;
         self.consensus.wait_for_capacity().await;
         let deadline = leader.runtime.get_monotonic_time() + TRANSACTION_TIMEOUT;
         let (mut contended, mut is_outcome_unknown) = (None, false);

@@ -152,6 +152,21 @@ pub(crate) struct StepRequest {
 pub(crate) struct StepReply {
     pub token: Token,
     pub outbound: Vec<(ShardId, Bytes)>,
+    pub call_counts: CallCounts,
+}
+
+/// The number of merged transactions of each origin.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct CallCounts(BTreeMap<SiteId, u64>);
+
+impl CallCounts {
+    pub fn add_all(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&origin, count)| *self.0.entry(origin).or_default() += count);
+    }
+
+    pub fn get_maximum(&self) -> u64 {
+        self.0.values().copied().max().unwrap_or(0)
+    }
 }
 
 /// What a shard keeps between the steps of a job.
@@ -184,9 +199,10 @@ impl Store {
         leader.wait_for_lock(job.id, LockId::JOB, LockMode::Exclusive).await?;
         let mut worker = worker.unwrap_or_else(|| self.get_application().create_worker(leader.shard, job.kind));
         self.job_slice.start_if_idle(leader.runtime.get_monotonic_time());
+        let (operations, call_counts) = if index == 0 { read_cut(&leader, &job) } else { Default::default() };
         let mut step = JobStep {
             index,
-            operations: if index == 0 { read_cut(&leader, &job) } else { Vec::new() },
+            operations,
             messages,
             id: job.id,
             clock: self.router.clock.clone(),
@@ -202,23 +218,25 @@ impl Store {
             state.worker = Some(worker);
             state.writes.append(step.writes);
         })?;
-        Ok(StepReply { token, outbound: step.outbound })
+        Ok(StepReply { token, outbound: step.outbound, call_counts })
     }
 }
 
-fn read_cut(leader: &Leader, job: &JobDescription) -> Vec<RemoteOperations> {
-    let mut operations = Vec::new();
+fn read_cut(leader: &Leader, job: &JobDescription) -> (Vec<RemoteOperations>, CallCounts) {
+    let (mut operations, mut call_counts) = (Vec::new(), CallCounts::default());
     for (origin, through) in job.through.iterate().filter(|&(origin, through)| through > job.after.get(origin)) {
         let mut unmerged = leader.streams.get_log(origin).unmerged.borrow_mut();
         let (items, _) = unmerged.read_items(&leader.table, origin, (job.after.get(origin), through), usize::MAX);
-        let items = items.filter(|item| !item.is_merge_record);
+        let (items, start) = (items.filter(|item| !item.is_merge_record), operations.len());
         operations.extend(items.map(|item| RemoteOperations {
             origin,
             timestamp: item.timestamp,
             payload: item.payload.clone(),
         }));
+        let calls = operations[start..].chunk_by(|left, right| left.timestamp == right.timestamp);
+        call_counts.0.insert(origin, calls.count() as u64);
     }
     // An operation's timestamp exceeds those of its dependencies. The sort is stable, as one transaction requires.
     operations.sort_by_key(|operations| operations.timestamp);
-    operations
+    (operations, call_counts)
 }

@@ -21,6 +21,7 @@ use pandofs_runtime::{HybridClock, SharedRuntime, probe};
 use pandofs_transport::ShardId;
 use tokio::sync::{Notify, oneshot};
 
+use crate::admission::Admission;
 use crate::command::{Command, TransactionId};
 use crate::job::{Epoch, JobState};
 use crate::lease::Leases;
@@ -52,6 +53,7 @@ pub(crate) struct Leader {
     pub snapshots: RefCell<OpenSnapshots>,
     pub streams: Streams,
     pub leases: Leases,
+    pub admission: Admission,
     /// False while the shard of an added site awaits its import.
     pub is_serving: Cell<bool>,
     pub clock: Rc<HybridClock>,
@@ -83,6 +85,7 @@ impl Leader {
             counters: RefCell::new(state.counter_limit..state.counter_limit),
             snapshots: RefCell::default(),
             streams: Streams::new(store),
+            admission: Admission::default(),
             is_serving: Cell::new(false),
             clock,
             consensus: store.consensus.clone(),

@@ -9,11 +9,14 @@
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
 //! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `attachment_epoch`, `gossip` |
 //! | Site-wide merges | `poll`, `unmerged`, `cut`, `coordinator`, `job`, `pacing`, `time_slice` |
+//! | Overload | `backlog`, `admission` |
 //! | Lag, garbage collection, lost and added sites | [`progress`], `stability`, [`retirement`], [`import`] |
 
+mod admission;
 mod application;
 mod attachment;
 mod attachment_epoch;
+mod backlog;
 mod command;
 mod commit;
 mod continuity;

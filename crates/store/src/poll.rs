@@ -37,6 +37,8 @@ pub(crate) struct Directive {
     pub relays: Vec<(SiteId, SiteId)>,
     /// The most bytes of one origin's log that one shard contributes to a cut.
     pub cut_bytes: usize,
+    /// The most local transactions per second, indexed by shard. Empty if there is no limit.
+    pub call_rates: Vec<u32>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -44,13 +46,14 @@ pub(crate) struct ShardReport {
     pub published: u64,
     pub watermark: u64,
     pub needs_maintenance: bool,
+    pub call_demand: u64,
     pub restored_sites: Vec<SiteId>,
     pub received: Vector,
     pub complete: Vector,
     /// How far the next cut may go.
     pub limits: Vector,
-    /// Whether `cut_bytes` lowered a limit.
-    pub has_backlog: bool,
+    /// How far it could go without `cut_bytes`.
+    pub mergeable: Vector,
     /// The first operation of each origin within `limits` that is not merged.
     pub first_operations: Vec<(SiteId, u64)>,
 }
@@ -96,6 +99,8 @@ impl Store {
 
     fn follow_directive(&self, leader: &Leader, directive: Directive) {
         let streams = &leader.streams;
+        let call_rate = directive.call_rates.get(leader.shard.to_index()).copied();
+        leader.admission.set_limit(leader.runtime.get_monotonic_time(), call_rate);
         let previous = streams.directive.replace(directive.clone());
         let published = directive.published.max(self.get_replica(leader.shard).borrow().marks.published);
         // A new leader must also reach what its predecessor promised, because other sites can depend on that.
@@ -136,6 +141,7 @@ impl Store {
             published: self.get_replica(leader.shard).borrow().marks.published,
             watermark: leader.streams.get_log(self.site).available.get(),
             needs_maintenance: self.get_application().needs_maintenance(leader.shard),
+            call_demand: leader.admission.take_demand(now),
             restored_sites: leader.streams.continuity.list_restored_sites(),
             ..ShardReport::default()
         };
@@ -147,7 +153,7 @@ impl Store {
             let (mut items, limit) = unmerged.read_items(&leader.table, origin, interval, directive.cut_bytes);
             let first_operation = items.find(|item| !item.is_merge_record);
             report.first_operations.extend(first_operation.map(|item| (origin, item.timestamp)));
-            report.has_backlog |= limit < mergeable;
+            report.mergeable.set(origin, mergeable);
             report.limits.set(origin, limit);
             report.received.set(origin, available);
             report.complete.set(origin, log.attachments.complete.get());

@@ -30,6 +30,8 @@ pub struct StoreOptions {
     pub merge_interval: Duration,
     /// Cuts are sized so that a merge takes about this long, plus a multiple of the round trip inside the site.
     pub merge_time_budget: Duration,
+    /// The local calls per second that a site admits however far its merges are behind.
+    pub min_call_rate: u32,
     /// How long a cut waits for the attachments of its operations.
     pub attachment_delay: Duration,
     /// The uncompressed size of a batch between sites.
@@ -45,6 +47,7 @@ impl Default for StoreOptions {
         Self {
             merge_interval: Duration::from_millis(20),
             merge_time_budget: Duration::from_millis(60),
+            min_call_rate: 1000,
             attachment_delay: Duration::from_millis(300),
             stream_batch_bytes: 256 << 10,
             session_retention: Duration::from_secs(15 * 60),

@@ -15,6 +15,9 @@ use pandofs_transport::{Service, ShardId, ShardRequest, SiteId, register_shard_s
 use serde::{Deserialize, Serialize};
 
 pub const SHARD_COUNT: u16 = 4;
+/// An operation without an effect, which takes [`PADDING_MERGE_TIME`] to merge.
+const PADDING: &[u8] = &[0; 4096];
+const PADDING_MERGE_TIME: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Counter {
@@ -51,6 +54,11 @@ pub enum Request {
         target: u8,
         other_client: u8,
     },
+    /// Also publishes [`PADDING`].
+    IncrementSlowly {
+        id: RequestId,
+        counter: Counter,
+    },
     Read(Counter),
 }
 
@@ -75,6 +83,16 @@ fn add_amount(transaction: &mut Transaction, stream: ShardId, counter: Counter, 
 async fn serve_request(store: &Store, shard: ShardId, request: Request) -> Result<i64, pandofs_store::StoreError> {
     let (id, client, source, target, other_client) = match request {
         Request::Transfer { id, client, source, target, other_client } => (id, client, source, target, other_client),
+        Request::IncrementSlowly { id, counter } => {
+            let body = |transaction: &mut Transaction| {
+                transaction.lock(shard, counter.get_lock(), LockMode::Shared)?;
+                transaction.write(shard, counter.create_delta(1));
+                transaction.publish(shard, encode(&(counter, 1i64)), None);
+                transaction.publish(shard, Bytes::from_static(PADDING), None);
+                Ok(0)
+            };
+            return store.run_transaction(shard, id, body).await;
+        }
         Request::Read(counter) => {
             return store.read(shard, |view| view.get(counter.get_lock(), &encode(&counter)).map(decode_amount)).await;
         }
@@ -121,7 +139,7 @@ impl Application for Ledger {
     }
 
     fn create_worker(&self, _: ShardId, _: JobKind) -> Box<dyn JobWorker> {
-        Box::new(Worker)
+        Box::new(Worker { runtime: self.runtime.clone() })
     }
 
     fn list_attachments(&self, _: &[u8], _: &[u8]) -> Vec<Attachment> {
@@ -138,12 +156,18 @@ impl Application for Ledger {
     }
 }
 
-struct Worker;
+struct Worker {
+    runtime: SharedRuntime,
+}
 
 impl JobWorker for Worker {
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
             for operations in std::mem::take(&mut step.operations) {
+                if operations.payload == PADDING {
+                    self.runtime.sleep(PADDING_MERGE_TIME).await;
+                    continue;
+                }
                 let (counter, _): (Counter, i64) = decode(&operations.payload).unwrap();
                 step.send(counter.get_shard(), operations.payload);
             }

@@ -77,6 +77,7 @@ impl Cluster {
             stream_batch_bytes: 512,
             is_added_site: node.site == SiteId(3),
             merge_interval: Duration::from_millis(50),
+            min_call_rate: 10,
             ..StoreOptions::default()
         };
         let store = Store::new(router, node.site, &database, consensus, options);

@@ -2,6 +2,7 @@
 
 mod application;
 mod cluster;
+mod overload;
 mod site_failures;
 
 use std::cell::{Cell, RefCell};
@@ -44,6 +45,17 @@ impl Client {
             .await
     }
 
+    fn create_request_id(&self) -> RequestId {
+        self.transfer_count.set(self.transfer_count.get() + 1);
+        RequestId {
+            client: self.index.into(),
+            slot: 0,
+            sequence: self.transfer_count.get(),
+            shard: Counter::Transfers(self.index).get_shard(),
+            started_at: self.router.clock.generate_timestamp(),
+        }
+    }
+
     async fn transfer_amount(&self) -> i64 {
         self.try_transfer().await.expect("the site recovers")
     }
@@ -51,16 +63,8 @@ impl Client {
     async fn try_transfer(&self) -> Result<i64, RouteError> {
         let generate_below = |limit: u8| (self.router.runtime.generate_random() % u64::from(limit)) as u8;
         let (client, counter) = (self.index, Counter::Transfers(self.index));
-        self.transfer_count.set(self.transfer_count.get() + 1);
-        let id = RequestId {
-            client: client.into(),
-            slot: 0,
-            sequence: self.transfer_count.get(),
-            shard: counter.get_shard(),
-            started_at: self.router.clock.generate_timestamp(),
-        };
         let request = Request::Transfer {
-            id,
+            id: self.create_request_id(),
             client,
             source: generate_below(16),
             target: generate_below(16),

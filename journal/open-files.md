@@ -16,6 +16,21 @@ version, and the old writer's next write lands on bytes that it never saw.
 | Page cache | Direct I/O everywhere; `AUTO_INVAL_DATA`; write-through and dropped at open | The last. The others cost a request for each `read`. Append handles use direct I/O, since the kernel can split a cached write at a page boundary. Not measured against each other. |
 | A failed lookup without a quorum | Let each call take 12 s; shorten a call that directly follows a timeout | Shorten it to 1 s. The kernel can repeat a failed lookup, and 24 s would break P1. |
 
+## One revival per site
+
+A 30-minute history run found that two mounts of one site each recreated a file that another site had deleted.
+
+| Option | Verdict |
+|---|---|
+| The second mount opens whatever has the name | Wrong: that can be an unrelated file, and the right one can have been renamed. |
+| Bring back the same inode | Other sites may have purged its record. |
+| A pointer in the tombstone | The tombstone is purged within seconds, and a handle can be idle for days. |
+| A row from the old inode to the new, owned by the new record (chosen) | The new inode takes the old one's shard, so following and purging need no other shard and no extra read. It costs one byte in each file record. |
+
+Working through it exposed four more defects, each now under test except the last. The creation was not resolved after an unknown
+outcome. A lock on the old inode did not exclude one on the new. The file came back without what other mounts of the site had
+saved before the delete. The reply of the final `chmod` could make another writer's version the base of the first one's bytes.
+
 ## Failures found through the mount
 
 - **Invalidating after every change of version lost a read.** A reader at the end of a file got 0 bytes after another

@@ -54,11 +54,9 @@ The new rules were shown to fail on written histories, but not on a mount with a
 | `2ef4fd2` | 12 minutes on 8 cores, steps of 100 ms | No violation |
 | `ad25d0e` | 3 minutes on 8 cores, steps of 80 ms | No violation |
 
-The violation is open. Two mounts of one site appended to a file while another site's delete arrived. Each recreated the file
-with its own record, so nothing was lost, and the second got a suffix. Its ID is that of neither new file. The client
-passes the number of the deleted file, which the rule cannot know, because it looks only at the final tree. The rule was left as
-it is, so a long run can report this again. To settle it, record inode numbers and accept exactly that one, or let the second
-mount append to the first one's file, which would also restore P9's order for this race.
+In that violation, two mounts of one site appended to a file while another site's delete arrived. Each recreated the file
+with its own record, so nothing was lost, and the second got a suffix with the ID of the deleted file. The rule was left as it
+is, and the product [was fixed](open-files.md#one-revival-per-site).
 
 The fault log of the runs on separate machines was derived from the nodes' lifetimes, with a clock tolerance of 50 ms. They
 therefore say nothing about `node-recovery`, `partition-latency` or `lease-delay`. Their last walks started 15 s after the

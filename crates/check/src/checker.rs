@@ -146,6 +146,9 @@ impl SiteChecker {
                     .stored
                     .extend(decode::<Vec<Inode>>(value)?.iter().map(|&inode| (inode, changed_at, shard)));
             }
+            RowKey::Revival(_) => {
+                tables.index_rows.stored.insert((shard, key.to_vec(), Vec::new()));
+            }
             RowKey::Alias(_) | RowKey::Conflict { .. } | RowKey::Inactive(_) => {
                 tables.index_rows.stored.insert((shard, key.to_vec(), value.to_vec()));
             }
@@ -175,6 +178,9 @@ impl SiteChecker {
         }
         if is_tombstone {
             self.expiries.expected.push((inode, record.changed_at, shard));
+        }
+        for &predecessor in &record.predecessors {
+            self.tables.index_rows.expected.insert((shard, RowKey::Revival(predecessor).encode().into(), Vec::new()));
         }
         let visible_files = resolve_file(inode, record, &mut self.file_claims);
         if is_tombstone != visible_files.is_empty() {

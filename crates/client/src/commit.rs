@@ -9,12 +9,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_chunks::Manifest;
-use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, OpenFile, Reply};
+use pandofs_protocol::{Call, Commit, CommitOutcome, FileLocation, NewContent, OpenFile, Reply};
 use pandofs_runtime::probe;
 
 use crate::connection::{CALL_TIMEOUT, PendingCall};
 use crate::error::expect_reply;
 use crate::file_state::{EditMark, FileState};
+use crate::revival::Revival;
 use crate::{AccessMask, Client, Error, Inode, NamespaceError, TimeUpdate};
 
 /// The maximum delay before a stale commit is repeated grows by this much with each attempt.
@@ -23,7 +24,9 @@ const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
 const COMMIT_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) struct PendingCommit {
+    /// A [`Call::Commit`], or with `revival` the [`Call::Create`] that has replaced it.
     call: PendingCall,
+    revival: Option<Revival>,
     manifest: Manifest,
     mark: EditMark,
 }
@@ -32,6 +35,14 @@ pub(crate) struct PendingCommit {
 fn describe_content(state: &FileState, manifest: &Manifest, mark: EditMark) -> NewContent {
     let epochs = state.editor.get_flushed_epochs();
     NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::At(mark.mtime), epochs }
+}
+
+/// The last known location of a file whose record is purged. One whose name was never seen comes back in the root.
+fn get_purged_location(state: &FileState) -> FileLocation {
+    let (inode, known) = (state.get_inode(), state.known_path.borrow().location.clone());
+    let (parent, name) =
+        known.map_or_else(|| (Inode::ROOT, format!("recovered-{inode}").into()), |known| (known.parent, known.name));
+    FileLocation { inode, parent, name, is_deleted: true, is_local_unlink: state.is_unlinked.get() }
 }
 
 impl Client {
@@ -108,57 +119,53 @@ impl Client {
             base: state.get_base_version(),
             content: describe_content(state, &manifest, mark),
             rebase_on_remote: false,
-            lock_holder: state.locks.get_holder(state.get_inode()),
+            lock_holder: state.locks.get_registration(),
         });
-        Ok(PendingCommit { call: PendingCall::new(self.credentials.clone(), call), manifest, mark })
+        Ok(PendingCommit { call: PendingCall::new(self.credentials.clone(), call), revival: None, manifest, mark })
     }
 
     /// Returns whether the edits were saved. `unresolved` is cleared once the outcome is known.
     async fn send_commit(&self, state: &Rc<FileState>, unresolved: &mut Option<PendingCommit>) -> Result<bool, Error> {
-        let Some(pending) = unresolved else { return Ok(false) };
-        let result = self.shared.connection.send_call(&mut pending.call).await;
-        let (manifest, mark) = (pending.manifest.clone(), pending.mark);
-        if !matches!(result, Err(Error::OutcomeUnknown { .. })) {
-            *unresolved = None;
-        }
-        if let Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })) = result {
-            probe!("client.commit_outdated");
-            state.editor.require_epoch(epoch);
-            return Ok(false);
-        }
-        let outcome = match result {
-            Err(Error::Namespace(NamespaceError::StaleInode)) => {
-                // The record is purged. A file whose name was never seen comes back in the root.
-                let name = format!("recovered-{}", state.get_inode()).into();
-                let location = state.known_path.borrow().location.clone();
-                let (parent, name) = location.map_or((Inode::ROOT, name), |location| (location.parent, location.name));
-                CommitOutcome::Deleted { is_local_unlink: state.is_unlinked.get(), parent, name }
+        while let Some(pending) = unresolved {
+            let result = self.shared.connection.send_call(&mut pending.call).await;
+            if let Err(error @ Error::OutcomeUnknown { .. }) = result {
+                return Err(error);
             }
-            result => expect_reply!(result.inspect_err(|error| state.observe_error(*error))?, Commit)?,
-        };
-        match outcome {
-            CommitOutcome::Committed(attributes) => state.mark_committed(attributes, manifest, mark)?,
-            CommitOutcome::Stale { attributes, content } => {
-                probe!("client.commit_rebased");
-                state.rebase(attributes, content)?;
-                return Ok(false);
-            }
-            CommitOutcome::Deleted { is_local_unlink: true, .. } => {
-                state.is_unlinked.set(true);
-                return Ok(false);
-            }
-            CommitOutcome::Deleted { is_local_unlink: false, parent, name } => {
-                let content = describe_content(state, &manifest, mark);
-                let ancestors = state.known_path.borrow().ancestors.clone();
-                let client = Self { recalls_own_cache: true, ..self.clone() };
-                let attributes = client.revive_file(state.get_attributes(), parent, &name, ancestors, content).await?;
-                state.known_path.take();
-                state.mark_committed(attributes, manifest, mark)?;
-                probe!("client.open_file_revived");
-                self.shared.files.insert_state(attributes.inode, state);
+            let PendingCommit { revival, manifest, mark, .. } = unresolved.take().expect("the loop has matched it");
+            let outcome = match (revival, result) {
+                (Some(revival), result) => self.finish_revival(revival, result).await.map(CommitOutcome::Committed),
+                (None, Err(Error::Namespace(NamespaceError::StaleInode))) => {
+                    Ok(CommitOutcome::Deleted(get_purged_location(state)))
+                }
+                (None, result) => result.and_then(|reply| expect_reply!(reply, Commit)),
+            };
+            match outcome {
+                Ok(CommitOutcome::Committed(attributes)) => {
+                    return state.mark_committed(attributes, manifest, mark).map(|()| true);
+                }
+                Ok(CommitOutcome::Stale { attributes, content }) => {
+                    probe!("client.commit_rebased");
+                    state.rebase(attributes, content)?;
+                }
+                Ok(CommitOutcome::Deleted(location)) if location.is_local_unlink => state.is_unlinked.set(true),
+                Ok(CommitOutcome::Deleted(location)) => {
+                    let content = describe_content(state, &manifest, mark);
+                    let (call, revival) = self.prepare_revival(state, location, content).await?;
+                    *unresolved = Some(PendingCommit { call, revival: Some(revival), manifest, mark });
+                }
+                // Another writer has brought the file back first, or its parent has just been deleted.
+                Err(Error::Namespace(NamespaceError::AlreadyRevived | NamespaceError::NotFound)) => {}
+                Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })) => {
+                    probe!("client.commit_outdated");
+                    state.editor.require_epoch(epoch);
+                }
+                Err(error) => {
+                    state.observe_error(error);
+                    return Err(error);
+                }
             }
         }
-        Ok(true)
+        Ok(false)
     }
 
     /// Moves `state` to the current version. If it must keep its own line instead, returns that version.

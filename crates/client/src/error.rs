@@ -16,7 +16,7 @@ pub enum Error {
     Unavailable { shard: ShardId },
     #[error("{shard} did not reply before the timeout; the call may have taken effect, or may do so later")]
     OutcomeUnknown { shard: ShardId },
-    #[error("other writers kept replacing the file until the timeout; the call had no effect")]
+    #[error("other writers or chunk collections overtook the commit until the timeout; the call had no effect")]
     Contended,
     #[error("another owner holds a conflicting lock")]
     Locked,

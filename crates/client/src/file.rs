@@ -60,8 +60,8 @@ impl Client {
     pub(crate) async fn fetch_permitted_file(&self, inode: Inode, mask: AccessMask) -> Result<OpenFile, Error> {
         match self.fetch_file(inode, mask, false).await {
             Err(Error::Namespace(NamespaceError::StaleInode)) => {
-                self.check_access(inode, mask).await?;
-                self.fetch_file(inode, mask, true).await
+                let file = self.fetch_file(inode, mask, true).await?;
+                self.check_access(file.attributes.inode, mask).await.map(|()| file)
             }
             result => result,
         }

@@ -172,7 +172,7 @@ impl FileState {
     }
 
     /// Makes another writer's version the base, and applies the uncommitted edits to it.
-    pub fn rebase(&self, attributes: Attributes, content: Content) -> Result<(), Error> {
+    pub fn rebase(self: &Rc<Self>, attributes: Attributes, content: Content) -> Result<(), Error> {
         let previous_size = self.editor.get_size();
         self.editor.rebase(Manifest::decode(content.manifest)?);
         self.set_base(attributes, content.version);
@@ -222,19 +222,32 @@ impl FileState {
     }
 
     /// Makes the version that holds `manifest` and the edits up to `mark` the base.
-    pub fn mark_committed(&self, attributes: Attributes, manifest: Manifest, mark: EditMark) -> Result<(), Error> {
+    pub fn mark_committed(
+        self: &Rc<Self>,
+        attributes: Attributes,
+        manifest: Manifest,
+        mark: EditMark,
+    ) -> Result<(), Error> {
         self.set_base(attributes, attributes.version.ok_or(Error::UnexpectedReply)?);
         self.editor.mark_committed(manifest);
         self.committed_edit_count.set(mark.edit_count);
         Ok(())
     }
 
-    fn set_base(&self, attributes: Attributes, version: VersionId) {
+    fn set_base(self: &Rc<Self>, attributes: Attributes, version: VersionId) {
         let previous_inode = self.base.replace(attributes).inode;
         self.base_version.set(version);
         self.table.record_change(attributes.inode);
-        if previous_inode != attributes.inode && previous_inode != self.opened_inode {
+        if previous_inode == attributes.inode {
+            return;
+        }
+        // The file has been brought back, by this client or by another.
+        self.known_path.take();
+        if previous_inode != self.opened_inode {
             self.table.remove_state(previous_inode, self);
+        }
+        if self.table.get_state(attributes.inode).is_none() {
+            self.table.insert_state(attributes.inode, self);
         }
     }
 }

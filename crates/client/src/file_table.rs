@@ -42,6 +42,10 @@ impl Default for FileTable {
     }
 }
 
+fn is_listed(states: &HashMap<Inode, Weak<FileState>>, inode: Inode, state: &FileState) -> bool {
+    states.get(&inode).is_some_and(|listed| std::ptr::eq(listed.as_ptr(), state))
+}
+
 impl FileTable {
     pub fn get_state(&self, inode: Inode) -> Option<Rc<FileState>> {
         self.states.borrow().get(&inode)?.upgrade()
@@ -50,7 +54,10 @@ impl FileTable {
     /// Each state once.
     pub fn list_states(&self) -> Vec<Rc<FileState>> {
         let states = self.states.borrow();
-        states.iter().filter_map(|(inode, state)| state.upgrade().filter(|state| state.get_inode() == *inode)).collect()
+        let is_last_key = |inode: Inode, state: &FileState| {
+            inode == state.get_inode() || !is_listed(&states, state.get_inode(), state)
+        };
+        states.iter().filter_map(|(inode, state)| state.upgrade().filter(|state| is_last_key(*inode, state))).collect()
     }
 
     pub fn insert_state(&self, inode: Inode, state: &Rc<FileState>) {
@@ -60,7 +67,7 @@ impl FileTable {
     /// Removes the entry of `inode`, unless another state has replaced `state` there.
     pub fn remove_state(&self, inode: Inode, state: &FileState) {
         let mut states = self.states.borrow_mut();
-        if states.get(&inode).is_some_and(|listed| std::ptr::eq(listed.as_ptr(), state)) {
+        if is_listed(&states, inode, state) {
             states.remove(&inode);
         }
     }

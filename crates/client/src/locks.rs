@@ -12,7 +12,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use pandofs_protocol::limits::MAX_LOCKS_PER_HOLDER;
-use pandofs_protocol::{Call, LockHolder, LockOutcome, SetLocks, ShardMap, VersionId};
+use pandofs_protocol::{Call, LockHolder, LockOutcome, LockRegistration, SetLocks, ShardMap, VersionId};
 use pandofs_transport::ShardId;
 use tokio::sync::{Mutex, Notify, oneshot};
 
@@ -20,7 +20,7 @@ use crate::connection::{CALL_TIMEOUT, PendingCall};
 use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::lock_set::LockSet;
-use crate::{AccessMask, Client, Error, File, FileLock, Inode, LockOwner, LockRange, NamespaceError};
+use crate::{AccessMask, Client, Error, File, FileLock, LockOwner, LockRange, NamespaceError};
 
 /// A fifth of the lease.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
@@ -30,27 +30,20 @@ const MAX_POLL_DELAY: Duration = Duration::from_millis(200);
 /// A change continues through an outage of this length.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Registration {
-    /// A revived file keeps its locks on its previous inode.
-    inode: Inode,
-    holder: LockHolder,
-}
-
 #[derive(Default)]
 pub(crate) struct LockState {
     held: RefCell<LockSet>,
     /// Set while `held` is not empty.
-    registration: Cell<Option<Registration>>,
+    registration: Cell<Option<LockRegistration>>,
     /// Held during a change.
     change_lock: Mutex<()>,
     changed: Notify,
 }
 
 impl LockState {
-    /// The fencing token for a commit to `inode`.
-    pub fn get_holder(&self, inode: Inode) -> Option<LockHolder> {
-        self.registration.get().filter(|each| each.inode == inode).map(|each| each.holder)
+    /// The fencing token of a commit.
+    pub fn get_registration(&self) -> Option<LockRegistration> {
+        self.registration.get()
     }
 }
 
@@ -70,8 +63,9 @@ impl File {
         if let Some(conflict) = self.state.locks.held.borrow().find_conflict(&lock) {
             return Ok(Some(conflict));
         }
-        let inode = self.state.get_inode();
-        let call = Call::TestLock { inode, holder: self.state.locks.get_holder(inode), lock };
+        let registration = self.state.locks.get_registration();
+        let inode = registration.map_or(self.state.get_inode(), |each| each.inode);
+        let call = Call::TestLock { inode, holder: registration.map(|each| each.holder), lock };
         let conflict = expect_reply!(self.client.send_call(call).await?, ConflictingLock)?;
         Ok(conflict.map(|conflict| FileLock { pid: 0, ..conflict }))
     }
@@ -233,7 +227,7 @@ impl Client {
         } else if current.is_none() {
             state.check_not_fenced()?;
         }
-        let registration @ Registration { inode, holder } = current.unwrap_or_else(|| Registration {
+        let LockRegistration { inode, holder } = current.unwrap_or_else(|| LockRegistration {
             inode: state.get_inode(),
             holder: LockHolder(self.get_runtime().generate_random()),
         });
@@ -245,8 +239,9 @@ impl Client {
         let request = SetLocks { inode, holder, is_new_holder: current.is_none(), locks: locks.0.clone() };
         let mut call = PendingCall::new(self.credentials.clone(), Call::SetLocks(request));
         let reply = self.repeat_call(state, async || self.shared.connection.send_call(&mut call).await).await?;
-        let LockOutcome::Granted { version } = expect_reply!(reply, Locks)? else { return Err(Error::Locked) };
+        let LockOutcome::Granted { inode, version } = expect_reply!(reply, Locks)? else { return Err(Error::Locked) };
         if current.is_none() {
+            let registration = LockRegistration { inode, holder };
             state.locks.registration.set(Some(registration));
             self.get_runtime().spawn(self.clone().renew_lease(Rc::downgrade(state), registration));
         }
@@ -257,10 +252,10 @@ impl Client {
         Ok(version)
     }
 
-    async fn renew_lease(self, state: Weak<FileState>, registration: Registration) {
+    async fn renew_lease(self, state: Weak<FileState>, registration: LockRegistration) {
         let get_registered_state =
             || state.upgrade().filter(|state| state.locks.registration.get() == Some(registration));
-        let Registration { inode, holder } = registration;
+        let LockRegistration { inode, holder } = registration;
         self.get_runtime().sleep(RENEWAL_INTERVAL).await;
         while get_registered_state().is_some() {
             match (self.send_call(Call::RenewLocks { inode, holder }).await, get_registered_state()) {

@@ -1,55 +1,88 @@
 //! Brings back a file that another site deleted while it was open for writing here.
 //!
 //! The file gets a new inode, because other sites may have purged the old record. It goes to its last path, and neither
-//! it nor a recreated ancestor grants wider access than before.
+//! it nor a recreated ancestor grants wider access than before. The site does this once: its other writers of the file
+//! continue in the same new inode.
 
-use pandofs_protocol::{NewContent, NewFile};
+use pandofs_protocol::{Call, Create, DeletedFile, FileLocation, NewContent, NewFile, Reply};
+use pandofs_runtime::probe;
 
-use crate::location::Ancestors;
+use crate::connection::PendingCall;
+use crate::error::expect_reply;
+use crate::file_state::FileState;
 use crate::{AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError, PathComponent, XattrMode};
 
 const OWNER_PERMISSIONS: u16 = 0o700;
-/// The literal name, then conflict names.
+/// The literal name of a directory, then conflict names.
 const MAX_NAME_ATTEMPTS: u32 = 16;
 
+/// What remains to be restored once the file is created.
+pub(crate) struct Revival {
+    deleted: Attributes,
+    /// The attributes of each recreated ancestor, and those of the directory that it replaces.
+    ancestors: Vec<(Attributes, Attributes)>,
+}
+
 impl Client {
-    /// `deleted` are the attributes of the file that was `name` in `parent`. `known_ancestors` stand in for those of a
-    /// purged `parent`.
-    pub(crate) async fn revive_file(
+    /// Recreates the ancestors of `location`, and returns the call that creates the file.
+    pub(crate) async fn prepare_revival(
         &self,
-        deleted: Attributes,
-        mut parent: Inode,
-        name: &[u8],
-        known_ancestors: Ancestors,
+        state: &FileState,
+        FileLocation { inode, mut parent, name, .. }: FileLocation,
         content: NewContent,
-    ) -> Result<Attributes, Error> {
-        let mut ancestors = Vec::new();
-        if !self.is_directory_visible(parent).await? {
-            let path = match self.fetch_ancestors(parent).await {
-                Err(error) if error.is_not_found() => known_ancestors,
+    ) -> Result<(PendingCall, Revival), Error> {
+        let (client, mut ancestors) = (self.with_own_recalls(), Vec::new());
+        if !client.is_directory_visible(parent).await? {
+            let path = match client.fetch_ancestors(parent).await {
+                Err(error) if error.is_not_found() => state.known_path.borrow().ancestors.clone(),
                 result => result?,
             };
             parent = Inode::ROOT;
             for (component, previous) in path {
-                parent = self.revive_directory(parent, component, previous, &mut ancestors).await?;
+                parent = client.revive_directory(parent, component, previous, &mut ancestors).await?;
             }
         }
-        for name in self.generate_names(name, deleted.inode) {
-            let file = NewFile::Regular(content.clone());
-            let created = match self.create_entry(parent, &name, deleted.mode & OWNER_PERMISSIONS, file, None).await {
-                Err(Error::Namespace(NamespaceError::AlreadyExists)) => continue,
-                result => result?.attributes,
-            };
-            if let Err(error) = self.copy_xattrs(deleted.inode, created.inode).await {
+        let deleted = Attributes { inode, ..state.get_attributes() };
+        let create = Create {
+            parent,
+            name,
+            mode: deleted.mode & OWNER_PERMISSIONS,
+            file: NewFile::Regular(content),
+            open_existing: None,
+            revives: Some(DeletedFile { inode, base: state.get_base_version() }),
+        };
+        let mut call = PendingCall::new(self.credentials.clone(), Call::Create(create));
+        call.recalls_own_cache = true;
+        Ok((call, Revival { deleted, ancestors }))
+    }
+
+    /// `result` is that of the call from [`Self::prepare_revival`]. Returns the attributes of the first version.
+    pub(crate) async fn finish_revival(
+        &self,
+        Revival { deleted, ancestors }: Revival,
+        result: Result<Reply, Error>,
+    ) -> Result<Attributes, Error> {
+        let client = self.with_own_recalls();
+        let mut result = result.and_then(|reply| expect_reply!(reply, File)).map(|file| file.attributes);
+        if let Ok(created) = &mut result {
+            probe!("client.open_file_revived");
+            if let Err(error) = client.copy_xattrs(deleted.inode, created.inode).await {
                 tracing::warn!(inode = ?created.inode, %error, "cannot restore the extended attributes of a revived file");
             }
-            let restored = self.restore_access(created, deleted).await;
-            for (created, deleted) in ancestors.into_iter().rev() {
-                self.restore_access(created, deleted).await;
-            }
-            return Ok(restored);
+            // The other attributes can already describe the version of another writer.
+            let Attributes { mode, uid, gid, ctime, .. } = client.restore_access(*created, deleted).await;
+            *created = Attributes { mode, uid, gid, ctime, ..*created };
         }
-        Err(NamespaceError::AlreadyExists.into())
+        // Also after an error: another writer can have created the file in them.
+        for (created, deleted) in ancestors.into_iter().rev() {
+            client.restore_access(created, deleted).await;
+        }
+        result
+    }
+
+    /// The application knows nothing of a revival, so its caches must be recalled like those of any other client.
+    fn with_own_recalls(&self) -> Self {
+        Self { recalls_own_cache: true, ..self.clone() }
     }
 
     /// Returns the directory that stands for `component` in `parent`. If that is new, appends its attributes and the

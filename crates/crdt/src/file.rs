@@ -79,6 +79,8 @@ pub struct FileRecord {
     pub changed_at: u64,
     /// Site-local, and set by the layer that stores the record: whether it keeps all but the head version elsewhere.
     pub has_version_rows: bool,
+    /// Site-local: the deleted inodes whose open handles continue in this file, oldest first.
+    pub predecessors: Box<[Inode]>,
 }
 
 impl FileRecord {

@@ -183,7 +183,7 @@ impl File {
         let is_local_unlink = is_deleted
             && tombstones.iter().any(|each| each.removed_at.origin == site && each.link.link_id == link.link_id);
         let Location { parent, name } = link.location.clone();
-        FileLocation { parent, name, is_deleted, is_local_unlink }
+        FileLocation { inode: self.inode, parent, name, is_deleted, is_local_unlink }
     }
 
     pub fn to_open_file(&self, is_created: bool) -> OpenFile {

@@ -26,6 +26,7 @@ mod merge;
 mod mutation;
 mod permissions;
 mod query;
+mod revival;
 pub mod rows;
 mod service;
 mod split;

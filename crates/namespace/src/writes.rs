@@ -14,6 +14,7 @@ pub(crate) struct FileSummary {
     copies: Vec<Inode>,
     /// The versions that have rows of their own, sorted by timestamp.
     other_versions: Vec<Version>,
+    predecessors: Box<[Inode]>,
 }
 
 impl FileSummary {
@@ -22,7 +23,8 @@ impl FileSummary {
         copies.sort_unstable();
         let head = record.get_head_version().map(|head| head.timestamp);
         let other_versions = record.versions.iter().filter(|each| Some(each.timestamp) != head).cloned().collect();
-        Self { deleted_at: record.is_deleted().then_some(record.changed_at), copies, other_versions }
+        let predecessors = record.predecessors.clone();
+        Self { deleted_at: record.is_deleted().then_some(record.changed_at), copies, other_versions, predecessors }
     }
 
     fn is_deleted(&self) -> bool {
@@ -115,6 +117,9 @@ pub(crate) fn delete_file(
 ) {
     write(Write::Delete { key: &summary.encode_key(inode) });
     write_versions(inode, &summary.other_versions, &[], write);
+    for &predecessor in &summary.predecessors {
+        write(Write::Delete { key: &RowKey::Revival(predecessor).encode_inline() });
+    }
     totals.counts.add_records(true, -1);
 }
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, AttributeChanges, ChangeToken, Credentials, FileKind, FileLock, Inode, ListingId, LockHolder, NameHash,
-    PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
+    AccessMask, AttributeChanges, ChangeToken, Credentials, FileKind, FileLock, Inode, ListingId, LockHolder,
+    LockRegistration, NameHash, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +109,16 @@ pub struct Create {
     pub file: NewFile,
     /// If set, an existing file is opened with these permissions and left unchanged. If not, it is an error.
     pub open_existing: Option<AccessMask>,
+    /// If set, the open handles of this file continue in the new one, which gets a conflict name if `name` is taken.
+    pub revives: Option<DeletedFile>,
+}
+
+/// A file that another site has deleted while it was open for writing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedFile {
+    pub inode: Inode,
+    /// The version from which the new content is derived.
+    pub base: VersionId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,8 +168,8 @@ pub struct Commit {
     /// Whether the commit is stale if a version from another site has superseded `base`. If not, it becomes a
     /// concurrent version. It is always stale if a write at this site has replaced `base`.
     pub rebase_on_remote: bool,
-    /// If set, the commit fails with [`Error::LocksLost`](crate::Error::LocksLost) unless this holder has locks on `inode`.
-    pub lock_holder: Option<LockHolder>,
+    /// If set, the commit fails with [`Error::LocksLost`](crate::Error::LocksLost) unless this holder still has locks.
+    pub lock_holder: Option<LockRegistration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

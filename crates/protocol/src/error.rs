@@ -40,6 +40,8 @@ pub enum Error {
     InvalidManifest,
     #[error("the manifest's chunks may have been collected; they must be protected in epoch {epoch}")]
     OutdatedChunks { epoch: u64 },
+    #[error("the deleted file has already been brought back")]
+    AlreadyRevived,
     #[error("the request was sent to a shard that does not serve it")]
     WrongShard,
     #[error("the file already has {MAX_LINK_COUNT} links")]
@@ -91,7 +93,7 @@ impl Error {
             Self::NameTooLong | Self::TooDeep => libc::ENAMETOOLONG,
             Self::InvalidName | Self::MoveIntoDescendant | Self::InvalidArgument => libc::EINVAL,
             Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard | Self::Inconsistent => libc::EIO,
-            Self::OutdatedChunks { .. } => libc::EIO,
+            Self::OutdatedChunks { .. } | Self::AlreadyRevived => libc::EIO,
             Self::SiteRefused => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
             Self::LocksLost => libc::EIO,

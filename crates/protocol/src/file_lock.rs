@@ -17,6 +17,13 @@ pub const LOCK_LEASE: Duration = Duration::from_secs(15);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LockHolder(pub u64);
 
+/// A holder, and the inode under which its locks are stored: the file's first, if it has been deleted and brought back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockRegistration {
+    pub inode: Inode,
+    pub holder: LockHolder,
+}
+
 /// A process or an open file description, within one holder. As on Linux, the two families never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockOwner {
@@ -73,8 +80,8 @@ pub struct SetLocks {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockOutcome {
-    /// `version` is the file's current one, or `None` if its record has been purged.
-    Granted { version: Option<VersionId> },
+    /// `inode` is that of the [`LockRegistration`]. `version` is the file's current one, or `None` after its purge.
+    Granted { inode: Inode, version: Option<VersionId> },
     /// Nothing changed, because another holder has this lock.
     Conflict(FileLock),
 }

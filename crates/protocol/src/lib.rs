@@ -16,9 +16,9 @@ mod routing;
 pub use attributes::{
     AccessMask, AttributeChanges, Attributes, ChangeToken, Content, Credentials, TimeUpdate, VersionId, mode_bits,
 };
-pub use call::{Call, Commit, Create, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
+pub use call::{Call, Commit, Create, DeletedFile, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
 pub use error::Error;
-pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, SetLocks};
+pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks};
 pub use pandofs_crdt::{FileKind, FileTime, Inode, Ownership};
 pub use pandofs_store::RequestId;
 pub use reply::{

@@ -76,17 +76,20 @@ pub struct RemovedLink {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitOutcome {
-    /// [`Attributes::version`] is the base of the handle's next commit.
+    /// [`Attributes::version`] is the base of the handle's next commit. Here and below, the inode differs from that
+    /// of the call if another writer has brought the file back.
     Committed(Attributes),
     /// Nothing changed. The caller applies its edits to this version, and commits again.
     Stale { attributes: Attributes, content: Content },
     /// Nothing changed, because the file has no name left.
-    Deleted { is_local_unlink: bool, parent: Inode, name: Bytes },
+    Deleted(FileLocation),
 }
 
 /// One name of a file, or the last one if it is deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileLocation {
+    /// Differs from that of the call if the file has been brought back.
+    pub inode: Inode,
     pub parent: Inode,
     pub name: Bytes,
     pub is_deleted: bool,

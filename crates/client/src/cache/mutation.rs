@@ -144,7 +144,9 @@ impl<'a> Mutation<'a> {
                 self.set_attributes(*attributes, None);
                 self.set_access(attributes);
             }
-            (Call::Commit(commit), Reply::Commit(CommitOutcome::Committed(attributes))) => {
+            (Call::Commit(commit), Reply::Commit(CommitOutcome::Committed(attributes)))
+                if attributes.inode == commit.inode =>
+            {
                 let content =
                     Content { version: attributes.version?, manifest: commit.content.manifest.clone(), is_copy: false };
                 self.set_attributes(*attributes, Some(content));

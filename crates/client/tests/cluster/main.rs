@@ -12,5 +12,6 @@ mod namespace;
 mod open_files;
 mod purged_files;
 mod remote_changes;
+mod revival;
 mod site_loss;
 mod sites;

@@ -52,9 +52,18 @@ impl Mutation<'_, '_> {
 
 /// Adds to `plan`, which includes the record of `inode`, an operation that sets its attributes.
 pub(super) fn append_file_update(plan: &mut Plan, inode: Inode, stamp: Stamp, update: AttributeUpdate) {
+    append_file_change(plan, inode, stamp, |version| FileChange::SetAttributes { update, version });
+}
+
+/// `create_change` gets the timestamp of the head version.
+pub(super) fn append_file_change(
+    plan: &mut Plan,
+    inode: Inode,
+    stamp: Stamp,
+    create_change: impl FnOnce(Timestamp) -> FileChange,
+) {
     let record = &mut plan.files.iter_mut().find(|each| each.inode == inode).expect("the plan has the record").after;
-    let version = record.get_head_version().expect("a stored record has a version").timestamp;
-    let change = FileChange::SetAttributes { update, version };
+    let change = create_change(record.get_head_version().expect("a stored record has a version").timestamp);
     record.apply_change(stamp, &change);
     plan.operations.push(Operation { inode, stamp, touched_parents: [None; 2], change: Change::File(change) });
 }

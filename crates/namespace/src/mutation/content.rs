@@ -2,31 +2,47 @@
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, FileTime, Inode, Location, Plan};
+use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, Inode, Location, Plan, Stamp};
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
-    AccessMask, Commit, CommitOutcome, Create, Error, FileLocation, NameHash, NewFile, OpenFile, TimeUpdate,
-    is_directory_inode,
+    AccessMask, Commit, CommitOutcome, Create, Error, NameHash, NewFile, OpenFile, TimeUpdate, is_directory_inode,
 };
 use pandofs_transport::ShardId;
 
 use super::attributes::{append_file_update, take_file};
+use super::entries::Slot;
 use super::{CallResult, Mutation};
 use crate::permissions::resolve_time;
 
 impl Mutation<'_, '_> {
     pub(super) fn create_file(&mut self, create: &Create) -> CallResult<OpenFile> {
-        let (kind, device_number, content) = validate_new_file(&create.file)?;
+        if let Some(deleted) = create.revives {
+            return self.revive_file(create, deleted);
+        }
         let location = Location::new(create.parent, create.name.clone());
         let slot = self.look_up_slot(&location)?;
         if let Some(entry) = &slot.entry {
             return self.open_existing_file(entry.claim.inode, create.open_existing.ok_or(Error::AlreadyExists)?);
         }
+        let (plan, inode) = self.plan_creation(create, location, &slot, None)?;
+        self.apply_plan(&plan)?;
+        Ok(take_file(plan, inode).to_open_file(true))
+    }
+
+    /// Also returns the new inode. Its `home` shard defaults to that of its entry.
+    pub(super) fn plan_creation(
+        &mut self,
+        create: &Create,
+        location: Location,
+        slot: &Slot,
+        home: Option<ShardId>,
+    ) -> CallResult<(Plan, Inode)> {
+        let (kind, device_number, content) = validate_new_file(&create.file)?;
         slot.check_writable(self.user)?;
         if matches!(kind, FileKind::BlockDevice | FileKind::CharacterDevice) && !self.user.is_root() {
             return Err(Error::NotPermitted.into());
         }
-        let home = self.lock_partition(create.parent, NameHash::compute(&create.name))?.shard;
+        let home = home.unwrap_or(self.lock_partition(location.parent, NameHash::compute(&location.name))?.shard);
         if let NewFile::Regular(content) = &create.file {
             self.check_chunk_epoch(home, &content.manifest, content.epochs.all)?;
         }
@@ -37,14 +53,14 @@ impl Mutation<'_, '_> {
         if let NewFile::Regular(content) = &create.file
             && content.mtime != TimeUpdate::Now
         {
-            append_mtime(&mut plan, inode, resolve_time(content.mtime, self.now)?);
+            let (stamp, mtime) = (get_next_stamp(&plan), Some(resolve_time(content.mtime, self.now)?));
+            append_file_update(&mut plan, inode, stamp, AttributeUpdate { mtime, ..AttributeUpdate::default() });
         }
-        self.apply_plan(&plan)?;
-        Ok(take_file(plan, inode).to_open_file(true))
+        Ok((plan, inode))
     }
 
     /// Refuses a manifest whose chunks are protected only up to `chunk_epoch`, if a later collection has started.
-    fn check_chunk_epoch(&mut self, shard: ShardId, manifest: &Bytes, chunk_epoch: u64) -> CallResult<()> {
+    pub(super) fn check_chunk_epoch(&mut self, shard: ShardId, manifest: &Bytes, chunk_epoch: u64) -> CallResult<()> {
         if Manifest::decode(manifest.clone()).is_ok_and(|manifest| manifest.has_chunks()) {
             let epoch = self.transaction.lock_attachment_epoch(shard)?;
             if chunk_epoch < epoch {
@@ -64,29 +80,31 @@ impl Mutation<'_, '_> {
     }
 
     pub(super) fn commit_content(&mut self, commit: &Commit) -> CallResult<CommitOutcome> {
-        let (inode, site) = (commit.inode, self.service.store.site);
-        if is_directory_inode(inode) {
+        if is_directory_inode(commit.inode) {
             return Err(Error::IsDirectory.into());
         }
         let (content, mtime) =
             (validate_manifest(&commit.content.manifest)?, resolve_time(commit.content.mtime, self.now)?);
-        if let Some(holder) = commit.lock_holder {
-            self.load_file_locks(inode)?.check_holder(holder)?;
+        if let Some(registration) = commit.lock_holder {
+            self.load_file_locks(registration.inode)?.check_holder(registration.holder)?;
         }
-        let file = self.lock_file(inode)?;
+        let target = self.lock_handle_target(commit.inode)?.ok_or(Error::StaleInode)?;
+        let (file, inode, site) = (&target.file, target.file.inode, self.service.store.site);
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());
         }
         self.user.check_handle_access(file.get_ownership(), AccessMask::WRITE)?;
-        if file.record.is_deleted() {
-            let FileLocation { is_local_unlink, parent, name, .. } = file.get_location(site);
-            return Ok(CommitOutcome::Deleted { is_local_unlink, parent, name });
-        }
-        if let Some(version) = file.find_successor(commit.base, site, commit.rebase_on_remote) {
-            return Ok(CommitOutcome::Stale {
-                attributes: file.get_version_attributes(version),
-                content: file.get_content(version),
-            });
+        let deletion = file.record.is_deleted().then(|| file.get_location(site));
+        match (deletion, target.find_successor(commit.base, site, commit.rebase_on_remote)) {
+            // After a remote unlink, the file comes back with what the other writers of this site had saved.
+            (Some(location), successor) if location.is_local_unlink || successor.is_none() => {
+                return Ok(CommitOutcome::Deleted(location));
+            }
+            (_, Some(version)) => {
+                let (attributes, content) = (file.get_version_attributes(version), file.get_content(version));
+                return Ok(CommitOutcome::Stale { attributes, content });
+            }
+            (_, None) => {}
         }
         let base = Some(commit.base).filter(|base| *base != file.get_version().timestamp);
         let epoch = if base.is_none() { commit.content.epochs.added } else { commit.content.epochs.all };
@@ -99,7 +117,7 @@ impl Mutation<'_, '_> {
     }
 }
 
-fn validate_manifest(manifest: &Bytes) -> Result<Content, Error> {
+pub(super) fn validate_manifest(manifest: &Bytes) -> Result<Content, Error> {
     let size = Manifest::decode(manifest.clone()).map_err(|_| Error::InvalidManifest)?.get_size();
     Ok(Content { data: manifest.clone(), size })
 }
@@ -122,10 +140,10 @@ fn validate_new_file(file: &NewFile) -> Result<(FileKind, u64, Content), Error> 
     }
 }
 
-/// Extends the `plan` that creates `inode` with an operation that sets its mtime.
-fn append_mtime(plan: &mut Plan, inode: Inode, mtime: FileTime) {
+/// The stamp for an operation that follows those of `plan`, which creates a file.
+pub(super) fn get_next_stamp(plan: &Plan) -> Stamp {
     let stamps = plan.operations.iter().map(|operation| operation.stamp);
     let mut stamp = stamps.max_by_key(|stamp| stamp.timestamp).expect("a creation has an operation");
     stamp.timestamp.sequence += 1;
-    append_file_update(plan, inode, stamp, AttributeUpdate { mtime: Some(mtime), ..AttributeUpdate::default() });
+    stamp
 }

@@ -9,6 +9,7 @@ mod attributes;
 mod content;
 mod entries;
 mod file_locks;
+mod revival;
 mod view;
 
 use bytes::Bytes;
@@ -190,8 +191,14 @@ impl Mutation<'_, '_> {
         if let Some(inode) = *self.new_inode {
             return Ok(inode);
         }
+        let inode = self.generate_inode(home, is_directory)?;
+        Ok(*self.new_inode.insert(inode))
+    }
+
+    /// The result differs in each run of the call, so no lock may depend on it.
+    fn generate_inode(&mut self, home: ShardId, is_directory: bool) -> CallResult<Inode> {
         let inode = compose_inode(home, self.service.store.site, self.transaction.allocate_counter()?, is_directory);
-        Ok(*self.new_inode.insert(inode.ok_or(Error::InodesExhausted)?))
+        Ok(inode.ok_or(Error::InodesExhausted)?)
     }
 
     fn create_plan(&mut self, call: &pandofs_crdt::Call) -> CallResult<Plan> {

@@ -10,6 +10,7 @@ use pandofs_transport::ShardId;
 use super::{CallResult, Mutation};
 use crate::file::{File, load_copy_owner, load_record};
 use crate::locks::{get_directory_lock, get_group_lock, get_header_lock};
+use crate::revival::HandleTarget;
 use crate::rows::{Header, RowKey, decode_entry, decode_name_group, ranges};
 use crate::service::Failure;
 
@@ -78,6 +79,10 @@ impl Mutation<'_, '_> {
         let shard = self.state.shards.get_home_shard(inode);
         let file = File::load(inode, &mut (&mut *self.transaction, shard))?;
         Ok(file.ok_or(Error::StaleInode)?)
+    }
+
+    pub(super) fn lock_handle_target(&mut self, inode: Inode) -> Result<Option<HandleTarget>, Interrupt> {
+        HandleTarget::load(inode, &mut (&mut *self.transaction, self.state.shards.get_home_shard(inode)))
     }
 
     fn read_entry_on(

@@ -6,6 +6,7 @@ use pandofs_transport::ShardId;
 
 use super::QueryResult;
 use crate::file_locks::FileLocks;
+use crate::revival::HandleTarget;
 use crate::service::NamespaceService;
 
 impl NamespaceService {
@@ -16,6 +17,8 @@ impl NamespaceService {
         holder: Option<LockHolder>,
         lock: FileLock,
     ) -> QueryResult<Reply> {
+        let target = self.store.read(shard, |view| HandleTarget::load(inode, view)).await?;
+        let inode = target.filter(|_| holder.is_none()).map_or(inode, |target| target.get_lock_inode());
         let locks = self.read_file_locks(shard, inode).await?;
         Ok(Reply::ConflictingLock(locks.find_conflict(holder, &[lock], self.create_expiry_check(shard))))
     }

@@ -57,10 +57,13 @@ impl NamespaceService {
                     create_response(PointReader { view, shards, shard }.serve_call(self.store.site, user, call))
                 });
                 let response = response.await?;
-                if let (Call::LocateFile { inode }, Response::Reply(Reply::Location(location))) = (call, &response)
+                if let Response::Reply(Reply::Location(location)) = &response
                     && !location.is_deleted
                 {
-                    self.state.leases.borrow_mut().renew_lease(*inode, self.store.router.runtime.get_monotonic_time());
+                    self.state
+                        .leases
+                        .borrow_mut()
+                        .renew_lease(location.inode, self.store.router.runtime.get_monotonic_time());
                 }
                 return Ok(response);
             }

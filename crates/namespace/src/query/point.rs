@@ -11,6 +11,7 @@ use pandofs_transport::{ShardId, SiteId};
 use crate::file::File;
 use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
 use crate::permissions::User;
+use crate::revival::HandleTarget;
 use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
 use crate::service::Failure;
 use crate::xattrs::{get_xattr, list_xattr_names};
@@ -38,11 +39,12 @@ impl PointReader<'_, '_> {
                 Reply::Done
             }
             Call::Open { inode, mask, is_open } => {
-                Reply::File(self.open_file(user, *inode, *mask, *is_open)?.to_open_file(false))
+                Reply::File(self.open_file(user, *inode, *mask, *is_open)?.file.to_open_file(false))
             }
             Call::CheckVersion { inode, base } => {
-                let file = self.open_file(user, *inode, AccessMask::NONE, true)?;
-                file.find_successor(*base, site, false).map_or(Reply::Done, |version| {
+                let target = self.open_file(user, *inode, AccessMask::NONE, true)?;
+                let file = &target.file;
+                target.find_successor(*base, site, false).map_or(Reply::Done, |version| {
                     let (attributes, content) = (file.get_version_attributes(version), file.get_content(version));
                     Reply::File(OpenFile { attributes, content, is_created: false })
                 })
@@ -54,9 +56,7 @@ impl PointReader<'_, '_> {
             Call::ListXattrs { inode } => {
                 Reply::XattrNames(list_xattr_names(user, &self.read_stored_attributes(*inode)?.1))
             }
-            Call::LocateFile { inode } => {
-                Reply::Location(self.read_file(*inode)?.ok_or(Error::StaleInode)?.get_location(site))
-            }
+            Call::LocateFile { inode } => Reply::Location(self.read_handle_target(*inode)?.file.get_location(site)),
             Call::LeaseNames { .. } => Reply::Done,
             Call::GetStatistics { .. } => Reply::Statistics(self.read_statistics()?),
             _ => unreachable!("{call:?} is not a point read"),
@@ -100,18 +100,24 @@ impl PointReader<'_, '_> {
         Ok(Entry { inode: claim.inode, kind: claim.kind, attributes: self.read_attributes(claim.inode)? })
     }
 
-    fn open_file(&mut self, user: &User, inode: Inode, mask: AccessMask, is_open: bool) -> ReadResult<File> {
+    fn open_file(&mut self, user: &User, inode: Inode, mask: AccessMask, is_open: bool) -> ReadResult<HandleTarget> {
         if is_directory_inode(inode) {
             return Err(Error::IsDirectory.into());
         }
-        let file =
-            self.read_file(inode)?.filter(|file| is_open || file.get_link_count() > 0).ok_or(Error::StaleInode)?;
+        let target = self.read_handle_target(inode)?;
+        let file = &target.file;
         if is_open {
             user.check_handle_access(file.get_ownership(), mask)?;
+        } else if file.inode != inode || file.get_link_count() == 0 {
+            return Err(Error::StaleInode.into());
         } else {
             user.check_open(file.get_ownership(), file.record.kind, mask)?;
         }
-        Ok(file)
+        Ok(target)
+    }
+
+    fn read_handle_target(&mut self, inode: Inode) -> ReadResult<HandleTarget> {
+        Ok(HandleTarget::load(inode, self.view)?.ok_or(Error::StaleInode)?)
     }
 
     fn read_statistics(&mut self) -> Result<Statistics, Interrupt> {

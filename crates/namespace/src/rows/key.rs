@@ -22,7 +22,8 @@ const SPLIT_REQUEST: u8 = 13;
 const MOVE_LOG: u8 = 14;
 const MOVE_COUNT: u8 = 15;
 const INACTIVE: u8 = 16;
-const LAST_TAG: u8 = INACTIVE;
+const REVIVAL: u8 = 17;
+const LAST_TAG: u8 = REVIVAL;
 
 const HEADER: u8 = 0;
 const ENTRY: u8 = 1;
@@ -54,6 +55,7 @@ pub enum RowKey {
     LoggedMove { slot: u64 },
     LoggedMoveCount,
     Inactive(Inode),
+    Revival(Inode),
 }
 
 impl RowKey {
@@ -90,6 +92,7 @@ impl RowKey {
             Self::LoggedMove { slot } => join_fields([&[MOVE_LOG], &slot.to_be_bytes()]),
             Self::LoggedMoveCount => join_fields([&[MOVE_COUNT]]),
             Self::Inactive(inode) => encode_prefix(&[INACTIVE], *inode, &[]),
+            Self::Revival(inode) => encode_prefix(&[REVIVAL], *inode, &[]),
             Self::Counts => join_fields([&[COUNTS]]),
         }
     }
@@ -121,6 +124,7 @@ impl RowKey {
             (CONFLICT, rest) => Some(Self::Conflict { is_directory, location: decode_location(rest)? }),
             (SPLIT, []) => Some(Self::Split(inode)),
             (INACTIVE, []) => Some(Self::Inactive(inode)),
+            (REVIVAL, []) => Some(Self::Revival(inode)),
             (DIRECTORY, []) => Some(Self::Directory(inode)),
             (SPLIT_REQUEST, []) => Some(Self::SplitRequest(inode)),
             (VERSION, rest) => Some(Self::Version { inode, timestamp: decode_timestamp(rest)? }),
@@ -270,6 +274,7 @@ mod tests {
             RowKey::Counts,
             RowKey::SplitRequest(inode),
             RowKey::Inactive(inode),
+            RowKey::Revival(inode),
             RowKey::LoggedMove { slot: 3 },
             RowKey::LoggedMoveCount,
             RowKey::Version { inode, timestamp },

@@ -23,6 +23,7 @@
 //! | `LoggedMove` | `0E` slot | [`LoggedMove`] (see `merge::move_log`) | the moved record's |
 //! | `LoggedMoveCount` | `0F` | the number of moves ever logged | every shard |
 //! | `Inactive` | `10` directory whose header is not live | empty | each partition of the directory |
+//! | `Revival` | `11` inode of a deleted file | its new inode, and the base version of that | the home of both |
 //!
 //! `File`, `Tombstone`, `Version`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
 //! and can differ between sites in its partitioning. The root's header is absent until it first changes.

@@ -1,7 +1,7 @@
 //! Commits of content that race with other writers, and the list of conflicts.
 
 use pandofs_crdt::testing::mask_suffix_ids;
-use pandofs_protocol::{Call, CommitOutcome, ConflictKind, Inode, Reply, VersionId};
+use pandofs_protocol::{Call, CommitOutcome, ConflictKind, FileLocation, Inode, Reply, VersionId};
 use pandofs_sim::Simulation;
 
 use crate::session::{Session, decode_content, to_bytes, to_text};
@@ -67,7 +67,13 @@ fn commit_to_a_deleted_file_tells_who_deleted_it_and_where_it_was() {
         local.remove(ROOT, "d", true).await.unwrap();
         merge_sites(&cluster).await;
         for (session, is_local_unlink) in [(&local, true), (&remote, false)] {
-            let expected = CommitOutcome::Deleted { is_local_unlink, parent, name: to_bytes("f") };
+            let expected = CommitOutcome::Deleted(FileLocation {
+                inode,
+                parent,
+                name: to_bytes("f"),
+                is_deleted: true,
+                is_local_unlink,
+            });
             assert_eq!(session.commit(inode, base, "one", false).await, Ok(expected));
             assert_eq!(session.set_mode(inode, 0o600).await.unwrap().link_count, 0);
             assert_eq!(session.get_attributes(parent).await.unwrap().link_count, 0);

@@ -6,11 +6,12 @@ mod ledger;
 mod observers;
 mod races;
 mod register;
+mod revivals;
 mod tree;
 
 use std::time::Duration;
 
-use futures_util::future::{OptionFuture, join, join_all, join4};
+use futures_util::future::{OptionFuture, join, join_all, join5};
 pub use ledger::Ledgers;
 use pandofs_client::{Client, Credentials, Error, Inode, NamespaceError, OpenOptions};
 use pandofs_runtime::probe;
@@ -24,6 +25,7 @@ use self::contention::Contention;
 use self::observers::Observers;
 use self::races::Races;
 use self::register::Register;
+use self::revivals::Revivals;
 use crate::random::Random;
 use crate::recorder::Recorder;
 use crate::scenario::Scenario;
@@ -41,6 +43,7 @@ pub struct Workloads {
     contention: Contention,
     appends: Appends,
     races: Races,
+    revivals: Revivals,
     observers: Observers,
     register: Option<Register>,
 }
@@ -56,11 +59,12 @@ impl Workloads {
         for client in clients.iter().filter(|_| simulation.generate_bool(cache_percent)) {
             client.enable_cache(Box::new(|_| None));
         }
-        let (ledgers, contention, appends, races) = join4(
+        let (ledgers, contention, appends, races, revivals) = join5(
             Ledgers::create(&simulation, &clients),
             Contention::create(&simulation, &clients[0]),
             Appends::create(&simulation, &clients[0]),
             Races::create(&simulation, &clients),
+            Revivals::create(&simulation, &clients[0]),
         )
         .await;
         let observers = Observers::create(&simulation, &clients).await;
@@ -69,7 +73,7 @@ impl Workloads {
         wait_for_replication(&cluster.administrator, &sites, &sites, SETUP_TIMEOUT)
             .await
             .expect("no fault is injected yet");
-        Self { simulation, clients, ledgers, contention, appends, races, observers, register }
+        Self { simulation, clients, ledgers, contention, appends, races, revivals, observers, register }
     }
 
     /// Starts no step after `end_time`.
@@ -88,10 +92,12 @@ impl Workloads {
         let observer_schedule = create_schedule(&[0, 1, 2]);
         let observers = observer_schedule.run_steps(|| self.observers.run_burst(&self.clients));
         let register = OptionFuture::from(self.register.as_ref().map(|register| register.run(end_time)));
-        join4(
+        let revival_schedule = create_schedule(&[0, 1]);
+        join5(
             join_all(self.clients.iter().map(run_client)),
             ledgers,
             self.races.run(end_time),
+            revival_schedule.run_steps(|| self.revivals.run_race(&self.clients)),
             join(observers, register),
         )
         .await;
@@ -124,6 +130,7 @@ impl Workloads {
         self.contention.check_final_files(&trees[0]);
         self.appends.check_final_files(&trees[0]);
         self.races.check_final_files(&trees[0]);
+        self.revivals.check_final_files(&trees[0]);
     }
 }
 

@@ -224,7 +224,6 @@ impl Filesystem for Adapter {
                 target_parent: context.resolve_node(target_parent),
                 target_name: target.1.clone(),
                 no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
-                is_directory_hint: context.mount.nodes.borrow().has_directory(&source),
             };
             let (source_parent, target_parent) = (rename.source_parent, rename.target_parent);
             context.client.rename_entry(rename).await?;

@@ -81,11 +81,6 @@ impl NodeTable {
         self.ids_by_inode.get(&inode).is_some_and(|&id| id != inode.0)
     }
 
-    /// Whether the kernel last found a directory at `location`.
-    pub fn has_directory(&self, location: &Location) -> bool {
-        self.ids_by_location.contains_key(location)
-    }
-
     pub fn get_rename_count(&self) -> u64 {
         self.rename_count
     }

@@ -12,7 +12,8 @@ use pandofs_engine::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 use pandofs_store::{
-    Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, StableTimestamps, Store, Write, WriteBatch,
+    Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, LockId, PendingWriters, StableTimestamps,
+    Store, Write, WriteBatch,
 };
 use pandofs_transport::{ShardId, SiteId};
 
@@ -22,6 +23,7 @@ use crate::collection::retention::list_replacements;
 use crate::import;
 use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
+use crate::mutation::serve_excerpt;
 use crate::rows::{Header, HeaderDelta, RowKey, combine_deltas, decode_stored, ranges};
 use crate::{CallLatencies, NamespaceOptions};
 
@@ -118,10 +120,15 @@ impl NodeState {
             .then(|| Write::Put { key: RowKey::SplitRequest(directory).encode(), value: Bytes::new() })
     }
 
-    /// Readies `record` for a transaction with `timestamp`. Drops the stable placements that can never be effective
-    /// again, so that a record that is moved without pause does not grow.
+    /// Readies `record` for a transaction with `timestamp`.
     pub fn prepare_directory(&self, inode: Inode, record: &mut DirectoryRecord, timestamp: u64) {
         record.changed_at = timestamp;
+        self.prune_directory(inode, record);
+    }
+
+    /// On the topology leader, drops the stable placements that can never be effective again, so that a record that is
+    /// moved without pause does not grow.
+    pub fn prune_directory(&self, inode: Inode, record: &mut DirectoryRecord) {
         if record.placements.len() > MAX_UNPRUNED_PLACEMENTS {
             let horizon = self.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
             self.topology.borrow().prune_placements(inode, record, horizon);
@@ -260,6 +267,10 @@ impl Application for NamespaceApplication {
                 Write::Delta { .. } => {}
             }
         }
+    }
+
+    fn compute_value(&self, request: &[u8], writers: &PendingWriters) -> Result<Bytes, LockId> {
+        serve_excerpt(&self.state, &self.state.store.upgrade().expect("the store is the caller"), request, writers)
     }
 
     fn needs_maintenance(&self, shard: ShardId) -> bool {

@@ -155,8 +155,6 @@ pub struct Rename {
     pub target_name: Bytes,
     /// `RENAME_NOREPLACE`.
     pub no_replace: bool,
-    /// Saves a redirect if the source is a directory. A wrong hint is harmless.
-    pub is_directory_hint: bool,
 }
 
 /// Replaces version `base` of an open regular file. Permissions are checked as for [`Call::Open`] with `is_open`.
@@ -230,15 +228,13 @@ impl Call {
             false => shards.get_home_shard(parent),
         };
         match self {
-            Self::MakeDirectory { .. }
-            | Self::RemoveDirectory { .. }
-            | Self::Rename(Rename { is_directory_hint: true, .. })
-            | Self::GetPath { .. }
-            | Self::ListConflicts { .. } => ShardId::TOPOLOGY,
+            Self::GetPath { .. } | Self::ListConflicts { .. } => ShardId::TOPOLOGY,
             Self::Lookup { parent, name, .. }
             | Self::Create(Create { parent, name, .. })
             | Self::Unlink { parent, name }
             | Self::UnlinkUnchanged { parent, name, .. }
+            | Self::MakeDirectory { parent, name, .. }
+            | Self::RemoveDirectory { parent, name }
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),

@@ -21,7 +21,7 @@ pub enum Response {
 pub enum Redirect {
     /// This directory is split: remember that, and select the shard again.
     SplitDirectory(Inode),
-    /// The call involves directory records: send it to the topology shard, which never redirects.
+    /// The call needs several directory records: send it to the topology shard, which never redirects.
     Topology,
 }
 

@@ -97,7 +97,7 @@ impl Transaction<'_> {
         body: &mut impl FnMut(&mut Transaction) -> Result<T, Interrupt>,
     ) -> Result<T, Failure> {
         if let Some((shard, access)) = contended {
-            self.get_branch(shard).missing.push(Access { query: Query::Lock, ..access });
+            self.get_branch(shard).missing.push(access);
             self.fetch_missing(QUEUED_WAIT).await?;
         }
         loop {
@@ -157,8 +157,8 @@ impl Transaction<'_> {
                     branch.fetched.extend(accesses.into_iter().zip(results));
                     Ok(())
                 }
-                Ok(ParticipantReply::Contended(index)) => {
-                    Err(Failure::Contended(branch.shard, accesses[index].clone()))
+                Ok(ParticipantReply::Contended(lock, mode)) => {
+                    Err(Failure::Contended(branch.shard, Access { lock, mode, query: Query::Lock }))
                 }
                 _ => Err(StoreError::Aborted.into()),
             }

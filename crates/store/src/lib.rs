@@ -65,4 +65,5 @@ pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
 pub use stability::{MAX_GENERATION_COUNT, StableTimestamps};
 pub use store::{Store, StoreError, StoreOptions};
 pub use transaction::{Interrupt, Row, Transaction};
+pub use transaction_table::PendingWriters;
 pub use write::{Write, WriteBatch};

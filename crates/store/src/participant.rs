@@ -10,7 +10,7 @@ use crate::command::{Command, Effects, Intent, Proposal, TransactionId};
 use crate::leader::Leader;
 use crate::transaction::{Access, QueryResult};
 use crate::transaction_table::{Phase, Token};
-use crate::{Store, StoreError};
+use crate::{Application, LockId, LockMode, PendingWriters, Store, StoreError};
 
 /// How long a participant's answer may take, beyond any wait for a lock.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -56,8 +56,8 @@ pub(crate) enum ParticipantReply {
         token: Token,
         results: Vec<QueryResult>,
     },
-    /// The access with this index could not be locked, and the transaction was released.
-    Contended(usize),
+    /// This lock could not be taken, and the transaction was released.
+    Contended(LockId, LockMode),
     Prepared,
     Committed,
     /// The transaction holds nothing on this shard.
@@ -95,7 +95,7 @@ impl Store {
     ) -> Result<ParticipantReply, StoreError> {
         let result = match request {
             ParticipantRequest::Acquire { id, token, accesses, wait } => {
-                acquire(leader, id, token, accesses, wait).await
+                acquire(leader, self.get_application(), id, token, accesses, wait).await
             }
             ParticipantRequest::Prepare { proposal, token, effects } => prepare(leader, proposal, token, effects).await,
             ParticipantRequest::GetOutcome { id, timestamp } => self.get_outcome(leader, id, timestamp).await,
@@ -153,13 +153,29 @@ impl Store {
 
 async fn acquire(
     leader: &Leader,
+    application: &dyn Application,
     id: TransactionId,
     token: Option<Token>,
     accesses: Vec<Access>,
     wait: LockWait,
 ) -> Result<ParticipantReply, StoreError> {
     let token = leader.join(id, token)?;
-    for (index, &Access { lock, mode, .. }) in accesses.iter().enumerate() {
+    let evaluate_queries = || {
+        let writers = PendingWriters { transactions: &leader.transactions.borrow(), reader: id };
+        accesses.iter().map(|access| access.query.evaluate(&leader.table, application, &writers)).collect()
+    };
+    let mut locks = accesses.iter().map(|access| (access.lock, access.mode));
+    loop {
+        let (lock, mode) = match locks.next() {
+            Some(request) => request,
+            None => match evaluate_queries() {
+                Ok(results) => return Ok(ParticipantReply::Acquired { token, results }),
+                Err(lock) => {
+                    probe!("store.pending_writer_awaited");
+                    (lock, LockMode::Shared)
+                }
+            },
+        };
         let is_blocked_by_job = || {
             let transactions = leader.transactions.borrow();
             transactions.job.is_some_and(|job| transactions.locks.is_held_or_awaited_by(lock, job))
@@ -171,11 +187,9 @@ async fn acquire(
         if !is_locked {
             probe!("store.lock_contended");
             leader.transactions.borrow_mut().abandon(id);
-            return Ok(ParticipantReply::Contended(index));
+            return Ok(ParticipantReply::Contended(lock, mode));
         }
     }
-    let results = accesses.iter().map(|access| access.query.evaluate(&leader.table)).collect();
-    Ok(ParticipantReply::Acquired { token, results })
 }
 
 async fn prepare(

@@ -13,7 +13,7 @@ use crate::command::TransactionId;
 use crate::leader::Leader;
 use crate::log::Item;
 use crate::transaction_table::Token;
-use crate::{Attachment, LeaseWriter, LockId, LockMode, Store, Write, WriteBatch};
+use crate::{Application, Attachment, LeaseWriter, LockId, LockMode, PendingWriters, Store, Write, WriteBatch};
 
 /// A key and its value.
 pub type Row = (Bytes, Bytes);
@@ -28,25 +28,36 @@ pub(crate) enum Query {
     Lock,
     Key(QueryKey),
     Prefix(QueryKey),
+    /// A request for [`Application::compute_value`].
+    Computed(QueryKey),
 }
 
 type QueryKey = SmallVec<[u8; 48]>;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct QueryResult {
-    /// For [`Query::Key`].
+    /// For [`Query::Key`] and [`Query::Computed`].
     value: Option<Bytes>,
     /// For [`Query::Prefix`].
     rows: Vec<Row>,
 }
 
 impl Query {
-    pub fn evaluate(&self, table: &Table) -> QueryResult {
-        match self {
+    /// Fails with a lock that the transaction must take first.
+    pub fn evaluate(
+        &self,
+        table: &Table,
+        application: &dyn Application,
+        writers: &PendingWriters,
+    ) -> Result<QueryResult, LockId> {
+        Ok(match self {
             Self::Lock => QueryResult::default(),
             Self::Key(key) => QueryResult { value: table.get(key), rows: Vec::new() },
             Self::Prefix(prefix) => QueryResult { value: None, rows: scan_prefix(table, prefix) },
-        }
+            Self::Computed(request) => {
+                QueryResult { value: Some(application.compute_value(request, writers)?), rows: Vec::new() }
+            }
+        })
     }
 }
 
@@ -122,6 +133,13 @@ impl Transaction<'_> {
         }
         let query = Query::Prefix(QueryKey::from_slice(prefix));
         Ok(self.get_fetched(shard, Access { lock, mode, query })?.rows.clone())
+    }
+
+    /// What [`Application::compute_value`] returns for `request` on the leader of `shard`, once this transaction holds
+    /// `lock` exclusively, and all other locks that it has asked for there.
+    pub fn compute_value(&mut self, shard: ShardId, lock: LockId, request: &[u8]) -> Result<Bytes, Interrupt> {
+        let access = Access { lock, mode: LockMode::Exclusive, query: Query::Computed(QueryKey::from_slice(request)) };
+        Ok(self.get_fetched(shard, access)?.value.clone().unwrap_or_default())
     }
 
     /// A value that no other call at this site returns. Values are dense enough to fit 41 bits.

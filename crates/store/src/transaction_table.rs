@@ -92,3 +92,23 @@ impl Transactions {
         Some(acquisition != Acquisition::Contended)
     }
 }
+
+/// The local transactions of a shard other than one. Jobs are not among them.
+pub struct PendingWriters<'a> {
+    pub(crate) transactions: &'a Transactions,
+    pub(crate) reader: TransactionId,
+}
+
+impl PendingWriters<'_> {
+    /// Fails with `lock` if one of them holds it exclusively.
+    pub fn check_lock(&self, lock: LockId) -> Result<(), LockId> {
+        match self.transactions.locks.get_holders(lock) {
+            Some((LockMode::Exclusive, &[holder]))
+                if holder != self.reader && Some(holder) != self.transactions.job =>
+            {
+                Err(lock)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -94,7 +94,6 @@ impl Access<'_> {
                     target_parent: target.directory,
                     target_name: target.name.into(),
                     no_replace: false,
-                    is_directory_hint: is_directory,
                 };
                 client.rename_entry(rename).await
             }

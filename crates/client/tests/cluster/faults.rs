@@ -75,7 +75,7 @@ fn a_write_without_a_quorum_is_refused_and_has_no_effect() {
         // The second call is like the lookup that the kernel repeats.
         for _ in 0..2 {
             let result = client.create_directory(Inode::ROOT, b"d", 0o755).await;
-            assert_eq!(result, Err(Error::Unavailable { shard: ShardId::TOPOLOGY }));
+            assert_eq!(result, Err(Error::Unavailable { shard: ShardId(1) }));
         }
         assert!(cluster.simulation.get_time() - start < REFUSAL_TIMEOUT);
         [0, 1].into_iter().for_each(|index| cluster.restart_node(get_node(index)));

@@ -76,7 +76,6 @@ pub async fn rename_path(client: &Client, source: &str, target: &str) {
         target_parent,
         target_name: Bytes::copy_from_slice(target_name),
         no_replace: false,
-        is_directory_hint: false,
     };
     client.rename_entry(rename).await.unwrap();
 }

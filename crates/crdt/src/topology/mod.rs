@@ -60,6 +60,20 @@ pub struct Topology {
 }
 
 impl Topology {
+    /// A topology of one directory below live `parents`. A change of `record` within `parents` has the same effects here
+    /// as in the whole topology, if the directory is on no cycle before or after, and is removed only without children.
+    pub fn create_excerpt(
+        inode: Inode,
+        record: Option<&DirectoryRecord>,
+        parents: impl Iterator<Item = Inode>,
+    ) -> Self {
+        let live_record = DirectoryRecord { tokens: vec![Timestamp::default()], ..DirectoryRecord::default() };
+        let records = parents.map(|parent| (parent, Some(&live_record))).chain([(inode, record)]);
+        let mut excerpt = Self::default();
+        Update::new(&mut excerpt, false).apply_records(records);
+        excerpt
+    }
+
     /// Sets or removes one record without computing the effects: for loading, in any order, and for committed rows.
     pub fn set_record(&mut self, inode: Inode, record: Option<&DirectoryRecord>) {
         Update::new(self, false).apply_records([(inode, record)]);
@@ -143,6 +157,15 @@ impl Topology {
     /// Whether the newest placement of `inode` is popped.
     pub fn is_popped(&self, inode: Inode) -> bool {
         self.pop_counts.contains_key(&inode)
+    }
+
+    /// Whether `inode` is on a cycle that popping has broken, so that moving it can reactivate a placement.
+    pub fn is_cycle_member(&self, inode: Inode) -> bool {
+        self.pop_log.has_member(inode)
+    }
+
+    pub fn has_visible_child(&self, inode: Inode) -> bool {
+        self.nodes.get(inode).is_some_and(|node| node.visible_child_count > 0)
     }
 
     /// The directories with a popped placement inside a deleted directory, which it keeps from being purged. Sorted.

@@ -9,7 +9,7 @@ use pandofs_store::{JobAborted, JobStep, LockMode};
 use super::message::{Outbox, take_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
-use crate::locks::get_directory_lock;
+use crate::locks::{get_directory_lock, get_token_lock};
 use crate::rows::{Counts, HeaderDelta};
 use crate::writes::{write_counts, write_directory};
 
@@ -148,6 +148,10 @@ async fn evaluate_records(
     step: &mut JobStep,
     records: &[(Inode, DirectoryRecord)],
 ) -> Result<(TopologyChanges, Vec<DiscardedMove>), JobAborted> {
+    for (inode, _) in records.iter().filter(|(_, record)| record.tokens.is_empty()) {
+        step.request_lock(get_token_lock(*inode), LockMode::Exclusive)?;
+    }
+    step.wait_for_locks().await?;
     loop {
         let (changes, discarded_moves) = state.topology.borrow_mut().evaluate_merge(records);
         let exclusive = changes.written.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive));

@@ -7,6 +7,7 @@ use pandofs_store::LockMode;
 use pandofs_transport::ShardId;
 
 use super::attributes::{list_own_deltas, take_file};
+use super::excerpt::ExcerptRequest;
 use super::{CallResult, Mutation};
 use crate::permissions::User;
 use crate::rows::Header;
@@ -42,14 +43,18 @@ impl Mutation<'_, '_> {
     }
 
     pub(super) fn make_directory(&mut self, location: Location, mode: u16) -> CallResult<Attributes> {
-        self.require_topology()?;
+        let slot = self.look_up_slot(&location)?;
+        slot.check_insertable(self.user)?;
         let shard_index =
             self.service.store.router.runtime.generate_random() % u64::from(self.state.shards.get_data_shard_count());
         let inode = self.allocate_inode(ShardId(1 + shard_index as u16), true)?;
         let own_lock = self.lock_home_header(inode, LockMode::Exclusive).map(drop);
-        let slot = self.look_up_slot(&location)?;
+        self.fetch_excerpt(ExcerptRequest {
+            directory: inode,
+            source_parent: None,
+            target_parent: Some(location.parent),
+        })?;
         own_lock?;
-        slot.check_insertable(self.user)?;
         self.check_depth(location.parent)?;
         let ownership = self.user.create_ownership(slot.directory, FileKind::Directory, mode);
         let plan = self.execute_call(&Call::MakeDirectory { location, inode, ownership })?;
@@ -73,7 +78,11 @@ impl Mutation<'_, '_> {
     pub(super) fn remove_entry(&mut self, location: Location, is_directory: bool) -> CallResult<RemovedLink> {
         let slot = self.look_up_slot(&location)?;
         let claim = slot.get_claim().ok_or(Error::NotFound)?;
+        let request =
+            ExcerptRequest { directory: claim.inode, source_parent: Some(location.parent), target_parent: None };
+        let excerpt = (is_directory && claim.is_directory()).then(|| self.fetch_excerpt(request));
         self.check_deletable(&slot, claim, is_directory)?;
+        excerpt.transpose()?;
         Ok(describe_removal(&self.execute_call(&Call::RemoveEntry { location })?, claim.inode))
     }
 
@@ -95,9 +104,9 @@ impl Mutation<'_, '_> {
         let (source_slot, target_slot) = (self.look_up_slot(&source), self.look_up_slot(&target));
         let source_slot = source_slot?;
         let moved = source_slot.get_claim().ok_or(Error::NotFound)?;
-        if moved.is_directory() {
-            self.require_topology()?;
-        }
+        let (source_parent, target_parent) = (Some(source.parent), Some(target.parent));
+        let request = ExcerptRequest { directory: moved.inode, source_parent, target_parent };
+        let excerpt = moved.is_directory().then(|| self.fetch_excerpt(request));
         let moved_ownership = self.lock_ownership(moved);
         let (target_slot, moved_ownership) = (target_slot?, moved_ownership?);
         let replaced = target_slot.get_claim();
@@ -116,6 +125,7 @@ impl Mutation<'_, '_> {
             self.user.check_access(moved_ownership, FileKind::Directory, AccessMask::WRITE)?;
             self.check_depth(target.parent)?;
         }
+        excerpt.transpose()?;
         let plan = self.execute_call(&Call::RenameEntry { source, target })?;
         Ok(replaced.map(|replaced| describe_removal(&plan, replaced.inode)))
     }
@@ -138,8 +148,10 @@ impl Mutation<'_, '_> {
     }
 
     /// Checks that `parent` can take a subdirectory. The limit is approximate under concurrent moves, so it needs no lock.
+    /// An excerpt is given only below the limit.
     fn check_depth(&self, parent: Inode) -> Result<(), Error> {
-        let is_at_limit = self.state.topology.borrow().list_ancestors(parent).nth(MAX_DIRECTORY_DEPTH - 1).is_some();
+        let is_at_limit = self.shard == ShardId::TOPOLOGY
+            && self.state.topology.borrow().list_ancestors(parent).nth(MAX_DIRECTORY_DEPTH - 1).is_some();
         if is_at_limit { Err(Error::TooDeep) } else { Ok(()) }
     }
 

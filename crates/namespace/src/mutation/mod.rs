@@ -8,6 +8,7 @@ mod apply;
 mod attributes;
 mod content;
 mod entries;
+mod excerpt;
 mod file_locks;
 mod revival;
 mod view;
@@ -22,6 +23,8 @@ use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
 use pandofs_transport::{Role, ShardId};
 use smallvec::SmallVec;
 
+use self::excerpt::Excerpt;
+pub(crate) use self::excerpt::serve_excerpt;
 use self::view::LockedHeader;
 use crate::application::NodeState;
 use crate::permissions::User;
@@ -45,6 +48,8 @@ struct Mutation<'a, 'b> {
     /// The entries and records that the call's checks have read. The planner takes them over.
     checked_entries: SmallVec<[(Location, Option<Entry>); 2]>,
     checked_file: Option<(Inode, FileRecord)>,
+    /// Replaces the topology unless `shard` is the topology shard.
+    excerpt: Option<Box<Excerpt>>,
 }
 
 impl NamespaceService {
@@ -94,6 +99,7 @@ impl NamespaceService {
                 headers: SmallVec::new(),
                 checked_entries: SmallVec::new(),
                 checked_file: None,
+                excerpt: None,
             };
             let response = create_response(run(&mut mutation))?;
             if matches!(response, Response::Redirect(_)) {
@@ -170,6 +176,8 @@ impl Mutation<'_, '_> {
         let (Call::Create(Create { parent, name, .. })
         | Call::Unlink { parent, name }
         | Call::UnlinkUnchanged { parent, name, .. }
+        | Call::MakeDirectory { parent, name, .. }
+        | Call::RemoveDirectory { parent, name }
         | Call::Link { parent, name, .. }
         | Call::Rename(Rename { source_parent: parent, source_name: name, .. })) = call
         else {
@@ -180,10 +188,6 @@ impl Mutation<'_, '_> {
             return Err(Failure::Redirect(Redirect::SplitDirectory(*parent)));
         }
         Ok(())
-    }
-
-    fn require_topology(&self) -> CallResult<()> {
-        if self.shard == ShardId::TOPOLOGY { Ok(()) } else { Err(Failure::Redirect(Redirect::Topology)) }
     }
 
     /// A call allocates at most one inode.
@@ -203,8 +207,12 @@ impl Mutation<'_, '_> {
 
     fn create_plan(&mut self, call: &pandofs_crdt::Call) -> CallResult<Plan> {
         let store = &self.service.store;
-        // Only directory placements use the horizon, and only the topology leader plans them.
-        let horizon = if self.shard == ShardId::TOPOLOGY { store.get_horizon() } else { 0 };
+        // Only directory placements use the horizon.
+        let horizon = match &self.excerpt {
+            Some(excerpt) => excerpt.horizon,
+            None if self.shard == ShardId::TOPOLOGY => store.get_horizon(),
+            None => 0,
+        };
         let (time, site_names) = (self.transaction.get_timestamp(), &self.state.site_names);
         let context = CallContext { origin: store.site, time, wall_time: self.now, horizon, site_names };
         let mut plan = plan_call(self, &context, call).map_err(|error| match error {

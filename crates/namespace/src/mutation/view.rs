@@ -3,13 +3,13 @@
 use pandofs_crdt::{
     DirectoryState, Entry, EntrySource, FileRecord, Inode, Location, NameGroup, Topology, TopologyLock, View,
 };
-use pandofs_protocol::{Error, NameHash};
+use pandofs_protocol::{Error, NameHash, Redirect};
 use pandofs_store::{Interrupt, LockMode};
 use pandofs_transport::ShardId;
 
 use super::{CallResult, Mutation};
 use crate::file::{File, load_copy_owner, load_record};
-use crate::locks::{get_directory_lock, get_group_lock, get_header_lock};
+use crate::locks::{get_directory_lock, get_group_lock, get_header_lock, get_token_lock};
 use crate::revival::HandleTarget;
 use crate::rows::{Header, RowKey, decode_entry, decode_name_group, ranges};
 use crate::service::Failure;
@@ -138,15 +138,24 @@ impl View for Mutation<'_, '_> {
     }
 
     fn lock_topology(&mut self, lock: TopologyLock) -> CallResult<()> {
-        self.require_topology()?;
+        if self.shard != ShardId::TOPOLOGY {
+            let is_covered = self.excerpt.as_ref().is_some_and(|excerpt| excerpt.covers_lock(lock));
+            return if is_covered { Ok(()) } else { Err(Failure::Redirect(Redirect::Topology)) };
+        }
         let (directory, mode) = match lock {
             TopologyLock::Read(directory) => (directory, LockMode::Shared),
-            TopologyLock::Write(directory) => (directory, LockMode::Exclusive),
+            TopologyLock::Write(directory) => {
+                self.transaction.lock(self.shard, get_token_lock(directory), LockMode::Exclusive)?;
+                (directory, LockMode::Exclusive)
+            }
         };
         Ok(self.transaction.lock(self.shard, get_directory_lock(directory), mode)?)
     }
 
     fn access_topology<T>(&mut self, access: impl FnOnce(&mut Topology) -> T) -> CallResult<T> {
-        Ok(access(&mut self.state.topology.borrow_mut()))
+        Ok(match &mut self.excerpt {
+            Some(excerpt) => access(&mut excerpt.topology),
+            None => access(&mut self.state.topology.borrow_mut()),
+        })
     }
 }

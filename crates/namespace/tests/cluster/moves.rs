@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{LocalBoxFuture, join_all};
+use futures_util::{FutureExt, TryFutureExt};
 use pandofs_crdt::DirectoryRecord;
 use pandofs_engine::KeyRange;
 use pandofs_namespace::rows::RowKey;
 use pandofs_protocol::{Call, Error, Inode, Reply};
 use pandofs_runtime::codec::decode;
-use pandofs_sim::Simulation;
+use pandofs_sim::{LinkConditions, Simulation};
 use pandofs_store::SiteSnapshot;
 use pandofs_transport::ShardId;
 
@@ -54,5 +55,57 @@ fn opposed_moves_converge_and_stable_placements_are_pruned() {
                 assert!(placement_count < 40, "{site:?} keeps {placement_count} placements of inode {inode}");
             }
         }
+    });
+}
+
+#[test]
+fn ring_of_concurrent_moves_at_one_site_loses_exactly_one() {
+    for seed in 0..20 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = start_cluster(simulation, 1, 4000).await;
+            let sessions = Vec::from_iter((0..2 + seed % 3).map(|_| Session::open(&cluster, 0)));
+            let mut children = Vec::new();
+            for (index, session) in sessions.iter().enumerate() {
+                let directory = session.make_directory(Inode::ROOT, &index.to_string()).await.unwrap();
+                children.push(session.make_directory(directory, "child").await.unwrap());
+            }
+            children.rotate_left(1);
+            let moves = sessions.iter().zip(&children).enumerate().map(async |(index, (session, &target))| {
+                session.rename((Inode::ROOT, &index.to_string()), (target, "moved")).await
+            });
+            let errors = Vec::from_iter(join_all(moves).await.into_iter().filter_map(Result::err));
+            assert_eq!(errors, [Error::MoveIntoDescendant]);
+            assert_eq!(read_common_tree(&cluster).await.len(), 1 + 2 * sessions.len());
+        });
+    }
+}
+
+/// One each for the client's request, the locks, the `Prepare` and its replication.
+#[test]
+fn directory_calls_take_four_round_trips() {
+    const ROUND_TRIP: Duration = Duration::from_millis(20);
+    Simulation::run(1, async |simulation| {
+        let cluster = start_cluster(simulation, 1, 4000).await;
+        let (session, mut parents) = (Session::open(&cluster, 0), Vec::new());
+        for index in 0..12 {
+            parents.push(session.make_directory(Inode::ROOT, &index.to_string()).await.unwrap());
+            session.make_directory(parents[index], "first").await.unwrap();
+        }
+        simulation.set_lan_conditions(LinkConditions::with_delay(ROUND_TRIP / 2, Duration::ZERO));
+        let measure_latency = async |call: LocalBoxFuture<'_, Result<(), Error>>| {
+            simulation.sleep(5 * ROUND_TRIP).await;
+            let start = simulation.get_time();
+            call.await.unwrap();
+            simulation.get_time() - start
+        };
+        let mut latencies = Vec::new();
+        for pair in parents.windows(2) {
+            latencies.push(measure_latency(session.make_directory(pair[0], "d").map_ok(drop).boxed_local()).await);
+            latencies.push(measure_latency(session.rename((pair[0], "d"), (pair[1], "d")).boxed_local()).await);
+            latencies.push(measure_latency(session.remove(pair[1], "d", true).boxed_local()).await);
+        }
+        // A call can also queue behind a periodic log entry.
+        latencies.sort();
+        assert!(latencies[latencies.len() * 9 / 10] < ROUND_TRIP * 9 / 2, "{latencies:?}");
     });
 }

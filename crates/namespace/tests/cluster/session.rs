@@ -63,7 +63,6 @@ pub fn create_rename(source: (Inode, &str), target: (Inode, &str)) -> Rename {
         target_parent: target.0,
         target_name: to_bytes(target.1),
         no_replace: false,
-        is_directory_hint: false,
     }
 }
 

@@ -188,7 +188,6 @@ impl Contention {
                     },
                     target_name: name,
                     no_replace: random.generate_bool(10),
-                    is_directory_hint: random.generate_bool(50),
                 };
                 client.rename_entry(rename).await?;
             }

@@ -255,9 +255,7 @@ async fn execute_step(client: &Client, step: &Step) -> Result<(), Error> {
         Step::Rename((source_parent, source_name), (target_parent, target_name)) => {
             let (source_parent, source_name) = (*source_parent, source_name.clone().into());
             let (target_parent, target_name) = (*target_parent, target_name.clone().into());
-            let (no_replace, is_directory_hint) = (false, false);
-            let rename =
-                Rename { source_parent, source_name, target_parent, target_name, no_replace, is_directory_hint };
+            let rename = Rename { source_parent, source_name, target_parent, target_name, no_replace: false };
             client.rename_entry(rename).await
         }
         Step::Unlink((parent, name)) => client.remove_file(*parent, name.as_bytes()).await,

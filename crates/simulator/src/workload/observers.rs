@@ -163,7 +163,6 @@ async fn rename_entry(client: &Client, parent: Inode, source_name: String, targe
         target_parent: parent,
         target_name: target_name.into(),
         no_replace: false,
-        is_directory_hint: false,
     };
     client.rename_entry(rename).await
 }

@@ -17,6 +17,8 @@ pub struct Settings {
     pub seed: u64,
     /// Whether the measured calls go through the mounts of a local cluster. The setup always uses the client library.
     pub uses_mounts: bool,
+    /// Whether the library clients cache, as mounts do.
+    pub uses_cache: bool,
     /// Each client has its own connections.
     pub clients_per_site: usize,
     /// `None` selects a number that suits the workload.

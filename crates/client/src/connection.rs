@@ -106,7 +106,11 @@ impl Connection {
     pub async fn send_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let Some(cache) = self.cache.get() else { return self.deliver_call(call).await };
         let Request { credentials, call: body, .. } = &call.request;
-        if let Some(result) = cache.answer_call(self.select_shard(call), credentials, body) {
+        let shard = self.select_shard(call);
+        if body.can_lease() {
+            cache.record_reads(shard, 1);
+        }
+        if let Some(result) = cache.answer_call(shard, credentials, body) {
             probe!("client.cache_hit");
             return Ok(result?);
         }

@@ -39,7 +39,7 @@ mod revival;
 mod site;
 mod slots;
 
-pub use cache::RecallHandler;
+pub use cache::{LeasePolicy, RecallHandler};
 pub use client::Client;
 pub use conflicts::Conflict;
 pub use error::Error;

@@ -201,6 +201,9 @@ impl Listing {
 fn start_leasing(client: &Client, parent: Inode, entries: &[DirectoryEntry]) -> Option<oneshot::Receiver<()>> {
     let connection = &client.shared.connection;
     let (cache, shard) = (connection.cache.get()?.clone(), connection.get_entry_shard(parent, &entries.first()?.name));
+    if !cache.record_reads(shard, entries.len() as u32) {
+        return None;
+    }
     let (caller, entries, (sender, receiver)) = (client.clone(), entries.to_vec(), oneshot::channel());
     client.get_runtime().spawn(async move {
         cache.wait_for_lease(shard).await;

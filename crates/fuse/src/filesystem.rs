@@ -227,11 +227,10 @@ impl Filesystem for Adapter {
             };
             let (source_parent, target_parent) = (rename.source_parent, rename.target_parent);
             context.client.rename_entry(rename).await?;
-            let get_lease = |inode| context.client.get_entry_lease(target_parent, &target.1, inode);
             context
                 .mount
                 .kernel_cache
-                .move_dentry((source_parent, &source.1), (target_parent, target.clone()), get_lease)
+                .move_dentry((source_parent, &source.1), (target_parent, target.clone()), &context.client)
                 .await;
             Ok(Box::new(move || context.mount.nodes.borrow_mut().record_rename(&source, target)) as DeferredValue<()>)
         });

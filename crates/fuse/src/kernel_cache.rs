@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_client::{Inode, LeaseKey, VersionId, get_access_key, get_inode_key, get_name_key};
+use pandofs_client::{Client, Inode, LeaseKey, VersionId, get_access_key, get_inode_key, get_name_key};
 use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
 use tokio::sync::oneshot;
 
@@ -158,20 +158,24 @@ impl KernelCache {
     }
 
     /// Call before the reply to a rename, after which the kernel keeps the timeout of `source` under its new name. Waits
-    /// for that timeout unless `get_lease` covers it for the moved inode.
+    /// for that timeout unless a lease of `client` on the new name covers it.
     pub async fn move_dentry(
         &self,
         (source_parent, source_name): (Inode, &[u8]),
         (parent, location): (Inode, Location),
-        get_lease: impl FnOnce(Inode) -> Duration,
+        client: &Client,
     ) {
         let (key, now) = (get_name_key(source_parent, source_name).lease, self.runtime.get_monotonic_time());
         let Some(Grant { subject: Subject::Dentry(source), end_time }) = self.find_grant(key, now) else { return };
         if source.location.1 != source_name {
             return;
         }
-        let dentry = Dentry { location, parent, ..source };
-        let granted_time = self.grant_dentry(dentry, get_lease(source.inode));
+        let get_lease = || client.get_entry_lease(parent, &location.1, source.inode);
+        if now < end_time && get_lease().is_zero() {
+            let _ = self.runtime.run_with_timeout(end_time - now, client.lease_entry(parent, location.1.clone())).await;
+        }
+        let (lease, now) = (get_lease(), self.runtime.get_monotonic_time());
+        let granted_time = self.grant_dentry(Dentry { location, parent, ..source }, lease);
         if granted_time.is_zero() || now + granted_time + TIMEOUT_MARGIN < end_time {
             self.sleep_until(end_time).await;
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fuser::{Config, MountOption, Session, SessionACL};
 use futures_util::future::{Either, select};
-use pandofs_client::Client;
+use pandofs_client::{Client, LeasePolicy};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
@@ -47,7 +47,7 @@ pub async fn serve_mount(client: Client, mountpoint: &Path, flags: MountFlags) -
     let kernel_cache = KernelCache::new(runtime.clone(), Notifications::new(session.as_fd().try_clone_to_owned()?));
     if !flags.is_uncached {
         let kernel_cache = kernel_cache.clone();
-        client.enable_cache(Box::new(move |key| kernel_cache.recall_key(key)));
+        client.enable_cache(LeasePolicy::WhenBusy, Box::new(move |key| kernel_cache.recall_key(key)));
     }
     let state = Rc::new(MountState::new(client, session.notifier(), kernel_cache));
 

@@ -55,7 +55,7 @@ pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, J
 pub use attachment_epoch::{ShardEpoch, UnmergedOperations};
 pub use cut::Vector;
 pub use job::{JobAborted, JobStep, RemoteOperations};
-pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, SessionId};
+pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
 pub use lock::{LockId, LockMode};
 pub use read::ReadView;
 pub use replica::AppliedCommit;

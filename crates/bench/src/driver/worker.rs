@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::{Either, select};
-use pandofs_client::Client;
+use pandofs_client::{Client, LeasePolicy};
 use pandofs_host::{Identity, create_router};
 use pandofs_runtime::SharedRuntime;
 use pandofs_store::progress::wait_for_replication;
@@ -50,7 +50,11 @@ impl Worker {
         let create_client = |_| {
             let router =
                 create_router(runtime.clone(), &group.cluster, Identity::Client { site, is_root_trusted: true })?;
-            Ok(Client::new(router, site, USER.clone()))
+            let client = Client::new(router, site, USER.clone());
+            if group.settings.uses_cache {
+                client.enable_cache(LeasePolicy::WhenBusy, Box::new(|_| None));
+            }
+            Ok(client)
         };
         let client_count = group.settings.clients_per_site.div_ceil(group.threads_per_site);
         let clients: Vec<_> = (0..client_count).map(create_client).collect::<Result<_>>()?;

@@ -1,7 +1,5 @@
 //! Replies to reads from cached values. A call that a node would refuse for its permissions is left to the node.
 
-use std::rc::Rc;
-
 use bytes::Bytes;
 use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
 use pandofs_protocol::limits::validate_name;
@@ -15,7 +13,7 @@ use crate::{AccessMask, Attributes, Credentials, DirectoryEntry, FileKind, Inode
 impl Cache {
     /// What the leader of `shard` would reply to `call`, if that is known.
     pub fn answer_call(
-        self: &Rc<Self>,
+        &self,
         shard: ShardId,
         user: &Credentials,
         call: &Call,
@@ -59,13 +57,13 @@ impl Cache {
     }
 
     /// Whether a lookup of `name` would be answered without a node, with the attributes of `inode`.
-    pub fn has_entry(self: &Rc<Self>, shard: ShardId, parent: Inode, name: &[u8], inode: Inode) -> bool {
+    pub fn has_entry(&self, shard: ShardId, parent: Inode, name: &[u8], inode: Inode) -> bool {
         self.read_value(shard, get_name_key(parent, name), |value| value.get_target(name)).is_some()
             && (self.shard_map.get_home_shard(inode) != shard || self.find_attributes(inode).is_some())
     }
 
     /// The ownership of `parent`, if `shard` is the one that holds `name`.
-    pub(super) fn find_access(self: &Rc<Self>, shard: ShardId, parent: Inode, name: &[u8]) -> Option<Ownership> {
+    pub(super) fn find_access(&self, shard: ShardId, parent: Inode, name: &[u8]) -> Option<Ownership> {
         self.read_value(shard, get_access_key(parent), |value| {
             let Value::Access { ownership, is_split } = *value else { return None };
             let is_on_shard = !is_split || self.shard_map.get_partition_shard(parent, NameHash::compute(name)) == shard;
@@ -75,12 +73,7 @@ impl Cache {
 
     /// The ownership of `parent`, and what `name` refers to. A listing is used only to prove that a name is absent: one
     /// that is present is worth a call, which leases its attributes too.
-    pub(super) fn find_name(
-        self: &Rc<Self>,
-        shard: ShardId,
-        parent: Inode,
-        name: &Bytes,
-    ) -> Option<(Ownership, Option<Target>)> {
+    pub(super) fn find_name(&self, shard: ShardId, parent: Inode, name: &Bytes) -> Option<(Ownership, Option<Target>)> {
         let ownership = self.find_access(shard, parent, name)?;
         let target = self.read_value(shard, get_name_key(parent, name), |value| value.get_target(name)).or_else(|| {
             self.read_value(shard, get_inode_key(parent), |value| {
@@ -91,11 +84,11 @@ impl Cache {
         Some((ownership, target?))
     }
 
-    pub fn find_attributes(self: &Rc<Self>, inode: Inode) -> Option<Attributes> {
+    pub fn find_attributes(&self, inode: Inode) -> Option<Attributes> {
         self.read_value(self.shard_map.get_home_shard(inode), get_inode_key(inode), Value::get_attributes)
     }
 
-    fn find_ownership(self: &Rc<Self>, inode: Inode) -> Option<(Ownership, FileKind)> {
+    fn find_ownership(&self, inode: Inode) -> Option<(Ownership, FileKind)> {
         self.find_attributes(inode).map(|attributes| (attributes.get_ownership(), attributes.kind)).or_else(|| {
             self.read_value(self.shard_map.get_home_shard(inode), get_access_key(inode), |value| match value {
                 Value::Access { ownership, .. } if is_directory_inode(inode) => Some((*ownership, FileKind::Directory)),

@@ -6,6 +6,7 @@
 
 mod answers;
 mod changes;
+mod demand;
 mod mutation;
 mod session;
 mod values;
@@ -14,13 +15,17 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pandofs_protocol::cache::{CacheKey, LeasedValue, get_inode_key, get_name_key};
 use pandofs_protocol::{Call, Reply, ShardMap};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_store::{LeaseKey, SessionId};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
+use tokio::sync::Notify;
 
 use self::changes::{ChangeLog, Stamp};
+use self::demand::BUSY_READ_COUNT;
+pub use self::demand::LeasePolicy;
 pub(crate) use self::mutation::Mutation;
 use self::session::Session;
 use self::values::{Value, Values};
@@ -42,7 +47,9 @@ pub(crate) struct Cache {
     is_root_trusted: Cell<bool>,
     shards: Vec<RefCell<ShardCache>>,
     changes: RefCell<ChangeLog>,
+    policy: LeasePolicy,
     recall_handler: RecallHandler,
+    lease_renewed: Notify,
 }
 
 #[derive(Default)]
@@ -60,7 +67,7 @@ pub(crate) struct LeasedRead {
 }
 
 impl Cache {
-    fn new(router: Rc<ShardRouter>, site: SiteId, recall_handler: RecallHandler) -> Self {
+    fn new(router: Rc<ShardRouter>, site: SiteId, policy: LeasePolicy, recall_handler: RecallHandler) -> Self {
         Self {
             site,
             shard_map: ShardMap::new(&router.layout),
@@ -68,18 +75,18 @@ impl Cache {
             is_root_trusted: Cell::new(false),
             shards: router.layout.list_shards().map(|_| RefCell::default()).collect(),
             changes: RefCell::default(),
+            policy,
             recall_handler,
+            lease_renewed: Notify::new(),
             router,
         }
     }
 
-    /// `None` if `call` leases nothing, or `shard` has no session yet.
-    pub fn start_read(self: &Rc<Self>, shard: ShardId, call: &Call) -> Option<LeasedRead> {
-        if !call.can_lease() {
-            return None;
-        }
-        self.keep_session(shard);
-        Some(LeasedRead { session: self.get_shard(shard).borrow().session.id?, shard, start: self.get_stamp() })
+    /// `None` if `call` leases nothing, or `shard` has no session that is being polled.
+    pub fn start_read(&self, shard: ShardId, call: &Call) -> Option<LeasedRead> {
+        let session = &self.get_shard(shard).borrow().session;
+        let session = session.id.filter(|_| session.is_polled && call.can_lease())?;
+        Some(LeasedRead { session, shard, start: self.get_stamp() })
     }
 
     /// Keeps those of `values` that have been neither recalled nor changed by this client since `read` started.
@@ -108,13 +115,8 @@ impl Cache {
     }
 
     /// Passes the value of `key` to `read`, if it is known to be current.
-    fn read_value<T>(
-        self: &Rc<Self>,
-        shard: ShardId,
-        key: CacheKey,
-        read: impl FnOnce(&Value) -> Option<T>,
-    ) -> Option<T> {
-        let is_leased = !self.keep_session(shard).is_zero();
+    fn read_value<T>(&self, shard: ShardId, key: CacheKey, read: impl FnOnce(&Value) -> Option<T>) -> Option<T> {
+        let is_leased = !self.get_lease(shard).is_zero();
         let shard = self.get_shard(shard).borrow();
         shard.values.get(key).filter(|_| is_leased && !self.changes.borrow().is_pending(key.lease)).and_then(read)
     }
@@ -136,11 +138,11 @@ impl Client {
     /// Makes this client and its clones answer reads from a cache, with unchanged results. It has no effect if they
     /// already do. `recall_handler` lets a further cache keep values for as long as [`Self::get_entry_lease`] and
     /// [`Self::get_attribute_lease`] allow. It is not invoked for what this client's own calls change.
-    pub fn enable_cache(&self, recall_handler: RecallHandler) {
+    pub fn enable_cache(&self, policy: LeasePolicy, recall_handler: RecallHandler) {
         let connection = &self.shared.connection;
         connection
             .cache
-            .get_or_init(|| Rc::new(Cache::new(connection.router.clone(), connection.site, recall_handler)));
+            .get_or_init(|| Rc::new(Cache::new(connection.router.clone(), connection.site, policy, recall_handler)));
     }
 
     /// For how long `name` in `parent` stays `inode`, for every user, unless the key of the name or the access key of
@@ -150,9 +152,18 @@ impl Client {
             let shard = self.shared.connection.get_entry_shard(parent, name);
             let ownership = cache.find_access(shard, parent, name)?;
             let target = cache.read_value(shard, get_name_key(parent, name), |value| value.get_target(name))??;
-            (ownership.mode & 0o111 == 0o111 && target.0 == inode).then(|| cache.keep_session(shard))
+            (ownership.mode & 0o111 == 0o111 && target.0 == inode).then(|| cache.get_sublease(shard))
         };
         self.shared.connection.cache.get().and_then(get_lease).unwrap_or_default()
+    }
+
+    /// Tries to get a lease on `name` in `parent`, even if its shard is not busy.
+    pub async fn lease_entry(&self, parent: Inode, name: Bytes) {
+        let Some(cache) = self.shared.connection.cache.get() else { return };
+        let shard = self.shared.connection.get_entry_shard(parent, &name);
+        cache.record_reads(shard, BUSY_READ_COUNT);
+        cache.wait_for_lease(shard).await;
+        let _ = self.send_call(Call::LeaseNames { parent, names: vec![name] }).await;
     }
 
     /// The attributes of `inode` that a node has, if they are cached. They lack this client's uncommitted writes.
@@ -167,7 +178,7 @@ impl Client {
             let is_excluded = attributes.is_split || self.shared.files.get_state(attributes.inode).is_some();
             let shard = cache.shard_map.get_home_shard(attributes.inode);
             let cached = cache.read_value(shard, get_inode_key(attributes.inode), Value::get_attributes)?;
-            (!is_excluded && cached == *attributes).then(|| cache.keep_session(shard))
+            (!is_excluded && cached == *attributes).then(|| cache.get_sublease(shard))
         };
         self.shared.connection.cache.get().and_then(get_lease).unwrap_or_default()
     }

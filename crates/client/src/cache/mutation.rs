@@ -4,8 +4,6 @@
 //! values meanwhile, and afterwards derives the new ones from the reply. Any key that it fails to name is recalled as
 //! usual, so a wrong expectation costs only time.
 
-use std::rc::Rc;
-
 use bytes::Bytes;
 use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
 use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
@@ -21,7 +19,7 @@ use crate::{Attributes, Error, FileKind, Inode, NameHash};
 
 /// If it is dropped before [`Self::finish`], its outcome counts as unknown.
 pub(crate) struct Mutation<'a> {
-    cache: &'a Rc<Cache>,
+    cache: &'a Cache,
     connection: &'a Connection,
     keys: Vec<LeaseKey>,
     start: Stamp,
@@ -33,7 +31,7 @@ pub(crate) struct Mutation<'a> {
 }
 
 impl<'a> Mutation<'a> {
-    pub fn start(cache: &'a Rc<Cache>, connection: &'a Connection, call: &Call) -> Self {
+    pub fn start(cache: &'a Cache, connection: &'a Connection, call: &Call) -> Self {
         let (keys, names, start) = (Vec::new(), Vec::new(), cache.get_stamp());
         let mut mutation = Self { cache, connection, keys, start, names, moved: None, is_finished: false };
         match call {

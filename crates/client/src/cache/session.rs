@@ -1,4 +1,4 @@
-//! The session with one shard's leader. It is polled while the shard's cache is in use, and costs nothing otherwise.
+//! The session with one shard's leader. It is polled while the shard is busy, and costs nothing otherwise.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,15 +11,15 @@ use pandofs_transport::{Service, ShardId};
 
 use super::Cache;
 use super::changes::Stamp;
+use super::demand::{Demand, LeasePolicy};
 use crate::Credentials;
 use crate::connection::ATTEMPT_TIMEOUT;
 
 /// Allows for a clock that runs 4% slower than the leader's.
 const DRIFT_MARGIN: Duration = Duration::from_millis(10);
-/// The lease of a shard is released after this time without a use. It exceeds [`LEASE_TIME`], so no further cache still
-/// relies on the lease.
+/// The lease of a shard is released this long after the shard was last busy. It exceeds twice [`LEASE_TIME`], so no further
+/// cache still relies on the lease.
 const IDLE_TIME: Duration = Duration::from_secs(1);
-const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -33,29 +33,46 @@ pub(super) struct Session {
     end_timestamp: u64,
     /// The same by the wall clock, which also counts the time for which the host was suspended.
     end_wall_time: u64,
-    last_use: Duration,
-    is_polled: bool,
+    demand: Demand,
+    last_busy_time: Duration,
+    pub is_polled: bool,
 }
 
 impl Cache {
-    /// Has the lease of `shard` renewed for a while. Returns how long the current one lasts.
-    pub(super) fn keep_session(self: &Rc<Self>, shard: ShardId) -> Duration {
+    /// If `shard` is busy after `read_count` more reads, has its lease renewed for a while, and returns `true`.
+    pub fn record_reads(self: &Rc<Self>, shard: ShardId, read_count: u32) -> bool {
         let (session, now) = (&mut self.get_shard(shard).borrow_mut().session, self.get_time());
-        session.last_use = now;
+        if self.policy == LeasePolicy::WhenBusy && !session.demand.record_reads(read_count, now) {
+            return false;
+        }
+        session.last_busy_time = now;
         if !std::mem::replace(&mut session.is_polled, true) {
             self.router.runtime.spawn(self.clone().run_session(shard));
         }
+        true
+    }
+
+    /// How long the current lease of `shard` lasts.
+    pub(super) fn get_lease(&self, shard: ShardId) -> Duration {
+        let session = &self.get_shard(shard).borrow().session;
         let wall_time = Duration::from_nanos(session.end_wall_time.saturating_sub(self.router.runtime.get_wall_time()));
-        session.end_time.saturating_sub(now).min(wall_time)
+        session.end_time.saturating_sub(self.get_time()).min(wall_time)
+    }
+
+    /// Like [`Self::get_lease`], for a further cache. It gets none of a lease that may be released soon.
+    pub(super) fn get_sublease(&self, shard: ShardId) -> Duration {
+        let is_busy = self.get_time() < self.get_shard(shard).borrow().session.last_busy_time + LEASE_TIME;
+        if is_busy { self.get_lease(shard) } else { Duration::ZERO }
     }
 
     /// Returns when `shard` has a session with a lease, or after [`LEASE_TIME`].
-    pub async fn wait_for_lease(self: &Rc<Self>, shard: ShardId) {
-        let deadline = self.get_time() + LEASE_TIME;
-        let has_lease = || !self.keep_session(shard).is_zero() && self.get_shard(shard).borrow().session.id.is_some();
-        while !has_lease() && self.get_time() < deadline {
-            self.router.runtime.sleep(LEASE_CHECK_INTERVAL).await;
-        }
+    pub async fn wait_for_lease(&self, shard: ShardId) {
+        let wait = async {
+            while self.get_lease(shard).is_zero() || self.get_shard(shard).borrow().session.id.is_none() {
+                self.lease_renewed.notified().await;
+            }
+        };
+        let _ = self.router.runtime.run_with_timeout(LEASE_TIME, wait).await;
     }
 
     /// Call before a reply is shown or cached. If a writer has stopped waiting for a lease that still lasts by this host's
@@ -86,7 +103,7 @@ impl Cache {
                 let (session, now) = (&mut self.get_shard(shard).borrow_mut().session, self.get_time());
                 let remaining_time = session.end_time.saturating_sub(now);
                 let poll = match session.id {
-                    id if now > session.last_use + IDLE_TIME => {
+                    id if now > session.last_busy_time + IDLE_TIME => {
                         (session.is_polled, session.end_time) = (false, Duration::ZERO);
                         let Some(id) = id else { return };
                         LeasePoll::Release { session: id, end_timestamp: session.end_timestamp }
@@ -131,6 +148,7 @@ impl Cache {
             session.end_time = start + renewal.wait_time + LEASE_TIME - DRIFT_MARGIN;
             session.end_wall_time = start_wall_time + (session.end_time - start).as_nanos() as u64;
             session.end_timestamp = renewal.end_timestamp;
+            self.lease_renewed.notify_waiters();
         }
     }
 

@@ -4,7 +4,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use pandofs_client::{
-    AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError, OpenOptions, Rename,
+    AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, LeasePolicy, NamespaceError,
+    OpenOptions, Rename,
 };
 use pandofs_store::LEASE_TIME;
 
@@ -14,7 +15,7 @@ const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 
 pub fn create_caching_client(fixture: &Fixture) -> Client {
     let client = fixture.create_client(AUSTIN);
-    client.enable_cache(Box::new(|_| None));
+    client.enable_cache(LeasePolicy::Always, Box::new(|_| None));
     client
 }
 
@@ -119,6 +120,32 @@ fn repeated_reads_need_no_node() {
 }
 
 #[test]
+fn a_client_holds_a_lease_only_while_it_reads_more_often_than_it_would_poll() {
+    run_test(5, async |fixture| {
+        let (client, simulation) = (fixture.create_client(AUSTIN), &fixture.cluster.simulation);
+        client.enable_cache(LeasePolicy::WhenBusy, Box::new(|_| None));
+        let file = client.create_file(Inode::ROOT, b"f", 0o644, b"").await.unwrap();
+        for (interval_ms, expects_lease) in [(200, false), (20, true), (200, false), (20, true)] {
+            for _ in 0..20 {
+                simulation.sleep(Duration::from_millis(interval_ms)).await;
+                assert_eq!(client.get_attributes(file.inode).await, Ok(file));
+            }
+            assert_eq!(client.get_cached_attributes(file.inode).is_some(), expects_lease, "{interval_ms} ms");
+            assert_eq!(!client.get_attribute_lease(&file).is_zero(), expects_lease, "{interval_ms} ms");
+        }
+
+        // A further cache gets no share of a lease that is about to be released.
+        simulation.sleep(Duration::from_millis(900)).await;
+        assert_eq!(client.get_cached_attributes(file.inode), Some(file));
+        assert_eq!(client.get_attribute_lease(&file), Duration::ZERO);
+
+        simulation.sleep(Duration::from_secs(1)).await;
+        client.lease_entry(Inode::ROOT, "f".into()).await;
+        assert!(client.get_entry_lease(Inode::ROOT, b"f", file.inode) > LEASE_TIME / 2);
+    });
+}
+
+#[test]
 fn the_cache_grants_no_access_that_a_node_refuses() {
     run_test(2, async |fixture| {
         let owner = create_caching_client(&fixture);
@@ -144,7 +171,7 @@ fn a_paused_client_delays_writers_once_and_then_reads_their_writes() {
         let (writer, simulation) = (fixture.create_client(AUSTIN), &fixture.cluster.simulation);
         let process = simulation.start_client(AUSTIN, true);
         let reader = Client::new(process.create_router(fixture.cluster.layout.clone()), AUSTIN, Credentials::ROOT);
-        reader.enable_cache(Box::new(|_| None));
+        reader.enable_cache(LeasePolicy::Always, Box::new(|_| None));
         for path in ["f", "g"] {
             writer.write_file(path.as_bytes(), b"old").await.unwrap();
             warm_cache(&reader, path).await;

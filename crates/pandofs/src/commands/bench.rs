@@ -199,6 +199,8 @@ struct MachineArguments {
 enum Via {
     /// The client library
     Library,
+    /// The client library with the cache that mounts use
+    CachingLibrary,
     /// System calls on the mounts of a local cluster
     Mount,
 }
@@ -239,6 +241,7 @@ impl BenchCommand {
             workload,
             seed: common.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             uses_mounts: common.via == Via::Mount,
+            uses_cache: common.via == Via::CachingLibrary,
             clients_per_site: common.clients,
             threads_per_site: common.threads,
             max_calls_in_flight_per_site: common.max_in_flight,

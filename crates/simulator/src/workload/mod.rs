@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures_util::future::{OptionFuture, join, join_all, join5};
 pub use ledger::Ledgers;
-use pandofs_client::{Client, Credentials, Error, Inode, NamespaceError, OpenOptions};
+use pandofs_client::{Client, Credentials, Error, Inode, LeasePolicy, NamespaceError, OpenOptions};
 use pandofs_runtime::probe;
 use pandofs_server::SimulatedCluster;
 use pandofs_sim::Simulation;
@@ -57,7 +57,9 @@ impl Workloads {
         let clients: Vec<_> = sites.map(create_client).collect();
         let cache_percent = simulation.choose(&[0, 50, 100, 100]);
         for client in clients.iter().filter(|_| simulation.generate_bool(cache_percent)) {
-            client.enable_cache(Box::new(|_| None));
+            // The workloads are sparse, so a client that leases only when it is busy would seldom use its cache.
+            let policy = if simulation.generate_bool(80) { LeasePolicy::Always } else { LeasePolicy::WhenBusy };
+            client.enable_cache(policy, Box::new(|_| None));
         }
         let (ledgers, contention, appends, races, revivals) = join5(
             Ledgers::create(&simulation, &clients),

@@ -31,7 +31,7 @@ use crate::{FIRST_RESERVED_TAG, LockId, LockMode, Store, StoreError, Write};
 pub const LEASE_TIME: Duration = Duration::from_millis(250);
 const LEASE_NANOSECONDS: u64 = LEASE_TIME.as_nanos() as u64;
 /// A poll returns after this time if nothing is recalled.
-const POLL_TIME: Duration = Duration::from_millis(60);
+pub const POLL_TIME: Duration = Duration::from_millis(60);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// After this time without a lease, the shard's state records that there is none.
 const UNLEASED_TIME: Duration = Duration::from_secs(5);
@@ -116,7 +116,12 @@ impl Leader {
             }
             let locks = participant.locks.iterate();
             let now = self.runtime.get_monotonic_time();
-            self.leases.table.borrow_mut().recall_keys(locks, effects.lease_writer.as_deref(), now)
+            let mut recalls = self.leases.table.borrow_mut().recall_keys(locks, effects.lease_writer.as_deref(), now);
+            // The table has forgotten these recalls, so the clock must pass them before another writer runs.
+            for (_, recall) in recalls.extract_if(.., |(_, recall)| recall.lease_end.time <= now) {
+                self.clock.observe_timestamp(recall.lease_end.timestamp);
+            }
+            recalls
         };
         if let Some(end) = self.leases.inherited_end.get() {
             probe!("store.inherited_leases_awaited");

@@ -1,6 +1,7 @@
 //! Which sessions hold which keys.
 //!
-//! A key stays in the table until its recall is acknowledged, so that each writer waits for it, not only the first.
+//! A key stays in the table until its recall is acknowledged, so that each writer waits for it, not only the first. A
+//! writer that finds the lease ended removes the key, so idle clients cost the writers of a popular key time only once.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -150,8 +151,9 @@ impl LeaseTable {
         {
             recalls.acknowledged_count += 1;
             let Entry::Occupied(mut grants) = self.grants.entry(key) else { continue };
-            let is_recalled =
-                |grant: &Grant| grant.session.id == id && grant.recall_number == recalls.acknowledged_count;
+            let is_recalled = |grant: &Grant| {
+                Rc::ptr_eq(&grant.session, &session) && grant.recall_number == recalls.acknowledged_count
+            };
             if let Some(index) = grants.get().iter().position(is_recalled) {
                 grants.get_mut().swap_remove(index);
                 session.key_count.update(|count| count - 1);
@@ -194,7 +196,7 @@ impl LeaseTable {
             return false;
         }
         let grants = self.grants.entry(key).or_insert_with(|| Vec::with_capacity(1));
-        if let Some(grant) = grants.iter_mut().find(|grant| grant.session.id == session.id) {
+        if let Some(grant) = grants.iter_mut().find(|grant| Rc::ptr_eq(&grant.session, session)) {
             grant.recall_number = 0;
             return true;
         }
@@ -228,12 +230,28 @@ impl LeaseTable {
                     }
                     recalls.push((session.clone(), session.get_recall(*recall_number)));
                 }
+                self.remove_expired_grants(key, now);
                 if let Some(holder) = holder.filter(|_| mode == LockMode::Exclusive) {
                     recalls.extend(self.grant_to_writer(holder, key));
                 }
             }
         }
         recalls
+    }
+
+    /// Removes the grants of `key` that were recalled under a lease that has ended. Their recalls stay queued.
+    fn remove_expired_grants(&mut self, key: LeaseKey, now: Duration) {
+        let Entry::Occupied(mut grants) = self.grants.entry(key) else { return };
+        let is_expired = |Grant { session, recall_number }: &mut Grant| {
+            *recall_number > 0 && session.get_recall(*recall_number).lease_end.time <= now
+        };
+        for grant in grants.get_mut().extract_if(.., is_expired) {
+            grant.session.key_count.update(|count| count - 1);
+            self.grant_count -= 1;
+        }
+        if grants.get().is_empty() {
+            grants.remove();
+        }
     }
 
     /// The writer assumes that it has got `key`, so a refusal takes the form of a recall.
@@ -279,5 +297,25 @@ impl LeaseTable {
             key_count += session.key_count.get();
             session.is_closed.set(key_count > MAX_KEY_COUNT / 2);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_forgotten_after_its_lease_but_its_recall_is_delivered() {
+        let (mut table, lock) = (LeaseTable::default(), LockId::new(1, 1, 0));
+        let key = LeaseKey { lock, least_mode: LockMode::Exclusive };
+        let session = table.open_session(SessionId(1), 1, Duration::ZERO).unwrap();
+        table.extend_lease(&session, LeaseEnd { time: Duration::from_secs(3), timestamp: 3 });
+        assert!(table.grant_key(session.id, key));
+
+        let recall_counts = [1, 2, 3, 4].map(|seconds| {
+            table.recall_keys([(lock, LockMode::Exclusive)].into_iter(), None, Duration::from_secs(seconds)).len()
+        });
+        assert_eq!((recall_counts, table.grant_count), ([1, 1, 1, 0], 0));
+        assert_eq!(table.extend_lease(&session, LeaseEnd::default()), Some(vec![key]));
     }
 }

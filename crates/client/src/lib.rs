@@ -30,6 +30,7 @@ mod file_state;
 mod file_table;
 mod hints;
 mod listing;
+mod listing_leases;
 mod location;
 mod lock_set;
 mod locks;

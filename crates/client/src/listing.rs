@@ -11,14 +11,16 @@ use pandofs_protocol::{Call, DirectoryPage, ListDirectory, ListingId, ShardMap};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::error::expect_reply;
+use crate::listing_leases::{LEASE_BATCH_SIZE, lease_pages, start_leasing};
 use crate::{Client, DirectoryEntry, Error, Inode, NameHash};
 
 /// The partitions that are read at once, and the pages that are buffered of each.
 const PREFETCHED_PARTITION_COUNT: usize = 4;
 const PREFETCHED_PAGE_COUNT: usize = 12;
-/// The entries that one call leases, and the number of such calls ahead of the reader.
-const LEASE_BATCH_SIZE: usize = 128;
+/// The number of lease calls for the current page that are ahead of the reader.
 const PREFETCHED_BATCH_COUNT: usize = 8;
+
+pub(crate) type PageReceiver = mpsc::Receiver<Result<DirectoryPage, Error>>;
 
 /// Reads one directory, a page at a time, without `.` and `..`.
 pub struct Listing {
@@ -26,7 +28,9 @@ pub struct Listing {
     directory: Inode,
     page: Option<Page>,
     /// The pages that follow `page`, by partition.
-    partitions: VecDeque<mpsc::Receiver<Result<DirectoryPage, Error>>>,
+    partitions: VecDeque<PageReceiver>,
+    /// Whether the pages of `partitions` are leased before they arrive.
+    leases_pages: bool,
     /// Where the first partition starts that is not in `partitions`.
     prefetch_end: NameHash,
 }
@@ -59,6 +63,7 @@ impl Client {
             directory,
             page: None,
             partitions: VecDeque::new(),
+            leases_pages: false,
             prefetch_end: NameHash::END,
         }
     }
@@ -115,6 +120,10 @@ impl Listing {
     pub async fn read_leased_entries(&mut self, cursor: NameHash, count: usize) -> Result<&[DirectoryEntry], Error> {
         let Some(first) = self.read_entries(cursor).await?.first().map(|entry| entry.hash) else { return Ok(&[]) };
         let page = self.page.as_mut().expect("the entries are on the page");
+        if page.start > NameHash::START && !std::mem::replace(&mut self.leases_pages, true) {
+            let lease_partition = |pages| lease_pages(&self.client, self.directory, pages);
+            self.partitions = self.partitions.drain(..).map(lease_partition).collect();
+        }
         let (index, entries) = (page.find_index(first), &page.content.entries);
         // Names with equal hashes stay together.
         let last_hash = entries[(index + count.max(1)).min(entries.len()) - 1].hash;
@@ -192,27 +201,11 @@ impl Listing {
                     permit.send(result);
                 }
             });
-            self.partitions.push_back(receiver);
+            self.partitions.push_back(if self.leases_pages {
+                lease_pages(&self.client, directory, receiver)
+            } else {
+                receiver
+            });
         }
     }
-}
-
-/// Leases those of `entries` that the client does not cache. After an error, they are left to lookups.
-fn start_leasing(client: &Client, parent: Inode, entries: &[DirectoryEntry]) -> Option<oneshot::Receiver<()>> {
-    let connection = &client.shared.connection;
-    let (cache, shard) = (connection.cache.get()?.clone(), connection.get_entry_shard(parent, &entries.first()?.name));
-    if !cache.record_reads(shard, entries.len() as u32) {
-        return None;
-    }
-    let (caller, entries, (sender, receiver)) = (client.clone(), entries.to_vec(), oneshot::channel());
-    client.get_runtime().spawn(async move {
-        cache.wait_for_lease(shard).await;
-        let missing = entries.into_iter().filter(|entry| !cache.has_entry(shard, parent, &entry.name, entry.inode));
-        let names: Vec<_> = missing.map(|entry| entry.name).collect();
-        if !names.is_empty() {
-            let _ = caller.send_call(Call::LeaseNames { parent, names }).await;
-        }
-        drop(sender);
-    });
-    Some(receiver)
 }

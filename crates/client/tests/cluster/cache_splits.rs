@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use pandofs_client::{AccessMask, Client, Inode, NamespaceError};
+use pandofs_client::{AccessMask, Client, Inode, NameHash, NamespaceError};
 use pandofs_server::NodeOptions;
 
 use crate::cache::create_caching_client;
@@ -81,6 +81,28 @@ fn name_that_was_created_before_a_split_is_not_cached_in_its_new_partition() {
                 Err(NamespaceError::NotFound.into()),
                 "{name}"
             );
+        }
+    });
+}
+
+#[test]
+fn later_partitions_are_leased_ahead_of_a_reader_that_needs_attributes() {
+    run_test_with_options(3, create_options(), async |fixture| {
+        let (reader, writer) = (create_caching_client(&fixture), fixture.create_client(AUSTIN));
+        let directory = writer.create_directories(b"d", 0o755).await.unwrap();
+        split_directory(&writer, directory).await;
+        for name in ["f", "g", "h", "i"].map(generate_names).concat() {
+            writer.create_file(directory, name.as_bytes(), 0o644, b"").await.unwrap();
+        }
+        let (mut listing, mut cursor) = (reader.open_listing(directory), NameHash::START);
+        // Each page is one partition. The first is also read by programs that need only names.
+        for _ in 0..2 {
+            cursor = NameHash(listing.read_leased_entries(cursor, 100).await.unwrap().last().unwrap().hash.0 + 1);
+        }
+        let unread = listing.read_entries(cursor).await.unwrap();
+        assert!(!unread.is_empty());
+        for entry in unread {
+            assert_eq!(reader.get_cached_attributes(entry.inode), writer.get_attributes(entry.inode).await.ok());
         }
     });
 }

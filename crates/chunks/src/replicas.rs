@@ -39,6 +39,8 @@ const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a read waits for one replica before it asks the next one too.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// Hashing this many bytes takes longer than passing them to another thread.
+const BLOCKING_VERIFICATION_BYTES: usize = 256 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The unacknowledged bytes that one node is sent. A replica that falls further behind the other two misses writes.
 const MAX_PUT_BYTES_PER_NODE: usize = 48 << 20;
@@ -101,8 +103,12 @@ impl Replicas {
         let (Reply::Data, body) = self.send_query(node, &Request::Read { chunk, range: range.clone() }).await? else {
             return None;
         };
-        let (proof, data) = body.split_at_checked(chunk.get_proof_length())?;
-        chunk.verify_range(&range, proof, data).then(|| body.slice_ref(data))
+        let is_large = range.len() >= BLOCKING_VERIFICATION_BYTES;
+        let verify_body = move || {
+            let (proof, data) = body.split_at_checked(chunk.get_proof_length())?;
+            chunk.verify_range(&range, proof, data).then(|| body.slice_ref(data))
+        };
+        if is_large { self.runtime.run_blocking(verify_body).await } else { verify_body() }
     }
 
     /// The verified bytes of the aligned `range`, from any replica at this site. The next replica is asked when one

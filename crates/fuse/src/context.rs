@@ -40,10 +40,10 @@ pub(crate) struct Context {
 
 impl MountState {
     pub fn new(client: Client, notifier: Notifier, kernel_cache: Rc<KernelCache>) -> Self {
-        let (runtime, handler_notifier) = (client.get_runtime().clone(), notifier.clone());
+        let (handler_cache, handler_notifier) = (kernel_cache.clone(), notifier.clone());
         client.set_invalidation_handler(move |inode| {
             let notifier = handler_notifier.clone();
-            Box::pin(runtime.run_blocking(move || invalidate_pages(&notifier, inode, 0)))
+            Box::pin(handler_cache.send_blocking_notification(move || invalidate_pages(&notifier, inode, 0)))
         });
         Self {
             client,

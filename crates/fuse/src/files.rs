@@ -8,11 +8,10 @@
 use std::ops::Deref;
 
 use bytes::Bytes;
-use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenFlags, SetAttr, WriteFlags};
-use pandofs_client::{AttributeChanges, Attributes, File, Inode, LockOwner, VersionId};
+use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenFlags, WriteFlags};
+use pandofs_client::{Attributes, File, LockOwner, VersionId};
 
 use crate::context::{Context, invalidate_pages};
-use crate::convert::to_attribute_changes;
 use crate::errno::Failure;
 use crate::reply::Registration;
 
@@ -67,37 +66,6 @@ impl Context {
         Ok(file.read_at(offset, length as usize).await?)
     }
 
-    pub async fn get_attributes(&self, inode: Inode, handle: Option<FileHandle>) -> Result<Attributes, Failure> {
-        match handle {
-            Some(handle) => Ok(Attributes { inode, ..self.mount.files.get(handle)?.get_attributes().await? }),
-            None => Ok(self.client.get_attributes(inode).await?),
-        }
-    }
-
-    pub async fn set_attributes(
-        &self,
-        inode: Inode,
-        request: SetAttr,
-        handle: Option<FileHandle>,
-    ) -> Result<Attributes, Failure> {
-        let changes = to_attribute_changes(&request);
-        let Some(size) = request.size else {
-            return Ok(self.client.set_attributes(inode, changes).await?);
-        };
-        let attributes = match handle {
-            Some(handle) => {
-                let file = self.mount.files.get(handle)?;
-                file.set_size(size).await?;
-                Attributes { inode, ..file.get_known_attributes() }
-            }
-            None => self.client.truncate_file(inode, size).await?,
-        };
-        if changes == AttributeChanges::default() {
-            return Ok(attributes);
-        }
-        Ok(self.client.set_attributes(inode, changes).await?)
-    }
-
     /// `flags` are the handle's current ones, which `fcntl` can have changed. The kernel syncs for `O_SYNC` itself only
     /// if the write went through the page cache.
     pub async fn write_file(
@@ -118,7 +86,10 @@ impl Context {
         if file.is_direct && file.has_readers() && !is_write_back {
             // A reader may have cached these pages. The last one is zero beyond the previous end of the file.
             let (notifier, inode) = (self.mount.notifier.clone(), file.get_known_attributes().inode);
-            self.client.get_runtime().run_blocking(move || invalidate_pages(&notifier, inode, offset)).await;
+            self.mount
+                .kernel_cache
+                .send_blocking_notification(move || invalidate_pages(&notifier, inode, offset))
+                .await;
         }
         if flags.0 & libc::O_DSYNC != 0 {
             file.sync().await?;

@@ -1,55 +1,32 @@
 //! Copies each request out of the kernel's buffer, and names the call that serves it.
+//!
+//! This is one trait implementation, so it cannot span files. What a request does belongs in the module of its subject.
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
 use fuser::{
-    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, Forget, INodeNo, InitFlags, IoctlFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs,
-    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
+    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, Forget, INodeNo, IoctlFlags, KernelConfig,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
 use futures_util::future::try_join;
 use pandofs_client::LockOwner::{Fcntl, Flock};
-use pandofs_client::mode_bits::ANY_EXECUTE;
-use pandofs_client::{AccessMask, FileKind, LockRange, Rename, XattrMode};
+use pandofs_client::{AccessMask, LockRange};
 
 use crate::adapter::{Adapter, Caller};
 use crate::context::Context;
 use crate::convert::{copy_name, to_file_kind, to_file_lock, to_open_options};
-use crate::nodes::resolve_file_alias;
-use crate::reply::{Deferred, DeferredValue};
-
-/// The kernel's default limit of 256 pages per request.
-const MAX_WRITE_BYTES: u32 = 1 << 20;
-/// Read-ahead, write-back and release requests in flight.
-const MAX_BACKGROUND_REQUESTS: u16 = 256;
-
-/// Access control lists and security labels are not supported. The kernel asks for `security.capability` before writes,
-/// and `ls -l` for both kinds, so they are refused without a round trip.
-fn is_xattr_supported(name: &OsStr) -> bool {
-    !name.as_bytes().starts_with(b"security.") && !name.as_bytes().starts_with(b"system.")
-}
+use crate::negotiation::configure_kernel;
+use crate::reply::Deferred;
+use crate::xattrs::{copy_supported_name, join_names, to_xattr_mode};
 
 impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        // Nodes clear the set-id bits. If the kernel did, it would send a `chmod` that the writer may not make.
-        let capabilities = InitFlags::FUSE_HANDLE_KILLPRIV
-            | InitFlags::FUSE_HANDLE_KILLPRIV_V2
-            | InitFlags::FUSE_ATOMIC_O_TRUNC
-            | InitFlags::FUSE_POSIX_LOCKS
-            | InitFlags::FUSE_FLOCK_LOCKS
-            | InitFlags::FUSE_DO_READDIRPLUS
-            | InitFlags::FUSE_READDIRPLUS_AUTO
-            | InitFlags::FUSE_CACHE_SYMLINKS
-            | InitFlags::FUSE_PARALLEL_DIROPS
-            | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
-        config.add_capabilities(capabilities & config.capabilities()).expect("the kernel offers the capabilities");
-        config.set_max_write(MAX_WRITE_BYTES).expect("MAX_WRITE_BYTES fits the session's buffer");
-        config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("MAX_BACKGROUND_REQUESTS is positive");
+        configure_kernel(config);
         Ok(())
     }
 
@@ -76,8 +53,7 @@ impl Filesystem for Adapter {
 
     fn getattr(&self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         self.serve_request(Caller::new(request), reply, async move |context| {
-            let inode = resolve_file_alias(context.resolve_node(node));
-            Ok(context.mount.lease_attributes(node.0, context.get_attributes(inode, handle).await?))
+            context.get_attributes(node, handle).await
         });
     }
 
@@ -91,12 +67,7 @@ impl Filesystem for Adapter {
         reply: ReplyAttr,
     ) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let inode = context.resolve_node(node);
-            let attributes = context.set_attributes(inode, changes, handle).await?;
-            if attributes.kind == FileKind::Directory && attributes.mode & ANY_EXECUTE != ANY_EXECUTE {
-                context.mount.kernel_cache.wait_for_dentries(inode).await;
-            }
-            Ok(context.mount.lease_attributes(node.0, attributes))
+            context.set_attributes(node, changes, handle).await
         });
     }
 
@@ -125,14 +96,9 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let (name, mode) = (copy_name(name), mode.bits());
+        let (name, kind) = (copy_name(name), to_file_kind(file_type));
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let (client, directory) = (&context.client, context.resolve_node(parent));
-            let attributes = match to_file_kind(file_type) {
-                FileKind::Regular => client.create_file(directory, &name, mode, b"").await?,
-                kind => client.create_special_file(directory, &name, mode, kind, device.into()).await?,
-            };
-            Ok(context.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
+            context.create_node(parent, name, kind, mode.bits(), device).await
         });
     }
 
@@ -149,10 +115,7 @@ impl Filesystem for Adapter {
     ) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), Deferred(reply), async move |context| {
-            let create_directory = async |context: Context, parent, name: Bytes| {
-                Ok(context.client.create_directory(parent, &name, mode.bits()).await?)
-            };
-            context.create_entry_reply(parent, name, create_directory).await
+            context.create_directory(parent, name, mode.bits()).await
         });
     }
 
@@ -168,37 +131,28 @@ impl Filesystem for Adapter {
     ) {
         let (name, target) = (copy_name(name), copy_name(target.as_os_str()));
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let attributes = context.client.create_symlink(context.resolve_node(parent), &name, &target).await?;
-            Ok(context.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
+            context.create_symlink(parent, name, &target).await
         });
     }
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let attributes =
-                context.client.create_link(context.resolve_node(inode), context.resolve_node(parent), &name).await?;
-            Ok(context.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
+            context.create_link(inode, parent, name).await
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let parent = context.resolve_node(parent);
-            context.client.remove_file(parent, &name).await?;
-            context.mount.kernel_cache.forget_dentry(parent, &name);
-            Ok(())
+            context.remove_file(parent, &name).await
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let parent = context.resolve_node(parent);
-            context.client.remove_directory(parent, &name).await?;
-            context.mount.kernel_cache.forget_dentry(parent, &name);
-            Ok(())
+            context.remove_directory(parent, &name).await
         });
     }
 
@@ -213,26 +167,9 @@ impl Filesystem for Adapter {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
-            return reply.error(Errno::EINVAL);
-        }
         let (source, target) = ((source_parent.0, copy_name(source_name)), (target_parent.0, copy_name(target_name)));
         self.serve_request(Caller::with_groups(request), Deferred(reply), async move |context| {
-            let rename = Rename {
-                source_parent: context.resolve_node(source_parent),
-                source_name: source.1.clone(),
-                target_parent: context.resolve_node(target_parent),
-                target_name: target.1.clone(),
-                no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
-            };
-            let (source_parent, target_parent) = (rename.source_parent, rename.target_parent);
-            context.client.rename_entry(rename).await?;
-            context
-                .mount
-                .kernel_cache
-                .move_dentry((source_parent, &source.1), (target_parent, target.clone()), &context.client)
-                .await;
-            Ok(Box::new(move || context.mount.nodes.borrow_mut().record_rename(&source, target)) as DeferredValue<()>)
+            context.rename_entry(source, target, flags).await
         });
     }
 
@@ -251,13 +188,7 @@ impl Filesystem for Adapter {
     ) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let directory = context.resolve_node(parent);
-            let file = context.client.create_and_open(directory, &name, mode.bits(), to_open_options(flags)).await?;
-            let attributes = file.get_known_attributes();
-            Ok((
-                context.mount.lease_entry((parent.0, name), attributes.inode.0, attributes),
-                context.register_file(file, flags, true),
-            ))
+            context.create_file(parent, name, mode.bits(), flags).await
         });
     }
 
@@ -424,10 +355,7 @@ impl Filesystem for Adapter {
     }
 
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, buffer_size: u32, reply: ReplyXattr) {
-        if !is_xattr_supported(name) {
-            return reply.error(Errno::EOPNOTSUPP);
-        }
-        let name = copy_name(name);
+        let Some(name) = copy_supported_name(name) else { return reply.error(Errno::EOPNOTSUPP) };
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok((context.client.get_xattr(context.resolve_node(inode), &name).await?, buffer_size))
         });
@@ -435,8 +363,7 @@ impl Filesystem for Adapter {
 
     fn listxattr(&self, request: &Request, inode: INodeNo, buffer_size: u32, reply: ReplyXattr) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let names = context.client.list_xattrs(context.resolve_node(inode)).await?;
-            Ok((names.iter().flat_map(|name| name.iter().chain(b"\0")).copied().collect(), buffer_size))
+            Ok((join_names(&context.client.list_xattrs(context.resolve_node(inode)).await?), buffer_size))
         });
     }
 
@@ -451,24 +378,15 @@ impl Filesystem for Adapter {
         _kill_sgid: bool,
         reply: ReplyEmpty,
     ) {
-        let mode = match flags {
-            _ if !is_xattr_supported(name) => return reply.error(Errno::EOPNOTSUPP),
-            _ if flags.is_empty() => XattrMode::CreateOrReplace,
-            XattrFlags::XATTR_CREATE => XattrMode::Create,
-            XattrFlags::XATTR_REPLACE => XattrMode::Replace,
-            _ => return reply.error(Errno::EINVAL),
-        };
-        let (name, value) = (copy_name(name), Bytes::copy_from_slice(value));
+        let Some(name) = copy_supported_name(name) else { return reply.error(Errno::EOPNOTSUPP) };
+        let value = Bytes::copy_from_slice(value);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.set_xattr(context.resolve_node(inode), &name, value, mode).await?)
+            Ok(context.client.set_xattr(context.resolve_node(inode), &name, value, to_xattr_mode(flags)?).await?)
         });
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        if !is_xattr_supported(name) {
-            return reply.error(Errno::EOPNOTSUPP);
-        }
-        let name = copy_name(name);
+        let Some(name) = copy_supported_name(name) else { return reply.error(Errno::EOPNOTSUPP) };
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
             Ok(context.client.remove_xattr(context.resolve_node(inode), &name).await?)
         });

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_client::{Client, Inode, LeaseKey, VersionId, get_access_key, get_inode_key, get_name_key};
 use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::nodes::{Location, NodeId};
 use crate::notifications::Notifications;
@@ -33,6 +33,8 @@ const GENERATION_TIME: Duration = Duration::from_secs(1);
 /// For this long after a recall had to wait for a timeout, the kernel caches nothing in that directory.
 const CONTENTION_TIME: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(1);
+/// A notification can wait for a read that needs a blocking thread too, so notifications get only half of those threads.
+const MAX_BLOCKING_NOTIFICATIONS: usize = 8;
 
 /// A name in the kernel's cache.
 #[derive(Clone, PartialEq, Eq)]
@@ -71,6 +73,7 @@ struct Generation {
 pub(crate) struct KernelCache {
     runtime: SharedRuntime,
     notifications: Arc<Notifications>,
+    notification_permits: Rc<Semaphore>,
     /// From the newest. A request needs the generation in which it has started, and the one before.
     generations: RefCell<[Generation; 3]>,
     generation_start: Cell<Duration>,
@@ -110,6 +113,7 @@ impl KernelCache {
         Rc::new(Self {
             runtime,
             notifications: Arc::new(notifications),
+            notification_permits: Rc::new(Semaphore::new(MAX_BLOCKING_NOTIFICATIONS)),
             generations: RefCell::default(),
             generation_start: Cell::default(),
             busy_nodes: RefCell::default(),
@@ -243,6 +247,21 @@ impl KernelCache {
         }
     }
 
+    /// Starts `notify`, which can wait for the replies to other requests, outside the event loop.
+    pub fn send_blocking_notification<T, F>(&self, notify: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (runtime, permits, (sender, receiver)) =
+            (self.runtime.clone(), self.notification_permits.clone(), oneshot::channel());
+        self.runtime.spawn(async move {
+            let _permit = permits.acquire().await;
+            drop(sender.send(runtime.run_blocking(notify).await));
+        });
+        async move { receiver.await.expect("the task runs to its end") }
+    }
+
     /// Returns whether the kernel has dropped `subject`, whose grant ends at `end_time`.
     async fn notify_kernel(&self, subject: Subject, end_time: Duration) -> bool {
         let mut delay = RETRY_DELAY;
@@ -257,7 +276,7 @@ impl KernelCache {
                 }
                 Subject::Dentry(Dentry { location, .. }) => {
                     let (notifications, location) = (self.notifications.clone(), location.clone());
-                    self.runtime.run_blocking(move || notifications.remove_dentry(&location)).await
+                    self.send_blocking_notification(move || notifications.remove_dentry(&location)).await
                 }
                 Subject::Attributes(inode) => self.notifications.expire_attributes(inode.0),
                 Subject::Directory => break,

@@ -5,11 +5,13 @@
 //! permission: nodes and the client's cache do, with the credentials that each request carries.
 
 mod adapter;
+mod attributes;
 mod context;
 mod control;
 mod convert;
 mod credentials;
 mod directories;
+mod entries;
 mod errno;
 mod files;
 mod filesystem;
@@ -18,12 +20,14 @@ mod interrupt;
 mod kernel_cache;
 mod lookup;
 mod mount;
+mod negotiation;
 mod nodes;
 mod notifications;
 mod page_versions;
 mod read_ahead;
 mod reply;
 mod timeouts;
+mod xattrs;
 
 pub use control::{MountControl, ReplicationError, SubtreeConflicts};
 pub use mount::{MountFlags, serve_mount};

@@ -15,6 +15,8 @@ use crate::timeouts::TimedAttributes;
 
 /// Inode numbers are never reused.
 pub(crate) const GENERATION: Generation = Generation(0);
+/// The kernel copies a reply on the thread that sends it. From this size on, that is worth a thread of its own.
+const BLOCKING_REPLY_BYTES: usize = 256 << 10;
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// No practical limit applies, but tools take a count of 0 for a full file system.
 const FREE_INODE_COUNT: u64 = 1 << 40;
@@ -57,7 +59,10 @@ macro_rules! implement_reply {
 }
 
 implement_reply!(ReplyEmpty, |reply, (): ()| reply.ok());
-implement_reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
+implement_reply!(ReplyData, |reply, data: Bytes| match data.len() {
+    ..BLOCKING_REPLY_BYTES => reply.data(&data),
+    _ => drop(tokio::task::spawn_blocking(move || reply.data(&data))),
+});
 implement_reply!(ReplyIoctl, |reply, output: Bytes| reply.ioctl(output.len() as i32, &output));
 implement_reply!(ReplyWrite, |reply, byte_count: u32| reply.written(byte_count));
 implement_reply!(ReplyAttr, |reply, timed: TimedAttributes| {

@@ -1,0 +1,60 @@
+//! Requests that read and change attributes.
+
+use fuser::{FileHandle, INodeNo, SetAttr};
+use pandofs_client::mode_bits::ANY_EXECUTE;
+use pandofs_client::{AttributeChanges, Attributes, FileKind, Inode};
+
+use crate::context::Context;
+use crate::convert::to_attribute_changes;
+use crate::errno::Failure;
+use crate::nodes::resolve_file_alias;
+use crate::timeouts::TimedAttributes;
+
+impl Context {
+    pub async fn get_attributes(&self, node: INodeNo, handle: Option<FileHandle>) -> Result<TimedAttributes, Failure> {
+        let inode = resolve_file_alias(self.resolve_node(node));
+        let attributes = match handle {
+            Some(handle) => Attributes { inode, ..self.mount.files.get(handle)?.get_attributes().await? },
+            None => self.client.get_attributes(inode).await?,
+        };
+        Ok(self.mount.lease_attributes(node.0, attributes))
+    }
+
+    pub async fn set_attributes(
+        &self,
+        node: INodeNo,
+        request: SetAttr,
+        handle: Option<FileHandle>,
+    ) -> Result<TimedAttributes, Failure> {
+        let inode = self.resolve_node(node);
+        let attributes = self.apply_changes(inode, request, handle).await?;
+        if attributes.kind == FileKind::Directory && attributes.mode & ANY_EXECUTE != ANY_EXECUTE {
+            self.mount.kernel_cache.wait_for_dentries(inode).await;
+        }
+        Ok(self.mount.lease_attributes(node.0, attributes))
+    }
+
+    async fn apply_changes(
+        &self,
+        inode: Inode,
+        request: SetAttr,
+        handle: Option<FileHandle>,
+    ) -> Result<Attributes, Failure> {
+        let changes = to_attribute_changes(&request);
+        let Some(size) = request.size else {
+            return Ok(self.client.set_attributes(inode, changes).await?);
+        };
+        let attributes = match handle {
+            Some(handle) => {
+                let file = self.mount.files.get(handle)?;
+                file.set_size(size).await?;
+                Attributes { inode, ..file.get_known_attributes() }
+            }
+            None => self.client.truncate_file(inode, size).await?,
+        };
+        if changes == AttributeChanges::default() {
+            return Ok(attributes);
+        }
+        Ok(self.client.set_attributes(inode, changes).await?)
+    }
+}

@@ -1,0 +1,106 @@
+//! Requests that create, rename and remove directory entries.
+
+use bytes::Bytes;
+use fuser::{Errno, INodeNo, OpenFlags, RenameFlags};
+use pandofs_client::{FileKind, Rename};
+
+use crate::context::Context;
+use crate::convert::to_open_options;
+use crate::errno::Failure;
+use crate::nodes::Location;
+use crate::reply::{DeferredValue, Registration};
+use crate::timeouts::TimedAttributes;
+
+impl Context {
+    pub async fn create_file(
+        self,
+        parent: INodeNo,
+        name: Bytes,
+        mode: u16,
+        flags: OpenFlags,
+    ) -> Result<(TimedAttributes, Registration), Failure> {
+        let file = self.client.create_and_open(self.resolve_node(parent), &name, mode, to_open_options(flags)).await?;
+        let attributes = file.get_known_attributes();
+        let entry = self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes);
+        Ok((entry, self.register_file(file, flags, true)))
+    }
+
+    pub async fn create_node(
+        &self,
+        parent: INodeNo,
+        name: Bytes,
+        kind: FileKind,
+        mode: u16,
+        device: u32,
+    ) -> Result<TimedAttributes, Failure> {
+        let directory = self.resolve_node(parent);
+        let attributes = match kind {
+            FileKind::Regular => self.client.create_file(directory, &name, mode, b"").await?,
+            kind => self.client.create_special_file(directory, &name, mode, kind, device.into()).await?,
+        };
+        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
+    }
+
+    pub async fn create_directory(
+        self,
+        parent: INodeNo,
+        name: Bytes,
+        mode: u16,
+    ) -> Result<DeferredValue<TimedAttributes>, Failure> {
+        let create_directory =
+            async |context: Self, parent, name: Bytes| Ok(context.client.create_directory(parent, &name, mode).await?);
+        self.create_entry_reply(parent, name, create_directory).await
+    }
+
+    pub async fn create_symlink(
+        &self,
+        parent: INodeNo,
+        name: Bytes,
+        target: &[u8],
+    ) -> Result<TimedAttributes, Failure> {
+        let attributes = self.client.create_symlink(self.resolve_node(parent), &name, target).await?;
+        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
+    }
+
+    pub async fn create_link(&self, node: INodeNo, parent: INodeNo, name: Bytes) -> Result<TimedAttributes, Failure> {
+        let attributes = self.client.create_link(self.resolve_node(node), self.resolve_node(parent), &name).await?;
+        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
+    }
+
+    pub async fn remove_file(&self, parent: INodeNo, name: &[u8]) -> Result<(), Failure> {
+        let parent = self.resolve_node(parent);
+        self.client.remove_file(parent, name).await?;
+        self.mount.kernel_cache.forget_dentry(parent, name);
+        Ok(())
+    }
+
+    pub async fn remove_directory(&self, parent: INodeNo, name: &[u8]) -> Result<(), Failure> {
+        let parent = self.resolve_node(parent);
+        self.client.remove_directory(parent, name).await?;
+        self.mount.kernel_cache.forget_dentry(parent, name);
+        Ok(())
+    }
+
+    pub async fn rename_entry(
+        self,
+        source: Location,
+        target: Location,
+        flags: RenameFlags,
+    ) -> Result<DeferredValue<()>, Failure> {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return Err(Errno::EINVAL.into());
+        }
+        let [source_parent, target_parent] = [source.0, target.0].map(|node| self.resolve_node(INodeNo(node)));
+        let rename = Rename {
+            source_parent,
+            source_name: source.1.clone(),
+            target_parent,
+            target_name: target.1.clone(),
+            no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
+        };
+        self.client.rename_entry(rename).await?;
+        let kernel_cache = &self.mount.kernel_cache;
+        kernel_cache.move_dentry((source_parent, &source.1), (target_parent, target.clone()), &self.client).await;
+        Ok(Box::new(move || self.mount.nodes.borrow_mut().record_rename(&source, target)))
+    }
+}

@@ -1,0 +1,25 @@
+//! The features and limits that a mount asks the kernel for.
+
+use fuser::{InitFlags, KernelConfig};
+
+/// The kernel's default limit of 256 pages per request.
+const MAX_WRITE_BYTES: u32 = 1 << 20;
+/// Read-ahead, write-back and release requests in flight.
+const MAX_BACKGROUND_REQUESTS: u16 = 256;
+
+pub(crate) fn configure_kernel(config: &mut KernelConfig) {
+    // Nodes clear the set-id bits. If the kernel did, it would send a `chmod` that the writer may not make.
+    let capabilities = InitFlags::FUSE_HANDLE_KILLPRIV
+        | InitFlags::FUSE_HANDLE_KILLPRIV_V2
+        | InitFlags::FUSE_ATOMIC_O_TRUNC
+        | InitFlags::FUSE_POSIX_LOCKS
+        | InitFlags::FUSE_FLOCK_LOCKS
+        | InitFlags::FUSE_DO_READDIRPLUS
+        | InitFlags::FUSE_READDIRPLUS_AUTO
+        | InitFlags::FUSE_CACHE_SYMLINKS
+        | InitFlags::FUSE_PARALLEL_DIROPS
+        | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
+    config.add_capabilities(capabilities & config.capabilities()).expect("the kernel offers the capabilities");
+    config.set_max_write(MAX_WRITE_BYTES).expect("MAX_WRITE_BYTES fits the session's buffer");
+    config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("MAX_BACKGROUND_REQUESTS is positive");
+}

@@ -3,6 +3,7 @@
 //! Every claim has exactly one entry, which stores the claim. A group's entries are therefore all that is needed to
 //! reassign its names.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use pandofs_runtime::codec::{self, DecodeError, InlineValue};
@@ -103,34 +104,53 @@ pub fn update_entries<S: EntrySource>(
     claim_changes: &[ClaimChange],
     site_names: &[String],
 ) -> Result<Vec<EntryChange>, S::Error> {
-    let mut changes: Vec<_> =
-        claim_changes.iter().map(|change| (change.get_claim().location.get_group(), change)).collect();
-    changes.sort_by_key(|(group, change)| {
-        (*group, &change.get_claim().location.name, matches!(change, ClaimChange::Add(_)))
-    });
+    let changes = sort_claim_changes(claim_changes);
     let mut entry_changes = Vec::with_capacity(changes.len());
     for group_changes in changes.chunk_by(|left, right| left.0 == right.0) {
-        let previous_length = entry_changes.len();
-        if !update_uncontested_names(source, group_changes, &mut entry_changes)? {
-            entry_changes.truncate(previous_length);
-            let entries = source.read_name_group(group_changes[0].0)?;
-            reassign_group(entries, group_changes, site_names, &mut entry_changes);
-        }
+        update_group(source, group_changes, site_names, &mut entry_changes)?;
     }
     Ok(entry_changes)
 }
 
-/// The changes of one group, sorted by literal name, with the removals of each name first.
-type GroupChanges<'a> = [(NameGroup, &'a ClaimChange)];
+/// Pairs each change with its name group. Sorts by group and literal name, with the removals of each name first.
+pub fn sort_claim_changes<C: Borrow<ClaimChange>>(changes: impl IntoIterator<Item = C>) -> Vec<(NameGroup, C)> {
+    fn get_rank(change: &ClaimChange) -> (&Name, bool) {
+        (&change.get_claim().location.name, matches!(change, ClaimChange::Add(_)))
+    }
+    let mut changes: Vec<_> = changes.into_iter().map(|change| (get_location(&change).get_group(), change)).collect();
+    changes.sort_unstable_by(|left, right| {
+        left.0.cmp(&right.0).then_with(|| get_rank(left.1.borrow()).cmp(&get_rank(right.1.borrow())))
+    });
+    changes
+}
+
+fn get_location(change: &impl Borrow<ClaimChange>) -> &Location {
+    &change.borrow().get_claim().location
+}
+
+/// Like [`update_entries`], for the `changes` of one group in the order of [`sort_claim_changes`].
+pub fn update_group<S: EntrySource>(
+    source: &mut S,
+    changes: &[(NameGroup, impl Borrow<ClaimChange>)],
+    site_names: &[String],
+    entry_changes: &mut Vec<EntryChange>,
+) -> Result<(), S::Error> {
+    let previous_length = entry_changes.len();
+    if !update_uncontested_names(source, changes, entry_changes)? {
+        entry_changes.truncate(previous_length);
+        reassign_group(source.read_name_group(changes[0].0)?, changes, site_names, entry_changes);
+    }
+    Ok(())
+}
 
 /// The fast path. Returns false unless every name is plain and has at most one claim, both before and after.
 fn update_uncontested_names<S: EntrySource>(
     source: &mut S,
-    changes: &GroupChanges<'_>,
+    changes: &[(NameGroup, impl Borrow<ClaimChange>)],
     entry_changes: &mut Vec<EntryChange>,
 ) -> Result<bool, S::Error> {
-    for name_changes in changes.chunk_by(|left, right| left.1.get_claim().location == right.1.get_claim().location) {
-        let location = &name_changes[0].1.get_claim().location;
+    for name_changes in changes.chunk_by(|left, right| get_location(&left.1) == get_location(&right.1)) {
+        let location = get_location(&name_changes[0].1);
         if !is_plain_name(&location.name) {
             return Ok(false);
         }
@@ -140,7 +160,7 @@ fn update_uncontested_names<S: EntrySource>(
         }
         let mut holder = before.as_ref().map(|entry| &entry.claim);
         for (_, change) in name_changes {
-            holder = match change {
+            holder = match change.borrow() {
                 ClaimChange::Remove(claim) if holder == Some(claim) => None,
                 ClaimChange::Add(claim) if holder.is_none() && claim.copy_of.is_none() => Some(claim),
                 _ => return Ok(false),
@@ -157,14 +177,14 @@ fn update_uncontested_names<S: EntrySource>(
 
 fn reassign_group(
     entries: Vec<Entry>,
-    changes: &GroupChanges<'_>,
+    changes: &[(NameGroup, impl Borrow<ClaimChange>)],
     site_names: &[String],
     entry_changes: &mut Vec<EntryChange>,
 ) {
     let mut removed = HashSet::default();
     let mut claims = Vec::new();
     for (_, change) in changes {
-        match change {
+        match change.borrow() {
             ClaimChange::Remove(claim) => drop(removed.insert((claim.inode, claim.link_id))),
             ClaimChange::Add(claim) => claims.push(claim.clone()),
         }

@@ -29,7 +29,7 @@ pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime,
 pub use claim::{Claim, ClaimChange, FileKind, diff_claims};
 pub use directory::{DirectoryChange, DirectoryRecord, DirectoryState, Placement, PlacementTimestamp};
 pub use discarded::DiscardedMove;
-pub use entries::{Entry, EntryChange, EntrySource, assign_names, update_entries};
+pub use entries::{Entry, EntryChange, EntrySource, assign_names, sort_claim_changes, update_entries, update_group};
 pub use file::{Content, FileRecord, Link, Tombstone, Version};
 pub use identifiers::{Inode, LinkId, Location, Name, Timestamp};
 pub use names::{

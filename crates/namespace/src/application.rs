@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,7 +34,7 @@ const LOAD_PAGE: ScanLimit = ScanLimit { row_count: 4096, byte_count: 1 << 20 };
 
 pub(crate) struct NodeState {
     pub shards: ShardMap,
-    pub site_names: Vec<String>,
+    pub site_names: Arc<[String]>,
     /// The committed `Directory` rows, if this node has a replica of the topology shard.
     pub topology: RefCell<Topology>,
     pub directory_index: RefCell<DirectoryIndex>,
@@ -51,7 +52,7 @@ struct ReplicaState {
     /// `None` if this node has no replica of the shard.
     table: Option<Table>,
     /// The committed `Split` rows. Exact within a job, because jobs are serial. A local call can miss a recent split.
-    split_directories: HashSet<Inode>,
+    split_directories: Arc<HashSet<Inode>>,
     /// The committed `Inactive` rows.
     inactive_directories: HashSet<Inode>,
     /// The number of committed `Conflict` rows by a short hash of their name group, which bounds the memory.
@@ -79,6 +80,10 @@ impl NodeState {
     /// Whether this node's replica of `observer` has applied the split of `directory`.
     pub fn is_split(&self, observer: ShardId, directory: Inode) -> bool {
         self.get_replica(observer).borrow().split_directories.contains(&directory)
+    }
+
+    pub fn get_split_directories(&self, observer: ShardId) -> Arc<HashSet<Inode>> {
+        self.get_replica(observer).borrow().split_directories.clone()
     }
 
     /// Whether the partition of `directory` on `shard` is revived or deleted. Requires a lock on its header.
@@ -181,9 +186,9 @@ impl NodeState {
             Some(RowKey::Split(directory)) => {
                 let split_directories = &mut self.get_replica(shard).borrow_mut().split_directories;
                 if value.is_some() {
-                    split_directories.insert(directory);
+                    Arc::make_mut(split_directories).insert(directory);
                 } else {
-                    split_directories.remove(&directory);
+                    Arc::make_mut(split_directories).remove(&directory);
                 }
             }
             Some(RowKey::Inactive(directory)) => {

@@ -61,7 +61,7 @@ impl Store {
     pub(crate) async fn coordinate_jobs(self: Rc<Self>, leader: Rc<Leader>) {
         let now = leader.runtime.get_monotonic_time();
         let directive = Directive { epoch: (leader.term, 0), ..Directive::default() };
-        let pacing = Pacing::new(self.options.merge_time_budget);
+        let pacing = Pacing::new(self.options.merge_time_budget, self.options.min_cut_bytes);
         let (store, step_timeout) = (self, MIN_STEP_TIMEOUT);
         let mut coordinator = Coordinator {
             store,

@@ -51,6 +51,7 @@ pub struct JobStep {
     requests: BTreeMap<LockId, (LockMode, oneshot::Receiver<()>)>,
     slice: Rc<TimeSlice>,
     call_count: u32,
+    has_large_input: bool,
 }
 
 impl JobStep {
@@ -82,6 +83,29 @@ impl JobStep {
         Ok(has_waited)
     }
 
+    /// Like [`Self::lock`] for each of `locks`, but waits for their holders concurrently.
+    pub async fn lock_all(&mut self, locks: impl IntoIterator<Item = (LockId, LockMode)>) -> Result<(), JobAborted> {
+        for (lock, mode) in locks {
+            self.yield_if_due().await?;
+            self.request_lock(lock, mode)?;
+        }
+        self.wait_for_locks().await.map(drop)
+    }
+
+    /// Runs `computation`, on another thread if the job has given this shard much input.
+    pub async fn run_computation<T: Send + 'static>(
+        &mut self,
+        computation: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, JobAborted> {
+        if !self.has_large_input {
+            self.yield_if_slice_ended().await?;
+            return Ok(computation());
+        }
+        let output = self.leader.runtime.run_blocking(computation).await;
+        self.leader.touch(self.id).map_err(|_| JobAborted)?;
+        Ok(output)
+    }
+
     /// A timestamp to record as the time of a row's last change, for [`crate::StableTimestamps`]. It becomes stable only
     /// after this job has committed, and exceeds those of all earlier changes to the rows whose locks the job holds now.
     pub fn generate_timestamp(&self) -> u64 {
@@ -110,16 +134,28 @@ impl JobStep {
         self.writes.push(write);
     }
 
+    pub fn write_all(&mut self, writes: WriteBatch) {
+        self.writes.append(writes);
+    }
+
     /// Delivers `message` to the next step on `shard`, which may be this shard. Send one batch per shard.
     pub fn send(&mut self, shard: ShardId, message: Bytes) {
         self.outbound.push((shard, message));
     }
 
+    pub fn send_all(&mut self, messages: impl IntoIterator<Item = (ShardId, Bytes)>) {
+        self.outbound.extend(messages);
+    }
+
     /// Lets local calls run if this step has used up its time slice. Cheap enough to call once per row.
     pub async fn yield_if_due(&mut self) -> Result<(), JobAborted> {
         self.call_count += 1;
+        if self.call_count.is_multiple_of(CALLS_PER_CLOCK_READ) { self.yield_if_slice_ended().await } else { Ok(()) }
+    }
+
+    async fn yield_if_slice_ended(&mut self) -> Result<(), JobAborted> {
         let runtime = &*self.leader.runtime;
-        if self.call_count.is_multiple_of(CALLS_PER_CLOCK_READ) && self.slice.is_used_up(runtime) {
+        if self.slice.is_used_up(runtime) {
             self.slice.wait_for_turn(runtime).await;
             self.leader.touch(self.id).map_err(|_| JobAborted)?;
         }
@@ -174,6 +210,7 @@ impl CallCounts {
 pub(crate) struct JobState {
     /// Steps below this index have started, so a duplicated request is refused.
     next_index: u32,
+    input_bytes: usize,
     worker: Option<Box<dyn JobWorker>>,
     pub writes: WriteBatch,
 }
@@ -200,6 +237,11 @@ impl Store {
         let mut worker = worker.unwrap_or_else(|| self.get_application().create_worker(leader.shard, job.kind));
         self.job_slice.start_if_idle(leader.runtime.get_monotonic_time());
         let (operations, call_counts) = if index == 0 { read_cut(&leader, &job) } else { Default::default() };
+        let inputs = operations.iter().map(|each| &each.payload).chain(messages.iter().map(|(_, message)| message));
+        let input_bytes = leader.update_job(job.id, |state| {
+            state.input_bytes += inputs.map(Bytes::len).sum::<usize>();
+            state.input_bytes
+        })?;
         let mut step = JobStep {
             index,
             operations,
@@ -212,6 +254,7 @@ impl Store {
             requests: BTreeMap::new(),
             slice: self.job_slice.clone(),
             call_count: 0,
+            has_large_input: input_bytes >= self.options.min_offloaded_bytes,
         };
         worker.run_step(&mut step).await.map_err(|JobAborted| StoreError::Aborted)?;
         leader.update_job(job.id, |state| {

@@ -6,7 +6,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-const MIN_CUT_BYTES: usize = 32 << 10;
 const MAX_CUT_BYTES: usize = 512 << 10;
 /// A round needs about 7 round trips. With this many in the budget, they take at most a third of it.
 const ROUND_TRIPS_PER_BUDGET: u32 = 20;
@@ -17,6 +16,7 @@ const MAX_MAINTENANCE_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Pacing {
     base_budget: Duration,
+    min_cut_bytes: usize,
     /// Follows the fastest polls. It does not rise while large cuts are merged, because those slow the polls down.
     round_trip: Duration,
     has_backlog: bool,
@@ -25,12 +25,13 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(base_budget: Duration) -> Self {
+    pub fn new(base_budget: Duration, min_cut_bytes: usize) -> Self {
         Self {
             base_budget,
+            min_cut_bytes,
             round_trip: Duration::ZERO,
             has_backlog: false,
-            cut_bytes: MIN_CUT_BYTES,
+            cut_bytes: min_cut_bytes,
             last_maintenance: Range::default(),
         }
     }
@@ -41,7 +42,7 @@ impl Pacing {
     }
 
     pub fn record_poll(&mut self, duration: Duration) {
-        let is_rising = !self.has_backlog || self.cut_bytes == MIN_CUT_BYTES;
+        let is_rising = !self.has_backlog || self.cut_bytes == self.min_cut_bytes;
         self.round_trip = duration.min(self.round_trip + if is_rising { duration / 32 } else { Duration::ZERO });
     }
 
@@ -50,7 +51,7 @@ impl Pacing {
         self.has_backlog = has_backlog;
         let budget = self.base_budget + ROUND_TRIPS_PER_BUDGET * self.round_trip;
         let factor = budget.div_duration_f64(duration).clamp(0.5, if has_backlog { 1.5 } else { 1.0 });
-        self.cut_bytes = ((self.cut_bytes as f64 * factor) as usize).clamp(MIN_CUT_BYTES, MAX_CUT_BYTES);
+        self.cut_bytes = ((self.cut_bytes as f64 * factor) as usize).clamp(self.min_cut_bytes, MAX_CUT_BYTES);
     }
 
     pub fn record_maintenance(&mut self, interval: Range<Duration>) {
@@ -70,7 +71,7 @@ mod tests {
 
     /// The cut size that a site settles on, if a merge takes 7 round trips and 1 ms per KiB.
     fn settle_cut_kib(round_trip: Duration) -> usize {
-        let mut pacing = Pacing::new(Duration::from_millis(60));
+        let mut pacing = Pacing::new(Duration::from_millis(60), 32 << 10);
         (0..32).for_each(|_| pacing.record_poll(round_trip));
         for _ in 0..200 {
             pacing.record_poll(round_trip);

@@ -1,21 +1,21 @@
 //! Steps 1 and 3 of a merge on a data shard: names are assigned, and headers updated.
 
-use std::collections::BTreeMap;
-use std::convert::Infallible;
-use std::ops::Range;
+use std::mem;
 
-use pandofs_crdt::{ClaimChange, Entry, EntryChange, EntrySource, Inode, Location, Name, NameGroup, update_entries};
-use pandofs_engine::{KeyRange, ScanLimit, Table};
+use bytes::Bytes;
+use pandofs_crdt::{ClaimChange, EntryChange, Inode, NameGroup, sort_claim_changes, update_group};
+use pandofs_engine::Table;
 use pandofs_protocol::NameHash;
-use pandofs_runtime::{HashMap, HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockMode};
+use pandofs_runtime::HashMap;
+use pandofs_store::{JobAborted, JobStep, LockId, LockMode, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::REPORTING_STEP;
-use super::message::{Outbox, take_messages};
+use super::entry_source::{GroupedChange, MergedEntries, Overlay, StoredEntry};
+use super::message::{Outbox, decode_messages};
 use crate::application::NodeState;
 use crate::locks::{get_group_lock, get_header_lock};
-use crate::rows::{Header, HeaderDelta, RowKey, decode_entry, decode_name_group, ranges};
+use crate::rows::{Header, HeaderDelta, RowKey};
 use crate::writes::{write_entry, write_header};
 
 /// A merge checks the size of a directory about this many times while it grows to the size at which it is split.
@@ -26,44 +26,202 @@ const SIZE_CHECK_COUNT: u64 = 64;
 struct PartitionWork {
     delta: HeaderDelta,
     has_claim_changes: bool,
-    is_announced: bool,
     needs_report: bool,
     needs_size_check: bool,
 }
 
-/// The messages of one step.
+impl PartitionWork {
+    /// Whether the delta can be written without any state of the shard.
+    fn is_blind_write(&self) -> bool {
+        !self.needs_report && !self.needs_size_check && self.delta.state.is_none() && self.delta.attributes.is_none()
+    }
+}
+
+/// The messages of one step, and the writes that have followed from them so far.
 #[derive(Default)]
 struct Work {
     partitions: HashMap<Inode, PartitionWork>,
-    /// Sorted by name group, and within one with the removals first.
-    claim_changes: Vec<ClaimChange>,
-    /// The name groups, each with its range of `claim_changes`.
-    groups: Vec<(NameGroup, Range<usize>)>,
+    changes: Vec<GroupedChange>,
+    /// The committed entry at the literal name of each of `changes`.
+    stored: Vec<StoredEntry>,
+    overlay: Overlay,
+    writes: WriteBatch,
 }
 
-/// `entry_changes` holds the changes of the earlier step on entry, and those of this step on return.
+/// What the event loop must do for a [`Work`].
+#[derive(Default)]
+struct Accesses {
+    locks: Vec<(LockId, LockMode)>,
+    /// Each added claim's index in [`Work::changes`], and the key of its entry.
+    additions: (Vec<usize>, Vec<Bytes>),
+    /// Each removed claim's index.
+    removals: Vec<(usize, NameGroup)>,
+}
+
+/// `earlier_writes` are those that the job has made to the entries of `shard`. Returns those of this step.
 pub(super) async fn apply_messages(
     state: &NodeState,
+    shard: ShardId,
     step: &mut JobStep,
-    entry_changes: &mut Vec<EntryChange>,
-    outbox: &mut Outbox<'_>,
-) -> Result<(), JobAborted> {
-    let (mut work, shard) = (collect_work(state, step).await?, outbox.shard);
-    lock_rows(state, shard, step, &mut work).await?;
-    let overlay = create_overlay(std::mem::take(entry_changes), &work.groups);
-    let stored = read_entries(state, shard, step, &work).await?;
-    for (group, range) in work.groups {
-        step.yield_if_due().await?;
-        let (changes, stored) = (&work.claim_changes[range.clone()], &stored[range]);
-        let mut source = MergedEntries { table: step.get_table(), overlay: overlay.get(&group), changes, stored };
-        let Ok(changes) = update_entries(&mut source, changes, &state.site_names);
-        let delta = &mut work.partitions.get_mut(&group.parent).expect("each claim has a partition").delta;
-        for EntryChange { before, after, .. } in &changes {
-            delta.file_count += write_entry(before.as_ref(), after.as_ref(), &mut |write| step.write(write));
-        }
-        entry_changes.extend(changes);
+    earlier_writes: WriteBatch,
+) -> Result<WriteBatch, JobAborted> {
+    let (messages, site_names) = (mem::take(&mut step.messages), state.site_names.clone());
+    let check_interval = (state.get_split_threshold() / SIZE_CHECK_COUNT).max(1);
+    let plan = move || {
+        let work = Work::new(messages, &earlier_writes, check_interval);
+        (work.list_accesses(), work)
+    };
+    let (mut accesses, mut work) = step.run_computation(plan).await?;
+    step.lock_all(accesses.locks.drain(..)).await?;
+    if step.index == REPORTING_STEP {
+        lock_inactive_partitions(state, shard, step, &mut work).await?;
     }
-    for (directory, PartitionWork { mut delta, needs_report, needs_size_check, .. }) in work.partitions {
+    work.stored = read_entries(state, shard, step, &work.changes, accesses).await?;
+    let apply = move || {
+        work.update_prefetched_groups(&site_names);
+        for (directory, PartitionWork { delta, .. }) in work.partitions.extract_if(|_, each| each.is_blind_write()) {
+            write_header(directory, &delta, false, &mut |write| work.writes.push(write));
+        }
+        work
+    };
+    let mut work = step.run_computation(apply).await?;
+    let (changes, stored) = (mem::take(&mut work.changes), mem::take(&mut work.stored));
+    for (changes, stored) in split_groups(&changes, &stored) {
+        step.yield_if_due().await?;
+        work.try_update_group(changes, stored, Some(step.get_table()), &state.site_names);
+    }
+    step.write_all(work.writes.clone());
+    write_headers(state, shard, step, work.partitions).await?;
+    Ok(work.writes)
+}
+
+impl Work {
+    fn new(messages: Vec<(ShardId, Bytes)>, earlier_writes: &WriteBatch, check_interval: u64) -> Self {
+        let (mut work, mut claims) = (Self::default(), Vec::new());
+        for (_, message) in decode_messages(messages) {
+            claims.extend(message.claims);
+            for (directory, delta) in message.headers {
+                work.partitions.entry(directory).or_default().delta.merge(delta);
+            }
+            for directory in message.announced {
+                work.partitions.entry(directory).or_default().needs_report = true;
+            }
+        }
+        work.changes = sort_claim_changes(claims);
+        for (group, change) in &work.changes {
+            let partition = work.partitions.entry(group.parent).or_default();
+            partition.has_claim_changes = true;
+            partition.needs_size_check |=
+                matches!(change, ClaimChange::Add(_)) && group.hash.is_multiple_of(check_interval);
+        }
+        work.overlay = Overlay::new(earlier_writes, &work.changes);
+        work
+    }
+
+    fn list_accesses(&self) -> Accesses {
+        let mut accesses = Accesses::default();
+        for (&directory, PartitionWork { needs_report, delta, .. }) in &self.partitions {
+            let mode = if *needs_report || delta.is_exclusive() { LockMode::Exclusive } else { LockMode::Shared };
+            accesses.locks.push((get_header_lock(directory), mode));
+        }
+        for (index, (group, change)) in self.changes.iter().enumerate() {
+            let lock = get_group_lock(group.parent, NameHash::from_stem_hash(group.hash));
+            accesses.locks.push((lock, LockMode::Exclusive));
+            match change {
+                ClaimChange::Add(_) => accesses.additions.extend([(index, encode_entry_key(change))]),
+                ClaimChange::Remove(_) => accesses.removals.push((index, *group)),
+            }
+        }
+        accesses
+    }
+
+    /// Keeps only the changes of the groups that have to be scanned.
+    fn update_prefetched_groups(&mut self, site_names: &[String]) {
+        let (changes, stored) = (mem::take(&mut self.changes), mem::take(&mut self.stored));
+        for (changes, stored) in split_groups(&changes, &stored) {
+            if !self.try_update_group(changes, stored, None, site_names) {
+                self.changes.extend_from_slice(changes);
+                self.stored.extend_from_slice(stored);
+            }
+        }
+    }
+
+    /// Fails only without a `table`.
+    fn try_update_group(
+        &mut self,
+        changes: &[GroupedChange],
+        stored: &[StoredEntry],
+        table: Option<&Table>,
+        site_names: &[String],
+    ) -> bool {
+        let (group, mut entry_changes) = (changes[0].0, Vec::with_capacity(1));
+        let mut source = MergedEntries { table, overlay: self.overlay.get_group(group), changes, stored };
+        if update_group(&mut source, changes, site_names, &mut entry_changes).is_err() {
+            return false;
+        }
+        let delta = &mut self.partitions.entry(group.parent).or_default().delta;
+        for EntryChange { before, after, .. } in &entry_changes {
+            delta.file_count += write_entry(before.as_ref(), after.as_ref(), &mut |write| self.writes.push(write));
+        }
+        true
+    }
+}
+
+fn split_groups<'a>(
+    changes: &'a [GroupedChange],
+    mut stored: &'a [StoredEntry],
+) -> impl Iterator<Item = (&'a [GroupedChange], &'a [StoredEntry])> {
+    let groups = changes.chunk_by(|left, right| left.0 == right.0);
+    groups.map(move |changes| (changes, stored.split_off(..changes.len()).expect("each change has a stored entry")))
+}
+
+fn encode_entry_key(change: &ClaimChange) -> Bytes {
+    RowKey::Entry(change.get_claim().location.clone()).encode()
+}
+
+/// A partition that is not live is reported on, like an announced one, if its entries change.
+async fn lock_inactive_partitions(
+    state: &NodeState,
+    shard: ShardId,
+    step: &mut JobStep,
+    work: &mut Work,
+) -> Result<(), JobAborted> {
+    let mut locks = Vec::new();
+    for (&directory, work) in &mut work.partitions {
+        if work.has_claim_changes && state.is_inactive(shard, directory) {
+            work.needs_report = true;
+            locks.push((get_header_lock(directory), LockMode::Exclusive));
+        }
+    }
+    step.lock_all(locks).await
+}
+
+async fn read_entries(
+    state: &NodeState,
+    shard: ShardId,
+    step: &mut JobStep,
+    changes: &[GroupedChange],
+    Accesses { additions: (mut indexes, mut keys), removals, .. }: Accesses,
+) -> Result<Vec<StoredEntry>, JobAborted> {
+    for (index, _) in removals.into_iter().filter(|&(_, group)| state.may_have_conflicts(shard, group)) {
+        indexes.push(index);
+        keys.push(encode_entry_key(&changes[index].1));
+    }
+    let mut stored = vec![StoredEntry::RemovedClaim; changes.len()];
+    for (index, value) in indexes.into_iter().zip(step.read_rows(keys).await?) {
+        stored[index] = StoredEntry::Row(value);
+    }
+    Ok(stored)
+}
+
+async fn write_headers(
+    state: &NodeState,
+    shard: ShardId,
+    step: &mut JobStep,
+    partitions: HashMap<Inode, PartitionWork>,
+) -> Result<(), JobAborted> {
+    let mut outbox = Outbox::new(state, shard);
+    for (directory, PartitionWork { mut delta, needs_report, needs_size_check, .. }) in partitions {
         step.yield_if_due().await?;
         if needs_report {
             outbox.add_report(directory, read_header(step, directory).file_count as i64 + delta.file_count > 0);
@@ -75,144 +233,10 @@ pub(super) async fn apply_messages(
             step.write(write);
         }
     }
+    step.send_all(outbox.encode_messages());
     Ok(())
 }
 
-async fn collect_work(state: &NodeState, step: &mut JobStep) -> Result<Work, JobAborted> {
-    let (mut work, mut order, mut changes) = (Work::default(), Vec::new(), Vec::new());
-    let check_interval = (state.get_split_threshold() / SIZE_CHECK_COUNT).max(1);
-    for (_, message) in take_messages(step) {
-        for change in message.claims {
-            step.yield_if_due().await?;
-            let (group, is_added) = (change.get_claim().location.get_group(), matches!(change, ClaimChange::Add(_)));
-            let partition = work.partitions.entry(group.parent).or_default();
-            partition.has_claim_changes = true;
-            partition.needs_size_check |= is_added && group.hash.is_multiple_of(check_interval);
-            order.push((group, is_added, changes.len()));
-            changes.push(Some(change));
-        }
-        for (directory, delta) in message.headers {
-            step.yield_if_due().await?;
-            work.partitions.entry(directory).or_default().delta.merge(delta);
-        }
-        for directory in message.announced {
-            work.partitions.entry(directory).or_default().is_announced = true;
-        }
-    }
-    order.sort_unstable();
-    work.claim_changes = order.iter().filter_map(|&(.., index)| changes[index].take()).collect();
-    for group in order.chunk_by(|left, right| left.0 == right.0) {
-        let start = work.groups.last().map_or(0, |(_, range)| range.end);
-        work.groups.push((group[0].0, start..start + group.len()));
-    }
-    Ok(work)
-}
-
-async fn lock_rows(state: &NodeState, shard: ShardId, step: &mut JobStep, work: &mut Work) -> Result<(), JobAborted> {
-    for (&directory, PartitionWork { is_announced, delta, .. }) in &work.partitions {
-        step.yield_if_due().await?;
-        let mode = if *is_announced || delta.is_exclusive() { LockMode::Exclusive } else { LockMode::Shared };
-        step.request_lock(get_header_lock(directory), mode)?;
-    }
-    for (group, _) in &work.groups {
-        step.yield_if_due().await?;
-        step.request_lock(get_group_lock(group.parent, NameHash::from_stem_hash(group.hash)), LockMode::Exclusive)?;
-    }
-    step.wait_for_locks().await?;
-    for (&directory, work) in work.partitions.iter_mut().filter(|_| step.index == REPORTING_STEP) {
-        work.needs_report = work.is_announced || work.has_claim_changes && state.is_inactive(shard, directory);
-    }
-    for (&directory, _) in work.partitions.iter().filter(|(_, work)| work.needs_report) {
-        step.request_lock(get_header_lock(directory), LockMode::Exclusive)?;
-    }
-    step.wait_for_locks().await.map(drop)
-}
-
-/// The committed entry at the literal name of each claim change. In a group without a conflict, a claim that is removed
-/// is that entry, which saves reading it.
-async fn read_entries(
-    state: &NodeState,
-    shard: ShardId,
-    step: &mut JobStep,
-    Work { claim_changes, groups, .. }: &Work,
-) -> Result<Vec<Option<Entry>>, JobAborted> {
-    let (mut entries, mut keys, mut key_indexes) = (Vec::with_capacity(claim_changes.len()), Vec::new(), Vec::new());
-    for (group, range) in groups {
-        step.yield_if_due().await?;
-        let may_have_conflicts = state.may_have_conflicts(shard, *group);
-        for change in &claim_changes[range.clone()] {
-            if let ClaimChange::Remove(claim) = change
-                && !may_have_conflicts
-            {
-                entries.push(Some(Entry {
-                    name: claim.location.name.clone(),
-                    claim: claim.clone(),
-                    is_contested: false,
-                }));
-                continue;
-            }
-            keys.push(RowKey::Entry(change.get_claim().location.clone()).encode());
-            key_indexes.push(entries.len());
-            entries.push(None);
-        }
-    }
-    for (index, value) in key_indexes.into_iter().zip(step.read_rows(keys).await?) {
-        entries[index] = value.map(|value| decode_entry(claim_changes[index].get_claim().location.clone(), &value));
-    }
-    Ok(entries)
-}
-
 fn read_header(step: &JobStep, directory: Inode) -> Header {
-    Header::decode(directory, step.get_table().get(&RowKey::Header(directory).encode()).as_deref())
-}
-
-/// The uncommitted entries of one name group. `None` is a removed entry.
-type GroupOverlay = BTreeMap<Name, Option<Entry>>;
-
-/// Keeps those of `changes` that belong to one of `groups`.
-fn create_overlay(changes: Vec<EntryChange>, groups: &[(NameGroup, Range<usize>)]) -> HashMap<NameGroup, GroupOverlay> {
-    let mut overlay: HashMap<NameGroup, GroupOverlay> = HashMap::default();
-    let parents: HashSet<_> = groups.iter().filter(|_| !changes.is_empty()).map(|(group, _)| group.parent).collect();
-    for EntryChange { location, after, .. } in
-        changes.into_iter().filter(|each| parents.contains(&each.location.parent))
-    {
-        let group = location.get_group();
-        if groups.binary_search_by_key(&group, |(group, _)| *group).is_ok() {
-            probe!("namespace.name_group_merged_twice");
-            overlay.entry(group).or_default().insert(location.name, after);
-        }
-    }
-    overlay
-}
-
-/// One locked name group, as the job has changed it so far.
-struct MergedEntries<'a> {
-    table: &'a Table,
-    overlay: Option<&'a GroupOverlay>,
-    changes: &'a [ClaimChange],
-    /// The committed entry at the literal name of each of `changes`.
-    stored: &'a [Option<Entry>],
-}
-
-impl EntrySource for MergedEntries<'_> {
-    type Error = Infallible;
-
-    fn read_entry(&mut self, location: &Location) -> Result<Option<Entry>, Infallible> {
-        if let Some(entry) = self.overlay.and_then(|overlay| overlay.get(&location.name)) {
-            return Ok(entry.clone());
-        }
-        let index = self.changes.iter().position(|change| change.get_claim().location == *location);
-        Ok(self.stored[index.expect("only the names of changed claims are read")].clone())
-    }
-
-    fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, Infallible> {
-        let prefix = ranges::get_group_prefix(group.parent, NameHash::from_stem_hash(group.hash));
-        let mut entries =
-            decode_name_group(group, &self.table.scan(&KeyRange::with_prefix(prefix), ScanLimit::UNLIMITED));
-        if let Some(overlay) = self.overlay {
-            entries.retain(|entry| !overlay.contains_key(&entry.name));
-            entries.extend(overlay.values().flatten().cloned());
-        }
-        Ok(entries)
-    }
+    Header::decode(directory, step.get_table().get(&RowKey::Header(directory).encode_inline()).as_deref())
 }

@@ -3,77 +3,168 @@
 //! A file is purged only when nothing can revive it, but an open handle can still change its attributes. Such an
 //! operation is ignored where the record is purged, and has no visible effect where it is not.
 
-use pandofs_crdt::{Change, FileChange, FileRecord, Operation, PinTarget, diff_claims};
-use pandofs_store::{JobAborted, JobStep, LockMode};
+use std::mem;
 
+use bytes::Bytes;
+use pandofs_crdt::{
+    Change, ClaimChange, DiscardedMove, FileChange, FileRecord, Inode, Operation, PinTarget, diff_claims,
+};
+use pandofs_store::{JobAborted, JobStep, LockId, LockMode, RemoteOperations, Row, WriteBatch};
+use pandofs_transport::ShardId;
+
+use super::NotPrefetched;
 use super::message::Outbox;
 use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::collection::retention::Retention;
-use crate::file::{complete_record, load_record_row};
+use crate::file::{RowSource, load_record};
 use crate::locks::get_file_lock;
 use crate::rows::RowKey;
+use crate::stream::create_attachment;
 use crate::writes::{FileSummary, FileTotals, write_file};
 
-pub(super) async fn apply_operations(
-    state: &NodeState,
-    step: &mut JobStep,
-    operations: &[Operation],
-    outbox: &mut Outbox<'_>,
-) -> Result<(), JobAborted> {
-    let mut changes: Vec<_> = operations
-        .iter()
-        .filter_map(|operation| match &operation.change {
-            Change::File(change) => Some((operation.inode, operation, change)),
-            _ => None,
-        })
-        .collect();
-    // The sort is stable, so the changes of each record stay in causal order.
-    changes.sort_by_key(|(inode, ..)| *inode);
-    let mut discarded_moves = Vec::new();
-    let records = changes.chunk_by(|left, right| left.0 == right.0);
-    let mut keys = Vec::new();
-    for (inode, _, first_change) in records.clone().map(|record_changes| record_changes[0]) {
+pub(super) async fn apply_operations(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
+    let (items, outbox) = (mem::take(&mut step.operations), Outbox::new(state, shard));
+    let Plan { operations, locks, keys, mut outbox } =
+        step.run_computation(move || Plan::new(&items, outbox)).await??;
+    step.lock_all(locks.into_iter().map(|lock| (lock, LockMode::Exclusive))).await?;
+    let mut output = Output::new(step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
+    let values = step.read_rows(keys).await?;
+    let apply = move || {
+        let deferred = output.apply_prefetched(&operations, values, &mut outbox);
+        (output, deferred, outbox.encode_messages())
+    };
+    let (mut output, deferred, messages) = step.run_computation(apply).await?;
+    let mut outbox = Outbox::new(state, shard);
+    for operations in group_by_record(&deferred) {
         step.yield_if_due().await?;
-        step.request_lock(get_file_lock(inode), LockMode::Exclusive)?;
-        keys.extend((!matches!(first_change, FileChange::Create { .. })).then(|| RowKey::File(inode).encode()));
+        let load = || load_record(operations[0].inode, &mut step.get_table());
+        let Ok(stored) = if needs_read(operations) { load() } else { Ok(None) };
+        let mut retention = Retention::new(state, shard);
+        let observe = |record: &FileRecord, operation: &Operation| retention.observe_operation(step, record, operation);
+        output.apply_record(stored, operations, observe, &mut outbox);
     }
-    step.wait_for_locks().await?;
-    let (mut totals, mut claim_changes) = (FileTotals::new(step.generate_timestamp()), Vec::new());
-    let mut values = step.read_rows(keys).await?.into_iter();
-    for record_changes in records {
-        step.yield_if_due().await?;
-        let (inode, _, first_change) = record_changes[0];
-        let Ok(stored) = match first_change {
-            FileChange::Create { .. } => Ok(None),
-            _ => match values.next().expect("the row was read") {
-                Some(value) => complete_record(inode, &value, &mut step.get_table()).map(Some),
-                None => load_record_row(RowKey::Tombstone, inode, &mut step.get_table()),
-            },
-        };
-        let creates_record =
-            matches!(first_change, FileChange::Create { .. } | FileChange::Pin { target: PinTarget::Copy(_), .. });
+    step.lock_all(output.changed_copies.into_iter().map(|copy| (get_file_lock(copy), LockMode::Exclusive))).await?;
+    step.write_all(output.writes);
+    output.totals.write_rows(&mut |write| step.write(write));
+    step.send_all(messages.into_iter().chain(outbox.encode_messages()));
+    append_moves(step, output.discarded_moves).await
+}
+
+struct Plan {
+    /// Those on files, sorted by inode, and for each in causal order.
+    operations: Vec<Operation>,
+    locks: Vec<LockId>,
+    /// The `File` row of each record that [`needs_read`].
+    keys: Vec<Bytes>,
+    outbox: Outbox,
+}
+
+impl Plan {
+    fn new(items: &[RemoteOperations], mut outbox: Outbox) -> Result<Self, JobAborted> {
+        let mut operations = outbox.route_operations(items)?;
+        operations.retain(|operation| matches!(operation.change, Change::File(_)));
+        operations.sort_by_cached_key(|operation| operation.inode);
+        let locks = group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)).collect();
+        let existing = group_by_record(&operations).filter(|operations| needs_read(operations));
+        let keys = existing.map(|operations| RowKey::File(operations[0].inode).encode()).collect();
+        Ok(Self { operations, locks, keys, outbox })
+    }
+}
+
+fn group_by_record(operations: &[Operation]) -> impl Iterator<Item = &[Operation]> {
+    operations.chunk_by(|left, right| left.inode == right.inode)
+}
+
+fn needs_read(operations: &[Operation]) -> bool {
+    !matches!(operations[0].change, Change::File(FileChange::Create { .. }))
+}
+
+/// The value of a record's `File` row, which is the first that [`load_record`] reads.
+struct PrefetchedRow(Option<Bytes>);
+
+impl RowSource for PrefetchedRow {
+    type Error = NotPrefetched;
+
+    fn get_row(&mut self, _: LockId, _: &[u8]) -> Result<Option<Bytes>, NotPrefetched> {
+        self.0.take().ok_or(NotPrefetched).map(Some)
+    }
+
+    fn scan_rows(&mut self, _: LockId, _: &[u8]) -> Result<Vec<Row>, NotPrefetched> {
+        Err(NotPrefetched)
+    }
+}
+
+struct Output {
+    /// Extended attributes that were removed before this timestamp are forgotten.
+    xattr_horizon: u64,
+    writes: WriteBatch,
+    totals: FileTotals,
+    changed_copies: Vec<Inode>,
+    discarded_moves: Vec<DiscardedMove>,
+    /// Empty between records.
+    claim_changes: Vec<ClaimChange>,
+}
+
+impl Output {
+    fn new(timestamp: u64, xattr_horizon: u64) -> Self {
+        let (writes, changed_copies, discarded_moves, claim_changes) = Default::default();
+        let totals = FileTotals::new(timestamp);
+        Self { xattr_horizon, writes, totals, changed_copies, discarded_moves, claim_changes }
+    }
+
+    /// Returns the operations of the records that need more than `values`: a tombstone, version rows, or retention.
+    fn apply_prefetched(
+        &mut self,
+        operations: &[Operation],
+        values: Vec<Option<Bytes>>,
+        outbox: &mut Outbox,
+    ) -> Vec<Operation> {
+        let (mut rows, mut deferred) = (values.into_iter().map(PrefetchedRow), Vec::new());
+        for operations in group_by_record(operations) {
+            let mut load = || load_record(operations[0].inode, &mut rows.next().expect("the row was read"));
+            match if needs_read(operations) { load() } else { Ok(None) } {
+                Ok(stored) if operations.iter().all(|operation| create_attachment(operation).is_none()) => {
+                    self.apply_record(stored, operations, |_, _| (), outbox);
+                }
+                _ => deferred.extend_from_slice(operations),
+            }
+        }
+        deferred
+    }
+
+    /// `observe` gets each operation before it is applied to the record.
+    fn apply_record(
+        &mut self,
+        stored: Option<FileRecord>,
+        operations: &[Operation],
+        mut observe: impl FnMut(&FileRecord, &Operation),
+        outbox: &mut Outbox,
+    ) {
+        let inode = operations[0].inode;
+        let creates_record = matches!(
+            operations[0].change,
+            Change::File(FileChange::Create { .. } | FileChange::Pin { target: PinTarget::Copy(_), .. })
+        );
         if stored.is_none() && !creates_record {
-            continue;
+            return;
         }
         let summary = stored.as_ref().map(FileSummary::new);
         let old_claims = stored.as_ref().map(|record| record.list_claims(inode)).unwrap_or_default();
-        let mut record: FileRecord = stored.unwrap_or_default();
-        let mut retention = Retention::new(state, outbox.shard);
-        for (_, operation, change) in record_changes {
-            retention.observe_operation(step, &record, operation);
+        let (mut record, mut has_move) = (stored.unwrap_or_default(), false);
+        for operation in operations {
+            let Change::File(change) = &operation.change else { continue };
+            observe(&record, operation);
             record.apply_change(operation.stamp, change);
+            has_move |= matches!(change, FileChange::Link { .. });
         }
-        if record_changes.iter().any(|(.., change)| matches!(change, FileChange::Link { .. })) {
-            discarded_moves.extend(record.list_discarded_moves(inode));
+        if has_move {
+            self.discarded_moves.extend(record.list_discarded_moves(inode));
         }
-        state.prune_xattrs(outbox.shard, &mut record);
-        for copy in write_file(inode, summary, &record, &mut totals, &mut |write| step.write(write)) {
-            step.lock(get_file_lock(copy), LockMode::Exclusive).await?;
-        }
-        diff_claims(old_claims, record.list_claims(inode), &mut claim_changes);
-        claim_changes.drain(..).for_each(|change| outbox.add_claim_change(change));
+        record.attributes.prune_removed_xattrs(self.xattr_horizon);
+        let copies = write_file(inode, summary, &record, &mut self.totals, &mut |write| self.writes.push(write));
+        self.changed_copies.extend(copies);
+        diff_claims(old_claims, record.list_claims(inode), &mut self.claim_changes);
+        self.claim_changes.drain(..).for_each(|change| outbox.add_claim_change(change));
     }
-    totals.write_rows(&mut |write| step.write(write));
-    append_moves(step, discarded_moves).await
 }

@@ -1,17 +1,20 @@
 //! The messages between the steps of a merge, and their routing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use pandofs_crdt::{ClaimChange, Inode, Operation};
-use pandofs_protocol::NameHash;
-use pandofs_runtime::HashMap;
-use pandofs_runtime::codec::encode;
-use pandofs_store::JobStep;
+use pandofs_protocol::{NameHash, ShardMap};
+use pandofs_runtime::codec::encode_into;
+use pandofs_runtime::{HashMap, HashSet};
+use pandofs_store::{JobAborted, RemoteOperations};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::application::NodeState;
 use crate::rows::{HeaderDelta, decode_stored};
+use crate::stream::decode_operation;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Message {
@@ -23,20 +26,21 @@ pub(super) struct Message {
     pub reports: Vec<(Inode, bool)>,
 }
 
-pub(super) fn take_messages(step: &mut JobStep) -> impl Iterator<Item = (ShardId, Message)> + use<> {
-    std::mem::take(&mut step.messages).into_iter().map(|(sender, message)| (sender, decode_stored(&message)))
+pub(super) fn decode_messages(messages: Vec<(ShardId, Bytes)>) -> impl Iterator<Item = (ShardId, Message)> {
+    messages.into_iter().map(|(sender, message)| (sender, decode_stored(&message)))
 }
 
-/// Collects one message per destination, with one delta per header.
-pub(super) struct Outbox<'a> {
-    state: &'a NodeState,
-    pub shard: ShardId,
+/// Collects one message per destination, with one delta per header. It can move to another thread.
+pub(super) struct Outbox {
+    shards: ShardMap,
+    split_directories: Arc<HashSet<Inode>>,
     messages: BTreeMap<ShardId, Message>,
 }
 
-impl<'a> Outbox<'a> {
-    pub fn new(state: &'a NodeState, shard: ShardId) -> Self {
-        Self { state, shard, messages: BTreeMap::new() }
+impl Outbox {
+    pub fn new(state: &NodeState, shard: ShardId) -> Self {
+        let split_directories = state.get_split_directories(shard);
+        Self { shards: state.shards, split_directories, messages: BTreeMap::new() }
     }
 
     pub fn add_claim_change(&mut self, change: ClaimChange) {
@@ -46,17 +50,27 @@ impl<'a> Outbox<'a> {
             let subdirectory_count = if matches!(change, ClaimChange::Add(_)) { 1 } else { -1 };
             self.add_header_delta(parent, HeaderDelta { subdirectory_count, ..HeaderDelta::default() });
         }
-        let shard = self.state.get_entry_shard(self.shard, parent, NameHash::compute(&claim.location.name));
+        let shard = match self.split_directories.contains(&parent) {
+            true => self.shards.get_partition_shard(parent, NameHash::compute(&claim.location.name)),
+            false => self.shards.get_home_shard(parent),
+        };
         self.get_message(shard).claims.push(change);
     }
 
-    pub fn add_attribute_changes(&mut self, operation: &Operation) {
-        for parent in operation.list_touched_parents() {
-            self.add_header_delta(parent, HeaderDelta::from_touch(operation.stamp));
+    /// Decodes the shard's part of the cut, and adds what it changes in directory attributes.
+    pub fn route_operations(&mut self, items: &[RemoteOperations]) -> Result<Vec<Operation>, JobAborted> {
+        let mut operations = Vec::with_capacity(items.len());
+        for item in items {
+            let operation = decode_operation(item)?;
+            for parent in operation.list_touched_parents() {
+                self.add_header_delta(parent, HeaderDelta::from_touch(operation.stamp));
+            }
+            if let Some(delta) = HeaderDelta::from_operation(&operation) {
+                self.add_header_delta(operation.inode, delta);
+            }
+            operations.push(operation);
         }
-        if let Some(delta) = HeaderDelta::from_operation(operation) {
-            self.add_header_delta(operation.inode, delta);
-        }
+        Ok(operations)
     }
 
     /// Sends `delta` to the home partition, and to the others what they keep a copy of.
@@ -66,7 +80,7 @@ impl<'a> Outbox<'a> {
                 self.get_message(shard).headers.entry(directory).or_default().merge(delta.to_partition_copy());
             }
         }
-        let home = self.state.shards.get_home_shard(directory);
+        let home = self.shards.get_home_shard(directory);
         self.get_message(home).headers.entry(directory).or_default().merge(delta);
     }
 
@@ -80,17 +94,17 @@ impl<'a> Outbox<'a> {
         self.get_message(ShardId::TOPOLOGY).reports.push((directory, has_files));
     }
 
-    /// Makes the next step run on this shard.
-    pub fn schedule_next_step(&mut self) {
-        self.get_message(self.shard);
-    }
-
-    pub fn send_messages(self, step: &mut JobStep) {
-        self.messages.iter().for_each(|(shard, message)| step.send(*shard, encode(message)));
+    pub fn encode_messages(self) -> Vec<(ShardId, Bytes)> {
+        let encode_message = |(shard, message)| {
+            let mut buffer = Vec::new();
+            encode_into(&message, &mut buffer);
+            (shard, buffer.into())
+        };
+        self.messages.into_iter().map(encode_message).collect()
     }
 
     fn list_partition_shards(&self, directory: Inode) -> impl Iterator<Item = ShardId> + use<> {
-        self.state.shards.list_partition_shards(directory, self.state.is_split(self.shard, directory))
+        self.shards.list_partition_shards(directory, self.split_directories.contains(&directory))
     }
 
     fn get_message(&mut self, shard: ShardId) -> &mut Message {

@@ -9,26 +9,32 @@
 //!
 //! Step 1 keeps each header that it read locked, so no local call can invalidate a report, or delete a directory that
 //! is getting a file. The topology shard locks only the directories that it changes, and those on which its result depends.
+//!
+//! The event loop takes the locks and reads the rows that a step can foresee. Everything else is a computation, which runs
+//! on another thread for a large cut. A record or name group that needs further rows is left to the event loop.
 
 mod entries;
+mod entry_source;
 mod files;
 mod message;
 mod move_log;
 mod topology;
 
+use std::mem;
 use std::rc::Rc;
 
-use pandofs_crdt::{EntryChange, Operation};
+use pandofs_crdt::Operation;
 use pandofs_runtime::LocalBoxFuture;
-use pandofs_store::{JobAborted, JobStep, JobWorker};
+use pandofs_store::{JobAborted, JobStep, JobWorker, WriteBatch};
 use pandofs_transport::ShardId;
 
-use self::message::Outbox;
 use crate::application::NodeState;
-use crate::stream::decode_operation;
 
 const ROUTING_STEP: u32 = 0;
 const REPORTING_STEP: u32 = 1;
+
+/// A computation needs a row that the event loop has not read for it.
+struct NotPrefetched;
 
 pub(crate) struct MergeWorker {
     state: Rc<NodeState>,
@@ -36,8 +42,8 @@ pub(crate) struct MergeWorker {
     /// On the topology shard: the operations that await step 1, and the result that awaits step 2.
     directory_operations: Vec<Operation>,
     draft: topology::Draft,
-    /// On a data shard: the changes of step 1, which step 3 reads on top of the committed rows.
-    entry_changes: Vec<EntryChange>,
+    /// On a data shard: the writes of step 1, which step 3 reads on top of the committed rows.
+    entry_writes: WriteBatch,
 }
 
 impl MergeWorker {
@@ -47,7 +53,7 @@ impl MergeWorker {
             shard,
             directory_operations: Vec::new(),
             draft: topology::Draft::default(),
-            entry_changes: Vec::new(),
+            entry_writes: WriteBatch::default(),
         }
     }
 }
@@ -55,41 +61,22 @@ impl MergeWorker {
 impl JobWorker for MergeWorker {
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
-            let mut outbox = Outbox::new(&self.state, self.shard);
+            let state = &*self.state;
             match (self.shard, step.index) {
                 (ShardId::TOPOLOGY, ROUTING_STEP) => {
-                    self.directory_operations = route_operations(step, &mut outbox).await?;
-                    topology::announce_directories(&self.directory_operations, &mut outbox);
-                    outbox.schedule_next_step();
+                    self.directory_operations = topology::announce_directories(state, step).await?;
                 }
                 (ShardId::TOPOLOGY, REPORTING_STEP) => {
-                    self.draft = topology::draft_records(&self.state, step, &self.directory_operations).await?;
-                    outbox.schedule_next_step();
+                    self.draft = topology::draft_records(state, step, &self.directory_operations).await?;
                 }
-                (ShardId::TOPOLOGY, _) => {
-                    topology::write_records(&self.state, step, std::mem::take(&mut self.draft), &mut outbox).await?;
+                (ShardId::TOPOLOGY, _) => topology::write_records(state, step, mem::take(&mut self.draft)).await?,
+                (shard, ROUTING_STEP) => files::apply_operations(state, shard, step).await?,
+                (shard, _) => {
+                    let earlier_writes = mem::take(&mut self.entry_writes);
+                    self.entry_writes = entries::apply_messages(state, shard, step, earlier_writes).await?;
                 }
-                (_, ROUTING_STEP) => {
-                    let operations = route_operations(step, &mut outbox).await?;
-                    files::apply_operations(&self.state, step, &operations, &mut outbox).await?;
-                }
-                _ => entries::apply_messages(&self.state, step, &mut self.entry_changes, &mut outbox).await?,
             }
-            outbox.send_messages(step);
             Ok(())
         })
     }
-}
-
-/// Decodes the shard's part of the cut, and routes what it changes in directory attributes.
-async fn route_operations(step: &mut JobStep, outbox: &mut Outbox<'_>) -> Result<Vec<Operation>, JobAborted> {
-    let items = std::mem::take(&mut step.operations);
-    let mut operations = Vec::with_capacity(items.len());
-    for item in &items {
-        step.yield_if_due().await?;
-        let operation = decode_operation(item)?;
-        outbox.add_attribute_changes(&operation);
-        operations.push(operation);
-    }
-    Ok(operations)
 }

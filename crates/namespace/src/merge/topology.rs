@@ -1,12 +1,16 @@
 //! Steps 0 to 2 of a merge on the topology shard.
 
+use std::mem;
+
 use pandofs_crdt::{
     Change, DirectoryChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Operation, TopologyChanges,
 };
+use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockMode};
+use pandofs_store::{JobAborted, JobStep, LockMode, WriteBatch};
+use pandofs_transport::ShardId;
 
-use super::message::{Outbox, take_messages};
+use super::message::{Message, Outbox, decode_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::locks::{get_directory_lock, get_token_lock};
@@ -20,10 +24,24 @@ fn list_changes(operations: &[Operation]) -> impl Iterator<Item = (&Operation, &
     })
 }
 
-pub(super) fn announce_directories(operations: &[Operation], outbox: &mut Outbox<'_>) {
-    for (operation, _) in list_changes(operations).filter(|(_, change)| change.can_remove_last_token()) {
-        outbox.add_announcement(operation.inode);
-    }
+/// Returns the operations of the cut.
+pub(super) async fn announce_directories(state: &NodeState, step: &mut JobStep) -> Result<Vec<Operation>, JobAborted> {
+    let (items, mut outbox) = (mem::take(&mut step.operations), Outbox::new(state, ShardId::TOPOLOGY));
+    let route = move || {
+        let operations = outbox.route_operations(&items)?;
+        for (operation, _) in list_changes(&operations).filter(|(_, change)| change.can_remove_last_token()) {
+            outbox.add_announcement(operation.inode);
+        }
+        Ok((operations, outbox.encode_messages()))
+    };
+    let (operations, messages) = step.run_computation(route).await??;
+    step.send_all(messages);
+    schedule_next_step(step);
+    Ok(operations)
+}
+
+fn schedule_next_step(step: &mut JobStep) {
+    step.send(ShardId::TOPOLOGY, encode(&Message::default()));
 }
 
 /// The directory records that a cut changes, all locked, and their effects.
@@ -41,11 +59,8 @@ pub(super) async fn draft_records(
     step: &mut JobStep,
     operations: &[Operation],
 ) -> Result<Draft, JobAborted> {
-    for (operation, _) in list_changes(operations) {
-        step.yield_if_due().await?;
-        step.request_lock(get_directory_lock(operation.inode), LockMode::Exclusive)?;
-    }
-    step.wait_for_locks().await?;
+    let locks = list_changes(operations).map(|(operation, _)| get_directory_lock(operation.inode));
+    step.lock_all(locks.map(|lock| (lock, LockMode::Exclusive))).await?;
     let (mut records, mut new_directories) = (HashMap::default(), Vec::new());
     for (operation, change) in list_changes(operations) {
         step.yield_if_due().await?;
@@ -57,6 +72,7 @@ pub(super) async fn draft_records(
     let mut records = Vec::from_iter(records);
     records.sort_unstable_by_key(|&(inode, _)| inode);
     let effects = evaluate_records(state, step, &records).await?;
+    schedule_next_step(step);
     Ok(Draft { records, new_directories, effects })
 }
 
@@ -66,21 +82,23 @@ fn load_record(state: &NodeState, inode: Inode) -> DirectoryRecord {
 
 /// Records which partitions of the directories without a token have files.
 async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<(), JobAborted> {
+    let messages: Vec<_> = decode_messages(mem::take(&mut step.messages)).collect();
+    let reports =
+        messages.iter().flat_map(|(sender, message)| message.reports.iter().map(move |each| (*sender, *each)));
+    step.lock_all(reports.clone().map(|(_, (inode, _))| (get_directory_lock(inode), LockMode::Exclusive))).await?;
     let mut has_changed = false;
-    for (sender, message) in take_messages(step) {
-        for (directory, has_files) in message.reports {
-            step.lock(get_directory_lock(directory), LockMode::Exclusive).await?;
-            let index = draft.records.binary_search_by_key(&directory, |&(inode, _)| inode).unwrap_or_else(|index| {
-                draft.records.insert(index, (directory, load_record(state, directory)));
-                index
-            });
-            let record = &mut draft.records[index].1;
-            let index = state.shards.list_partition_shards(directory, true).position(|shard| shard == sender);
-            let bit = 1 << index.expect("a report comes from a partition");
-            if record.tokens.is_empty() && has_files != (record.file_partitions & bit != 0) {
-                record.file_partitions ^= bit;
-                has_changed = true;
-            }
+    for (sender, (directory, has_files)) in reports {
+        step.yield_if_due().await?;
+        let index = draft.records.binary_search_by_key(&directory, |&(inode, _)| inode).unwrap_or_else(|index| {
+            draft.records.insert(index, (directory, load_record(state, directory)));
+            index
+        });
+        let record = &mut draft.records[index].1;
+        let index = state.shards.list_partition_shards(directory, true).position(|shard| shard == sender);
+        let bit = 1 << index.expect("a report comes from a partition");
+        if record.tokens.is_empty() && has_files != (record.file_partitions & bit != 0) {
+            record.file_partitions ^= bit;
+            has_changed = true;
         }
     }
     if has_changed {
@@ -89,21 +107,31 @@ async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft)
     Ok(())
 }
 
-pub(super) async fn write_records(
-    state: &NodeState,
-    step: &mut JobStep,
-    mut draft: Draft,
-    outbox: &mut Outbox<'_>,
-) -> Result<(), JobAborted> {
+pub(super) async fn write_records(state: &NodeState, step: &mut JobStep, mut draft: Draft) -> Result<(), JobAborted> {
     apply_reports(state, step, &mut draft).await?;
-    let Draft { records, mut new_directories, effects: (changes, discarded_moves) } = draft;
-    append_moves(step, discarded_moves).await?;
-    for (inode, mut record) in records {
+    append_moves(step, mem::take(&mut draft.effects.1)).await?;
+    let timestamp = step.generate_timestamp();
+    for (inode, record) in &mut draft.records {
         step.yield_if_due().await?;
-        state.prepare_directory(inode, &mut record, step.generate_timestamp());
-        write_directory(inode, &record, &mut |write| step.write(write));
+        state.prepare_directory(*inode, record, timestamp);
     }
-    write_counts(Counts::from_state_changes(new_directories.len(), &changes.states), &mut |write| step.write(write));
+    let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
+    let encode = move || (encode_draft(draft, &mut outbox), outbox.encode_messages());
+    let (writes, messages) = step.run_computation(encode).await?;
+    step.write_all(writes);
+    step.send_all(messages);
+    Ok(())
+}
+
+fn encode_draft(
+    Draft { records, mut new_directories, effects: (changes, _) }: Draft,
+    outbox: &mut Outbox,
+) -> WriteBatch {
+    let mut writes = WriteBatch::default();
+    for (inode, record) in records {
+        write_directory(inode, &record, &mut |write| writes.push(write));
+    }
+    write_counts(Counts::from_state_changes(new_directories.len(), &changes.states), &mut |write| writes.push(write));
     // A directory that the cut both creates and removes has no change of state, but needs its `Inactive` row.
     new_directories.retain(|inode| changes.states.binary_search_by_key(inode, |change| change.inode).is_err());
     for inode in new_directories {
@@ -113,7 +141,7 @@ pub(super) async fn write_records(
         outbox.add_header_delta(change.inode, HeaderDelta::from_state(change.after));
     }
     changes.claims.into_iter().for_each(|change| outbox.add_claim_change(change));
-    Ok(())
+    writes
 }
 
 /// Takes the locks that the evaluation of `records` needs unless it finds a cycle, so that it is seldom repeated.

@@ -60,6 +60,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.lock_contended", 200),
     ("store.locks_expired", 200),
     ("store.merge_aborted", 200),
+    ("store.next_cut_polled_during_merge", 200),
     ("store.pending_writer_awaited", 1000),
     ("store.prepared_intent_inherited", 200),
     ("store.recovery_aborted", 200),

@@ -109,6 +109,7 @@ fn generate_options(random: &Simulation) -> NodeOptions {
     consensus.max_uncommitted_bytes = random.choose(&[8 << 10, consensus.max_uncommitted_bytes]);
     consensus.snapshot_page_bytes = random.choose(&[512, 4 << 10, consensus.snapshot_page_bytes]);
     balancer.dead_node_timeout = random.choose(&[Duration::from_secs(1), balancer.dead_node_timeout]);
+    store.cut_bytes = random.choose(&[(256, 1024), store.cut_bytes]);
     store.min_offloaded_bytes = random.choose(&[0, 256, store.min_offloaded_bytes]);
     store.merge_interval = Duration::from_millis(random.choose(&[20, 50, 100, 100]));
     store.attachment_delay = random.choose(&[Duration::ZERO, store.attachment_delay]);

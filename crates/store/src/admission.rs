@@ -6,6 +6,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use pandofs_runtime::Runtime;
+use serde::{Deserialize, Serialize};
 
 /// Half of the time after which a client tries another replica.
 const MAX_DELAY: Duration = Duration::from_millis(500);
@@ -17,6 +18,15 @@ const LIMIT_LIFETIME: Duration = Duration::from_secs(1);
 struct Limit {
     calls_per_second: f64,
     expires_at: Duration,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Demand {
+    /// The transactions since the previous poll.
+    pub arrival_count: u64,
+    waiting_count: u64,
+    /// Whether they wait for longer than a burst explains.
+    pub is_overloaded: bool,
 }
 
 #[derive(Default)]
@@ -32,10 +42,10 @@ impl Admission {
         self.limit.set(calls_per_second.map(|rate| Limit { calls_per_second: rate.max(1).into(), expires_at }));
     }
 
-    /// The number of transactions that have arrived since the last call, plus those that are waiting.
-    pub fn take_demand(&self, now: Duration) -> u64 {
-        let queue_seconds = self.next_start.get().saturating_sub(now).as_secs_f64();
-        self.arrival_count.take() + self.limit.get().map_or(0, |limit| (queue_seconds * limit.calls_per_second) as u64)
+    pub fn take_demand(&self, now: Duration) -> Demand {
+        let delay = self.next_start.get().saturating_sub(now);
+        let waiting_count = self.limit.get().map_or(0, |limit| (delay.as_secs_f64() * limit.calls_per_second) as u64);
+        Demand { arrival_count: self.arrival_count.take(), waiting_count, is_overloaded: delay > BURST_TIME }
     }
 
     pub async fn wait_for_turn(&self, runtime: &dyn Runtime) {
@@ -55,8 +65,9 @@ impl Admission {
 
 /// Divides `calls_per_second` in proportion to the `demands` of the shards, which evens out their delays. An idle shard
 /// still gets half of an equal share.
-pub(crate) fn divide_call_rate(calls_per_second: f64, demands: &[u64]) -> Vec<u32> {
-    let total_demand: u64 = demands.iter().map(|demand| demand + 1).sum();
-    let compute_share = |demand: &u64| ((demand + 1) as f64 / total_demand as f64).max(0.5 / demands.len() as f64);
+pub(crate) fn divide_call_rate(calls_per_second: f64, demands: &[Demand]) -> Vec<u32> {
+    let get_weight = |demand: &Demand| (demand.arrival_count + demand.waiting_count + 1) as f64;
+    let total_weight: f64 = demands.iter().map(get_weight).sum();
+    let compute_share = |demand| (get_weight(demand) / total_weight).max(0.5 / demands.len() as f64);
     demands.iter().map(|demand| (calls_per_second * compute_share(demand)) as u32).collect()
 }

@@ -215,9 +215,6 @@ pub(crate) struct JobState {
     pub writes: WriteBatch,
 }
 
-/// Messages of one step by destination.
-pub(crate) type Mailboxes = BTreeMap<ShardId, Vec<(ShardId, Bytes)>>;
-
 impl Store {
     pub(crate) async fn run_step(&self, leader: Rc<Leader>, request: StepRequest) -> Result<StepReply, StoreError> {
         let StepRequest { job, token, index, messages } = request;
@@ -269,12 +266,12 @@ fn read_cut(leader: &Leader, job: &JobDescription) -> (Vec<RemoteOperations>, Ca
     let (mut operations, mut call_counts) = (Vec::new(), CallCounts::default());
     for (origin, through) in job.through.iterate().filter(|&(origin, through)| through > job.after.get(origin)) {
         let mut unmerged = leader.streams.get_log(origin).unmerged.borrow_mut();
-        let (items, _) = unmerged.read_items(&leader.table, origin, (job.after.get(origin), through), usize::MAX);
+        let items = unmerged.take_items(&leader.table, origin, (job.after.get(origin), through));
         let (items, start) = (items.filter(|item| !item.is_merge_record), operations.len());
         operations.extend(items.map(|item| RemoteOperations {
             origin,
             timestamp: item.timestamp,
-            payload: item.payload.clone(),
+            payload: item.payload,
         }));
         let calls = operations[start..].chunk_by(|left, right| left.timestamp == right.timestamp);
         call_counts.0.insert(origin, calls.count() as u64);

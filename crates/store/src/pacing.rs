@@ -6,7 +6,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-const MAX_CUT_BYTES: usize = 512 << 10;
+/// The least budget of a merge that has priority over local calls. Larger cuts amortize its waits.
+const PRIORITY_BUDGET: Duration = Duration::from_millis(350);
 /// A round needs about 7 round trips. With this many in the budget, they take at most a third of it.
 const ROUND_TRIPS_PER_BUDGET: u32 = 20;
 /// Jobs are serial, so maintenance pauses for a multiple of its duration while there is something to merge.
@@ -17,6 +18,7 @@ const MAX_MAINTENANCE_DELAY: Duration = Duration::from_secs(2);
 pub(crate) struct Pacing {
     base_budget: Duration,
     min_cut_bytes: usize,
+    max_cut_bytes: usize,
     /// Follows the fastest polls. It does not rise while large cuts are merged, because those slow the polls down.
     round_trip: Duration,
     has_backlog: bool,
@@ -25,10 +27,11 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(base_budget: Duration, min_cut_bytes: usize) -> Self {
+    pub fn new(base_budget: Duration, (min_cut_bytes, max_cut_bytes): (usize, usize)) -> Self {
         Self {
             base_budget,
             min_cut_bytes,
+            max_cut_bytes,
             round_trip: Duration::ZERO,
             has_backlog: false,
             cut_bytes: min_cut_bytes,
@@ -46,12 +49,14 @@ impl Pacing {
         self.round_trip = duration.min(self.round_trip + if is_rising { duration / 32 } else { Duration::ZERO });
     }
 
-    /// `has_backlog` tells whether the size of the cut was limited. Only then does its duration say much about the limit.
-    pub fn record_merge(&mut self, duration: Duration, has_backlog: bool) {
+    /// `has_backlog` tells whether `cut_bytes` has limited the cut. Only then does its duration say much about the limit.
+    /// `has_priority` is set if local mutations are absent, or are being delayed anyway.
+    pub fn record_merge(&mut self, cut_bytes: usize, duration: Duration, has_backlog: bool, has_priority: bool) {
         self.has_backlog = has_backlog;
         let budget = self.base_budget + ROUND_TRIPS_PER_BUDGET * self.round_trip;
-        let factor = budget.div_duration_f64(duration).clamp(0.5, if has_backlog { 1.5 } else { 1.0 });
-        self.cut_bytes = ((self.cut_bytes as f64 * factor) as usize).clamp(self.min_cut_bytes, MAX_CUT_BYTES);
+        let budget = if has_priority { budget.max(PRIORITY_BUDGET) } else { budget };
+        let factor = budget.div_duration_f64(duration).clamp(0.5, if has_backlog { 2.0 } else { 1.0 });
+        self.cut_bytes = ((cut_bytes as f64 * factor) as usize).clamp(self.min_cut_bytes, self.max_cut_bytes);
     }
 
     pub fn record_maintenance(&mut self, interval: Range<Duration>) {
@@ -71,11 +76,12 @@ mod tests {
 
     /// The cut size that a site settles on, if a merge takes 7 round trips and 1 ms per KiB.
     fn settle_cut_kib(round_trip: Duration) -> usize {
-        let mut pacing = Pacing::new(Duration::from_millis(60), 32 << 10);
+        let mut pacing = Pacing::new(Duration::from_millis(60), (32 << 10, 512 << 10));
         (0..32).for_each(|_| pacing.record_poll(round_trip));
         for _ in 0..200 {
             pacing.record_poll(round_trip);
-            pacing.record_merge(7 * round_trip + Duration::from_millis(pacing.get_cut_bytes() as u64 >> 10), true);
+            let cut_bytes = pacing.get_cut_bytes();
+            pacing.record_merge(cut_bytes, 7 * round_trip + Duration::from_millis(cut_bytes as u64 >> 10), true, false);
         }
         pacing.get_cut_bytes() >> 10
     }

@@ -1,11 +1,13 @@
 //! The topology leader's periodic exchange with each shard: what the site has done, and what the shard could merge.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use pandofs_runtime::probe;
-use pandofs_transport::SiteId;
+use pandofs_transport::{Service, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
+use crate::admission::Demand;
 use crate::command::Command;
 use crate::job::{Epoch, StepReply, StepRequest};
 use crate::leader::Leader;
@@ -35,6 +37,8 @@ pub(crate) struct Directive {
     pub peer_merged: Vec<Vector>,
     /// Pairs of an origin and a site to which this site relays it.
     pub relays: Vec<(SiteId, SiteId)>,
+    /// `merged`, or the end of the cut that is being merged.
+    pub cut_start: Vector,
     /// The most bytes of one origin's log that one shard contributes to a cut.
     pub cut_bytes: usize,
     /// The most local transactions per second, indexed by shard. Empty if there is no limit.
@@ -46,7 +50,7 @@ pub(crate) struct ShardReport {
     pub published: u64,
     pub watermark: u64,
     pub needs_maintenance: bool,
-    pub call_demand: u64,
+    pub demand: Demand,
     pub restored_sites: Vec<SiteId>,
     pub received: Vector,
     pub complete: Vector,
@@ -54,7 +58,7 @@ pub(crate) struct ShardReport {
     pub limits: Vector,
     /// How far it could go without `cut_bytes`.
     pub mergeable: Vector,
-    /// The first operation of each origin within `limits` that is not merged.
+    /// The first operation of each origin within `limits` after `cut_start`.
     pub first_operations: Vec<(SiteId, u64)>,
 }
 
@@ -72,6 +76,22 @@ pub(crate) enum CoordinatorReply {
 }
 
 impl Store {
+    pub(crate) async fn call_shard(
+        &self,
+        shard: ShardId,
+        request: CoordinatorRequest,
+        timeout: Duration,
+    ) -> Result<CoordinatorReply, StoreError> {
+        match self.get_leader(shard) {
+            Ok(leader) => {
+                let reply =
+                    self.router.runtime.run_with_timeout(timeout, self.serve_coordinator(leader, request)).await;
+                reply.unwrap_or(Err(StoreError::Aborted))
+            }
+            Err(_) => Ok(self.router.call_leader(self.site, shard, Service::Merge, &request, timeout).await?),
+        }
+    }
+
     pub(crate) async fn serve_coordinator(
         &self,
         leader: Rc<Leader>,
@@ -141,7 +161,7 @@ impl Store {
             published: self.get_replica(leader.shard).borrow().marks.published,
             watermark: leader.streams.get_log(self.site).available.get(),
             needs_maintenance: self.get_application().needs_maintenance(leader.shard),
-            call_demand: leader.admission.take_demand(now),
+            demand: leader.admission.take_demand(now),
             restored_sites: leader.streams.continuity.list_restored_sites(),
             ..ShardReport::default()
         };
@@ -149,7 +169,7 @@ impl Store {
             let log = leader.streams.get_log(origin);
             let available = directive.retirements.limit(origin, log.available.get());
             let mergeable = log.attachments.find_mergeable(available, now, self.options.attachment_delay);
-            let (mut unmerged, interval) = (log.unmerged.borrow_mut(), (directive.merged.get(origin), mergeable));
+            let (mut unmerged, interval) = (log.unmerged.borrow_mut(), (directive.cut_start.get(origin), mergeable));
             let (mut items, limit) = unmerged.read_items(&leader.table, origin, interval, directive.cut_bytes);
             let first_operation = items.find(|item| !item.is_merge_record);
             report.first_operations.extend(first_operation.map(|item| (origin, item.timestamp)));

@@ -30,8 +30,8 @@ pub struct StoreOptions {
     pub merge_interval: Duration,
     /// Cuts are sized so that a merge takes about this long, plus a multiple of the round trip inside the site.
     pub merge_time_budget: Duration,
-    /// However slow merges are, a cut can take this much of each origin's log from each shard.
-    pub min_cut_bytes: usize,
+    /// The least and the greatest limit on what one shard contributes to a cut from one origin's log.
+    pub cut_bytes: (usize, usize),
     /// A shard's part of a job with less input stays on the event loop, which is faster than hops to another thread.
     pub min_offloaded_bytes: usize,
     /// The local calls per second that a site admits however far its merges are behind.
@@ -51,7 +51,7 @@ impl Default for StoreOptions {
         Self {
             merge_interval: Duration::from_millis(20),
             merge_time_budget: Duration::from_millis(60),
-            min_cut_bytes: 32 << 10,
+            cut_bytes: (32 << 10, 512 << 10),
             min_offloaded_bytes: 16 << 10,
             min_call_rate: 1000,
             attachment_delay: Duration::from_millis(300),

@@ -30,6 +30,7 @@ use crate::unmerged::UnmergedItems;
 use crate::{Store, StoreError};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
+const RECENT_BATCH_COUNT: usize = 16;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -67,8 +68,8 @@ pub(crate) struct OriginLog {
     pub unmerged: RefCell<UnmergedItems>,
     /// Notified when `available` rises or the relay duties change.
     pub changed: Notify,
-    /// Peers that keep up all ask for the same batch.
-    last_batch: RefCell<Option<Batch>>,
+    /// Peers that keep up, or that catch up together, ask for the same batches.
+    recent_batches: RefCell<VecDeque<Batch>>,
 }
 
 pub(crate) struct Streams {
@@ -226,7 +227,8 @@ impl Store {
 
     fn create_batch(&self, leader: &Leader, origin: SiteId, after: u64) -> Batch {
         let log = leader.streams.get_log(origin);
-        if let Some(batch) = log.last_batch.borrow().as_ref().filter(|batch| batch.after == after) {
+        let mut recent_batches = log.recent_batches.borrow_mut();
+        if let Some(batch) = recent_batches.iter().rfind(|batch| batch.after == after) {
             return batch.clone();
         }
         let segment = read_segment(&leader.table, origin, after, log.available.get(), self.options.stream_batch_bytes);
@@ -237,7 +239,10 @@ impl Store {
         }
         probe!("store.items_relayed" if origin != self.site && !items.is_empty());
         let batch = Batch { origin, after, through: segment.through, items: items.into() };
-        log.last_batch.replace(Some(batch.clone()));
+        if recent_batches.len() == RECENT_BATCH_COUNT {
+            recent_batches.pop_front();
+        }
+        recent_batches.push_back(batch.clone());
         batch
     }
 

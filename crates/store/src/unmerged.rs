@@ -45,6 +45,13 @@ impl UnmergedItems {
         (self.items.iter().take_while(move |item| item.timestamp <= end), end)
     }
 
+    /// Removes and returns all items of `interval`. If their merge aborts, they are read again.
+    pub fn take_items(&mut self, table: &Table, origin: SiteId, interval: (u64, u64)) -> impl Iterator<Item = Item> {
+        let (_, end) = self.read_items(table, origin, interval, usize::MAX);
+        self.after = end;
+        self.items.drain(..self.items.partition_point(|item| item.timestamp <= end))
+    }
+
     /// The timestamp boundary at which the items up to `through` reach `byte_limit`, if more of them follow.
     fn find_end(&self, through: u64, byte_limit: usize) -> Option<u64> {
         let (mut byte_count, mut previous) = (0, 0);

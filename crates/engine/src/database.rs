@@ -11,8 +11,7 @@ use pandofs_transport::ShardId;
 use tokio::sync::oneshot;
 
 use crate::engine::expect_read;
-use crate::layer::FrozenLayer;
-use crate::table::Context;
+use crate::table::{Context, FrozenTable};
 use crate::{Engine, KeyRange, Table, TableChanges};
 
 /// The tables of one node.
@@ -72,9 +71,10 @@ impl Database {
 }
 
 /// Runs on the checkpoint thread.
-fn write_layers(engine: &dyn Engine, layers: &[(ShardId, Arc<FrozenLayer>)]) -> io::Result<()> {
-    let tables = layers.iter().map(|&(shard, ref layer)| TableChanges {
+fn write_layers(engine: &dyn Engine, layers: &[FrozenTable]) -> io::Result<()> {
+    let tables = layers.iter().map(|&FrozenTable { shard, ref layer, ref discarded }| TableChanges {
         shard,
+        discarded,
         layer: layer.get_view(&KeyRange::all(), &|key| expect_read(engine.get(shard, key), shard)),
     });
     match tables.collect::<Vec<_>>().as_slice() {

@@ -7,14 +7,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pandofs_transport::ShardId;
 
-use crate::KeyRange;
 use crate::layer::LayerView;
+use crate::{DiscardedRanges, KeyRange};
 
 /// Receives the key and the value of each row of a scan. A value of `None` only reports the cost of passing a deleted
 /// or overwritten row.
 pub type RowVisitor<'a> = dyn FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()> + 'a;
 
-/// Read access to the tables of an engine or of one of its snapshots.
+/// Read access to the tables of an engine or of one of its snapshots. In a discarded range, it can show any row that
+/// was ever written.
 pub trait EngineReader: Send + Sync {
     fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>>;
 
@@ -26,6 +27,9 @@ pub trait EngineReader: Send + Sync {
 pub trait Engine: EngineReader {
     /// A reader that later checkpoints do not affect.
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader>;
+
+    /// The [`TableChanges::get_discarded_ranges`] of the last checkpoint of `shard`.
+    fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges;
 
     /// Applies `tables`, which are in ascending shard order, and blocks until they are durable. Readers and crash
     /// recovery see all of the changes or none of them, also after an error. Calls do not overlap.
@@ -46,6 +50,7 @@ pub struct Change<'a> {
 pub struct TableChanges<'a> {
     pub(crate) shard: ShardId,
     pub(crate) layer: LayerView<'a>,
+    pub(crate) discarded: &'a DiscardedRanges,
 }
 
 impl TableChanges<'_> {
@@ -58,9 +63,15 @@ impl TableChanges<'_> {
         self.layer.is_cleared
     }
 
-    /// In ascending key order.
+    /// All discarded ranges of the table. Once the checkpoint is durable, the engine can remove their rows at any time.
+    pub fn get_discarded_ranges(&self) -> &DiscardedRanges {
+        self.discarded
+    }
+
+    /// In ascending key order. None is discarded.
     pub fn iter_rows(&self) -> impl Iterator<Item = Change<'_>> {
-        self.layer.sections.iter().flat_map(|section| section.iter_changes(&KeyRange::all()))
+        let parts = self.discarded.list_remaining_parts(&KeyRange::all()).into_iter();
+        parts.flat_map(|part| self.layer.sections.iter().flat_map(move |section| section.iter_changes(&part)))
     }
 }
 

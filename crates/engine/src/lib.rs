@@ -4,7 +4,7 @@
 //! checkpoints of all tables. After a crash the engine therefore holds exactly one checkpoint, and the caller replays
 //! its log from the applied indexes that it stored in that checkpoint.
 //!
-//! A read takes the first answer of:
+//! A read of a key that is not discarded takes the first answer of:
 //!
 //! 1. the *active* layer: the writes since the last call of [`Database::write_checkpoint`];
 //! 2. the *frozen* layer: the writes of a checkpoint that is in progress or has failed;
@@ -18,6 +18,7 @@ mod arena;
 mod batch_read;
 mod cache;
 mod database;
+mod discarded;
 mod engine;
 mod gaps;
 mod index;
@@ -34,6 +35,7 @@ pub mod testing;
 
 pub use batch_read::BatchRead;
 pub use database::Database;
+pub use discarded::DiscardedRanges;
 pub use engine::{Change, Engine, EngineReader, RowVisitor, TableChanges};
 pub use key::KeyHead;
 pub use memory::MemoryEngine;

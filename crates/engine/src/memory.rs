@@ -2,16 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Bound;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use pandofs_transport::ShardId;
 
-use crate::{Change, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
+use crate::{Change, DiscardedRanges, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
+
+#[derive(Clone, Default)]
+struct MemoryTable {
+    rows: BTreeMap<Bytes, Bytes>,
+    discarded: DiscardedRanges,
+}
 
 /// Snapshots share tables, which are copied on write.
-type Tables = BTreeMap<ShardId, Arc<BTreeMap<Bytes, Bytes>>>;
+type Tables = BTreeMap<ShardId, Arc<MemoryTable>>;
 
 /// Holds only completed checkpoints, so a new [`crate::Database`] on the same engine simulates a crash and restart.
 #[derive(Default)]
@@ -42,12 +49,12 @@ impl MemoryEngine {
 
 impl EngineReader for MemoryEngine {
     fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(self.lock_tables().get(&shard).and_then(|rows| rows.get(key).cloned()))
+        Ok(self.lock_tables().get(&shard).and_then(|table| table.rows.get(key).cloned()))
     }
 
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
-        let rows = self.lock_tables().get(&shard).cloned().unwrap_or_default();
-        let _ = rows.range::<[u8], _>(range.get_bounds()).try_for_each(|(key, value)| visitor(key, Some(value)));
+        let table = self.lock_tables().get(&shard).cloned().unwrap_or_default();
+        let _ = table.rows.range::<[u8], _>(range.get_bounds()).try_for_each(|(key, value)| visitor(key, Some(value)));
         Ok(())
     }
 }
@@ -55,6 +62,10 @@ impl EngineReader for MemoryEngine {
 impl Engine for MemoryEngine {
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
         Box::new(self.create_copy())
+    }
+
+    fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges {
+        self.lock_tables().get(&shard).map(|table| table.discarded.clone()).unwrap_or_default()
     }
 
     fn write_checkpoint(&self, changed_tables: &[TableChanges]) -> io::Result<()> {
@@ -66,7 +77,13 @@ impl Engine for MemoryEngine {
             if changes.is_cleared() {
                 tables.remove(&changes.get_shard());
             }
-            let rows = Arc::make_mut(tables.entry(changes.get_shard()).or_default());
+            let MemoryTable { rows, discarded } = Arc::make_mut(tables.entry(changes.get_shard()).or_default());
+            // Like a real engine, this one removes discarded rows late.
+            for KeyRange { start, end } in discarded.iter() {
+                let bounds = (Bound::Included(start), end.as_ref().map_or(Bound::Unbounded, Bound::Excluded));
+                rows.extract_if(bounds, |_, _| true).for_each(drop);
+            }
+            discarded.clone_from(changes.get_discarded_ranges());
             for Change { key, value, is_new } in changes.iter_rows() {
                 let previous = match value {
                     Some(value) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),

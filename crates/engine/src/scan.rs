@@ -36,28 +36,20 @@ impl ScanLimit {
     }
 }
 
-/// Passes the rows that `visit_rows` produces to `receive_row`, up to `limit`. Returns whether they reach it.
-pub(crate) fn take_rows(
-    limit: ScanLimit,
-    visit_rows: impl FnOnce(&mut RowVisitor) -> ControlFlow<()>,
-    mut receive_row: impl FnMut(&[u8], &[u8]),
-) -> bool {
-    let (mut row_count, mut byte_count) = (0, 0);
-    let mut visitor = |key: &[u8], value: Option<&[u8]>| {
-        let Some(value) = value else { return ControlFlow::Continue(()) };
-        receive_row(key, value);
-        (row_count, byte_count) = (row_count + 1, byte_count + key.len() + value.len());
-        if limit.is_reached_at(row_count, byte_count) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    };
-    limit.is_reached_at(0, 0) || visit_rows(&mut visitor).is_break()
-}
-
+/// The rows that `visit_rows` produces, up to `limit`.
 pub(crate) fn collect_rows(
     limit: ScanLimit,
     visit_rows: impl FnOnce(&mut RowVisitor) -> ControlFlow<()>,
 ) -> Vec<(Bytes, Bytes)> {
-    let mut rows = Vec::new();
-    take_rows(limit, visit_rows, |key, value| rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
+    let (mut rows, mut byte_count) = (Vec::new(), 0);
+    if !limit.is_reached_at(0, 0) {
+        let _ = visit_rows(&mut |key, value| {
+            let Some(value) = value else { return ControlFlow::Continue(()) };
+            rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            byte_count += key.len() + value.len();
+            if limit.is_reached_at(rows.len(), byte_count) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+    }
     rows
 }
 

@@ -7,7 +7,7 @@ use pandofs_transport::ShardId;
 
 use crate::layer::{FrozenLayer, Layer, LayerView};
 use crate::scan::{LowerRows, collect_rows, visit_layer};
-use crate::{EngineReader, KeyHead, KeyRange, MemoryEngine, ScanLimit};
+use crate::{DiscardedRanges, EngineReader, KeyHead, KeyRange, MemoryEngine, ScanLimit};
 
 const MIN_COPIED_ROW_COUNT: usize = 256;
 const MAX_COPIED_ROW_COUNT: usize = 4096;
@@ -28,6 +28,7 @@ pub(crate) fn compute_copy_limit(active: &LayerView, range: &KeyRange) -> ScanLi
 pub struct TableSnapshot {
     pub(crate) shard: ShardId,
     pub(crate) range: KeyRange,
+    pub(crate) discarded: Arc<DiscardedRanges>,
     /// A copy of the active layer or of all rows, which also receives the snapshot's own writes.
     pub(crate) overlay: Layer,
     pub(crate) frozen: Option<Arc<FrozenLayer>>,
@@ -36,15 +37,20 @@ pub struct TableSnapshot {
 
 impl TableSnapshot {
     /// A snapshot of exactly `rows`, which retains nothing of the table.
-    pub(crate) fn from_rows(shard: ShardId, range: &KeyRange, rows: Vec<(Bytes, Bytes)>) -> Self {
+    pub(crate) fn from_rows(
+        shard: ShardId,
+        range: &KeyRange,
+        discarded: Arc<DiscardedRanges>,
+        rows: Vec<(Bytes, Bytes)>,
+    ) -> Self {
         let mut overlay = Layer::new_cleared();
         rows.iter().for_each(|(key, value)| overlay.append_row(key, Some(value)));
         overlay.index_rows();
-        Self { shard, range: range.clone(), overlay, frozen: None, engine: Box::new(MemoryEngine::new()) }
+        Self { shard, range: range.clone(), discarded, overlay, frozen: None, engine: Box::new(MemoryEngine::new()) }
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
-        if !self.range.contains(key) {
+        if !self.range.contains(key) || self.discarded.contains(key) {
             return None;
         }
         let lower = self.get_lower_rows();
@@ -56,9 +62,11 @@ impl TableSnapshot {
 
     /// The first rows of `range`, in ascending key order.
     pub fn scan(&self, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, Bytes)> {
-        let (range, lower) = (&self.range.intersect(range), self.get_lower_rows());
+        let (parts, lower) = (self.discarded.list_remaining_parts(&self.range.intersect(range)), self.get_lower_rows());
         collect_rows(limit, |visitor| {
-            visit_layer(&self.overlay.get_view(range), range, visitor, |visitor| lower.visit_rows(range, visitor))
+            parts.iter().try_for_each(|part| {
+                visit_layer(&self.overlay.get_view(part), part, visitor, |visitor| lower.visit_rows(part, visitor))
+            })
         })
     }
 

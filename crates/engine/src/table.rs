@@ -14,10 +14,12 @@ use crate::cache::{Generation, RowCache};
 use crate::gaps::Gaps;
 use crate::index::Kind;
 use crate::layer::{FrozenLayer, Layer};
-use crate::scan::{LowerRows, collect_rows, take_rows, visit_layer};
+use crate::scan::{LowerRows, collect_rows, visit_layer};
 use crate::section::LowerReader;
 use crate::snapshot::{MIN_COPY_LIMIT, compute_copy_limit};
-use crate::{BatchRead, DeltaCombiner, Engine, KeyHead, KeyRange, RowVisitor, ScanLimit, TableSnapshot};
+use crate::{
+    BatchRead, DeltaCombiner, DiscardedRanges, Engine, KeyHead, KeyRange, RowVisitor, ScanLimit, TableSnapshot,
+};
 
 /// What the tables of a database share.
 pub(crate) struct Context {
@@ -43,6 +45,15 @@ struct Layers {
     checkpoint_count: u64,
     combiner: Option<DeltaCombiner>,
     gaps: Gaps,
+    /// Shared with snapshots and checkpoints, and copied on write.
+    discarded: Arc<DiscardedRanges>,
+}
+
+/// What a checkpoint writes of one table.
+pub(crate) struct FrozenTable {
+    pub shard: ShardId,
+    pub layer: Arc<FrozenLayer>,
+    pub discarded: Arc<DiscardedRanges>,
 }
 
 /// An ordered map from keys to values. Clones refer to the same table.
@@ -50,14 +61,15 @@ struct Layers {
 /// Writes copy their key and value, so a row never pins a larger buffer. Reads panic if the engine fails.
 #[derive(Clone)]
 pub struct Table {
-    shard: ShardId,
-    context: Rc<Context>,
+    pub(crate) shard: ShardId,
+    pub(crate) context: Rc<Context>,
     layers: Rc<RefCell<Layers>>,
 }
 
 impl Table {
     pub(crate) fn new(shard: ShardId, context: Rc<Context>) -> Self {
-        Self { shard, context, layers: Rc::default() }
+        let layers = Layers { discarded: Arc::new(context.engine.get_discarded_ranges(shard)), ..Layers::default() };
+        Self { shard, context, layers: Rc::new(RefCell::new(layers)) }
     }
 
     /// Must precede the first [`Table::add_delta`].
@@ -66,38 +78,24 @@ impl Table {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
-        let head = KeyHead::new(key);
-        self.read_layers(|reader| {
-            reader.active.index_key(head, reader.combiner, reader.get_lower);
-            match reader.active.get(head, key) {
-                Some(value) => value.map(Bytes::copy_from_slice),
-                None => (reader.get_lower)(key),
-            }
-        })
+        self.read_layers(|reader| reader.get_changed(key).unwrap_or_else(|| (reader.get_clean)(key)))
     }
 
-    /// `None` if no layer has changed the row, so that the engine has its value.
+    /// `None` if the engine has the value of the row.
     pub(crate) fn get_changed(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        let head = KeyHead::new(key);
-        self.read_layers(|reader| {
-            reader.active.index_key(head, reader.combiner, reader.get_lower);
-            let active = reader.active.get(head, key).map(|value| value.map(Bytes::copy_from_slice));
-            active.or_else(|| reader.lower.get_frozen(key))
-        })
+        self.read_layers(|reader| reader.get_changed(key))
     }
 
     pub fn start_batch_read(&self, key_count: usize) -> BatchRead {
-        let (runtime, engine) = (self.context.runtime.clone(), self.context.engine.clone());
-        let (values, unchanged) = (Vec::with_capacity(key_count), Vec::with_capacity(key_count));
-        BatchRead { table: self.clone(), shard: self.shard, runtime, engine, values, unchanged }
+        BatchRead::new(self.clone(), key_count)
     }
 
     pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
         self.append_write(Kind::Put, key.as_ref(), value.as_ref());
     }
 
-    /// Like [`Table::put`], but the caller guarantees that `key` is absent. If the row is deleted before the next
-    /// checkpoint, it never reaches the engine.
+    /// Like [`Table::put`], but the caller guarantees that `key` is absent and not discarded. If the row is deleted before
+    /// the next checkpoint, it never reaches the engine.
     pub fn insert(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
         self.append_write(Kind::Insert, key.as_ref(), value.as_ref());
     }
@@ -118,7 +116,18 @@ impl Table {
     /// Deletes every row.
     pub fn clear(&self) {
         let previous = self.update_layers(|layers| mem::replace(&mut layers.active, Layer::new_cleared()));
+        self.layers.borrow_mut().discarded = Arc::default();
         self.context.drop_in_background(previous);
+    }
+
+    /// Deletes the rows of `range` in constant time, and also those that are written to it until the next
+    /// [`Table::clear`]. It is meant for the start of a queue: every read checks each range that touches no other.
+    pub fn discard_range(&self, range: KeyRange) {
+        if !range.is_empty() {
+            // Only a table with a write takes part in the next checkpoint.
+            self.delete(&range.start);
+            Arc::make_mut(&mut self.layers.borrow_mut().discarded).add_range(range);
+        }
     }
 
     #[inline]
@@ -131,22 +140,19 @@ impl Table {
     }
 
     fn read_layers<T>(&self, read: impl FnOnce(&mut Reader) -> T) -> T {
-        self.update_layers(|Layers { active, frozen, checkpoint_count, combiner, gaps }| {
+        self.update_layers(|Layers { active, frozen, checkpoint_count, combiner, gaps, discarded }| {
             let lower = LowerRows { shard: self.shard, frozen: frozen.as_deref(), engine: &*self.context.engine };
             let generation = Generation(self.shard, *checkpoint_count);
             let get_clean =
-                |key: &[u8]| self.context.cache.borrow_mut().get(generation, key, || lower.read_engine(key));
+                &|key: &[u8]| self.context.cache.borrow_mut().get(generation, key, || lower.read_engine(key));
             let get_lower = &|key: &[u8]| lower.get_frozen(key).unwrap_or_else(|| get_clean(key));
-            read(&mut Reader { active, gaps, combiner: *combiner, lower, get_lower })
+            read(&mut Reader { active, gaps, discarded, combiner: *combiner, lower, get_lower, get_clean })
         })
     }
 
     fn visit_rows(&self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
         self.read_layers(|reader| {
-            reader.index_range(range);
-            let Reader { active, gaps, lower, .. } = reader;
-            let active = &active.get_view(range);
-            visit_layer(active, range, visitor, |visitor| gaps.visit_rows(active, lower, range, visitor))
+            reader.discarded.list_remaining_parts(range).iter().try_for_each(|part| reader.visit_rows(part, visitor))
         })
     }
 
@@ -155,24 +161,12 @@ impl Table {
         collect_rows(limit, |visitor| self.visit_rows(range, visitor))
     }
 
-    /// Deletes the rows that [`Table::scan`] would return, without copying their values. Returns the last of their keys,
-    /// and whether they reach `limit`.
-    pub fn delete_rows(&self, range: &KeyRange, limit: ScanLimit) -> (Option<Bytes>, bool) {
-        let (mut keys, mut key_ranges) = (Vec::new(), Vec::new());
-        let add_key = |key: &[u8], _: &[u8]| {
-            key_ranges.push(keys.len()..keys.len() + key.len());
-            keys.extend_from_slice(key);
-        };
-        let is_limit_reached = take_rows(limit, |visitor| self.visit_rows(range, visitor), add_key);
-        key_ranges.iter().for_each(|range| self.delete(&keys[range.clone()]));
-        (key_ranges.pop().map(|range| Bytes::copy_from_slice(&keys[range])), is_limit_reached)
-    }
-
     /// The current rows of `range`. If they are few, they are copied, and the time does not depend on the number of
     /// deleted rows. Otherwise it is in proportion to the changes in `range` since the last checkpoint.
     pub fn create_snapshot(&self, range: &KeyRange) -> TableSnapshot {
         let (mut limit, mut rows) = (MIN_COPY_LIMIT, self.scan(range, MIN_COPY_LIMIT));
         if limit.is_reached(&rows) {
+            self.read_layers(|reader| reader.index_range(range));
             limit = compute_copy_limit(&self.layers.borrow().active.get_view(range), range);
             if let Some((last_key, _)) = rows.last().filter(|_| !limit.is_reached(&rows)) {
                 let remainder = ScanLimit { row_count: limit.row_count - rows.len(), ..limit };
@@ -180,21 +174,23 @@ impl Table {
             }
         }
         if !limit.is_reached(&rows) {
-            return TableSnapshot::from_rows(self.shard, range, rows);
+            return TableSnapshot::from_rows(self.shard, range, self.layers.borrow().discarded.clone(), rows);
         }
         // If the frozen layer still has deltas, the engine has not received it, and so its snapshot is their base.
         let (layers, mut overlay) = (self.layers.borrow(), Layer::default());
         overlay.append_layer(&layers.active.get_view(range), range);
         let engine = self.context.engine.clone().create_snapshot();
-        TableSnapshot { shard: self.shard, range: range.clone(), overlay, frozen: layers.frozen.clone(), engine }
+        let (discarded, frozen) = (layers.discarded.clone(), layers.frozen.clone());
+        TableSnapshot { shard: self.shard, range: range.clone(), discarded, overlay, frozen, engine }
     }
 
     /// Moves the active layer into the frozen one, and returns the changes that are not durable yet.
-    pub(crate) fn freeze_changes(&self) -> Option<(ShardId, Arc<FrozenLayer>)> {
+    pub(crate) fn freeze_changes(&self) -> Option<FrozenTable> {
         let (layer, combiner) = self.read_layers(|reader| (reader.take_changes(), reader.combiner));
         let frozen = (!layer.is_empty()).then(|| Arc::new(layer.freeze(combiner)));
-        self.layers.borrow_mut().frozen = frozen.clone();
-        Some((self.shard, frozen?))
+        let layers = &mut *self.layers.borrow_mut();
+        layers.frozen = frozen.clone();
+        Some(FrozenTable { shard: self.shard, layer: frozen?, discarded: layers.discarded.clone() })
     }
 
     /// Removes the frozen layer, which is durable now.
@@ -209,12 +205,34 @@ impl Table {
 struct Reader<'a> {
     active: &'a mut Layer,
     gaps: &'a mut Gaps,
+    discarded: &'a DiscardedRanges,
     combiner: Option<DeltaCombiner>,
     lower: LowerRows<'a>,
+    /// Reads below the active layer.
     get_lower: LowerReader<'a>,
+    /// Reads below the frozen layer.
+    get_clean: LowerReader<'a>,
 }
 
 impl Reader<'_> {
+    fn get_changed(&mut self, key: &[u8]) -> Option<Option<Bytes>> {
+        if self.discarded.contains(key) {
+            return Some(None);
+        }
+        let head = KeyHead::new(key);
+        self.active.index_key(head, self.combiner, self.get_lower);
+        let active = self.active.get(head, key).map(|value| value.map(Bytes::copy_from_slice));
+        active.or_else(|| self.lower.get_frozen(key))
+    }
+
+    /// No key of `range` is discarded.
+    fn visit_rows(&mut self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
+        self.index_range(range);
+        let Self { active, gaps, lower, .. } = self;
+        let active = &active.get_view(range);
+        visit_layer(active, range, visitor, |visitor| gaps.visit_rows(active, lower, range, visitor))
+    }
+
     fn index_range(&mut self, range: &KeyRange) {
         self.active.index_range(range, self.combiner, self.get_lower);
     }

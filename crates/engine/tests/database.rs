@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use pandofs_engine::testing::{TestRuntime, check_against_model};
 use pandofs_engine::{
-    Database, Engine, EngineReader, KeyRange, MemoryEngine, RowVisitor, ScanLimit, Table, TableChanges,
+    Database, DiscardedRanges, Engine, EngineReader, KeyRange, MemoryEngine, RowVisitor, ScanLimit, Table, TableChanges,
 };
 use pandofs_transport::ShardId;
 
@@ -38,6 +38,10 @@ impl Engine for CountingEngine {
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
         self.snapshot_count.fetch_add(1, Ordering::Relaxed);
         Box::new(self.inner.create_copy())
+    }
+
+    fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges {
+        self.inner.get_discarded_ranges(shard)
     }
 
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
@@ -81,6 +85,19 @@ fn short_lived_row_never_reaches_engine() {
     fixture.table.delete("key");
     fixture.write_checkpoint().unwrap();
     assert_eq!(fixture.engine.written_row_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+fn discarded_rows_are_neither_read_nor_written() {
+    let fixture = Fixture::new();
+    (0..1000u32).for_each(|index| fixture.table.put(index.to_be_bytes(), "value"));
+    fixture.write_checkpoint().unwrap();
+    (1000..2000u32).for_each(|index| fixture.table.put(index.to_be_bytes(), "value"));
+    fixture.table.discard_range(KeyRange::new(Bytes::new(), 1999u32.to_be_bytes().to_vec()));
+    assert_eq!(fixture.table.scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 1);
+    fixture.write_checkpoint().unwrap();
+    assert_eq!(fixture.engine.read_row_count.load(Ordering::Relaxed), 0);
+    assert_eq!(fixture.engine.written_row_count.load(Ordering::Relaxed), 1001);
 }
 
 #[test]

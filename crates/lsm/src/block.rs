@@ -1,15 +1,37 @@
 //! The encoding of the rows in a block.
 //!
 //! A row is three LEB128 integers, a key suffix and a value. The integers are the number of key bytes shared with the
-//! previous row of the block, the length of the suffix, and four times the length of the value plus the flags.
+//! previous row of the block, the length of the suffix, and eight times the length of the value plus the flags.
 
+use std::borrow::Cow;
+use std::io;
 use std::ops::Range;
 
 use pandofs_engine::Change;
 
+use crate::compression::decompress_value;
+
 const DELETION_FLAG: usize = 1;
 const NEW_FLAG: usize = 2;
-const FLAG_BITS: u32 = 2;
+const COMPRESSED_FLAG: usize = 4;
+const FLAG_BITS: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub(crate) struct StoredRow<'a> {
+    pub change: Change<'a>,
+    /// Whether the value of `change` is compressed.
+    pub is_compressed: bool,
+}
+
+impl<'a> StoredRow<'a> {
+    #[inline]
+    pub fn unpack_value(self) -> io::Result<Option<Cow<'a, [u8]>>> {
+        match self.change.value {
+            Some(frame) if self.is_compressed => Ok(Some(Cow::Owned(decompress_value(frame)?))),
+            value => Ok(value.map(Cow::Borrowed)),
+        }
+    }
+}
 
 #[inline]
 fn append_integer(buffer: &mut Vec<u8>, mut value: usize) {
@@ -48,9 +70,12 @@ pub(crate) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
 }
 
 #[inline]
-pub(crate) fn append_row(buffer: &mut Vec<u8>, previous_key: &[u8], Change { key, value, is_new }: Change) {
+pub(crate) fn append_row(buffer: &mut Vec<u8>, previous_key: &[u8], row: StoredRow) {
+    let StoredRow { change: Change { key, value, is_new }, is_compressed } = row;
     let shared_length = count_shared_bytes(previous_key, key);
-    let flags = usize::from(value.is_none()) * DELETION_FLAG + usize::from(is_new) * NEW_FLAG;
+    let flags = usize::from(value.is_none()) * DELETION_FLAG
+        + usize::from(is_new) * NEW_FLAG
+        + usize::from(is_compressed) * COMPRESSED_FLAG;
     let value = value.unwrap_or_default();
     append_integer(buffer, shared_length);
     append_integer(buffer, key.len() - shared_length);
@@ -82,11 +107,9 @@ impl EncodedRow {
     }
 
     #[inline]
-    pub fn get_value<'a>(&self, buffer: &'a [u8]) -> Option<&'a [u8]> {
-        (self.flags & DELETION_FLAG == 0).then(|| &buffer[self.suffix.end..self.end])
-    }
-
-    pub fn is_new(&self) -> bool {
-        self.flags & NEW_FLAG != 0
+    pub fn to_stored_row<'a>(&self, key: &'a [u8], buffer: &'a [u8]) -> StoredRow<'a> {
+        let value = (self.flags & DELETION_FLAG == 0).then(|| &buffer[self.suffix.end..self.end]);
+        let change = Change { key, value, is_new: self.flags & NEW_FLAG != 0 };
+        StoredRow { change, is_compressed: self.flags & COMPRESSED_FLAG != 0 }
     }
 }

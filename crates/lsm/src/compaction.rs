@@ -9,25 +9,30 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pandofs_engine::KeyRange;
-use pandofs_transport::ShardId;
 
-use crate::cursor::visit_changes;
+use crate::cursor::visit_rows;
 use crate::directory::{Directory, RunId, lock};
-use crate::policy::select_inputs;
+use crate::policy::{Selection, select_inputs};
 use crate::run::Run;
-use crate::run_writer::RunWriter;
+use crate::run_writer::{NewRun, RunOptions, RunWriter};
+use crate::tables::Family;
 
 /// With two, small merges continue during a large one.
 const MAX_WORKER_COUNT: usize = 2;
-/// Checkpoints wait while a table has this many runs.
+/// Checkpoints wait while a family has this many runs.
 const MAX_RUN_COUNT: usize = 40;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Merges share a commit, and so its syncs, while their outputs are together at most this large.
+const MAX_BATCH_BYTES: u64 = 16 << 20;
 
 struct Merge {
-    shard: ShardId,
+    family: Family,
     /// Adjacent, and newest first.
     inputs: Vec<Arc<Run>>,
-    is_oldest: bool,
+    /// The keys that are not discarded.
+    ranges: Vec<KeyRange>,
+    output_bytes: u64,
+    options: RunOptions,
 }
 
 #[derive(Default)]
@@ -53,7 +58,7 @@ impl Compactor {
     /// Starts a worker if a merge is due and the limit allows it.
     pub fn start_worker(self: &Arc<Self>) {
         let mut schedule = lock(&self.schedule);
-        if schedule.worker_count == MAX_WORKER_COUNT || self.select_merge(&schedule).is_none() {
+        if schedule.worker_count == MAX_WORKER_COUNT || self.select_merges(&schedule).is_empty() {
             return;
         }
         let compactor = self.clone();
@@ -69,7 +74,7 @@ impl Compactor {
 
     /// Gives up after a timeout: compaction may be waiting for disk space that only a checkpoint can release.
     pub fn wait_for_capacity(&self) {
-        let is_at_run_limit = || self.directory.get_tables().0.values().any(|runs| runs.len() >= MAX_RUN_COUNT);
+        let is_at_run_limit = || self.directory.get_tables().runs.values().any(|runs| runs.len() >= MAX_RUN_COUNT);
         let must_wait = |schedule: &mut Schedule| schedule.worker_count > 0 && is_at_run_limit();
         drop(self.merge_ended.wait_timeout_while(lock(&self.schedule), STALL_TIMEOUT, must_wait));
     }
@@ -81,25 +86,33 @@ impl Compactor {
         threads.into_iter().for_each(|thread| drop(thread.join()));
     }
 
-    /// The smallest merge that is due.
-    fn select_merge(&self, schedule: &Schedule) -> Option<Merge> {
+    /// The smallest merges that are due.
+    fn select_merges(&self, schedule: &Schedule) -> Vec<Merge> {
         let tables = self.directory.get_tables();
-        let merges = tables.0.iter().filter_map(|(&shard, runs)| {
+        let mut merges = Vec::from_iter(tables.runs.iter().filter_map(|(&family, runs)| {
             let idle_count = runs.iter().take_while(|run| !schedule.busy_runs.contains(&run.id)).count();
-            let range = select_inputs(runs, idle_count)?;
-            Some(Merge { shard, is_oldest: range.end == runs.len(), inputs: runs[range].to_vec() })
-        });
-        merges.min_by_key(|merge| merge.inputs.iter().map(|run| run.get_byte_count()).sum::<u64>())
+            let discarded = tables.get_discarded_ranges(family.shard);
+            let Selection { inputs, output_bytes, options } = select_inputs(runs, idle_count, &discarded)?;
+            let ranges = discarded.list_remaining_parts(&KeyRange::all());
+            Some(Merge { family, inputs: runs[inputs].to_vec(), ranges, output_bytes, options })
+        }));
+        merges.sort_by_key(|merge| merge.output_bytes);
+        while merges.len() > 1 && merges.iter().map(|merge| merge.output_bytes).sum::<u64>() > MAX_BATCH_BYTES {
+            merges.pop();
+        }
+        merges
     }
 
     /// Stops at the first error. The next checkpoint starts another worker.
     fn run_worker(&self) {
         let mut schedule = lock(&self.schedule);
-        while let Some(merge) = self.select_merge(&schedule) {
-            let ids: Vec<_> = merge.inputs.iter().map(|run| run.id).collect();
+        while let merges = self.select_merges(&schedule)
+            && !merges.is_empty()
+        {
+            let ids: Vec<_> = merges.iter().flat_map(|merge| &merge.inputs).map(|run| run.id).collect();
             schedule.busy_runs.extend(&ids);
             drop(schedule);
-            let result = self.merge_runs(merge);
+            let result = self.run_merges(merges);
             schedule = lock(&self.schedule);
             schedule.busy_runs.retain(|id| !ids.contains(id));
             self.merge_ended.notify_all();
@@ -117,20 +130,29 @@ impl Compactor {
         schedule.worker_count -= 1;
     }
 
-    fn merge_runs(&self, Merge { shard, inputs, is_oldest }: Merge) -> io::Result<()> {
-        let mut writer = RunWriter::create(&self.directory, is_oldest)?;
-        visit_changes(inputs.iter().map(Arc::as_ref), &KeyRange::all(), |row| {
-            if self.is_stopped.load(Ordering::Relaxed) {
-                return Err(io::ErrorKind::Interrupted.into());
-            }
-            writer.add_row(row).map(ControlFlow::Continue)
-        })?;
-        self.directory.commit(vec![writer.finish()?], |tables, outputs| {
-            // The inputs are gone if a checkpoint has cleared the table.
-            let runs = tables.0.entry(shard).or_default();
-            if let Some(start) = runs.iter().position(|run| run.id == inputs[0].id) {
-                runs.splice(start..start + inputs.len(), outputs.into_iter().flatten());
+    fn run_merges(&self, merges: Vec<Merge>) -> io::Result<()> {
+        let outputs = merges.iter().map(|merge| self.write_output(merge)).collect::<io::Result<_>>()?;
+        self.directory.commit(outputs, |tables, outputs| {
+            for (Merge { family, inputs, .. }, output) in merges.iter().zip(outputs) {
+                // The inputs are gone if a checkpoint has cleared the table.
+                let runs = tables.runs.entry(*family).or_default();
+                if let Some(start) = runs.iter().position(|run| run.id == inputs[0].id) {
+                    runs.splice(start..start + inputs.len(), output);
+                }
             }
         })
+    }
+
+    fn write_output(&self, merge: &Merge) -> io::Result<Option<NewRun>> {
+        let mut writer = RunWriter::create(&self.directory, merge.options)?;
+        for range in &merge.ranges {
+            let _ = visit_rows(merge.inputs.iter().map(Arc::as_ref), range, |row| {
+                if self.is_stopped.load(Ordering::Relaxed) {
+                    return Err(io::ErrorKind::Interrupted.into());
+                }
+                writer.add_row(row).map(ControlFlow::Continue)
+            })?;
+        }
+        writer.finish()
     }
 }

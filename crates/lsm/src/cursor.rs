@@ -4,10 +4,10 @@ use std::cmp::Ordering;
 use std::io;
 use std::ops::{ControlFlow, Range};
 
-use pandofs_engine::{Change, KeyHead, KeyRange};
+use pandofs_engine::{KeyHead, KeyRange};
 
-use crate::block::EncodedRow;
-use crate::checksum::{CHECKSUM_BYTES, verify_checksum};
+use crate::block::{EncodedRow, StoredRow};
+use crate::compression::unpack_block;
 use crate::run::Run;
 
 /// Each read of a cursor is twice as long as its previous one, up to this size or one block.
@@ -21,8 +21,8 @@ struct Cursor<'a> {
     remaining_blocks: Range<usize>,
     buffer: Vec<u8>,
     buffered_blocks: Range<usize>,
-    /// The end of the current block's rows in `buffer`.
-    block_end: usize,
+    /// The rows of the current block.
+    block: Vec<u8>,
     row: EncodedRow,
     key: Vec<u8>,
     head: KeyHead,
@@ -39,7 +39,7 @@ impl<'a> Cursor<'a> {
             remaining_blocks: start..index.get_block_count(),
             buffer: Vec::new(),
             buffered_blocks: start..start,
-            block_end: 0,
+            block: Vec::new(),
             row: EncodedRow::default(),
             key: Vec::new(),
             head: KeyHead::default(),
@@ -51,6 +51,11 @@ impl<'a> Cursor<'a> {
             }
         }
         Ok(None)
+    }
+
+    #[inline]
+    fn get_row(&self) -> StoredRow<'_> {
+        self.row.to_stored_row(&self.key, &self.block)
     }
 
     #[inline]
@@ -67,20 +72,19 @@ impl<'a> Cursor<'a> {
     #[inline]
     fn advance(&mut self) -> io::Result<bool> {
         let mut offset = self.row.end;
-        if offset == self.block_end {
+        if offset == self.block.len() {
             let Some(block_index) = self.remaining_blocks.next() else { return Ok(false) };
-            offset = self.enter_block(block_index)?;
+            (self.block, offset) = (self.read_block(block_index)?, 0);
         }
-        let row = EncodedRow::parse(&self.buffer[..self.block_end], offset);
+        let row = EncodedRow::parse(&self.block, offset);
         self.row = row.ok_or_else(|| self.run.create_block_error(self.remaining_blocks.start - 1))?;
         self.key.truncate(self.row.shared_length);
-        self.key.extend_from_slice(&self.buffer[self.row.suffix.clone()]);
+        self.key.extend_from_slice(&self.block[self.row.suffix.clone()]);
         self.head = KeyHead::new(&self.key);
         Ok(true)
     }
 
-    /// Returns the offset of the block in `buffer`.
-    fn enter_block(&mut self, block_index: usize) -> io::Result<usize> {
+    fn read_block(&mut self, block_index: usize) -> io::Result<Vec<u8>> {
         let index = &self.run.summary.index;
         if block_index == self.buffered_blocks.end {
             let max_offset = index.get_offset(block_index) + MAX_READ_BYTES.min(2 * self.buffer.len() as u64);
@@ -91,18 +95,16 @@ impl<'a> Cursor<'a> {
         }
         let buffer_offset = index.get_offset(self.buffered_blocks.start);
         let [start, end] = [block_index, block_index + 1].map(|each| (index.get_offset(each) - buffer_offset) as usize);
-        verify_checksum(&self.buffer[start..end]).ok_or_else(|| self.run.create_block_error(block_index))?;
-        self.block_end = end - CHECKSUM_BYTES;
-        Ok(start)
+        Ok(unpack_block(&self.buffer[start..end]).ok_or_else(|| self.run.create_block_error(block_index))?.into_owned())
     }
 }
 
 /// Visits the net change that `runs`, newest first, make to each key in `range`, until `visitor` breaks.
-pub(crate) fn visit_changes<'a>(
+pub(crate) fn visit_rows<'a>(
     runs: impl Iterator<Item = &'a Run>,
     range: &KeyRange,
-    mut visitor: impl FnMut(Change) -> io::Result<ControlFlow<()>>,
-) -> io::Result<()> {
+    mut visitor: impl FnMut(StoredRow) -> io::Result<ControlFlow<()>>,
+) -> io::Result<ControlFlow<()>> {
     // Ordered by `Cursor::precedes`. For a few runs, this is faster than a heap.
     let mut cursors = Vec::new();
     for (age, run) in runs.enumerate() {
@@ -116,9 +118,10 @@ pub(crate) fn visit_changes<'a>(
         && end.is_none_or(|(head, key)| newest.compare_key(head, key).is_lt())
     {
         let last_index = others.iter().take_while(|other| newest.compare_key(other.head, &other.key).is_eq()).count();
-        let (value, is_new) = (newest.row.get_value(&newest.buffer), cursors[last_index].row.is_new());
-        if visitor(Change { key: &newest.key, value, is_new })?.is_break() {
-            break;
+        let mut row = newest.get_row();
+        row.change.is_new = cursors[last_index].get_row().change.is_new;
+        if visitor(row)?.is_break() {
+            return Ok(ControlFlow::Break(()));
         }
         for index in (0..=last_index).rev() {
             if cursors[index].advance()? {
@@ -128,7 +131,7 @@ pub(crate) fn visit_changes<'a>(
             }
         }
     }
-    Ok(())
+    Ok(ControlFlow::Continue(()))
 }
 
 /// Moves the first of `cursors` to its position among the others, which are ordered.

@@ -3,7 +3,7 @@
 //! | File | Content |
 //! |---|---|
 //! | `lock` | empty; locked while the database is open |
-//! | `manifest` | the format version as a little-endian `u32`, the encoded run ids of each table, checksum |
+//! | `manifest` | the format version as a little-endian `u32`, the encoded [`Manifest`], checksum |
 //! | `N.run` | see `run` |
 //!
 //! A run file is durable before a manifest refers to it, and is deleted only after a durable manifest has ceased to.
@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, mem};
 
+use pandofs_engine::DiscardedRanges;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
@@ -23,14 +24,19 @@ use serde::{Deserialize, Serialize};
 use crate::checksum::{append_checksum, create_corruption_error, verify_checksum};
 use crate::run::Run;
 use crate::run_writer::NewRun;
-use crate::tables::Tables;
+use crate::tables::{Family, Tables};
 
 const VERSION: u32 = 1;
 const LOCK_NAME: &str = "lock";
 const MANIFEST_NAME: &str = "manifest";
 const STAGING_NAME: &str = "manifest.new";
 
-type Manifest = BTreeMap<ShardId, Vec<RunId>>;
+/// The stored form of [`Tables`].
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    run_ids: BTreeMap<Family, Vec<RunId>>,
+    discarded: BTreeMap<ShardId, DiscardedRanges>,
+}
 
 /// It displays as the name of the file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -118,9 +124,10 @@ impl Directory {
             let file = File::open(self.get_run_path(id)).map_err(|error| name_error(&id, error))?;
             Run::load(id, file).map(Arc::new)
         };
-        let load_table =
-            |(shard, ids): (_, Vec<_>)| Ok((shard, ids.into_iter().map(load_run).collect::<io::Result<_>>()?));
-        decode_manifest(&bytes)?.into_iter().map(load_table).collect::<io::Result<_>>().map(Tables)
+        let load_family =
+            |(family, ids): (_, Vec<_>)| Ok((family, ids.into_iter().map(load_run).collect::<io::Result<_>>()?));
+        let Manifest { run_ids, discarded } = decode_manifest(&bytes)?;
+        Ok(Tables { runs: run_ids.into_iter().map(load_family).collect::<io::Result<_>>()?, discarded })
     }
 
     fn get_run_path(&self, id: RunId) -> PathBuf {
@@ -154,7 +161,7 @@ impl Directory {
         let commit_guard = lock(&self.commit_lock);
         let mut tables = Tables::clone(&self.get_tables());
         edit(&mut tables, runs.clone());
-        tables.0.retain(|_, runs| !runs.is_empty());
+        tables.runs.retain(|_, runs| !runs.is_empty());
         self.replace_manifest(&tables)?;
         let live_ids: BTreeSet<_> = tables.iter_runs().map(|run| run.id).collect();
         guards.iter_mut().flatten().filter(|guard| live_ids.contains(&guard.id)).for_each(|guard| guard.path = None);
@@ -180,7 +187,8 @@ impl Directory {
 
 fn encode_manifest(tables: &Tables) -> Vec<u8> {
     let list_ids = |runs: &[Arc<Run>]| runs.iter().map(|run| run.id).collect();
-    let manifest: Manifest = tables.0.iter().map(|(&shard, runs)| (shard, list_ids(runs))).collect();
+    let run_ids = tables.runs.iter().map(|(&family, runs)| (family, list_ids(runs))).collect();
+    let manifest = Manifest { run_ids, discarded: tables.discarded.clone() };
     let mut bytes = [&VERSION.to_le_bytes()[..], &encode(&manifest)].concat();
     append_checksum(&mut bytes, 0);
     bytes

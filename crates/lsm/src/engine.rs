@@ -1,17 +1,18 @@
 //! Opening a database and writing checkpoints.
 
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::{io, iter};
 
 use bytes::Bytes;
-use pandofs_engine::{Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
+use pandofs_engine::{DiscardedRanges, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 use pandofs_transport::ShardId;
 
+use crate::block::StoredRow;
 use crate::compaction::Compactor;
 use crate::directory::Directory;
-use crate::run_writer::{NewRun, RunWriter};
-use crate::tables::Tables;
+use crate::run_writer::{NewRun, RunOptions, RunWriter};
+use crate::tables::{Family, Tables};
 
 /// The tables of one node, in one directory.
 pub struct LsmEngine {
@@ -30,11 +31,17 @@ impl LsmEngine {
         Ok(Self { directory, compactor })
     }
 
-    fn write_run(&self, table: &TableChanges) -> io::Result<Option<NewRun>> {
-        let is_oldest = table.is_cleared() || self.directory.get_tables().get_runs(table.get_shard()).is_empty();
-        let mut writer = RunWriter::create(&self.directory, is_oldest)?;
-        table.iter_rows().try_for_each(|row| writer.add_row(row))?;
-        writer.finish()
+    /// One run for each family that `table` changes. Most of their rows are short-lived, so they are not compressed.
+    fn write_runs(&self, table: &TableChanges) -> io::Result<Vec<(Family, Option<NewRun>)>> {
+        let (shard, mut changes, mut runs) = (table.get_shard(), table.iter_rows().peekable(), Vec::new());
+        while let Some(family) = changes.peek().map(|change| Family::new(shard, change.key)) {
+            let is_oldest = table.is_cleared() || self.directory.get_tables().get_runs(family).is_empty();
+            let mut writer = RunWriter::create(&self.directory, RunOptions { is_oldest, is_compressed: false })?;
+            iter::from_fn(|| changes.next_if(|change| Family::new(shard, change.key) == family))
+                .try_for_each(|change| writer.add_row(StoredRow { change, is_compressed: false }))?;
+            runs.push((family, writer.finish()?));
+        }
+        Ok(runs)
     }
 }
 
@@ -59,13 +66,23 @@ impl Engine for LsmEngine {
         Box::new(Tables::clone(&self.directory.get_tables()))
     }
 
+    fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges {
+        self.directory.get_tables().get_discarded_ranges(shard)
+    }
+
     fn write_checkpoint(&self, changed_tables: &[TableChanges]) -> io::Result<()> {
         self.compactor.wait_for_capacity();
-        let new_runs = changed_tables.iter().map(|table| self.write_run(table)).collect::<io::Result<_>>()?;
+        let runs = changed_tables.iter().map(|table| self.write_runs(table)).collect::<io::Result<Vec<_>>>()?;
+        let (families, new_runs): (Vec<_>, _) = runs.into_iter().flatten().unzip();
         self.directory.commit(new_runs, |tables, new_runs| {
-            for (table, new_run) in changed_tables.iter().zip(new_runs) {
-                let runs = tables.0.entry(table.get_shard()).or_default();
-                runs.splice(..if table.is_cleared() { runs.len() } else { 0 }, new_run);
+            for table in changed_tables {
+                if table.is_cleared() {
+                    tables.runs.retain(|family, _| family.shard != table.get_shard());
+                }
+                tables.discarded.insert(table.get_shard(), table.get_discarded_ranges().clone());
+            }
+            for (family, new_run) in families.into_iter().zip(new_runs) {
+                tables.runs.entry(family).or_default().splice(..0, new_run);
             }
         })?;
         self.compactor.start_worker();

@@ -1,7 +1,8 @@
 //! The key-value engine on disk: a log-structured merge tree without a log and without a memory table.
 //!
-//! A table is a list of *runs*, which are immutable sorted files. A checkpoint adds one run to each changed table, and
-//! compaction replaces adjacent runs by their merge. Replacing the manifest is the commit point of both.
+//! A table has up to 16 *families* of keys, and a family is a list of *runs*, which are immutable sorted files. A checkpoint
+//! adds one run to each changed family, and compaction replaces adjacent runs by their merge. Replacing the manifest is the
+//! commit point of both.
 //!
 //! Only the filter and the block index of each run are in memory. Blocks are cached by the operating system.
 //! `journal/apply-path.md` compares this engine with RocksDB.
@@ -9,6 +10,7 @@
 mod block;
 mod checksum;
 mod compaction;
+mod compression;
 mod cursor;
 mod directory;
 mod engine;

@@ -1,4 +1,4 @@
-//! Decides which runs of a table to merge.
+//! Decides which runs of a family to merge.
 //!
 //! Filters make a run almost free for point reads, so the policy allows many runs and rewrites each row rarely.
 
@@ -6,7 +6,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use pandofs_engine::DiscardedRanges;
+
 use crate::run::{Run, TagStatistics};
+use crate::run_writer::RunOptions;
 
 /// The inputs of a merge are together at least this many times as large as the largest one. So a row is rewritten about
 /// once each time that its table grows by this factor.
@@ -16,15 +19,48 @@ const EAGER_MERGE_RUN_COUNT: usize = 24;
 /// A smaller run counts as this large, because rewriting it costs less than the sync.
 const MIN_RUN_BYTES: u64 = 256 << 10;
 const MIN_GARBAGE_BYTES: u64 = 16 << 10;
+/// A merge that only removes garbage writes at most this many bytes for each byte that it frees.
+const MAX_WRITTEN_PER_FREED_BYTE: u64 = 2;
+/// A smaller output is not compressed: it is soon merged again, and its rows are the most likely to be read.
+const MIN_COMPRESSED_BYTES: u64 = 4 << 20;
 
-/// Adjacent indexes into `runs`, which are newest first. Only the first `idle_count` runs may be merged.
-pub(crate) fn select_inputs(runs: &[Arc<Run>], idle_count: usize) -> Option<Range<usize>> {
-    let sizes: Vec<_> = runs.iter().map(|run| run.get_byte_count()).collect();
-    // Such a merge writes at most one byte for each byte that it frees.
-    if idle_count == runs.len() && estimate_garbage(runs) >= MIN_GARBAGE_BYTES.max(sizes.iter().sum::<u64>() / 2) {
-        return Some(0..runs.len());
-    }
-    select_similar_runs(&sizes[..idle_count], if runs.len() < EAGER_MERGE_RUN_COUNT { GROWTH_FACTOR } else { 2 })
+pub(crate) struct Selection {
+    /// Adjacent indexes into the runs of the family.
+    pub inputs: Range<usize>,
+    /// The estimated size of the output before compression.
+    pub output_bytes: u64,
+    pub options: RunOptions,
+}
+
+/// `runs` are newest first. Only the first `idle_count` runs may be merged.
+pub(crate) fn select_inputs(runs: &[Arc<Run>], idle_count: usize, discarded: &DiscardedRanges) -> Option<Selection> {
+    let sizes: Vec<_> = runs[..idle_count].iter().map(|run| run.get_byte_count()).collect();
+    let growth_factor = if runs.len() < EAGER_MERGE_RUN_COUNT { GROWTH_FACTOR } else { 2 };
+    let inputs = if idle_count == runs.len() { select_garbage(runs, discarded) } else { None };
+    let inputs = inputs.or_else(|| select_similar_runs(&sizes, growth_factor))?;
+    let mut estimate = Estimate::default();
+    runs[inputs.clone()].iter().for_each(|run| estimate.add_run(run, discarded));
+    let is_oldest = inputs.end == runs.len();
+    // Otherwise most of the replaced rows are in older runs.
+    let output_bytes = estimate.input_bytes.saturating_sub(if is_oldest {
+        estimate.get_garbage_bytes()
+    } else {
+        estimate.discarded_bytes
+    });
+    let options = RunOptions { is_oldest, is_compressed: output_bytes >= MIN_COMPRESSED_BYTES };
+    Some(Selection { inputs, output_bytes, options })
+}
+
+/// The oldest runs, as many as make a merge most worthwhile. The newest runs of a queue have no garbage, and are left out.
+fn select_garbage(runs: &[Arc<Run>], discarded: &DiscardedRanges) -> Option<Range<usize>> {
+    let mut estimate = Estimate::default();
+    let candidates = runs.iter().enumerate().rev().filter_map(|(start, run)| {
+        estimate.add_run(run, discarded);
+        let garbage_bytes = Some(estimate.get_garbage_bytes()).filter(|&bytes| bytes >= MIN_GARBAGE_BYTES)?;
+        let gain = (MAX_WRITTEN_PER_FREED_BYTE * garbage_bytes).checked_sub(estimate.input_bytes - garbage_bytes)?;
+        Some((gain, start))
+    });
+    candidates.max().map(|(_, start)| start..runs.len())
 }
 
 /// The longest range of `sizes` whose sum is at least `growth_factor` times its maximum.
@@ -37,20 +73,35 @@ fn select_similar_runs(sizes: &[u64], growth_factor: u64) -> Option<Range<usize>
     ranges.filter(is_balanced).max_by_key(Range::len)
 }
 
-/// The bytes of the tombstones, and of as many average rows with the same tags.
-fn estimate_garbage(runs: &[Arc<Run>]) -> u64 {
-    let mut totals = BTreeMap::<u8, TagStatistics>::new();
-    for statistics in runs.iter().flat_map(|run| &run.summary.tags) {
-        let total = totals.entry(statistics.tag).or_default();
-        total.row_count += statistics.row_count;
-        total.row_bytes += statistics.row_bytes;
-        total.tombstone_count += statistics.tombstone_count;
-        total.tombstone_bytes += statistics.tombstone_bytes;
+/// What a merge of some runs would read and free.
+#[derive(Default)]
+struct Estimate {
+    input_bytes: u64,
+    discarded_bytes: u64,
+    tags: BTreeMap<u8, TagStatistics>,
+}
+
+impl Estimate {
+    fn add_run(&mut self, run: &Run, discarded: &DiscardedRanges) {
+        self.input_bytes += run.get_byte_count();
+        self.discarded_bytes += discarded.iter().map(|range| run.estimate_range_bytes(range)).sum::<u64>();
+        for statistics in &run.summary.tags {
+            let total = self.tags.entry(statistics.tag).or_default();
+            total.row_count += statistics.row_count;
+            total.row_bytes += statistics.row_bytes;
+            total.replacement_count += statistics.replacement_count;
+            total.tombstone_bytes += statistics.tombstone_bytes;
+        }
     }
-    let estimate_tag = |total: &TagStatistics| {
-        total.tombstone_bytes + total.tombstone_count.min(total.row_count) * (total.row_bytes / total.row_count.max(1))
-    };
-    totals.values().map(estimate_tag).sum()
+
+    /// The bytes of the discarded rows, of the tombstones, and of an average row with the same tag for each replacement.
+    fn get_garbage_bytes(&self) -> u64 {
+        let estimate_tag = |total: &TagStatistics| {
+            total.tombstone_bytes
+                + total.replacement_count.min(total.row_count) * (total.row_bytes / total.row_count.max(1))
+        };
+        self.input_bytes.min(self.discarded_bytes + self.tags.values().map(estimate_tag).sum::<u64>())
+    }
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 //!
 //! | Part | Content |
 //! |---|---|
-//! | Each block | rows (see `block`), checksum |
+//! | Each block | rows (see `block`) in their stored form (see `compression`) |
 //! | Summary | the encoded [`Summary`], checksum |
 //! | Footer | the offset of the summary, as a little-endian `u64` |
 
@@ -13,24 +13,27 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use pandofs_engine::KeyHead;
+use pandofs_engine::{KeyHead, KeyRange};
 use pandofs_runtime::codec::decode;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{EncodedRow, count_shared_bytes};
 use crate::checksum::{create_corruption_error, verify_checksum};
+use crate::compression::unpack_block;
 use crate::directory::RunId;
 use crate::filter::Filter;
 
 const FOOTER_BYTES: u64 = 8;
 
-/// The rows of a run whose keys have one first byte. Such rows have similar sizes.
+/// The rows of a run whose keys have one first byte. Such rows have similar sizes, which are counted before
+/// the compression of their blocks.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct TagStatistics {
     pub tag: u8,
     pub row_count: u64,
     pub row_bytes: u64,
-    pub tombstone_count: u64,
+    /// The rows and tombstones that can replace a row of an older run.
+    pub replacement_count: u64,
     pub tombstone_bytes: u64,
 }
 
@@ -118,9 +121,18 @@ impl Run {
         Ok(Self { id, file, summary })
     }
 
-    /// The size of all blocks.
+    /// The size of all blocks before their compression.
     pub fn get_byte_count(&self) -> u64 {
-        self.summary.index.get_offset(self.summary.index.get_block_count())
+        self.summary.tags.iter().map(|tag| tag.row_bytes + tag.tombstone_bytes).sum()
+    }
+
+    /// The share of [`Self::get_byte_count`] that is in `range`, to within a block. It is 0 if no row is.
+    pub fn estimate_range_bytes(&self, range: &KeyRange) -> u64 {
+        let index = &self.summary.index;
+        let (find_offset, file_end) =
+            (|key| index.get_offset(index.find_block(key)), index.get_offset(index.get_block_count()));
+        let stored_bytes = range.end.as_deref().map_or(file_end, find_offset) - find_offset(&range.start);
+        (stored_bytes as f64 / file_end as f64 * self.get_byte_count() as f64) as u64
     }
 
     /// Replaces the content of `buffer` by `blocks`, without verifying them.
@@ -142,13 +154,16 @@ impl Run {
         }
         let mut buffer = Vec::new();
         self.read_blocks(block_index..block_index + 1, &mut buffer)?;
-        let answer = verify_checksum(&buffer).and_then(|block| search_block(block, key));
-        answer.ok_or_else(|| self.create_block_error(block_index))
+        let rows = unpack_block(&buffer).ok_or_else(|| self.create_block_error(block_index))?;
+        let Some(row) = search_block(&rows, key).ok_or_else(|| self.create_block_error(block_index))? else {
+            return Ok(None);
+        };
+        Ok(Some(row.to_stored_row(key, &rows).unpack_value()?.map(|value| value.into_owned().into())))
     }
 }
 
-/// Like [`Run::get`], without restoring any key. `None` if the block is malformed or ends below `key`.
-fn search_block(block: &[u8], key: &[u8]) -> Option<Option<Option<Bytes>>> {
+/// The row with `key`, if any. It restores no key. `None` if the block is malformed or ends below `key`.
+fn search_block(block: &[u8], key: &[u8]) -> Option<Option<EncodedRow>> {
     // The previous row is below `key`, and has `matched_length` bytes in common with it.
     let (mut offset, mut matched_length) = (0, 0);
     loop {
@@ -162,7 +177,7 @@ fn search_block(block: &[u8], key: &[u8]) -> Option<Option<Option<Bytes>>> {
         matched_length = row.shared_length + shared_length;
         match suffix.get(shared_length).cmp(&remainder.get(shared_length)) {
             Ordering::Less => {}
-            Ordering::Equal => return Some(Some(row.get_value(block).map(Bytes::copy_from_slice))),
+            Ordering::Equal => return Some(Some(row)),
             Ordering::Greater => return Some(None),
         }
     }

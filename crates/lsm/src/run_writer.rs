@@ -5,13 +5,14 @@ use std::io::{self, Write};
 use pandofs_engine::{Change, KeyHead};
 use pandofs_runtime::codec::encode;
 
-use crate::block::append_row;
+use crate::block::{StoredRow, append_row};
 use crate::checksum::append_checksum;
+use crate::compression::{append_block, compress_value};
 use crate::directory::{Directory, FileGuard};
 use crate::filter::{Filter, PrefixHash};
 use crate::run::{BlockIndex, Run, Summary, TagStatistics};
 
-/// A point read copies and verifies one block, and each block costs about 40 bytes of memory.
+/// A point read copies, verifies and decompresses one block, and each block costs about 40 bytes of memory.
 const BLOCK_BYTES: usize = 2048;
 const WRITE_BYTES: usize = 256 << 10;
 /// A large run reaches the disk in steps of this size, so that it does not delay the syncs of the Raft log for long.
@@ -23,17 +24,24 @@ pub(crate) struct NewRun {
     pub guard: FileGuard,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct RunOptions {
+    /// No older run exists, so tombstones are unnecessary.
+    pub is_oldest: bool,
+    pub is_compressed: bool,
+}
+
 pub(crate) struct RunWriter {
     file: std::fs::File,
     guard: FileGuard,
-    /// No older run exists, so tombstones are unnecessary.
-    is_oldest: bool,
+    options: RunOptions,
     /// The bytes from `buffer_offset` on.
     buffer: Vec<u8>,
     buffer_offset: u64,
     synced_offset: u64,
-    /// The start of the open block in `buffer`.
-    block_start: usize,
+    /// The rows of the open block.
+    block: Vec<u8>,
+    has_compressed_value: bool,
     last_key: Vec<u8>,
     index: BlockIndex,
     hashes: Vec<PrefixHash>,
@@ -41,16 +49,17 @@ pub(crate) struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn create(directory: &Directory, is_oldest: bool) -> io::Result<Self> {
+    pub fn create(directory: &Directory, options: RunOptions) -> io::Result<Self> {
         let (file, guard) = directory.create_run_file()?;
         Ok(Self {
             file,
             guard,
-            is_oldest,
+            options,
             buffer: Vec::new(),
             buffer_offset: 0,
             synced_offset: 0,
-            block_start: 0,
+            block: Vec::new(),
+            has_compressed_value: false,
             last_key: Vec::new(),
             index: BlockIndex::default(),
             hashes: Vec::new(),
@@ -60,23 +69,34 @@ impl RunWriter {
 
     /// Keys must ascend. The deletion of a new row is omitted.
     #[inline]
-    pub fn add_row(&mut self, row: Change) -> io::Result<()> {
-        let row = Change { is_new: row.is_new || self.is_oldest, ..row };
-        if row.is_new && row.value.is_none() {
-            return Ok(());
+    pub fn add_row(&mut self, mut row: StoredRow) -> io::Result<()> {
+        row.change.is_new |= self.options.is_oldest;
+        match row.change.value {
+            None if row.change.is_new => Ok(()),
+            Some(value) if self.options.is_compressed && !row.is_compressed && value.len() > BLOCK_BYTES => {
+                let change = Change { value: Some(&compress_value(value)?), ..row.change };
+                self.store_row(StoredRow { change, is_compressed: true })
+            }
+            _ => self.store_row(row),
         }
-        if self.buffer.len() - self.block_start + row.value.map_or(0, <[u8]>::len) > BLOCK_BYTES {
+    }
+
+    #[inline]
+    fn store_row(&mut self, row: StoredRow) -> io::Result<()> {
+        if self.block.len() + row.change.value.map_or(0, <[u8]>::len) > BLOCK_BYTES {
             self.finish_block()?;
         }
-        let start = self.buffer.len();
-        append_row(&mut self.buffer, if start == self.block_start { &[] } else { &self.last_key }, row);
+        let start = self.block.len();
+        append_row(&mut self.block, if start == 0 { &[] } else { &self.last_key }, row);
+        self.has_compressed_value |= row.is_compressed;
         self.last_key.clear();
-        self.last_key.extend_from_slice(row.key);
-        self.count_row(KeyHead::new(row.key), row.value.is_some(), (self.buffer.len() - start) as u64);
+        self.last_key.extend_from_slice(row.change.key);
+        self.count_row(row.change, (self.block.len() - start) as u64);
         Ok(())
     }
 
-    fn count_row(&mut self, head: KeyHead, is_present: bool, byte_count: u64) {
+    fn count_row(&mut self, Change { key, value, is_new }: Change, byte_count: u64) {
+        let head = KeyHead::new(key);
         let hash = PrefixHash::new(head.get_prefix());
         if self.hashes.last() != Some(&hash) {
             self.hashes.push(hash);
@@ -85,20 +105,22 @@ impl RunWriter {
             self.tags.push(TagStatistics { tag: head.get_tag(), ..TagStatistics::default() });
         }
         let statistics = self.tags.last_mut().expect("the tag was added");
-        if is_present {
+        statistics.replacement_count += u64::from(!is_new);
+        if value.is_some() {
             statistics.row_count += 1;
             statistics.row_bytes += byte_count;
         } else {
-            statistics.tombstone_count += 1;
             statistics.tombstone_bytes += byte_count;
         }
     }
 
     fn finish_block(&mut self) -> io::Result<()> {
-        if self.buffer.len() == self.block_start {
+        if self.block.is_empty() {
             return Ok(());
         }
-        append_checksum(&mut self.buffer, self.block_start);
+        append_block(&mut self.buffer, &self.block, self.options.is_compressed && !self.has_compressed_value);
+        self.block.clear();
+        self.has_compressed_value = false;
         let end_offset = self.buffer_offset + self.buffer.len() as u64;
         self.index.add_block(&self.last_key, end_offset);
         if self.buffer.len() >= WRITE_BYTES {
@@ -110,7 +132,6 @@ impl RunWriter {
             self.file.sync_data()?;
             self.synced_offset = self.buffer_offset;
         }
-        self.block_start = self.buffer.len();
         Ok(())
     }
 
@@ -122,10 +143,56 @@ impl RunWriter {
         self.finish_block()?;
         self.index.shrink_to_fit();
         let summary = Summary { index: self.index, filter: Filter::build(&self.hashes), tags: self.tags };
+        let summary_start = self.buffer.len();
         self.buffer.extend_from_slice(&encode(&summary));
-        append_checksum(&mut self.buffer, self.block_start);
-        self.buffer.extend_from_slice(&(self.buffer_offset + self.block_start as u64).to_le_bytes());
+        append_checksum(&mut self.buffer, summary_start);
+        self.buffer.extend_from_slice(&(self.buffer_offset + summary_start as u64).to_le_bytes());
         self.file.write_all(&self.buffer)?;
         Ok(Some(NewRun { run: Run { id: self.guard.id, file: self.file, summary }, guard: self.guard }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::ControlFlow;
+    use std::os::unix::fs::FileExt;
+
+    use pandofs_engine::KeyRange;
+
+    use super::*;
+    use crate::cursor::visit_rows;
+
+    #[test]
+    fn every_corrupt_byte_of_a_compressed_run_is_detected() {
+        let path = tempfile::tempdir().unwrap();
+        let options = RunOptions { is_oldest: true, is_compressed: true };
+        let mut writer = RunWriter::create(&Directory::open(path.path()).unwrap(), options).unwrap();
+        let values = [100, BLOCK_BYTES, BLOCK_BYTES + 1, 0, 50 * BLOCK_BYTES].map(|length| vec![7; length]);
+        for (index, value) in (0..).zip(&values) {
+            let change = Change { key: &[index], value: Some(value), is_new: true };
+            writer.add_row(StoredRow { change, is_compressed: false }).unwrap();
+        }
+        let Run { id, file, .. } = writer.finish().unwrap().unwrap().run;
+        let read_values = || {
+            let get_value = |index| Ok(Run::load(id, file.try_clone()?)?.get(&[index])?.unwrap().unwrap().to_vec());
+            let mut scanned = Vec::new();
+            let scan = Run::load(id, file.try_clone().unwrap()).and_then(|run| {
+                visit_rows([&run].into_iter(), &KeyRange::all(), |row| {
+                    scanned.push(row.unpack_value()?.unwrap().into_owned());
+                    Ok(ControlFlow::Continue(()))
+                })
+            });
+            [(0..values.len() as u8).map(get_value).collect::<io::Result<Vec<_>>>(), scan.map(|_| scanned)]
+        };
+        assert!(read_values().into_iter().all(|result| result.unwrap() == values));
+        let file_bytes = file.metadata().unwrap().len();
+        assert!(file_bytes < 500, "the run has {file_bytes} bytes");
+        for offset in 0..file_bytes {
+            let mut original = [0];
+            file.read_exact_at(&mut original, offset).unwrap();
+            file.write_all_at(&[original[0] ^ 1], offset).unwrap();
+            assert!(read_values().into_iter().all(|result| result.unwrap_err().kind() == io::ErrorKind::InvalidData));
+            file.write_all_at(&original, offset).unwrap();
+        }
     }
 }

@@ -5,37 +5,59 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_engine::{EngineReader, KeyHead, KeyRange, RowVisitor};
+use pandofs_engine::{DiscardedRanges, EngineReader, KeyHead, KeyRange, RowVisitor};
 use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
 
-use crate::cursor::visit_changes;
+use crate::cursor::visit_rows;
 use crate::filter::PrefixHash;
 use crate::run::Run;
 
-/// The runs of each table, newest first. A deleted run stays readable while it is referenced.
+/// The rows of one table whose keys have the same first four bits. Each family has its own runs, so the garbage of one
+/// kind of row is removed without rewriting the other kinds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Family {
+    pub shard: ShardId,
+    index: u8,
+}
+
+impl Family {
+    #[inline]
+    pub fn new(shard: ShardId, key: &[u8]) -> Self {
+        Self { shard, index: key.first().map_or(0, |tag| tag >> 4) }
+    }
+}
+
 #[derive(Clone, Default)]
-pub(crate) struct Tables(pub BTreeMap<ShardId, Vec<Arc<Run>>>);
+pub(crate) struct Tables {
+    /// Newest first. A deleted run stays readable while it is referenced.
+    pub runs: BTreeMap<Family, Vec<Arc<Run>>>,
+    pub discarded: BTreeMap<ShardId, DiscardedRanges>,
+}
 
 impl Tables {
-    pub fn get_runs(&self, shard: ShardId) -> &[Arc<Run>] {
-        self.0.get(&shard).map_or(&[], Vec::as_slice)
+    pub fn get_runs(&self, family: Family) -> &[Arc<Run>] {
+        self.runs.get(&family).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges {
+        self.discarded.get(&shard).cloned().unwrap_or_default()
     }
 
     pub fn iter_runs(&self) -> impl Iterator<Item = &Arc<Run>> {
-        self.0.values().flatten()
+        self.runs.values().flatten()
     }
+}
 
-    /// The runs that can have a key with `prefix`, or all runs.
-    fn select_runs(&self, shard: ShardId, prefix: Option<u128>) -> impl Iterator<Item = &Run> {
-        let hash = prefix.map(PrefixHash::new);
-        let runs = self.get_runs(shard).iter().map(Arc::as_ref);
-        runs.filter(move |run| hash.is_none_or(|hash| run.summary.filter.may_contain(hash)))
-    }
+/// Those of `runs` that can have a key with `prefix`, or all of them.
+fn select_runs(runs: &[Arc<Run>], prefix: Option<u128>) -> impl Iterator<Item = &Run> {
+    let hash = prefix.map(PrefixHash::new);
+    runs.iter().map(Arc::as_ref).filter(move |run| hash.is_none_or(|hash| run.summary.filter.may_contain(hash)))
 }
 
 impl EngineReader for Tables {
     fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
-        for run in self.select_runs(shard, Some(KeyHead::new(key).get_prefix())) {
+        for run in select_runs(self.get_runs(Family::new(shard, key)), Some(KeyHead::new(key).get_prefix())) {
             if let Some(value) = run.get(key)? {
                 return Ok(value);
             }
@@ -44,6 +66,13 @@ impl EngineReader for Tables {
     }
 
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
-        visit_changes(self.select_runs(shard, range.get_common_prefix()), range, |row| Ok(visitor(row.key, row.value)))
+        let last_family = Family::new(shard, range.end.as_deref().unwrap_or(&[u8::MAX]));
+        for (_, runs) in self.runs.range(Family::new(shard, &range.start)..=last_family) {
+            let runs = select_runs(runs, range.get_common_prefix());
+            if visit_rows(runs, range, |row| Ok(visitor(row.change.key, row.unpack_value()?.as_deref())))?.is_break() {
+                break;
+            }
+        }
+        Ok(())
     }
 }

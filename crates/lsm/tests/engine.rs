@@ -18,6 +18,16 @@ fn list_run_files(directory: &Path) -> Vec<PathBuf> {
     paths.filter(|path| path.extension().is_some_and(|extension| extension == "run")).collect()
 }
 
+fn wait_for_run_bytes(directory: &Path, max_byte_count: u64) {
+    let sum_bytes =
+        || list_run_files(directory).iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum::<u64>();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while sum_bytes() > max_byte_count {
+        assert!(Instant::now() < deadline, "the runs still have {} bytes", sum_bytes());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
 #[test]
 fn database_matches_model_across_restarts() {
     check_against_model(24, || {
@@ -134,15 +144,53 @@ fn deleted_rows_leave_the_disk_without_further_writes() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
     let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
     write_and_delete_rows(&database, &runtime, 50_000, &Vec::from_iter(1..50_000));
-    let sum_table_bytes = || -> u64 {
-        list_run_files(directory.path()).iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum()
-    };
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while sum_table_bytes() > 8 << 10 {
-        assert!(Instant::now() < deadline, "the table files still have {} bytes", sum_table_bytes());
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    wait_for_run_bytes(directory.path(), 8 << 10);
     assert_eq!(database.get_table(ShardId(1)).scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 1);
+}
+
+#[test]
+fn overwritten_and_discarded_rows_leave_the_disk_without_further_writes() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    let table = database.get_table(ShardId(1));
+    for round in 0..2 {
+        (0..10_000u32).for_each(|index| table.put(index.to_be_bytes(), [round; 100]));
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+    }
+    wait_for_run_bytes(directory.path(), 1_200_000);
+    table.discard_range(KeyRange::new(Vec::new(), 9999u32.to_be_bytes().to_vec()));
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+    wait_for_run_bytes(directory.path(), 1000);
+    assert_eq!(table.scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 1);
+}
+
+#[test]
+fn deleted_rows_are_removed_in_spite_of_a_much_larger_family() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let engine = Arc::new(LsmEngine::open(directory.path()).unwrap());
+    let database = Database::new(runtime.clone(), engine.clone());
+    database.get_table(ShardId(1)).put([0x10], vec![0; 2 << 20]);
+    write_and_delete_rows(&database, &runtime, 10_000, &Vec::from_iter(0..10_000));
+    wait_for_run_bytes(directory.path(), (2 << 20) + 1000);
+    engine.scan(ShardId(1), &KeyRange::with_prefix([0]), &mut |key, _| panic!("the scan passes {key:?}")).unwrap();
+}
+
+#[test]
+fn large_merges_compress_their_rows() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let open_database = || Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    let build_value = |index: u32| index.to_be_bytes().repeat(index as usize % 1000);
+    let database = open_database();
+    for _ in 0..2 {
+        (0..4000u32).for_each(|index| database.get_table(ShardId(1)).put(index.to_be_bytes(), build_value(index)));
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+    }
+    wait_for_run_bytes(directory.path(), 1 << 20);
+    drop(database);
+    let table = open_database().get_table(ShardId(1));
+    assert!((0..4000u32).all(|index| table.get(&index.to_be_bytes()).unwrap() == build_value(index)));
+    let rows = table.scan(&KeyRange::all(), ScanLimit::UNLIMITED);
+    assert!(rows.into_iter().map(|(_, value)| value).eq((0..4000).map(build_value)));
 }
 
 #[test]

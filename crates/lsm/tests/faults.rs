@@ -1,4 +1,5 @@
-//! Each checkpoint overwrites every row with its generation number, so a partial checkpoint is detectable.
+//! Each checkpoint overwrites every row with its generation number, so a partial checkpoint is detectable. It also
+//! replaces the rows of a queue, which are in another family, and are large enough for a compressed merge.
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
@@ -15,17 +16,24 @@ use pandofs_transport::ShardId;
 
 const SHARDS: [ShardId; 2] = [ShardId(1), ShardId(2)];
 const ROW_COUNT: usize = 2000;
+const QUEUE_TAG: u8 = 0xF0;
+const QUEUE_LENGTH: u64 = 5;
+
+fn build_queue_key(generation: u64) -> Vec<u8> {
+    [&[QUEUE_TAG][..], &generation.to_be_bytes()].concat()
+}
 
 struct Writer {
     runtime: Rc<TestRuntime>,
     database: Rc<Database>,
+    queue_value_bytes: usize,
 }
 
 impl Writer {
     fn open(directory: &Path) -> Self {
         let engine = LsmEngine::open(directory).unwrap();
         let runtime = TestRuntime::new();
-        Self { database: Database::new(runtime.clone(), Arc::new(engine)), runtime }
+        Self { database: Database::new(runtime.clone(), Arc::new(engine)), runtime, queue_value_bytes: 1 << 20 }
     }
 
     fn write_generation(&self, generation: u64) -> io::Result<()> {
@@ -33,15 +41,24 @@ impl Writer {
         for table in SHARDS.map(|shard| self.database.get_table(shard)) {
             (0..ROW_COUNT).for_each(|index| table.put(index.to_be_bytes(), generation.to_be_bytes()));
         }
+        let table = self.database.get_table(SHARDS[1]);
+        table.put(build_queue_key(generation), vec![generation as u8; self.queue_value_bytes]);
+        table.discard_range(KeyRange::new(vec![QUEUE_TAG], build_queue_key(generation.saturating_sub(QUEUE_LENGTH))));
         self.runtime.run_to_completion(self.database.write_checkpoint())
     }
 
     fn read_generation(&self) -> u64 {
-        let rows = SHARDS.map(|shard| self.database.get_table(shard).scan(&KeyRange::all(), ScanLimit::UNLIMITED));
+        let rows =
+            SHARDS.map(|shard| self.database.get_table(shard).scan(&KeyRange::with_prefix([0]), ScanLimit::UNLIMITED));
         let rows = rows.concat();
         assert_eq!(rows.len(), SHARDS.len() * ROW_COUNT);
         assert!(rows.iter().all(|(_, value)| *value == rows[0].1), "the rows have different generations");
-        u64::from_be_bytes(rows[0].1[..].try_into().unwrap())
+        let generation = u64::from_be_bytes(rows[0].1[..].try_into().unwrap());
+        let queue = self.database.get_table(SHARDS[1]).scan(&KeyRange::with_prefix([QUEUE_TAG]), ScanLimit::UNLIMITED);
+        let build_row = |each| (build_queue_key(each).into(), vec![each as u8; self.queue_value_bytes].into());
+        let expected = (generation.saturating_sub(QUEUE_LENGTH)..=generation).map(build_row);
+        assert!(queue.into_iter().eq(expected), "the queue is not that of generation {generation}");
+        generation
     }
 }
 
@@ -82,7 +99,7 @@ fn killed_process_leaves_a_whole_checkpoint() {
 fn checkpoints_resume_after_full_disk() {
     let directory = tempfile::tempdir_in(env::var_os("PANDOFS_TEST_SMALL_DIRECTORY").unwrap()).unwrap();
     let (database_path, filler_path) = (directory.path().join("database"), directory.path().join("filler"));
-    let writer = Writer::open(&database_path);
+    let writer = Writer { queue_value_bytes: 1, ..Writer::open(&database_path) };
     let (mut generation, mut failure_count) = (0, 0);
     // The amount of free space decides whether the run, the manifest or a compaction fails first.
     for free_bytes in (0..160 << 10).step_by(4 << 10) {
@@ -106,5 +123,5 @@ fn checkpoints_resume_after_full_disk() {
     }
     assert!(failure_count > 0);
     drop(writer);
-    assert_eq!(Writer::open(&database_path).read_generation(), generation);
+    assert_eq!(Writer { queue_value_bytes: 1, ..Writer::open(&database_path) }.read_generation(), generation);
 }

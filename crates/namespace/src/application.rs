@@ -1,7 +1,6 @@
 //! The store's view of the namespace, and the state that a node mirrors in memory from the rows of its replicas.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +18,7 @@ use pandofs_store::{
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::collection::directory_index::DirectoryIndex;
+use crate::collection::files::purge_files;
 use crate::collection::leases::Leases;
 use crate::collection::retention::list_replacements;
 use crate::import;
@@ -58,7 +58,7 @@ struct ReplicaState {
     /// The number of committed `Conflict` rows by a short hash of their name group, which bounds the memory.
     conflict_counts: HashMap<u16, u32>,
     /// The `SplitRequest` rows.
-    split_candidates: BTreeSet<Inode>,
+    split_candidates: HashSet<Inode>,
 }
 
 impl NodeState {
@@ -164,7 +164,7 @@ impl NodeState {
     }
 
     pub fn get_split_candidate(&self, shard: ShardId) -> Option<Inode> {
-        self.get_replica(shard).borrow().split_candidates.first().copied()
+        self.get_replica(shard).borrow().split_candidates.iter().min().copied()
     }
 
     fn get_replica(&self, shard: ShardId) -> &RefCell<ReplicaState> {
@@ -172,6 +172,10 @@ impl NodeState {
     }
 
     fn mirror_row(&self, shard: ShardId, key: &[u8], value: Option<&[u8]>) {
+        let replica = &mut *self.get_replica(shard).borrow_mut();
+        let update_set = |directories: &mut HashSet<Inode>, directory| {
+            _ = if value.is_some() { directories.insert(directory) } else { directories.remove(&directory) };
+        };
         match RowKey::decode(key) {
             Some(RowKey::Directory(inode)) => {
                 let record: Option<DirectoryRecord> = value.map(decode_stored);
@@ -183,38 +187,17 @@ impl NodeState {
                 );
                 topology.set_record(inode, record.as_ref());
             }
-            Some(RowKey::Split(directory)) => {
-                let split_directories = &mut self.get_replica(shard).borrow_mut().split_directories;
-                if value.is_some() {
-                    Arc::make_mut(split_directories).insert(directory);
-                } else {
-                    Arc::make_mut(split_directories).remove(&directory);
-                }
-            }
-            Some(RowKey::Inactive(directory)) => {
-                let inactive_directories = &mut self.get_replica(shard).borrow_mut().inactive_directories;
-                if value.is_some() {
-                    inactive_directories.insert(directory);
-                } else {
-                    inactive_directories.remove(&directory);
-                }
-            }
+            Some(RowKey::Split(directory)) => update_set(Arc::make_mut(&mut replica.split_directories), directory),
+            Some(RowKey::SplitRequest(directory)) => update_set(&mut replica.split_candidates, directory),
+            Some(RowKey::Inactive(directory)) => update_set(&mut replica.inactive_directories, directory),
             // A transaction deletes a `Conflict` row before it writes the row again.
             Some(RowKey::Conflict { location, .. }) => {
-                let counts = &mut self.get_replica(shard).borrow_mut().conflict_counts;
+                let counts = &mut replica.conflict_counts;
                 let hash = shorten_group(location.get_group());
                 let count = counts.entry(hash).or_default();
                 *count = if value.is_some() { *count + 1 } else { *count - 1 };
                 if *count == 0 {
                     counts.remove(&hash);
-                }
-            }
-            Some(RowKey::SplitRequest(directory)) => {
-                let split_candidates = &mut self.get_replica(shard).borrow_mut().split_candidates;
-                if value.is_some() {
-                    split_candidates.insert(directory);
-                } else {
-                    split_candidates.remove(&directory);
                 }
             }
             _ => {}
@@ -280,6 +263,13 @@ impl Application for NamespaceApplication {
 
     fn needs_maintenance(&self, shard: ShardId) -> bool {
         needs_maintenance(&self.state, shard)
+    }
+
+    fn create_leader_task(&self, shard: ShardId) -> LocalBoxFuture<'static, ()> {
+        match self.state.store.upgrade().filter(|_| shard != ShardId::TOPOLOGY) {
+            Some(store) => Box::pin(purge_files(self.state.clone(), store, shard)),
+            None => Box::pin(std::future::ready(())),
+        }
     }
 
     fn create_worker(&self, shard: ShardId, kind: JobKind) -> Box<dyn JobWorker> {

@@ -50,6 +50,7 @@ impl FileSummary {
 const MAX_EXPIRY_COUNT: usize = 256;
 
 /// What the file records that one transaction writes on one shard add up to.
+#[derive(Default)]
 pub(crate) struct FileTotals {
     timestamp: u64,
     counts: Counts,

@@ -35,6 +35,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.listing_resumed_on_new_snapshot", 5000),
     ("namespace.name_group_merged_twice", 200),
     ("namespace.placements_pruned", 200),
+    ("namespace.purge_deferred", 200),
     ("namespace.revival_followed", 200),
     ("namespace.stable_cycle_pinned", 20_000),
     ("namespace.topology_evaluated_again", 5000),

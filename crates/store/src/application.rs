@@ -67,6 +67,11 @@ pub trait Application {
     /// Polled on the leader of `shard` many times a second.
     fn needs_maintenance(&self, shard: ShardId) -> bool;
 
+    /// Runs from when this node starts to serve `shard` as its leader, and is dropped when the term ends.
+    fn create_leader_task(&self, _shard: ShardId) -> LocalBoxFuture<'static, ()> {
+        Box::pin(std::future::ready(()))
+    }
+
     fn create_worker(&self, shard: ShardId, kind: JobKind) -> Box<dyn JobWorker>;
 
     /// Whether a row describes only the site that holds it. An added site does not copy such a row from its peer.

@@ -68,7 +68,7 @@ pub(crate) enum Command {
     },
     /// The keys and timestamps of session rows that have expired.
     DeleteSessions(Vec<(Bytes, u64)>),
-    /// Deletes a bounded number of the log rows and commit decisions up to these timestamps.
+    /// Deletes the log rows and commit decisions up to these timestamps. Each one in `logs` is that of a row, or 0.
     Trim {
         logs: Vector,
         decisions: u64,

@@ -16,6 +16,8 @@ const OPERATIONS: u8 = 0;
 const OPERATIONS_WITH_ATTACHMENT: u8 = 1;
 const MERGE_RECORD: u8 = 2;
 const FIXED_BYTES: usize = 13;
+/// The first interval that [`find_recent_row`] searches has 2 to the power of this many nanoseconds, which is 67 ms.
+const FIRST_INTERVAL_BITS: u32 = 26;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Item {
@@ -87,6 +89,16 @@ fn take_field(buffer: &mut Bytes) -> Option<Bytes> {
 
 pub(crate) fn decode_items(mut buffer: Bytes) -> impl Iterator<Item = Item> {
     std::iter::from_fn(move || Item::take(&mut buffer))
+}
+
+/// The timestamp of a row of `origin` that is close to the end of `start..=through`. It reads at most that row, and can
+/// miss those in the first half of the interval.
+pub(crate) fn find_recent_row(table: &Table, origin: SiteId, start: u64, through: u64) -> Option<u64> {
+    let series = Series::Log(origin);
+    let starts = (FIRST_INTERVAL_BITS..u64::BITS).map(|bits| through.saturating_sub(1 << bits));
+    let scan_row = |start| table.scan(&series.get_range(start, through + 1), ScanLimit::with_row_count(1)).pop();
+    let (key, _) = starts.take_while(|&each| each >= start).find_map(scan_row)?;
+    Some(series.decode_timestamp(&key))
 }
 
 pub(crate) struct Segment {

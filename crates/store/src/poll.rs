@@ -8,7 +8,6 @@ use pandofs_transport::{Service, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::Demand;
-use crate::command::Command;
 use crate::job::{Epoch, StepReply, StepRequest};
 use crate::leader::Leader;
 
@@ -140,18 +139,11 @@ impl Store {
                 streams.get_log(origin).changed.notify_waiters();
             }
         }
-        if directive.should_trim {
-            self.propose_trim(leader, directive.stable, directive.site_watermark);
-        }
-    }
-
-    fn propose_trim(&self, leader: &Leader, logs: Vector, decisions: u64) {
-        let state = &self.get_replica(leader.shard).borrow().state;
-        let is_due = |trimmed, through| through > 0 && trimmed <= through;
-        if is_due(state.trimmed_decisions, decisions)
-            || logs.iterate().any(|(origin, through)| is_due(state.trimmed_logs.get(origin), through))
+        if directive.should_trim
+            && let Some(trim) =
+                self.get_replica(leader.shard).borrow().create_trim(&directive.stable, directive.site_watermark)
         {
-            drop(leader.propose(Command::Trim { logs, decisions }));
+            drop(leader.propose(trim));
         }
     }
 

@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use pandofs_engine::{ScanLimit, Table};
+use pandofs_engine::Table;
 use pandofs_runtime::codec::{encode, encode_into};
 use pandofs_runtime::probe;
 use pandofs_transport::{ShardId, SiteId};
 use serde::Serialize;
 
 use crate::command::{Command, Effects, Intent, TransactionId};
-use crate::log::decode_items;
+use crate::log::{decode_items, find_recent_row};
 use crate::rows::{
     INTENT_PREFIX, MARKS_KEY, Marks, STATE_KEY, Series, ShardState, Volume, decode_stored, encode_intent_key,
     get_volume_interval, load_or_default,
@@ -22,11 +22,6 @@ use crate::rows::{
 use crate::session::delete_sessions;
 use crate::transaction::scan_prefix;
 use crate::{Application, SupersededAttachment, Vector, Write, WriteBatch};
-
-/// The most rows that one `Trim` deletes from one series.
-const TRIM_ROW_COUNT: usize = 4096;
-/// It reads them without yielding.
-const TRIM_BYTES: usize = 1 << 20;
 
 /// Receives the id, timestamp and writes of each transaction that is applied.
 pub(crate) type CommitObserver<'a> = &'a mut dyn FnMut(TransactionId, u64, &WriteBatch);
@@ -227,28 +222,34 @@ impl Replica {
         self.last_volume = Some((interval, volume));
     }
 
-    fn trim_rows(&mut self, logs: &Vector, decisions: u64) {
-        for (origin, through) in logs.iterate() {
-            let start = self.state.trimmed_logs.get(origin);
-            let (last, end) = self.delete_series(Series::Log(origin), start, through + 1, TRIM_ROW_COUNT);
-            self.state.last_trimmed_items.raise(origin, last);
-            self.state.trimmed_logs.set(origin, end);
-            if origin == self.site {
-                self.last_volume = None;
-                // Each interval has a log row, which bounds the number of intervals.
-                self.delete_series(Series::Volumes, get_volume_interval(start), get_volume_interval(end), usize::MAX);
-            }
-        }
-        let start = self.state.trimmed_decisions;
-        self.state.trimmed_decisions = self.delete_series(Series::Decisions, start, decisions + 1, TRIM_ROW_COUNT).1;
+    /// The command that deletes log rows and decisions up to these timestamps, if any are due. While a log has later rows,
+    /// some of its newest due ones are left for a later command.
+    pub fn create_trim(&self, logs: &Vector, decisions: u64) -> Option<Command> {
+        let ShardState { last_items, last_trimmed_items, trimmed_logs, trimmed_decisions, .. } = &self.state;
+        let find_row = |(origin, through)| {
+            let last_item = if origin == self.site { self.marks.published } else { last_items.get(origin) };
+            // The rows of an import precede its last trimmed item.
+            let (last_item, start) = (last_item.max(last_trimmed_items.get(origin)), trimmed_logs.get(origin).max(1));
+            let row =
+                if last_item <= through { last_item } else { find_recent_row(&self.table, origin, start, through)? };
+            (row >= start).then_some((origin, row))
+        };
+        let rows: Vec<_> = logs.iterate().filter_map(find_row).collect();
+        let is_due = !rows.is_empty() || decisions >= (*trimmed_decisions).max(1);
+        is_due.then(|| Command::Trim { logs: rows.into_iter().collect(), decisions })
     }
 
-    /// Deletes at most `row_count` rows of `start..end`. Returns the timestamp of the last one, or 0, and the timestamp
-    /// below which none remains.
-    fn delete_series(&self, series: Series, start: u64, end: u64, row_count: usize) -> (u64, u64) {
-        let limit = ScanLimit { row_count, byte_count: TRIM_BYTES };
-        let (last_key, is_limit_reached) = self.table.delete_rows(&series.get_range(start, end), limit);
-        let last = last_key.map_or(0, |key| series.decode_timestamp(&key));
-        (last, if is_limit_reached { last } else { end.max(start) })
+    fn trim_rows(&mut self, logs: &Vector, decisions: u64) {
+        for (origin, last) in logs.iterate().filter(|&(_, last)| last > 0) {
+            self.table.discard_range(Series::Log(origin).get_range(0, last + 1));
+            self.state.last_trimmed_items.raise(origin, last);
+            self.state.trimmed_logs.raise(origin, last + 1);
+            if origin == self.site {
+                self.last_volume = None;
+                self.table.discard_range(Series::Volumes.get_range(0, get_volume_interval(last + 1)));
+            }
+        }
+        self.table.discard_range(Series::Decisions.get_range(0, decisions + 1));
+        self.state.trimmed_decisions = self.state.trimmed_decisions.max(decisions + 1);
     }
 }

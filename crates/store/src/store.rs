@@ -248,6 +248,7 @@ impl Store {
         leader.streams.load_positions(&replica.state);
         leader.spawn(self.get_handle().supervise_transactions(leader.clone()));
         leader.spawn(self.get_handle().sweep_leases(leader.clone()));
+        leader.spawn(self.get_application().create_leader_task(leader.shard));
         self.start_streams(leader);
         if leader.shard == ShardId::TOPOLOGY {
             self.start_gossip(leader);

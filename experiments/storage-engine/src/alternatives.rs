@@ -46,6 +46,11 @@ impl EngineReader for MemtableEngine {
 }
 
 impl Engine for MemtableEngine {
+    /// This engine does not store them, because the workloads discard no range.
+    fn get_discarded_ranges(&self, _: ShardId) -> pandofs_engine::DiscardedRanges {
+        Default::default()
+    }
+
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
         unreachable!("the workload creates no snapshot")
     }

@@ -12,12 +12,26 @@ use proptest::prelude::*;
 use proptest::test_runner::{Config, RngAlgorithm, TestRng, TestRunner};
 
 use super::TestRuntime;
-use crate::{Database, Engine, EngineReader, KeyRange, RowVisitor, ScanLimit, TableChanges, TableSnapshot};
+use crate::{
+    Database, DiscardedRanges, Engine, EngineReader, KeyRange, RowVisitor, ScanLimit, TableChanges, TableSnapshot,
+};
 
 const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(u16::MAX)];
 const KEY_COUNT: u8 = 128;
 
 type Rows = BTreeMap<Bytes, Bytes>;
+
+#[derive(Clone, Default)]
+struct ModelTable {
+    rows: Rows,
+    discarded: Vec<KeyRange>,
+}
+
+impl ModelTable {
+    fn remove_discarded_rows(&mut self) {
+        self.rows.retain(|key, _| !self.discarded.iter().any(|range| range.contains(key)));
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum Outcome {
@@ -43,7 +57,7 @@ enum Operation {
     },
     Clear,
     Scan(KeyRange, ScanLimit),
-    DeleteRows(KeyRange, ScanLimit),
+    DiscardRange(KeyRange),
     GetAll,
     CreateSnapshot(KeyRange),
     WriteSnapshot(u8, Option<u8>),
@@ -58,7 +72,7 @@ fn build_key(index: u8) -> Bytes {
         0 => return Bytes::new(),
         1..8 => 0,
         8..16 => 1,
-        16..120 => 2,
+        16..120 => 0x20,
         _ => u8::MAX,
     };
     let stem = [tag, index / 8];
@@ -100,6 +114,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
             (0..8usize, 0..2000usize).prop_map(|(row_count, byte_count)| ScanLimit { row_count, byte_count }),
         ]
     };
+    let build_short_range = |(start, key_count)| KeyRange::new(build_key(start), build_key(start + key_count));
+    let discarded_range = prop_oneof![1 => range(), 9 => (0..KEY_COUNT - 16, 0..16u8).prop_map(build_short_range)];
     let outcome = prop_oneof![
         3 => Just(Outcome::Success), 1 => Just(Outcome::ErrorBeforeWrite), 1 => Just(Outcome::ErrorAfterWrite),
     ];
@@ -115,7 +131,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         30 => write,
         10 => (key(), key(), 0..4u8).prop_map(|(first_key, key_count, delta)| Operation::AddDeltas { first_key, key_count, delta }),
         1 => Just(Operation::Clear),
-        3 => (range(), limit()).prop_map(|(range, limit)| Operation::DeleteRows(range, limit)),
+        2 => discarded_range.prop_map(Operation::DiscardRange),
         30 => (range(), limit()).prop_map(|(range, limit)| Operation::Scan(range, limit)),
         8 => Just(Operation::GetAll),
         3 => range().prop_map(Operation::CreateSnapshot),
@@ -145,6 +161,10 @@ impl Engine for FaultyEngine {
         self.inner.clone().create_snapshot()
     }
 
+    fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges {
+        self.inner.get_discarded_ranges(shard)
+    }
+
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
         let outcome = *self.outcome.lock().unwrap();
         if outcome != Outcome::ErrorBeforeWrite {
@@ -157,7 +177,7 @@ impl Engine for FaultyEngine {
 struct Checkpoint {
     result: LocalBoxFuture<'static, io::Result<()>>,
     /// `None` once the engine has been called.
-    unwritten: Option<[Rows; 2]>,
+    unwritten: Option<[ModelTable; 2]>,
 }
 
 /// One run of a database until it crashes, with the expected state.
@@ -166,9 +186,9 @@ struct Process {
     engine: Arc<FaultyEngine>,
     database: Rc<Database>,
     checkpoint: Option<Checkpoint>,
-    snapshots: [Option<(TableSnapshot, KeyRange, Rows)>; 2],
-    current: [Rows; 2],
-    durable: [Rows; 2],
+    snapshots: [Option<(TableSnapshot, KeyRange, ModelTable)>; 2],
+    current: [ModelTable; 2],
+    durable: [ModelTable; 2],
 }
 
 fn scan_model(rows: &Rows, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, Bytes)> {
@@ -182,14 +202,14 @@ fn scan_model(rows: &Rows, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, By
 }
 
 impl Process {
-    fn start(inner: Arc<dyn Engine>, durable: [Rows; 2]) -> Self {
+    fn start(inner: Arc<dyn Engine>, durable: [ModelTable; 2]) -> Self {
         let runtime = TestRuntime::new();
         let engine = Arc::new(FaultyEngine { inner, outcome: Mutex::default() });
         let database = Database::new(runtime.clone(), engine.clone());
         Self { runtime, engine, database, checkpoint: None, snapshots: [None, None], current: durable.clone(), durable }
     }
 
-    fn crash(self) -> [Rows; 2] {
+    fn crash(self) -> [ModelTable; 2] {
         self.runtime.cancel_all();
         self.durable
     }
@@ -197,12 +217,12 @@ impl Process {
     fn run_operation(&mut self, table_index: usize, operation: &Operation) {
         let table = self.database.get_table(SHARDS[table_index]);
         table.set_delta_combiner(combine_deltas);
-        let rows = &mut self.current[table_index];
+        let ModelTable { rows, discarded } = &mut self.current[table_index];
         let snapshot = &mut self.snapshots[table_index];
         match *operation {
             Operation::Write { first_key, key_count, value, prefers_insert } => {
                 for key in (first_key..KEY_COUNT.min(first_key + key_count)).map(build_key) {
-                    let is_absent = rows.remove(&key).is_none();
+                    let is_absent = rows.remove(&key).is_none() && !discarded.iter().any(|range| range.contains(&key));
                     match value.map(build_value) {
                         Some(value) if is_absent && prefers_insert => table.insert(&key, value),
                         Some(value) => table.put(&key, value),
@@ -221,32 +241,31 @@ impl Process {
             Operation::Clear => {
                 table.clear();
                 rows.clear();
+                discarded.clear();
             }
             Operation::Scan(ref range, limit) => {
                 assert_eq!(table.scan(range, limit), scan_model(rows, range, limit));
-                if let Some((snapshot, snapshot_range, rows)) = snapshot {
+                if let Some((snapshot, snapshot_range, ModelTable { rows, .. })) = snapshot {
                     assert_eq!(snapshot.scan(range, limit), scan_model(rows, &range.intersect(snapshot_range), limit));
                 }
             }
-            Operation::DeleteRows(ref range, limit) => {
-                let deleted = scan_model(rows, range, limit);
-                let last_key = deleted.last().map(|(key, _)| key.clone());
-                assert_eq!(table.delete_rows(range, limit), (last_key, limit.is_reached(&deleted)));
-                deleted.iter().for_each(|(key, _)| drop(rows.remove(key)));
+            Operation::DiscardRange(ref range) => {
+                table.discard_range(range.clone());
+                discarded.push(range.clone());
             }
             Operation::GetAll => {
                 for key in (0..KEY_COUNT).map(build_key) {
                     assert_eq!(table.get(&key).as_ref(), rows.get(&key));
-                    if let Some((snapshot, range, rows)) = snapshot {
+                    if let Some((snapshot, range, ModelTable { rows, .. })) = snapshot {
                         assert_eq!(snapshot.get(&key).as_ref(), rows.get(&key).filter(|_| range.contains(&key)));
                     }
                 }
             }
             Operation::CreateSnapshot(ref range) => {
-                *snapshot = Some((table.create_snapshot(range), range.clone(), rows.clone()));
+                *snapshot = Some((table.create_snapshot(range), range.clone(), self.current[table_index].clone()));
             }
             Operation::WriteSnapshot(key, value) => {
-                let Some((snapshot, _, rows)) = snapshot else { return };
+                let Some((snapshot, _, ModelTable { rows, .. })) = snapshot else { return };
                 let key = build_key(key);
                 if let Some(value) = value.map(build_value) {
                     snapshot.put(&key, &value);
@@ -259,6 +278,8 @@ impl Process {
             Operation::AdvanceCheckpoint(outcome) => self.advance_checkpoint(outcome),
             Operation::Crash => unreachable!("a crash ends the process"),
         }
+        self.current[table_index].remove_discarded_rows();
+        self.snapshots[table_index].iter_mut().for_each(|(.., model)| model.remove_discarded_rows());
     }
 
     /// Runs the next of three steps: freezing the layers, calling the engine, and handling its result.
@@ -297,7 +318,7 @@ where
     let history = prop::collection::vec((0..SHARDS.len(), generate_operation()), 0..400);
     let result = runner.run(&history, |history| {
         let open_engine = create_storage();
-        let mut durable = <[Rows; 2]>::default();
+        let mut durable = <[ModelTable; 2]>::default();
         for operations in history.split(|(_, operation)| matches!(operation, Operation::Crash)).chain([&[][..]]) {
             let mut process = Process::start(open_engine(), durable);
             for table_index in 0..SHARDS.len() {

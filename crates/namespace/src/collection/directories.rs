@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use pandofs_crdt::{DirectoryRecord, Inode};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockMode, Write};
+use pandofs_store::{JobAborted, JobStep, LockId, LockMode, Write};
 use pandofs_transport::ShardId;
 
 use super::DIRECTORY_GRACE_GENERATIONS;
@@ -47,11 +47,16 @@ fn prune_record(state: &NodeState, inode: Inode, horizon: u64) -> Option<Directo
     Some(record)
 }
 
+async fn lock_exclusively(step: &mut JobStep, mut locks: impl Iterator<Item = LockId>) -> Result<(), JobAborted> {
+    locks.try_for_each(|lock| step.request_lock(lock, LockMode::Exclusive))?;
+    step.wait_for_locks().await.map(drop)
+}
+
 pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
     let candidates = HashSet::from_iter(list_purgeable(state, BATCH_SIZE));
-    for &inode in &candidates {
-        step.lock(get_directory_lock(inode), LockMode::Exclusive).await?;
-    }
+    let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
+    let prunable = state.directory_index.borrow().list_prunable(horizon, BATCH_SIZE);
+    lock_exclusively(step, candidates.iter().chain(&prunable).copied().map(get_directory_lock)).await?;
     // A call that held one of the locks can have changed the directory, or referred to it.
     let mut purged = list_purgeable(state, BATCH_SIZE);
     purged.retain(|inode| candidates.contains(inode));
@@ -70,10 +75,9 @@ pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -
     messages.into_iter().for_each(|(shard, inodes)| step.send(shard, encode(&Message::PurgeDirectories(inodes))));
     write_counts(Counts { visible_count: 0, tombstone_count: -(purged.len() as i64) }, &mut |write| step.write(write));
 
-    let (horizon, purged) = (state.get_stable_timestamps(ShardId::TOPOLOGY).horizon, HashSet::from_iter(purged));
-    let prunable = state.directory_index.borrow().list_prunable(horizon, BATCH_SIZE);
+    let purged = HashSet::from_iter(purged);
     for inode in prunable.into_iter().filter(|inode| !purged.contains(inode)) {
-        step.lock(get_directory_lock(inode), LockMode::Exclusive).await?;
+        step.yield_if_due().await?;
         if let Some(record) = prune_record(state, inode, horizon) {
             probe!("namespace.placements_pruned");
             let record = DirectoryRecord { changed_at: step.generate_timestamp(), ..record };
@@ -89,8 +93,8 @@ pub(crate) async fn delete_partitions(
     step: &mut JobStep,
     directories: &[Inode],
 ) -> Result<(), JobAborted> {
+    lock_exclusively(step, directories.iter().copied().map(get_header_lock)).await?;
     for &directory in directories {
-        step.lock(get_header_lock(directory), LockMode::Exclusive).await?;
         let is_split = state.is_split(shard, directory);
         if state.shards.list_partition_shards(directory, is_split).any(|partition| partition == shard) {
             step.write(Write::Delete { key: RowKey::Header(directory).encode() });

@@ -1,9 +1,17 @@
 //! Purges the records of deleted files, in the order of their `Expiry` rows.
+//!
+//! The leader of each data shard does this in transactions of its own, one after the other for as long as files are due.
+//! So the rate grows with the shards, and does not depend on the merges.
 
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
 use pandofs_crdt::Inode;
-use pandofs_engine::{ScanLimit, Table};
+use pandofs_engine::{KeyRange, ScanLimit, Table};
+use pandofs_runtime::codec::encode;
 use pandofs_runtime::probe;
-use pandofs_store::{JobAborted, JobStep, LockMode, Row, Write};
+use pandofs_store::{Store, StoreError, Write, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::FILE_GRACE_GENERATIONS;
@@ -11,56 +19,96 @@ use crate::application::NodeState;
 use crate::file::complete_record;
 use crate::locks::get_file_lock;
 use crate::rows::{RowKey, decode_stored, ranges};
-use crate::writes::{FileSummary, FileTotals, delete_file, write_file};
+use crate::writes::{FileSummary, FileTotals, delete_file};
 
-/// The files that one job purges on all shards together. A job follows each merge, so at least 8 run per second.
-const SITE_BATCH_SIZE: usize = 8192;
-const MIN_SHARD_BATCH_SIZE: usize = 256;
-/// A shard applies its batch without yielding.
-const MAX_SHARD_BATCH_SIZE: usize = 2048;
+const PASS_INTERVAL: Duration = Duration::from_millis(400);
+/// The files of one transaction. Each replica applies them without yielding.
+const MAX_BATCH_SIZE: usize = 1024;
+/// The size of an `Expiry` row with one file.
+const EXPIRY_BYTES_PER_FILE: usize = 32;
 
-pub(crate) fn has_due_work(state: &NodeState, shard: ShardId, table: &Table) -> bool {
-    !scan_due_rows(state, shard, table, 1).is_empty()
+struct ExpiryRow {
+    key: Bytes,
+    changed_at: u64,
+    inodes: Vec<Inode>,
 }
 
-fn scan_due_rows(state: &NodeState, shard: ShardId, table: &Table, row_count: usize) -> Vec<Row> {
-    let through = state.get_stable_timestamps(shard).get_unchanged_before(FILE_GRACE_GENERATIONS);
-    table.scan(&ranges::get_expiry_range(through), ScanLimit { row_count, byte_count: row_count * 32 })
+/// Runs while this node leads `shard`.
+pub(crate) async fn purge_files(state: Rc<NodeState>, store: Rc<Store>, shard: ShardId) {
+    let (runtime, table, mut batch_size) = (&store.router.runtime, state.get_table(shard), MAX_BATCH_SIZE);
+    loop {
+        runtime.sleep(PASS_INTERVAL).await;
+        let through = state.get_stable_timestamps(shard).get_unchanged_before(FILE_GRACE_GENERATIONS);
+        let mut range = ranges::get_expiry_range(through);
+        while let rows = scan_batch(&table, &range, batch_size)
+            && let Some(last) = rows.last()
+        {
+            range = range.start_after(&last.key);
+            if purge_batch(&state, &store, shard, rows).await.is_err() {
+                // On a slow disk, the locks can expire while a large batch is read.
+                batch_size = batch_size.div_ceil(4);
+                break;
+            }
+            batch_size = MAX_BATCH_SIZE.min(2 * batch_size);
+            runtime.yield_now().await;
+        }
+    }
 }
 
-pub(crate) async fn purge_files(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
-    let batch_size = SITE_BATCH_SIZE / usize::from(state.shards.get_data_shard_count());
-    let batch_size = batch_size.clamp(MIN_SHARD_BATCH_SIZE, MAX_SHARD_BATCH_SIZE);
-    let mut files = Vec::new();
-    for (key, value) in scan_due_rows(state, shard, step.get_table(), batch_size) {
+/// The first rows of `range`, up to the one with which they have `file_count` files.
+fn scan_batch(table: &Table, range: &KeyRange, mut file_count: usize) -> Vec<ExpiryRow> {
+    let limit = ScanLimit { row_count: file_count, byte_count: file_count * EXPIRY_BYTES_PER_FILE };
+    let mut rows = Vec::new();
+    for (key, value) in table.scan(range, limit) {
         let Some(RowKey::Expiry { changed_at, .. }) = RowKey::decode(&key) else {
             panic!("the key {key:?} is not that of an `Expiry` row");
         };
-        step.write(Write::Delete { key });
-        files.extend(decode_stored::<Vec<Inode>>(&value).into_iter().map(|inode| (inode, changed_at)));
-        if files.len() >= batch_size {
+        let inodes: Vec<Inode> = decode_stored(&value);
+        file_count = file_count.saturating_sub(inodes.len());
+        rows.push(ExpiryRow { key, changed_at, inodes });
+        if file_count == 0 {
             break;
         }
     }
-    files.sort_unstable();
-    for &(inode, _) in &files {
-        step.lock(get_file_lock(inode), LockMode::Exclusive).await?;
-    }
-    let (mut totals, now) = (FileTotals::new(step.generate_timestamp()), state.get_monotonic_time());
-    let values = step.read_rows(files.iter().map(|&(inode, _)| RowKey::Tombstone(inode).encode()).collect()).await?;
-    for ((inode, changed_at), value) in files.into_iter().zip(values) {
-        step.yield_if_due().await?;
-        let Ok(record) = value.map(|value| complete_record(inode, &value, &mut step.get_table())).transpose();
-        // A later change has its own `Expiry` row.
-        let Some(record) = record.filter(|record| record.changed_at == changed_at) else { continue };
-        let (summary, write) = (FileSummary::new(&record), &mut |write: Write<&[u8]>| step.write(write));
-        if state.leases.borrow_mut().has_lease(inode, now) {
-            write_file(inode, Some(summary), &record, &mut totals, write);
-        } else {
-            probe!("namespace.file_purged");
-            delete_file(inode, &summary, &mut totals, write);
+    rows
+}
+
+/// A file that is locked or has a lease stays in its row, for a later pass.
+async fn purge_batch(state: &NodeState, store: &Store, shard: ShardId, rows: Vec<ExpiryRow>) -> Result<(), StoreError> {
+    let transaction = store.begin_shard_transaction(shard).await?;
+    let (mut table, now) = (transaction.get_table(), state.get_monotonic_time());
+    let (mut writes, mut files) = (WriteBatch::default(), Vec::new());
+    for ExpiryRow { key, changed_at, inodes } in rows {
+        let mut deferred = Vec::new();
+        for &inode in &inodes {
+            if !state.leases.borrow_mut().has_lease(inode, now) && transaction.try_lock(get_file_lock(inode))? {
+                files.push((inode, changed_at));
+            } else {
+                probe!("namespace.purge_deferred");
+                deferred.push(inode);
+            }
+        }
+        if deferred.is_empty() {
+            writes.push(Write::Delete { key });
+        } else if deferred.len() < inodes.len() {
+            writes.push(Write::Put { key, value: encode(&deferred) });
         }
     }
-    totals.write_rows(&mut |write| step.write(write));
-    Ok(())
+    if files.is_empty() {
+        return Ok(());
+    }
+    files.sort_unstable();
+    let mut read = table.start_batch_read(files.len());
+    files.iter().for_each(|&(inode, _)| read.add_key(RowKey::Tombstone(inode).encode()));
+    let mut totals = FileTotals::default();
+    for ((inode, changed_at), value) in files.into_iter().zip(read.finish().await) {
+        let Ok(record) = value.map(|value| complete_record(inode, &value, &mut table)).transpose();
+        // A later change has its own `Expiry` row.
+        if let Some(record) = record.filter(|record| record.changed_at == changed_at) {
+            probe!("namespace.file_purged");
+            delete_file(inode, &FileSummary::new(&record), &mut totals, &mut |write| writes.push(write));
+        }
+    }
+    totals.write_rows(&mut |write| writes.push(write));
+    transaction.commit(writes).await
 }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 const FILE: u8 = 1;
 const TOMBSTONE: u8 = 2;
 const ALIAS: u8 = 3;
-const PARTITION: u8 = 4;
+const INACTIVE: u8 = 4;
 const CONFLICT: u8 = 5;
 const SPLIT: u8 = 6;
 const DIRECTORY: u8 = 7;
@@ -21,7 +21,8 @@ const INCOMPLETE: u8 = 12;
 const SPLIT_REQUEST: u8 = 13;
 const MOVE_LOG: u8 = 14;
 const MOVE_COUNT: u8 = 15;
-const INACTIVE: u8 = 16;
+/// The engine compacts tags with different first four bits separately, so deleted entries soon cease to slow down listings.
+const PARTITION: u8 = 16;
 const REVIVAL: u8 = 17;
 const LAST_TAG: u8 = REVIVAL;
 

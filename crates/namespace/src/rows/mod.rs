@@ -9,21 +9,21 @@
 //! | `File` | `01` inode | [`FileRecord`] | the inode's home |
 //! | `Tombstone` | `02` inode | [`FileRecord`] of a deleted file | the inode's home |
 //! | `Alias` | `03` inode of a visible conflict copy | [`Inode`] of its file | the home of both |
-//! | `Header` | `04` directory `00` | [`Header`] | each partition of the directory |
-//! | `Entry` | `04` parent `01` hash name | [`Entry`] | the partition of the name |
+//! | `Header` | `10` directory `00` | [`Header`] | each partition of the directory |
+//! | `Entry` | `10` parent `01` hash name | [`Entry`] | the partition of the name |
 //! | `Conflict` | `05` is-file parent hash name | [`Entry`] that is revived or has a generated name | the entry's |
 //! | `Split` | `06` directory | empty | every shard |
 //! | `Directory` | `07` inode | [`DirectoryRecord`] | topology |
 //! | `Counts` | `08` | [`Counts`] | every shard |
 //! | `Version` | `09` inode timestamp | [`Version`] other than the head, which the record's row holds | the inode's home |
-//! | `Expiry` | `0A` timestamp, first inode | the inodes whose `Tombstone` was written at that timestamp | their home |
+//! | `Expiry` | `0A` timestamp, a distinguishing inode | the inodes whose `Tombstone` was written at that timestamp | their home |
 //! | `Retained` | `0B` inode timestamp | [`RetainedVersion`] | the inode's home |
 //! | `Incomplete` | `0C` origin timestamp inode of an incomplete `Retained` row | empty | the inode's home |
 //! | `SplitRequest` | `0D` directory that has grown too large | empty | the directory's home |
 //! | `LoggedMove` | `0E` slot | [`LoggedMove`] (see `merge::move_log`) | the moved record's |
 //! | `LoggedMoveCount` | `0F` | the number of moves ever logged | every shard |
-//! | `Inactive` | `10` directory whose header is not live | empty | each partition of the directory |
 //! | `Revival` | `11` inode of a deleted file | its new inode, and the base version of that | the home of both |
+//! | `Inactive` | `04` directory whose header is not live | empty | each partition of the directory |
 //!
 //! `File`, `Tombstone`, `Version`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
 //! and can differ between sites in its partitioning. The root's header is absent until it first changes.

@@ -17,6 +17,7 @@ use crate::tree::read_common_tree;
 use crate::{DATA_SHARD_COUNT, isolate_sites, merge_sites, start_cluster};
 
 const COLLECTION_TIME: Duration = Duration::from_secs(20);
+const LOG_TAG: u8 = 0xF2;
 const SESSION_TAG: u8 = 0xF6;
 
 async fn list_rows(cluster: &SimulatedCluster, site: SiteId) -> Vec<Row> {
@@ -80,6 +81,51 @@ fn returning_site_revives_nothing_and_blocks_collection_until_it_has_caught_up()
         session.remove(Inode::ROOT, "d", true).await.unwrap();
         assert_collected(&cluster).await;
         assert_eq!(session.look_up(directory, "400").await, Err(Error::NotFound));
+    });
+}
+
+#[test]
+fn backlog_of_deleted_files_is_purged_between_two_jobs() {
+    const FILE_COUNT: u64 = 3000;
+    Simulation::run(7, async |simulation| {
+        let mut options = NodeOptions::default();
+        options.store.merge_interval = Duration::from_secs(60);
+        let cluster = SimulatedCluster::start(simulation, Layout::create_uniform(&["austin"], 3, 1), options).await;
+        let session = Session::open(&cluster, 0);
+        simulation.sleep(Duration::from_secs(5)).await;
+        for _ in 0..FILE_COUNT {
+            session.create_file(Inode::ROOT, "f", "").await.unwrap();
+            session.remove(Inode::ROOT, "f", false).await.unwrap();
+        }
+        for _ in 0..600 {
+            if session.get_statistics().await.tombstone_count < FILE_COUNT {
+                break;
+            }
+            simulation.sleep(Duration::from_secs(1)).await;
+        }
+        simulation.sleep(Duration::from_millis(100)).await;
+        assert_eq!(session.get_statistics().await.tombstone_count, 0);
+    });
+}
+
+#[test]
+fn stream_logs_stay_short_under_a_steady_load() {
+    Simulation::run(8, async |simulation| {
+        let cluster = start_cluster(simulation, 2, 4000).await;
+        let session = Session::open(&cluster, 0);
+        let count_log_rows =
+            async |site| list_rows(&cluster, site).await.iter().filter(|row| row.0[0] == LOG_TAG).count();
+        for index in 0..1000 {
+            session.create_file(Inode::ROOT, &index.to_string(), "").await.unwrap();
+            simulation.sleep(Duration::from_millis(20)).await;
+        }
+        for max_row_count in [100, 0] {
+            for site in cluster.layout.list_sites() {
+                let row_count = count_log_rows(site).await;
+                assert!(row_count <= max_row_count, "{site:?} has {row_count} log rows");
+            }
+            simulation.sleep(COLLECTION_TIME).await;
+        }
     });
 }
 

@@ -101,6 +101,11 @@ impl RocksDbEngine {
 }
 
 impl Engine for RocksDbEngine {
+    /// This engine does not store them, because the workloads discard no range.
+    fn get_discarded_ranges(&self, _: ShardId) -> pandofs_engine::DiscardedRanges {
+        Default::default()
+    }
+
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
         Box::new(SnapshotReader::create(self))
     }

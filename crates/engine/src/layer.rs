@@ -5,6 +5,8 @@
 use std::ops::RangeInclusive;
 use std::sync::{Mutex, OnceLock};
 
+use bytes::Bytes;
+
 use crate::index::Kind;
 use crate::section::{Base, DeltaCombiner, LowerReader, Section, WRITE_OVERHEAD_BYTES};
 use crate::{Change, KeyHead, KeyRange};
@@ -99,23 +101,34 @@ impl Layer {
         self.append_write(if value.is_some() { Kind::Put } else { Kind::Delete }, key, value.unwrap_or_default());
     }
 
-    fn index_section(&mut self, index: usize, combiner: Option<DeltaCombiner>, lower: LowerReader) {
-        let section = &mut self.sections.sections[index];
+    /// Indexes a section, and lets `fold` fold some of its deltas.
+    #[inline]
+    fn index_section(
+        &mut self,
+        index: usize,
+        combiner: Option<DeltaCombiner>,
+        lower: LowerReader,
+        fold: impl FnOnce(&mut Section, &Base) -> usize,
+    ) {
+        let (section, base) = (&mut self.sections.sections[index], &Base::new(combiner, self.is_cleared, lower));
         if !section.is_indexed() {
-            self.byte_count += section.update_index(&Base { combiner, get_value: (!self.is_cleared).then_some(lower) });
+            self.byte_count += section.update_index(base, true);
         }
+        self.byte_count += fold(section, base);
     }
 
     /// Prepares [`Self::get`] for the keys with `head`.
     pub fn index_key(&mut self, head: KeyHead, combiner: Option<DeltaCombiner>, lower: LowerReader) {
         if let Some(index) = self.sections.find_index(head.get_tag()) {
-            self.index_section(index, combiner, lower);
+            self.index_section(index, combiner, lower, |section, base| section.fold_key(head, base));
         }
     }
 
     /// Prepares [`Self::get_view`] for `range`.
     pub fn index_range(&mut self, range: &KeyRange, combiner: Option<DeltaCombiner>, lower: LowerReader) {
-        self.sections.find_indexes(range).for_each(|index| self.index_section(index, combiner, lower));
+        for index in self.sections.find_indexes(range) {
+            self.index_section(index, combiner, lower, |section, base| section.fold_range(range, base));
+        }
     }
 
     /// Prepares all reads of a layer that has neither deltas nor insertions.
@@ -149,7 +162,7 @@ impl Layer {
     }
 
     pub fn freeze(self, combiner: Option<DeltaCombiner>) -> FrozenLayer {
-        let freeze_section = |section| FrozenSection { unindexed: Mutex::new(section), indexed: OnceLock::new() };
+        let freeze_section = |section| FrozenSection { unindexed: Mutex::new(section), ..FrozenSection::default() };
         let Sections { tags, sections } = self.sections;
         let sections = Sections { tags, sections: sections.into_iter().map(freeze_section).collect() };
         FrozenLayer { is_cleared: self.is_cleared, sections, combiner }
@@ -157,12 +170,34 @@ impl Layer {
 }
 
 /// The first thread that needs the section indexes it.
+#[derive(Default)]
 struct FrozenSection {
     unindexed: Mutex<Section>,
     indexed: OnceLock<Section>,
+    /// Only for a view that includes deferred deltas of `indexed`. Point reads do not wait for it.
+    folded: OnceLock<Section>,
 }
 
-/// The layer of a checkpoint. It is fully indexed, and so free of deltas, before the engine receives it.
+impl FrozenSection {
+    fn get_indexed(&self, base: &Base) -> &Section {
+        self.indexed.get_or_init(|| {
+            let mut section = std::mem::take(&mut *self.unindexed.lock().expect("no thread panicked while indexing"));
+            section.update_index(base, section.was_read());
+            section
+        })
+    }
+
+    /// An indexed section that has no deferred deltas in `range`.
+    fn get_folded(&self, range: &KeyRange, base: &Base) -> &Section {
+        let indexed = self.get_indexed(base);
+        match indexed.find_deferred_head(range) {
+            Some(_) => self.folded.get_or_init(|| indexed.copy_folded(base)),
+            None => indexed,
+        }
+    }
+}
+
+/// The layer of a checkpoint. All its deltas are folded before the engine receives it.
 pub(crate) struct FrozenLayer {
     is_cleared: bool,
     sections: Sections<FrozenSection>,
@@ -170,23 +205,21 @@ pub(crate) struct FrozenLayer {
 }
 
 impl FrozenLayer {
-    fn get_section(&self, index: usize, lower: LowerReader) -> &Section {
-        let FrozenSection { unindexed, indexed } = &self.sections.sections[index];
-        indexed.get_or_init(|| {
-            let mut section = std::mem::take(&mut *unindexed.lock().expect("no thread panicked while indexing"));
-            section.update_index(&Base { combiner: self.combiner, get_value: (!self.is_cleared).then_some(lower) });
-            section
-        })
-    }
-
     /// Like [`Layer::get`].
-    pub fn get(&self, head: KeyHead, key: &[u8], lower: LowerReader) -> Option<Option<&[u8]>> {
-        let section = self.sections.find_index(head.get_tag()).map(|index| self.get_section(index, lower));
-        section.and_then(|section| section.get(head, key)).or(self.is_cleared.then_some(None))
+    pub fn get(&self, key: &[u8], lower: LowerReader) -> Option<Option<Bytes>> {
+        let (head, base) = (KeyHead::new(key), &Base::new(self.combiner, self.is_cleared, lower));
+        let answer = self.sections.find_index(head.get_tag()).and_then(|index| {
+            let section = self.sections.sections[index].get_indexed(base);
+            let get_indexed = || Some(section.get(head, key)?.map(Bytes::copy_from_slice));
+            section.evaluate_deferred(head, key, base).or_else(get_indexed)
+        });
+        answer.or(self.is_cleared.then_some(None))
     }
 
     pub fn get_view(&self, range: &KeyRange, lower: LowerReader) -> LayerView<'_> {
-        let sections = self.sections.find_indexes(range).map(|index| self.get_section(index, lower)).collect();
+        let base = &Base::new(self.combiner, self.is_cleared, lower);
+        let sections = &self.sections.sections[self.sections.find_indexes(range)];
+        let sections = sections.iter().map(|section| section.get_folded(range, base)).collect();
         LayerView { is_cleared: self.is_cleared, sections }
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::engine::expect_read;
 use crate::layer::{FrozenLayer, LayerView};
-use crate::{EngineReader, KeyHead, KeyRange, RowVisitor};
+use crate::{EngineReader, KeyRange, RowVisitor};
 
 /// A scan stops once it has `row_count` rows, or at least `byte_count` bytes of keys and values. The last row may
 /// exceed `byte_count`, so with non-zero limits an empty result means an empty range.
@@ -109,8 +109,7 @@ impl<'a> LowerRows<'a> {
 
     /// The answer of the frozen layer, if it has one.
     pub fn get_frozen(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        let value = self.frozen?.get(KeyHead::new(key), key, &|key| self.read_engine(key))?;
-        Some(value.map(Bytes::copy_from_slice))
+        self.frozen?.get(key, &|key| self.read_engine(key))
     }
 
     pub fn get_frozen_view(&self, range: &KeyRange) -> Option<LayerView<'a>> {

@@ -2,8 +2,13 @@
 //!
 //! A write only appends. [`Section::update_index`] sorts the writes, keeps the last one of each key and folds deltas, so
 //! a section that is never read costs the event loop one copy per write. All reads require an up-to-date index.
+//!
+//! Folding a delta usually reads its row from the engine. Indexing can therefore *defer* the deltas of a short key until
+//! that key is read, which leaves most of them to the checkpoint thread.
 
+use std::collections::BTreeMap;
 use std::mem;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 
@@ -27,9 +32,33 @@ pub(crate) type LowerReader<'a> = &'a dyn Fn(&[u8]) -> Option<Bytes>;
 
 /// What indexing needs to know about the rows below a section.
 pub(crate) struct Base<'a> {
-    pub combiner: Option<DeltaCombiner>,
+    combiner: Option<DeltaCombiner>,
     /// `None` if there are no rows below.
-    pub get_value: Option<LowerReader<'a>>,
+    get_value: Option<LowerReader<'a>>,
+}
+
+impl<'a> Base<'a> {
+    pub fn new(combiner: Option<DeltaCombiner>, is_cleared: bool, lower: LowerReader<'a>) -> Self {
+        Self { combiner, get_value: (!is_cleared).then_some(lower) }
+    }
+
+    fn read_row(&self, key: &[u8]) -> Option<Bytes> {
+        self.get_value.and_then(|get_value| get_value(key))
+    }
+}
+
+/// The deltas that follow the indexed write of one key, if it has any.
+#[derive(Clone, Default)]
+struct DeferredDeltas {
+    deltas: Vec<Slot>,
+    /// The row below a frozen section. It is read once, because the checkpoint replaces it.
+    lower_value: OnceLock<Option<Bytes>>,
+}
+
+impl DeferredDeltas {
+    fn get_lower_value(&self, key: &[u8], base: &Base) -> &Option<Bytes> {
+        self.lower_value.get_or_init(|| base.read_row(key))
+    }
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +67,8 @@ pub(crate) struct Section {
     /// In the order of writing.
     unindexed: Vec<Slot>,
     index: Index,
+    /// All heads are complete.
+    deferred: BTreeMap<KeyHead, DeferredDeltas>,
 }
 
 impl Section {
@@ -51,22 +82,22 @@ impl Section {
     }
 
     pub fn was_read(&self) -> bool {
-        !self.index.is_empty()
+        !self.index.is_empty() || !self.deferred.is_empty()
     }
 
     /// Returns the number of bytes that the results of deltas have added.
-    pub fn update_index(&mut self, base: &Base) -> usize {
+    pub fn update_index(&mut self, base: &Base, defers_deltas: bool) -> usize {
         let mut writes = mem::take(&mut self.unindexed);
         writes.sort_unstable_by_key(|slot| (slot.head, slot.address.get_sequence()));
         let (mut added_bytes, mut visited_count, mut preloaded_count) = (0, 0, 0);
         while let Some(&Slot { head, kind, .. }) = writes.get(visited_count) {
             let count = writes[visited_count..].iter().take_while(|slot| slot.head == head).count();
-            let reads_records = kind == Kind::Delta || count > 1 && !head.is_complete();
+            let reads_records = kind == Kind::Delta && !defers_deltas || count > 1 && !head.is_complete();
             if reads_records && visited_count + count > preloaded_count {
                 preloaded_count = writes.len().min(visited_count + count + PRELOAD_COUNT);
                 self.arena.preload_records(writes[visited_count..preloaded_count].iter().map(|slot| slot.address));
             }
-            added_bytes += self.index_head(&mut writes[visited_count..][..count], base);
+            added_bytes += self.index_head(&mut writes[visited_count..][..count], base, defers_deltas);
             visited_count += count;
         }
         if writes.capacity() <= MAX_IDLE_SLOT_COUNT {
@@ -77,8 +108,18 @@ impl Section {
     }
 
     /// Indexes `writes`, which have the same head.
-    fn index_head(&mut self, writes: &mut [Slot], base: &Base) -> usize {
-        if writes.len() == 1 || writes[0].head.is_complete() {
+    fn index_head(&mut self, writes: &mut [Slot], base: &Base, defers_deltas: bool) -> usize {
+        let head = writes[0].head;
+        if head.is_complete() {
+            if defers_deltas && writes.iter().all(|slot| slot.kind == Kind::Delta) {
+                self.deferred.entry(head).or_default().deltas.extend_from_slice(writes);
+                return 0;
+            }
+            if let Some(earlier) = self.deferred.remove(&head) {
+                return self.index_key(&[&earlier.deltas, &*writes].concat(), base);
+            }
+        }
+        if writes.len() == 1 || head.is_complete() {
             return self.index_key(writes, base);
         }
         writes.sort_by_key(|slot| self.get_key(slot));
@@ -91,6 +132,43 @@ impl Section {
         added_bytes
     }
 
+    /// Indexes the deferred deltas of the key with `head`. Returns the number of bytes that the result has added.
+    #[inline]
+    pub fn fold_key(&mut self, head: KeyHead, base: &Base) -> usize {
+        let deferred = if head.is_complete() { self.deferred.remove(&head) } else { None };
+        deferred.map_or(0, |deferred| self.index_key(&deferred.deltas, base))
+    }
+
+    /// Like [`Self::fold_key`], for each key in `range`.
+    pub fn fold_range(&mut self, range: &KeyRange, base: &Base) -> usize {
+        std::iter::from_fn(|| Some(self.fold_key(self.find_deferred_head(range)?, base))).sum()
+    }
+
+    pub fn find_deferred_head(&self, range: &KeyRange) -> Option<KeyHead> {
+        let (&head, _) = self.deferred.range(KeyHead::new(&range.start)..).next()?;
+        range.end.as_deref().is_none_or(|end| head < KeyHead::new(end)).then_some(head)
+    }
+
+    /// The value of `key` in a frozen section, if it has deferred deltas.
+    pub fn evaluate_deferred(&self, head: KeyHead, key: &[u8], base: &Base) -> Option<Option<Bytes>> {
+        let deferred = if head.is_complete() { self.deferred.get(&head) } else { None }?;
+        let value = self.get(head, key).unwrap_or_else(|| deferred.get_lower_value(key, base).as_deref());
+        Some(self.combine_deltas(key, value, &deferred.deltas, base))
+    }
+
+    /// A copy of a frozen section without deferred deltas. Afterwards, neither of the two reads `base`.
+    pub fn copy_folded(&self, base: &Base) -> Self {
+        let get_value = &|key: &[u8]| self.deferred[&KeyHead::new(key)].get_lower_value(key, base).clone();
+        let mut copy = self.clone();
+        copy.fold_range(&KeyRange::all(), &Base { get_value: Some(get_value), ..*base });
+        copy
+    }
+
+    fn combine_deltas(&self, key: &[u8], value: Option<&[u8]>, deltas: &[Slot], base: &Base) -> Option<Bytes> {
+        let deltas: Vec<_> = deltas.iter().map(|slot| self.arena.get_record(slot.address).1).collect();
+        base.combiner.expect("a table with deltas has a combiner")(key, value, &deltas)
+    }
+
     #[inline]
     fn get_key(&self, slot: &Slot) -> &[u8] {
         self.arena.get_record(slot.address).0
@@ -101,7 +179,7 @@ impl Section {
         let (first, mut result) = (writes[0], writes[writes.len() - 1]);
         let get_key = || self.get_key(&first);
         let (position, previous) = self.index.search(&self.arena, first.head, get_key);
-        let get_lower = || base.get_value.and_then(|get_value| get_value(get_key()));
+        let get_lower = || base.read_row(get_key());
         debug_assert!(
             (first.kind != Kind::Insert
                 || previous.map_or_else(|| get_lower().is_none(), |slot| !slot.kind.is_present()))
@@ -116,14 +194,13 @@ impl Section {
         let mut added_bytes = 0;
         if result.kind == Kind::Delta {
             let start = writes.iter().rposition(|slot| slot.kind != Kind::Delta).map_or(0, |index| index + 1);
-            let deltas: Vec<_> = writes[start..].iter().map(|slot| self.arena.get_record(slot.address).1).collect();
-            let combine = base.combiner.expect("a table with deltas has a combiner");
+            let combine = |value: Option<&[u8]>| self.combine_deltas(get_key(), value, &writes[start..], base);
             let value = match writes[..start].last().or(previous.as_ref()) {
-                Some(slot) => combine(get_key(), self.get_change(slot).value, &deltas),
+                Some(slot) => combine(self.get_change(slot).value),
                 None => {
                     let lower = get_lower();
                     is_absent_below = lower.is_none();
-                    combine(get_key(), lower.as_deref(), &deltas)
+                    combine(lower.as_deref())
                 }
             };
             result.kind = if value.is_some() { Kind::Put } else { Kind::Delete };

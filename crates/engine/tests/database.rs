@@ -129,8 +129,10 @@ fn unread_deltas_are_folded_by_the_checkpoint() {
     fixture.table.put("counter", "0");
     fixture.write_checkpoint().unwrap();
     ["1", "2", "3"].iter().for_each(|delta| fixture.table.add_delta("counter", delta));
-    fixture.table.put("other", "value");
-    assert_eq!(fixture.table.get(b"other").unwrap(), "value");
+    for key in ["other", "count"] {
+        fixture.table.put(key, "value");
+        assert_eq!(fixture.table.get(key.as_bytes()).unwrap(), "value");
+    }
     assert_eq!(fixture.engine.read_row_count.load(Ordering::Relaxed), 0);
     fixture.write_checkpoint().unwrap();
     assert_eq!(fixture.engine.read_row_count.load(Ordering::Relaxed), 1);

@@ -120,7 +120,7 @@ impl Rpc {
         silence_timeout: Duration,
     ) -> Result<(Reply, Bytes), Unreachable> {
         let (health, deadline) = (self.get_health(node), self.runtime.get_monotonic_time() + CALL_TIMEOUT);
-        let mut reply = self.network.call(node, self.service, payload, CALL_TIMEOUT);
+        let mut reply = self.network.call(node.into(), self.service, payload, CALL_TIMEOUT);
         let mut silent_interval_count = 0;
         while silent_interval_count < SILENT_INTERVAL_LIMIT {
             let reply_count = health.reply_count.get();
@@ -154,7 +154,7 @@ impl Rpc {
             return;
         }
         health.next_ping_time.set(now + MIN_PING_INTERVAL);
-        let reply = self.network.call(node, self.service, encode_message(&Request::Ping, &[]), CALL_TIMEOUT);
+        let reply = self.network.call(node.into(), self.service, encode_message(&Request::Ping, &[]), CALL_TIMEOUT);
         self.runtime.spawn(async move {
             if reply.await.is_ok() {
                 health.record_reply();

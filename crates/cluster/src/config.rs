@@ -3,6 +3,7 @@
 //! ```toml
 //! format_version = 1
 //! data_shard_count = 12               # optional
+//! event_loop_count = 1                # optional
 //!
 //! [tuning]                            # optional, as is each of its keys
 //! write_buffer_mib = 64
@@ -24,7 +25,8 @@
 //! ```
 //!
 //! Sites and nodes are numbered in file order, and a site's added nodes follow its other ones. So names and order never
-//! change, and a removed node stays in the file. `data_shard_count` is fixed too. Everything else can change between restarts.
+//! change, and a removed node stays in the file. `data_shard_count` and `event_loop_count` are fixed too.
+//! Everything else can change between restarts.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -41,6 +43,10 @@ pub struct ClusterConfig {
     pub format_version: u32,
     #[serde(default = "get_default_data_shard_count")]
     pub data_shard_count: u16,
+    /// The metadata event loops of each node. More of them raise the capacity of a node with spare cores, but cost CPU
+    /// and log writes per operation, so the default is 1. See journal/event-loops.md.
+    #[serde(default = "Layout::get_default_loop_count")]
+    pub event_loop_count: u8,
     #[serde(default)]
     pub tuning: Tuning,
     pub sites: Vec<SiteConfig>,
@@ -61,7 +67,7 @@ pub struct Tuning {
     pub write_buffer_mib: u32,
     /// How long a node may be unreachable before its replicas are rebuilt on the other nodes of its site.
     pub dead_node_seconds: u32,
-    /// The limit on the rate at which a node sends copies of shards.
+    /// The limit on the rate at which each event loop sends copies of shards.
     pub snapshot_mib_per_second: u32,
 }
 
@@ -110,6 +116,7 @@ impl ClusterConfig {
         Self {
             format_version: FORMAT_VERSION,
             data_shard_count: DEFAULT_DATA_SHARD_COUNT,
+            event_loop_count: Layout::get_default_loop_count(),
             tuning: Tuning::default(),
             sites,
             added_nodes: BTreeMap::new(),
@@ -128,7 +135,11 @@ impl ClusterConfig {
             node_names: site.nodes.iter().map(|node| node.name.clone()).collect(),
             is_added: site.is_added,
         };
-        Layout { sites: self.sites.iter().map(convert_site).collect(), data_shard_count: self.data_shard_count }
+        Layout {
+            sites: self.sites.iter().map(convert_site).collect(),
+            data_shard_count: self.data_shard_count,
+            event_loop_count: self.event_loop_count,
+        }
     }
 
     /// The founding and added nodes of `site`, in index order.

@@ -29,7 +29,9 @@ pub enum ClusterError {
     Pem { path: PathBuf, cause: rustls::pki_types::pem::Error },
     #[error("{} already exists; initialisation never overwrites a cluster", path.display())]
     AlreadyInitialized { path: PathBuf },
-    #[error("the names and order of sites and nodes and data_shard_count cannot change after initialisation")]
+    #[error(
+        "the names and order of sites and nodes, data_shard_count and event_loop_count cannot change after initialisation"
+    )]
     LayoutChanged,
     #[error("cannot append the site to the cluster file: {0}")]
     InvalidSite(String),

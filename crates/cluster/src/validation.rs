@@ -134,6 +134,7 @@ impl Validator {
     fn check_cluster(&mut self, config: &ClusterConfig) -> Result<(), Violation> {
         for (path, value, range) in [
             ("data_shard_count", config.data_shard_count.into(), DATA_SHARD_COUNTS),
+            ("event_loop_count", config.event_loop_count.into(), 1..=usize::from(config.data_shard_count) + 1),
             ("tuning.write_buffer_mib", config.tuning.write_buffer_mib as usize, MEMORY_SIZES_MIB),
             ("tuning.dead_node_seconds", config.tuning.dead_node_seconds as usize, DEAD_NODE_SECONDS),
             ("tuning.snapshot_mib_per_second", config.tuning.snapshot_mib_per_second as usize, MEMORY_SIZES_MIB),

@@ -28,6 +28,7 @@ fn errors_name_the_line_and_the_cause() {
         ("format_version = 1", "format_version = 2\nnew_key = 1", "line 1: format_version is 2"),
         ("format_version = 1", "", "line 1: missing field `format_version`"),
         ("\n\n[tuning]", "\ndata_shard_count = 0\n[tuning]", "line 2: data_shard_count is 0; expected 1 to 4096"),
+        ("\n\n[tuning]", "\nevent_loop_count = 14\n[tuning]", "line 2: event_loop_count is 14; expected 1 to 13"),
         ("write_buffer_mib", "buffer_size", "line 4: unknown field `buffer_size`"),
         ("512", "0", "line 4: tuning.write_buffer_mib is 0"),
         ("\"austin\"", "\"Austin\"", "line 7: site name \"Austin\" may contain only a-z and 0-9"),

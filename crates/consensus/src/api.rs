@@ -106,12 +106,27 @@ pub struct ConsensusStatus {
     pub sync_count: u64,
     pub checkpoint_count: u64,
     pub installed_snapshot_count: u64,
-    /// Identifies this process in a [`ReplicaMove`](pandofs_transport::ReplicaMove).
-    pub session: u64,
+    /// By event loop. A session identifies this process in a [`ReplicaMove`](pandofs_transport::ReplicaMove).
+    pub sessions: Vec<u64>,
     /// Whether the disk has less than its reserve, or has refused a write for lack of space.
     pub is_disk_full: bool,
     /// The disk error that has stopped this node from taking part in any group.
     pub failure: Option<String>,
+}
+
+impl ConsensusStatus {
+    /// Adds the status of the node's next event loop.
+    pub fn append_loop(&mut self, next: Self) {
+        self.groups.extend(next.groups);
+        self.log_bytes += next.log_bytes;
+        self.entry_bytes += next.entry_bytes;
+        self.sync_count += next.sync_count;
+        self.checkpoint_count += next.checkpoint_count;
+        self.installed_snapshot_count += next.installed_snapshot_count;
+        self.sessions.extend(next.sessions);
+        self.is_disk_full |= next.is_disk_full;
+        self.failure = self.failure.take().or(next.failure);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use pandofs_engine::Table;
-use pandofs_transport::{NodeState, ShardId, SiteMap};
+use pandofs_transport::{NodeState, SiteMap};
 
 use crate::group::{Event, Group, GroupLog};
 use crate::message::EntryId;
@@ -48,7 +48,8 @@ impl Node {
 
     /// Creates an empty group for each new shard of this node, and connects all groups to their peers.
     pub fn create_groups(&mut self) {
-        for (shard, &placement) in (0..).map(ShardId).zip(&self.map.placements) {
+        for &shard in &self.shards {
+            let placement = *self.map.get_placement(shard);
             if let Some(rank) = placement.find_rank(self.own_index)
                 && let Err(position) = self.groups.binary_search_by_key(&shard, |group| group.shard)
                 && !self.dropped_tables.iter().any(|&(dropped, _)| dropped == shard)

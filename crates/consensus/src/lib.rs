@@ -1,6 +1,9 @@
 //! Many Raft groups on one shared write-ahead log.
 //!
-//! A node has one replica of each shard that the [`SiteMap`](pandofs_transport::SiteMap) assigns to it.
+//! Each metadata event loop of a node has one [`Consensus`], with its own log and session. It communicates only with the
+//! equal loops of other nodes, so within this crate *node* means one such loop. It has one replica of each shard of its
+//! loop that the [`SiteMap`](pandofs_transport::SiteMap) assigns to it.
+//!
 //! The state of a replica is exactly its table. Handlers and callers only change memory and schedule a *turn*,
 //! which does the following for all groups together:
 //!

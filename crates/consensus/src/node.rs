@@ -7,7 +7,7 @@ use std::sync::Arc;
 use pandofs_engine::Database;
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::probe;
-use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteMap};
+use pandofs_transport::{LoopAddress, ShardId, ShardRouter, SiteMap};
 
 use crate::group::{DiskState, Event, Group, GroupLog, load_applied_entry};
 use crate::idle::IdleDetector;
@@ -45,6 +45,8 @@ pub struct Node {
     options: ConsensusOptions,
     pub database: Rc<Database>,
     pub own_index: u16,
+    /// The shards of this event loop, with or without a local replica.
+    pub shards: Vec<ShardId>,
     /// The map that the groups and the log reflect.
     pub map: Rc<SiteMap>,
     /// In shard order.
@@ -77,13 +79,16 @@ pub struct Node {
 impl Node {
     pub fn recover(
         router: &ShardRouter,
-        node: NodeId,
+        LoopAddress { node, loop_index }: LoopAddress,
         disk: Arc<dyn Disk>,
         database: Rc<Database>,
         options: ConsensusOptions,
     ) -> Result<Self, ConsensusError> {
         let mut recovered = BTreeMap::new();
-        for shard in router.layout.list_shards() {
+        let shards = Vec::from_iter(
+            router.layout.list_shards().filter(|&shard| router.layout.get_loop_index(shard) == loop_index),
+        );
+        for &shard in &shards {
             let table = database.get_table(shard);
             let applied = load_applied_entry(shard, &table)?;
             recovered.insert(shard, (table, applied, GroupLog::default()));
@@ -98,6 +103,7 @@ impl Node {
             options,
             database,
             own_index: node.index,
+            shards,
             map,
             groups: Vec::new(),
             dropped_tables: Vec::new(),
@@ -313,7 +319,7 @@ impl Node {
             sync_count: self.wal.sync_count,
             checkpoint_count: self.checkpoint_count,
             installed_snapshot_count: self.installed_snapshot_count,
-            session: self.peers.own_session,
+            sessions: vec![self.peers.own_session],
             is_disk_full: self.disk_space.is_full(),
             failure: self.failure.clone(),
         }

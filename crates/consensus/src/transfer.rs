@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use pandofs_engine::{ScanLimit, TableSnapshot};
-use pandofs_transport::{NodeId, Service, ShardId, ShardRouter, SiteId};
+use pandofs_transport::{LoopAddress, NodeId, Service, ShardId, ShardRouter, SiteId};
 
 use crate::ConsensusOptions;
 use crate::group::get_replicated_keys;
@@ -35,10 +35,11 @@ impl Transfer {
         next_page_time: &Cell<Duration>,
         should_continue: impl Fn() -> bool,
     ) -> bool {
-        let (node, transfer_id) = (NodeId { site, index: self.node_index }, router.runtime.generate_random());
+        let follower = router.layout.get_shard_address(NodeId { site, index: self.node_index }, self.shard);
+        let transfer_id = router.runtime.generate_random();
         let send_step = async |step| {
             let request = SnapshotRequest { shard: self.shard, term: self.term, transfer_id, step };
-            send_request(router, node, request, options.tick_interval, &should_continue).await
+            send_request(router, follower, request, options.tick_interval, &should_continue).await
         };
         let mut reply = send_step(SnapshotStep::Begin { applied: self.applied }).await;
         let (mut range, mut page_index) = (get_replicated_keys(), 0);
@@ -66,7 +67,7 @@ impl Transfer {
 
 async fn send_request(
     router: &ShardRouter,
-    node: NodeId,
+    follower: LoopAddress,
     request: SnapshotRequest,
     tick_interval: Duration,
     should_continue: impl Fn() -> bool,
@@ -75,7 +76,7 @@ async fn send_request(
     let mut timeout_ticks = TIMEOUT_TICKS;
     while should_continue() {
         let reply =
-            router.network.call(node, Service::RaftTransfer, payload.clone(), tick_interval * timeout_ticks).await;
+            router.network.call(follower, Service::RaftTransfer, payload.clone(), tick_interval * timeout_ticks).await;
         match reply.ok().and_then(|payload| decode_versioned(&payload)) {
             Some(SnapshotReply::Busy) => {}
             Some(reply) => return reply,

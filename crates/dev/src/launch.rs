@@ -112,7 +112,11 @@ impl Launcher<'_> {
         let layout = self.state.settings.to_layout();
         let sites = layout.list_sites().map(|site| self.create_site_config(site)).collect();
         if !self.directory.join(CLUSTER_FILE_NAME).exists() {
-            let config = ClusterConfig { data_shard_count: layout.data_shard_count, ..ClusterConfig::new(sites) };
+            let config = ClusterConfig {
+                data_shard_count: layout.data_shard_count,
+                event_loop_count: layout.event_loop_count,
+                ..ClusterConfig::new(sites)
+            };
             return Ok(ClusterDirectory::initialize(self.directory, &config)?);
         }
         let mut cluster = ClusterDirectory::load(self.directory)?;

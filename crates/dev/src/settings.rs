@@ -42,6 +42,8 @@ pub struct Settings {
     pub node_count: u16,
     pub mount_count: u16,
     pub data_shard_count: u16,
+    #[serde(default = "Layout::get_default_loop_count")]
+    pub event_loop_count: u8,
     pub conditions: Conditions,
 }
 
@@ -52,6 +54,7 @@ pub struct SettingsRequest {
     pub node_count: Option<u16>,
     pub mount_count: Option<u16>,
     pub data_shard_count: Option<u16>,
+    pub event_loop_count: Option<u8>,
     pub has_delay: Option<bool>,
     pub loss_percent: Option<f64>,
     /// 0 is unlimited.
@@ -74,6 +77,7 @@ impl Default for Settings {
             node_count: 3,
             mount_count: 1,
             data_shard_count: DEFAULT_DATA_SHARD_COUNT,
+            event_loop_count: Layout::get_default_loop_count(),
             conditions: Conditions { has_delay: true, loss_percent: 0.0, megabits_per_second: None },
         }
     }
@@ -83,6 +87,7 @@ impl Settings {
     pub fn to_layout(&self) -> Layout {
         let founding_names = &SITE_NAMES[..self.site_count.into()];
         let mut layout = Layout::create_uniform(founding_names, self.node_count, self.data_shard_count);
+        layout.event_loop_count = self.event_loop_count;
         let create_site = |name| SiteLayout { is_added: true, ..SiteLayout::create_uniform(name, self.node_count) };
         layout.sites.extend(self.added_site_names.iter().map(String::as_str).map(create_site));
         layout
@@ -127,6 +132,7 @@ impl SettingsRequest {
             node_count: self.node_count.unwrap_or(base.node_count),
             mount_count: self.mount_count.unwrap_or(base.mount_count),
             data_shard_count: self.data_shard_count.unwrap_or(base.data_shard_count),
+            event_loop_count: self.event_loop_count.unwrap_or(base.event_loop_count),
             conditions: Conditions {
                 has_delay: self.has_delay.unwrap_or(base.conditions.has_delay),
                 loss_percent: self.loss_percent.unwrap_or(base.conditions.loss_percent),
@@ -141,6 +147,7 @@ impl SettingsRequest {
         check_unchanged("--sites", settings.site_count, stored.site_count)?;
         check_unchanged("--nodes", settings.node_count, stored.node_count)?;
         check_unchanged("--shards", settings.data_shard_count, stored.data_shard_count)?;
+        check_unchanged("--loops", settings.event_loop_count.into(), stored.event_loop_count.into())?;
         if is_running && settings != *stored {
             let message = "the cluster is running with other values of --mounts, --wan, --loss or --wan-mbit; \
                            run `pandofs dev down` before changing them";

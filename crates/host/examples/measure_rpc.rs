@@ -26,7 +26,7 @@ async fn measure_calls(network: &Rc<HostNetwork>, payload_bytes: usize, concurre
             let mut latencies = Vec::new();
             while start.elapsed() < DURATION {
                 let call_start = Instant::now();
-                let reply = network.call(NODE, Service::Namespace, payload.clone(), TIMEOUT).await;
+                let reply = network.call(NODE.into(), Service::Namespace, payload.clone(), TIMEOUT).await;
                 latencies.push(call_start.elapsed());
                 assert!(reply.as_ref() == Ok(&payload));
             }

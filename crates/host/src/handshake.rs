@@ -1,8 +1,10 @@
-//! Connection setup: mutual TLS 1.3, then a greeting in each direction.
+//! Connection setup: one plaintext byte with the index of the destination's event loop, mutual TLS 1.3,
+//! then a greeting in each direction.
 //!
 //! A greeting is the protocol version and the body length, both big-endian `u16`, and a body. The dialer's body is its
-//! role, which its certificate must name, and hashes of its layout. The acceptor's body is the reason for a refusal, if
-//! any. The dialer sends no request before it is accepted, so a failed handshake implies that nothing was executed.
+//! role, which its certificate must name, hashes of its layout, and the loop index again, which authenticates it. The
+//! acceptor's body is the reason for a refusal, if any.
+//! The dialer sends no request before it is accepted, so a failed handshake implies that nothing was executed.
 //!
 //! The layouts may differ in their last added sites, so that processes can be restarted one at a time when a site is
 //! added. A node of a site that the acceptor does not know is refused.
@@ -12,7 +14,7 @@ use std::sync::Arc;
 
 use pandofs_cluster::{ClusterDirectory, Revocations, get_certificate_name};
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_transport::{Layout, NodeId, Role};
+use pandofs_transport::{Layout, LoopAddress, Role};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::ServerName;
@@ -80,23 +82,24 @@ impl Handshaker {
         })
     }
 
-    /// Fails unless the other end of `socket` is `node`.
-    pub async fn connect_stream(&self, socket: TcpStream, node: NodeId) -> io::Result<Stream> {
-        let socket = Socket::new(socket)?;
+    /// Fails unless the other end of `socket` is `destination`.
+    pub async fn connect_stream(&self, socket: TcpStream, destination: LoopAddress) -> io::Result<Stream> {
+        let (LoopAddress { node, loop_index }, mut socket) = (destination, Socket::new(socket)?);
+        socket.write_u8(loop_index).await?;
         let mut stream = self.connector.connect(get_server_name(Role::Node(node)), socket).await?.into();
         self.get_peer_certificate(&stream).check_revocation()?;
-        write_greeting(&mut stream, &(self.role, &self.layout_hashes)).await?;
+        write_greeting(&mut stream, &(self.role, &self.layout_hashes, loop_index)).await?;
         match read_greeting::<Option<String>>(&mut stream).await? {
             None => Ok(stream),
             Some(reason) => Err(create_protocol_error(format!("the node refused the connection: {reason:?}"))),
         }
     }
 
-    /// Also returns the authenticated role of the dialer.
-    pub async fn accept_stream(&self, socket: TcpStream) -> io::Result<(Stream, Role)> {
+    /// Continues after the plaintext byte. Also returns the authenticated role of the dialer.
+    pub async fn accept_stream(&self, socket: TcpStream, loop_index: u8) -> io::Result<(Stream, Role)> {
         let socket = Socket::new(socket)?;
         let mut stream = self.acceptor.accept(socket).await?.into();
-        let role = self.authenticate_dialer(&mut stream).await;
+        let role = self.authenticate_dialer(&mut stream, loop_index).await;
         write_greeting(&mut stream, &role.as_ref().err().map(io::Error::to_string)).await?;
         Ok((stream, role?))
     }
@@ -105,8 +108,8 @@ impl Handshaker {
         PeerCertificate::new(stream.get_ref().1, self.revocations.clone())
     }
 
-    async fn authenticate_dialer(&self, stream: &mut Stream) -> io::Result<Role> {
-        let (role, layout_hashes) = read_greeting::<(Role, Vec<LayoutHash>)>(stream).await?;
+    async fn authenticate_dialer(&self, stream: &mut Stream, loop_index: u8) -> io::Result<Role> {
+        let (role, layout_hashes, dialed_index) = read_greeting::<(Role, Vec<LayoutHash>, u8)>(stream).await?;
         self.get_peer_certificate(stream).check_revocation()?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate =
@@ -116,19 +119,28 @@ impl Handshaker {
             .map_err(|error| create_protocol_error(format!("the certificate does not grant {role:?}: {error}")))?;
         if layout_hashes.is_empty() || layout_hashes.iter().zip(&self.layout_hashes).any(|(theirs, own)| theirs != own)
         {
-            return Err(create_protocol_error("the cluster files differ in sites, nodes or data_shard_count".into()));
+            return Err(create_protocol_error(
+                "the cluster files differ in sites, nodes, data_shard_count or event_loop_count".into(),
+            ));
         }
         if matches!(role, Role::Node(node) if node.site.to_index() >= self.site_count) {
             return Err(create_protocol_error(format!("the acceptor's cluster file lacks the site of {role:?}")));
+        }
+        if dialed_index != loop_index {
+            return Err(create_protocol_error(format!(
+                "event loop {dialed_index} was dialed, but {loop_index} was reached"
+            )));
         }
         Ok(role)
     }
 }
 
-/// One hash of the founding sites and `data_shard_count`, then one of each added site.
+/// One hash of the founding sites and the counts of shards and event loops, then one of each added site.
 fn hash_layout(layout: &Layout) -> Vec<LayoutHash> {
     let (added_sites, founding_sites): (Vec<_>, Vec<_>) = layout.sites.iter().partition(|site| site.is_added);
-    let parts = [encode(&(founding_sites, layout.data_shard_count))].into_iter().chain(added_sites.iter().map(encode));
+    let parts = [encode(&(founding_sites, layout.data_shard_count, layout.event_loop_count))]
+        .into_iter()
+        .chain(added_sites.iter().map(encode));
     parts.map(|part| *blake3::hash(&part).as_bytes().first_chunk().expect("a hash has 32 bytes")).collect()
 }
 

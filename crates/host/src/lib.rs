@@ -19,6 +19,7 @@ mod gateway;
 mod handshake;
 mod listener;
 mod load;
+mod loopback;
 mod network;
 mod peer;
 mod peer_certificate;
@@ -35,6 +36,7 @@ use std::rc::Rc;
 
 pub use disk::HostDisk;
 pub use gateway::GatewayPreamble;
+pub use loopback::LoopQueues;
 pub use network::{HostNetwork, Identity};
 use pandofs_cluster::{ClusterDirectory, ClusterError};
 use pandofs_runtime::SharedRuntime;

@@ -2,11 +2,16 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use pandofs_transport::CallError;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -14,6 +19,7 @@ use crate::connection::{Side, run_connection};
 use crate::dispatch::Dispatcher;
 use crate::frame::{Frame, create_protocol_error};
 use crate::handshake::Handshaker;
+use crate::loopback::AcceptedSocket;
 use crate::peer::CONNECT_TIMEOUT;
 use crate::rejection_log::RejectionLog;
 use crate::send_queue::SendQueue;
@@ -32,29 +38,16 @@ pub(crate) async fn bind_listener(address: &str) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Never returns. Dropping the future closes the connections.
-pub(crate) async fn accept_connections(listener: TcpListener, handshaker: Rc<Handshaker>, dispatcher: Rc<Dispatcher>) {
+/// Passes each connection to its event loop, whose index in `senders` is the first byte. Never returns.
+pub(crate) async fn accept_connections(listener: TcpListener, senders: Arc<[mpsc::Sender<AcceptedSocket>]>) {
     let mut connections = JoinSet::new();
-    let rejection_log = Rc::new(RefCell::new(RejectionLog::new()));
     loop {
-        let accepted = listener.accept().await;
-        while connections.try_join_next().is_some() {}
-        match accepted {
-            Ok((_, address)) if connections.len() >= CONNECTION_LIMIT => {
-                tracing::warn!(%address, "connection refused: the limit of {CONNECTION_LIMIT} is reached");
-            }
-            Ok((socket, address)) => {
-                let (handshaker, dispatcher, rejection_log) =
-                    (handshaker.clone(), dispatcher.clone(), rejection_log.clone());
-                connections.spawn_local(async move {
-                    match serve_connection(socket, &handshaker, &dispatcher).await {
-                        error if error.kind() == io::ErrorKind::InvalidData => {
-                            rejection_log.borrow_mut().log_rejection(address, &error);
-                        }
-                        error => tracing::debug!(%address, %error, "connection closed"),
-                    }
-                });
-            }
+        match listener.accept().await {
+            Ok((socket, address)) => spawn_connection(
+                &mut connections,
+                address,
+                route_connection(socket, address, senders.clone()).map(drop),
+            ),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(ACCEPT_RETRY_DELAY).await;
@@ -63,8 +56,56 @@ pub(crate) async fn accept_connections(listener: TcpListener, handshaker: Rc<Han
     }
 }
 
-async fn serve_connection(socket: TcpStream, handshaker: &Handshaker, dispatcher: &Dispatcher) -> io::Error {
-    let (stream, role) = match timeout(CONNECT_TIMEOUT, handshaker.accept_stream(socket)).await {
+/// A connection to an unknown event loop goes to the first one, whose handshake tells the dialer the cause.
+async fn route_connection(
+    mut socket: TcpStream,
+    address: SocketAddr,
+    senders: Arc<[mpsc::Sender<AcceptedSocket>]>,
+) -> io::Result<()> {
+    let loop_index = timeout(CONNECT_TIMEOUT, socket.read_u8()).await??;
+    let sender = senders.get(usize::from(loop_index)).unwrap_or(&senders[0]);
+    sender.try_send((socket.into_std()?, address)).map_err(io::Error::other)
+}
+
+/// Serves the connections of one event loop. Dropping the future closes them.
+pub(crate) async fn serve_connections(
+    mut sockets: mpsc::Receiver<AcceptedSocket>,
+    loop_index: u8,
+    handshaker: Rc<Handshaker>,
+    dispatcher: Rc<Dispatcher>,
+) {
+    let mut connections = JoinSet::new();
+    let rejection_log = Rc::new(RefCell::new(RejectionLog::new()));
+    while let Some((socket, address)) = sockets.recv().await {
+        let (handshaker, dispatcher, rejection_log) = (handshaker.clone(), dispatcher.clone(), rejection_log.clone());
+        spawn_connection(&mut connections, address, async move {
+            match serve_connection(socket, loop_index, &handshaker, &dispatcher).await {
+                error if error.kind() == io::ErrorKind::InvalidData => {
+                    rejection_log.borrow_mut().log_rejection(address, &error);
+                }
+                error => tracing::debug!(%address, %error, "connection closed"),
+            }
+        });
+    }
+}
+
+fn spawn_connection(connections: &mut JoinSet<()>, address: SocketAddr, task: impl Future<Output = ()> + 'static) {
+    while connections.try_join_next().is_some() {}
+    if connections.len() < CONNECTION_LIMIT {
+        connections.spawn_local(task);
+    } else {
+        tracing::warn!(%address, "connection refused: the limit of {CONNECTION_LIMIT} is reached");
+    }
+}
+
+async fn serve_connection(
+    socket: std::net::TcpStream,
+    loop_index: u8,
+    handshaker: &Handshaker,
+    dispatcher: &Dispatcher,
+) -> io::Error {
+    let handshake = async { handshaker.accept_stream(TcpStream::from_std(socket)?, loop_index).await };
+    let (stream, role) = match timeout(CONNECT_TIMEOUT, handshake).await {
         Ok(Ok(accepted)) => accepted,
         Ok(Err(error)) => return error,
         Err(elapsed) => return elapsed.into(),

@@ -8,16 +8,17 @@ use bytes::Bytes;
 use pandofs_cluster::{ClusterConfig, ClusterDirectory};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
 use pandofs_transport::{
-    CallError, Handler, MAX_MESSAGE_BYTES, MapCache, Network, NodeId, Plane, Role, Service, SiteId,
+    CallError, Handler, LoopAddress, MAX_MESSAGE_BYTES, MapCache, Network, NodeId, Plane, Role, Service, SiteId,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::calls::PendingCalls;
 use crate::dispatch::Dispatcher;
-use crate::frame::{CallId, Frame, Reply};
+use crate::frame::{Frame, Reply};
 use crate::handshake::Handshaker;
-use crate::listener::{accept_connections, bind_listener};
+use crate::listener::{accept_connections, bind_listener, serve_connections};
+use crate::loopback::{LoopQueues, Loopback};
 use crate::peer::{Peer, Route};
 use crate::{GatewayPreamble, HostError};
 
@@ -26,7 +27,6 @@ const DATA_STRIPE_COUNT: u8 = 4;
 const LAN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer, because a new connection to another site costs three round trips of the WAN.
 const WAN_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-const LOOPBACK_QUEUE_LENGTH: usize = 1 << 16;
 
 /// Who a process is and where it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +57,7 @@ impl Identity {
     }
 }
 
-/// Distinguishes the connections to one node.
+/// Distinguishes the connections to one event loop.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Channel {
     Metadata,
@@ -68,14 +68,6 @@ enum Channel {
     },
 }
 
-/// The path of a node's requests to the plane that it serves on the same event loop.
-struct Loopback {
-    node: NodeId,
-    plane: Plane,
-    requests: mpsc::Sender<(Option<CallId>, Service, Bytes)>,
-    calls: Rc<PendingCalls>,
-}
-
 /// Must be used within [`run_on_runtime`](crate::run_on_runtime). Dropping it closes its sockets.
 pub struct HostNetwork {
     config: ClusterConfig,
@@ -83,8 +75,8 @@ pub struct HostNetwork {
     identity: Identity,
     handshaker: Rc<Handshaker>,
     dispatcher: Rc<Dispatcher>,
-    loopback: Option<Loopback>,
-    peers: RefCell<HashMap<(NodeId, Channel), Rc<Peer>>>,
+    loopback: Option<Rc<Loopback>>,
+    peers: RefCell<HashMap<(LoopAddress, Channel), Rc<Peer>>>,
     next_stripe: Cell<u8>,
     tasks: RefCell<JoinSet<()>>,
 }
@@ -95,14 +87,38 @@ impl HostNetwork {
         Self::create_unbound(cluster, identity).map(Rc::new)
     }
 
-    /// The network of `node`, which also serves `plane` on the address in the cluster file.
+    /// The network of `node`, which also serves `plane` with one event loop, on the address in the cluster file.
     pub async fn listen(cluster: &ClusterDirectory, node: NodeId, plane: Plane) -> Result<Rc<Self>, HostError> {
+        Self::listen_on_loop(cluster, node, plane, LoopQueues::create_connected(1).remove(0)).await
+    }
+
+    /// Like [`Self::listen`], for the one of several event loops that has `queues`. The first one owns the address.
+    pub async fn listen_on_loop(
+        cluster: &ClusterDirectory,
+        node: NodeId,
+        plane: Plane,
+        queues: LoopQueues,
+    ) -> Result<Rc<Self>, HostError> {
+        let LoopQueues { loop_index, message_senders, messages, socket_senders, sockets } = queues;
         let mut network = Self::create_unbound(cluster, Identity::Node(node))?;
-        let address = cluster.get_config().find_address(node, plane).expect("node is in the cluster file");
-        let listener = bind_listener(address).await;
-        let listener = listener.map_err(|cause| HostError::Listen { address: address.into(), cause })?;
-        network.spawn_task(accept_connections(listener, network.handshaker.clone(), network.dispatcher.clone()));
-        network.loopback = Some(network.start_loopback(node, plane));
+        if loop_index == 0 {
+            let address = cluster.get_config().find_address(node, plane).expect("node is in the cluster file");
+            let listener = bind_listener(address).await;
+            let listener = listener.map_err(|cause| HostError::Listen { address: address.into(), cause })?;
+            network.spawn_task(accept_connections(listener, socket_senders));
+        }
+        network.spawn_task(serve_connections(
+            sockets,
+            loop_index,
+            network.handshaker.clone(),
+            network.dispatcher.clone(),
+        ));
+
+        let address = LoopAddress { node, loop_index };
+        let loopback = Rc::new(Loopback { address, plane, senders: message_senders, calls: PendingCalls::default() });
+        network.loopback = Some(loopback.clone());
+        network.spawn_task(loopback.clone().serve_messages(messages, network.dispatcher.clone()));
+        network.spawn_task(async move { loopback.calls.expire_calls().await });
         Ok(Rc::new(network))
     }
 
@@ -126,22 +142,6 @@ impl HostNetwork {
         self.tasks.borrow_mut().spawn_local(task);
     }
 
-    fn start_loopback(&self, node: NodeId, plane: Plane) -> Loopback {
-        let (requests, mut receiver) = mpsc::channel(LOOPBACK_QUEUE_LENGTH);
-        let loopback = Loopback { node, plane, requests, calls: Rc::default() };
-        let (calls, dispatcher) = (loopback.calls.clone(), self.dispatcher.clone());
-        self.spawn_task(async move {
-            while let Some((call, service, payload)) = receiver.recv().await {
-                let calls = calls.clone();
-                let send_reply = call.map(|call| move |reply| calls.complete_call(call, reply));
-                dispatcher.dispatch_request(Role::Node(node), service, payload, send_reply);
-            }
-        });
-        let calls = loopback.calls.clone();
-        self.spawn_task(async move { calls.expire_calls().await });
-        loopback
-    }
-
     /// This process's site, if `node` is at another one.
     fn find_wan_source(&self, node: NodeId) -> Option<SiteId> {
         self.identity.get_site().filter(|&site| site != node.site)
@@ -158,9 +158,10 @@ impl HostNetwork {
         }
     }
 
-    /// `None` if `node` is neither in the cluster file nor in a known map.
-    fn find_peer(&self, node: NodeId, service: Service) -> Option<Rc<Peer>> {
-        let key = (node, self.select_channel(node, service));
+    /// `None` if the node is neither in the cluster file nor in a known map.
+    fn find_peer(&self, destination: LoopAddress, service: Service) -> Option<Rc<Peer>> {
+        let node = destination.node;
+        let key = (destination, self.select_channel(node, service));
         if let Some(peer) = self.peers.borrow().get(&key) {
             return Some(peer.clone());
         }
@@ -171,7 +172,8 @@ impl HostNetwork {
         let preamble = gateway.map(|_| GatewayPreamble { node, plane });
         let idle_timeout = if self.find_wan_source(node).is_some() { WAN_IDLE_TIMEOUT } else { LAN_IDLE_TIMEOUT };
         let node_name = self.config.find_node(node).map_or_else(|| format!("{node:?}"), |entry| entry.name.clone());
-        let route = Route { node, node_name, address: gateway.unwrap_or(address).into(), preamble, idle_timeout };
+        let route =
+            Route { destination, node_name, address: gateway.unwrap_or(address).into(), preamble, idle_timeout };
 
         let (peer, handshaker) = (Rc::new(Peer::default()), self.handshaker.clone());
         let (connector, timer) = (peer.clone(), peer.clone());
@@ -184,7 +186,7 @@ impl HostNetwork {
     /// `call` is the timeout and the destination of the reply, if one is expected.
     fn send_request(
         &self,
-        node: NodeId,
+        destination: LoopAddress,
         service: Service,
         payload: Bytes,
         call: Option<(Duration, oneshot::Sender<Reply>)>,
@@ -197,17 +199,14 @@ impl HostNetwork {
             Some(_) if calls.is_full() => Err(CallError::NotSent),
             Some((timeout, sender)) => Ok(Some(calls.insert_call(timeout, sender))),
         };
-        match &self.loopback {
-            Some(loopback) if (loopback.node, loopback.plane) == (node, service.get_plane()) => {
-                let permit = loopback.requests.try_reserve().map_err(|_| CallError::NotSent)?;
-                permit.send((register_call(&loopback.calls)?, service, payload));
-            }
-            _ => {
-                let peer =
-                    self.find_peer(node, service).filter(|peer| peer.admit_request()).ok_or(CallError::NotSent)?;
-                peer.queue.push_frame(Frame::Request { call: register_call(&peer.calls)?, service, payload });
-            }
+        if let Some(loopback) = &self.loopback
+            && (loopback.address.node, loopback.plane) == (destination.node, service.get_plane())
+        {
+            return loopback.send_request(destination.loop_index, service, payload, register_call);
         }
+        let peer =
+            self.find_peer(destination, service).filter(|peer| peer.admit_request()).ok_or(CallError::NotSent)?;
+        peer.queue.push_frame(Frame::Request { call: register_call(&peer.calls)?, service, payload });
         Ok(())
     }
 }
@@ -215,13 +214,13 @@ impl HostNetwork {
 impl Network for HostNetwork {
     fn call(
         &self,
-        node: NodeId,
+        destination: LoopAddress,
         service: Service,
         payload: Bytes,
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Reply> {
         let (sender, receiver) = oneshot::channel();
-        match self.send_request(node, service, payload, Some((timeout, sender))) {
+        match self.send_request(destination, service, payload, Some((timeout, sender))) {
             Ok(()) => Box::pin(async { receiver.await.unwrap_or(Err(CallError::NoReply)) }),
             // Yielding keeps a caller that retries at once from starving the event loop.
             Err(error) => Box::pin(async move {
@@ -231,8 +230,8 @@ impl Network for HostNetwork {
         }
     }
 
-    fn send_message(&self, node: NodeId, service: Service, payload: Bytes) {
-        let _ = self.send_request(node, service, payload, None);
+    fn send_message(&self, destination: LoopAddress, service: Service, payload: Bytes) {
+        let _ = self.send_request(destination, service, payload, None);
     }
 
     fn register_handler(&self, service: Service, handler: Handler) {

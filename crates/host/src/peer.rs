@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use pandofs_transport::{CallError, NodeId};
+use pandofs_transport::{CallError, LoopAddress};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -29,7 +29,7 @@ const MINIMUM_BACKOFF: Duration = Duration::from_millis(10);
 const MAXIMUM_BACKOFF: Duration = Duration::from_millis(200);
 
 pub(crate) struct Route {
-    pub node: NodeId,
+    pub destination: LoopAddress,
     pub node_name: String,
     /// The address of the node, or of a gateway if there is a `preamble`.
     pub address: String,
@@ -129,7 +129,7 @@ async fn open_stream(handshaker: &Handshaker, route: &Route) -> io::Result<Strea
     if let Some(preamble) = route.preamble {
         socket.write_all(&preamble.encode()).await?;
     }
-    handshaker.connect_stream(socket, route.node).await
+    handshaker.connect_stream(socket, route.destination).await
 }
 
 fn log_lost_connection(route: &Route, error: &io::Error) {

@@ -41,7 +41,7 @@ pub async fn exchange_revocations(
 ) -> Result<Arc<RevocationList>, CallError> {
     let own_list = cluster.get_revocations().get_list();
     let request = encode(&(Bytes::copy_from_slice(offer.get_der()), hash_list(&own_list)));
-    let reply = network.call(node, Service::Revocation, request, CALL_TIMEOUT).await?;
+    let reply = network.call(node.into(), Service::Revocation, request, CALL_TIMEOUT).await?;
     match decode::<Option<Bytes>>(&reply).map_err(|_| CallError::Rejected)? {
         Some(der) => parse_list(cluster, &der),
         None => Ok(own_list),

@@ -10,9 +10,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join_all, select};
 use pandofs_cluster::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory};
-use pandofs_host::{GatewayPreamble, HostNetwork, Identity, run_on_runtime};
+use pandofs_host::{GatewayPreamble, HostNetwork, Identity, LoopQueues, run_on_runtime};
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_transport::{CallError, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Request, Role, Service, SiteId};
+use pandofs_transport::{
+    CallError, LoopAddress, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Request, Role, Service, SiteId,
+};
 use support::TestCluster;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
@@ -32,7 +34,7 @@ fn run_test(test: impl AsyncFnOnce(TestCluster)) {
 }
 
 async fn call_node(network: &HostNetwork, node: NodeId, service: Service) -> Result<Bytes, CallError> {
-    network.call(node, service, "request".into(), TIMEOUT).await
+    network.call(node.into(), service, "request".into(), TIMEOUT).await
 }
 
 async fn wait_for_reply(network: &HostNetwork, node: NodeId, service: Service) {
@@ -81,14 +83,15 @@ fn payloads_of_all_sizes_are_multiplexed() {
         let client = HostNetwork::new(&cluster.directory, CLIENT).unwrap();
         let create_payload = |length: usize| Bytes::from_iter((0..length).map(|index| (index % 251 + length) as u8));
         let payloads = Vec::from_iter((0..23).flat_map(|power| [(1 << power) - 1, 1 << power, 3]).map(create_payload));
-        let replies =
-            join_all(payloads.iter().map(|payload| client.call(LOCAL, Service::Chunk, payload.clone(), TIMEOUT)));
+        let replies = join_all(
+            payloads.iter().map(|payload| client.call(LOCAL.into(), Service::Chunk, payload.clone(), TIMEOUT)),
+        );
         assert!(replies.await.into_iter().eq(payloads.into_iter().map(Ok)));
 
         let largest = Bytes::from(vec![1; MAX_MESSAGE_BYTES]);
-        assert!(client.call(LOCAL, Service::Chunk, largest.clone(), TIMEOUT).await == Ok(largest));
+        assert!(client.call(LOCAL.into(), Service::Chunk, largest.clone(), TIMEOUT).await == Ok(largest));
         let too_large = vec![0; MAX_MESSAGE_BYTES + 1].into();
-        assert_eq!(client.call(LOCAL, Service::Chunk, too_large, TIMEOUT).await, Err(CallError::Rejected));
+        assert_eq!(client.call(LOCAL.into(), Service::Chunk, too_large, TIMEOUT).await, Err(CallError::Rejected));
     });
 }
 
@@ -103,10 +106,33 @@ fn messages_arrive_in_order_and_never_synchronously() {
             Rc::new(move |request| log.borrow_mut().push(decode(&request.payload).unwrap())),
         );
         for sender in [server.clone(), HostNetwork::new(&cluster.directory, Identity::Node(NEIGHBOR)).unwrap()] {
-            (0..1000u32).for_each(|index| sender.send_message(LOCAL, Service::Raft, encode(&index)));
+            (0..1000u32).for_each(|index| sender.send_message(LOCAL.into(), Service::Raft, encode(&index)));
             assert!(received.borrow().is_empty());
             call_node(&sender, LOCAL, Service::Merge).await.unwrap();
             assert_eq!(received.take(), Vec::from_iter(0..1000));
+        }
+    });
+}
+
+#[test]
+fn a_call_reaches_the_event_loop_of_its_address() {
+    run_test(async |cluster| {
+        let mut callers = vec![HostNetwork::new(&cluster.directory, CLIENT).unwrap()];
+        for queues in LoopQueues::create_connected(3) {
+            let reply = encode(&queues.loop_index);
+            let network =
+                HostNetwork::listen_on_loop(&cluster.directory, LOCAL, Plane::Metadata, queues).await.unwrap();
+            network
+                .register_handler(Service::Namespace, Rc::new(move |request| (request.responder)(Ok(reply.clone()))));
+            callers.push(network);
+        }
+        for caller in &callers {
+            for loop_index in 0..4 {
+                let reply =
+                    caller.call(LoopAddress { node: LOCAL, loop_index }, Service::Namespace, Bytes::new(), TIMEOUT);
+                let expected = if loop_index < 3 { Ok(encode(&loop_index)) } else { Err(CallError::NotSent) };
+                assert_eq!(reply.await, expected);
+            }
         }
     });
 }
@@ -177,6 +203,7 @@ fn unauthenticated_bytes_end_only_their_connection() {
             // The headers of a TLS handshake record and of a ClientHello, so that the random body is parsed.
             let headers = [&[22, 3, 1][..], &(seed + 8).to_be_bytes(), &[1, 0], &(seed + 4).to_be_bytes()].concat();
             let mut socket = TcpStream::connect(address).await.unwrap();
+            socket.write_u8(0).await.unwrap();
             socket.write_all(&[&headers[..usize::from(seed % 2) * headers.len()], &bytes].concat()).await.unwrap();
             // The node may already have reset the connection.
             let _ = socket.shutdown().await;
@@ -200,9 +227,9 @@ fn errors_tell_whether_a_request_can_have_been_executed() {
 
         let unanswered = RefCell::new(Vec::new());
         server.register_handler(Service::Progress, Rc::new(move |request| unanswered.borrow_mut().push(request)));
-        let long_call = client.call(LOCAL, Service::Progress, Bytes::new(), TIMEOUT);
+        let long_call = client.call(LOCAL.into(), Service::Progress, Bytes::new(), TIMEOUT);
         for caller in [&client, &server] {
-            let short_call = caller.call(LOCAL, Service::Progress, Bytes::new(), Duration::from_millis(20));
+            let short_call = caller.call(LOCAL.into(), Service::Progress, Bytes::new(), Duration::from_millis(20));
             assert_eq!(short_call.await, Err(CallError::NoReply));
         }
         drop(server);
@@ -262,7 +289,7 @@ fn stalled_connection_is_replaced() {
 
         gateway.stall.notify_waiters();
         while !has_received.get() {
-            client.send_message(REMOTE, Service::Progress, Bytes::new());
+            client.send_message(REMOTE.into(), Service::Progress, Bytes::new());
             sleep(Duration::from_millis(50)).await;
         }
         assert_eq!(gateway.preambles.borrow().len(), 3);
@@ -275,9 +302,9 @@ fn full_send_queue_refuses_requests_of_its_own_connection_only() {
         let server = cluster.start_echo_node(LOCAL, Service::Raft).await;
         server.register_handler(Service::RaftTransfer, Rc::new(|request| (request.responder)(Ok(Bytes::new()))));
         let sender = HostNetwork::new(&cluster.directory, Identity::Node(NEIGHBOR)).unwrap();
-        let transfer = sender.call(LOCAL, Service::RaftTransfer, vec![0; MAX_MESSAGE_BYTES].into(), TIMEOUT);
-        let replies =
-            [Service::RaftTransfer, Service::Raft].map(|service| sender.call(LOCAL, service, "x".into(), TIMEOUT));
+        let transfer = sender.call(LOCAL.into(), Service::RaftTransfer, vec![0; MAX_MESSAGE_BYTES].into(), TIMEOUT);
+        let replies = [Service::RaftTransfer, Service::Raft]
+            .map(|service| sender.call(LOCAL.into(), service, "x".into(), TIMEOUT));
         assert_eq!(join_all(replies).await, [Err(CallError::NotSent), Ok("x".into())]);
         transfer.await.unwrap();
         call_node(&sender, LOCAL, Service::RaftTransfer).await.unwrap();

@@ -53,7 +53,7 @@ impl SiteSample {
         let earlier = BTreeMap::from_iter(previous.nodes.iter().map(|node| (&node.name, &node.status)));
         for node in &current.nodes {
             let (Some(Some(before)), Some(after)) = (earlier.get(&node.name), &node.status) else { continue };
-            if after.consensus.session != before.consensus.session || after.uptime <= before.uptime {
+            if after.consensus.sessions != before.consensus.sessions || after.uptime <= before.uptime {
                 continue;
             }
             let seconds = (after.uptime - before.uptime).as_secs_f64();
@@ -103,7 +103,7 @@ mod tests {
         for (index, node) in current.nodes.iter_mut().enumerate() {
             let status = node.status.as_mut().unwrap();
             status.uptime += Duration::from_secs(2);
-            status.consensus.session += u64::from(index == 0);
+            status.consensus.sessions.extend((index == 0).then_some(1));
             status.chunks.as_mut().unwrap().counters.written_bytes = 4000;
             (0..99).for_each(|_| status.latencies.reads.record_latency(Duration::from_micros(900)));
             status.latencies.mutations.record_latency(Duration::from_secs(1));

@@ -34,9 +34,19 @@ impl LatencyHistogram {
         self.bucket_counts[(index as usize).min(BUCKET_COUNT - 1)] += 1;
         self.total_microseconds += microseconds;
     }
+
+    fn add_histogram(&mut self, other: &Self) {
+        self.bucket_counts.iter_mut().zip(other.bucket_counts).for_each(|(count, added)| *count += added);
+        self.total_microseconds += other.total_microseconds;
+    }
 }
 
 impl CallLatencies {
+    pub fn add_latencies(&mut self, other: &Self) {
+        self.reads.add_histogram(&other.reads);
+        self.mutations.add_histogram(&other.mutations);
+    }
+
     pub(crate) fn record_call(&mut self, is_mutation: bool, latency: Duration) {
         if is_mutation { &mut self.mutations } else { &mut self.reads }.record_latency(latency);
     }

@@ -5,7 +5,8 @@
 //! | `lock` | Empty; locked by the running process |
 //! | `identity.toml` | `format_version`, `cluster_id`, `node_name` and the `layout` at the last start |
 //! | `revocations.crl` | The newest revocation list that the node has learned, if any |
-//! | `log/`, `metadata/` | The Raft log and the engine of the metadata plane |
+//! | `log/`, `metadata/` | The Raft log and the engine of the first metadata event loop |
+//! | `log-N/`, `metadata-N/` | Those of each further loop |
 //! | `chunks/`, `chunk-index/` | The segments and the engine of the data plane |
 //!
 //! The identity is durable before any subdirectory is created.
@@ -72,19 +73,20 @@ impl DataDirectory {
         Ok(directory)
     }
 
-    /// The directories of the disk and of the engine of `plane`.
-    pub fn get_plane_paths(&self, plane: Plane) -> [PathBuf; 2] {
+    /// The directories of the disk and of the engine of one event loop of `plane`.
+    pub fn get_loop_paths(&self, plane: Plane, loop_index: u8) -> [PathBuf; 2] {
         let names = match plane {
             Plane::Metadata => ["log", "metadata"],
             Plane::Data => ["chunks", "chunk-index"],
         };
-        names.map(|name| self.path.join(name))
+        let suffix = if loop_index == 0 { String::new() } else { format!("-{loop_index}") };
+        names.map(|name| self.path.join(format!("{name}{suffix}")))
     }
 
     fn has_data(&self) -> bool {
         [Plane::Metadata, Plane::Data]
             .into_iter()
-            .flat_map(|plane| self.get_plane_paths(plane))
+            .flat_map(|plane| self.get_loop_paths(plane, 0))
             .any(|path| path.exists())
     }
 }
@@ -117,7 +119,7 @@ fn check_identity(text: &str, expected: &NodeIdentity) -> Result<Layout, String>
         Err(format!("it belongs to node {}, not {}", stored.node_name, expected.node_name))
     } else if !expected.layout.is_extension_of(&stored.layout) {
         Err(format!(
-            "the sites, nodes or data_shard_count of the cluster file differ from those in {IDENTITY_FILE_NAME}"
+            "the sites, nodes, data_shard_count or event_loop_count of the cluster file differ from those in {IDENTITY_FILE_NAME}"
         ))
     } else {
         Ok(stored.layout)
@@ -168,6 +170,8 @@ mod tests {
         assert_refused(path, &NodeIdentity { cluster_id: "second".into(), ..create_identity() }, "cluster first, not");
         assert_refused(path, &NodeIdentity { node_name: "austin-1".into(), ..create_identity() }, "node austin-0, not");
         let layout = Layout::create_uniform(&["munich", "austin"], 3, 4);
+        assert_refused(path, &NodeIdentity { layout, ..create_identity() }, "differ");
+        let layout = Layout { event_loop_count: 2, ..create_identity().layout };
         assert_refused(path, &NodeIdentity { layout, ..create_identity() }, "differ");
 
         fs::write(path.join(IDENTITY_FILE_NAME), "format_version = 2").unwrap();

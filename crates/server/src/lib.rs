@@ -1,7 +1,8 @@
 //! One node, assembled from the other crates.
 //!
-//! A node has two planes, each with its own storage. [`start_metadata_plane`] and [`start_data_plane`] build them from
-//! injected interfaces, so `run_node` and `SimulatedCluster` run the same code.
+//! A node has one event loop for file data and one or more for metadata, which share neither storage nor memory.
+//! [`start_data_plane`] and [`start_metadata_loop`] build them from injected interfaces,
+//! so `run_node` and `SimulatedCluster` run the same code.
 
 mod balancer;
 #[cfg(feature = "production")]
@@ -24,11 +25,11 @@ pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;
 pub use pandofs_consensus::{ConsensusStatus, GroupStatus};
 pub use pandofs_namespace::{CallLatencies, LatencyHistogram};
-pub use planes::{NodeOptions, PlaneResources, start_data_plane, start_metadata_plane};
+pub use planes::{LoopResources, NodeOptions, start_data_plane, start_metadata_loop};
 #[cfg(feature = "production")]
 pub use production::run_node;
 #[cfg(feature = "simulation")]
-pub use simulation::{NodeStorage, SimulatedCluster};
+pub use simulation::{LoopStorage, NodeStorage, SimulatedCluster};
 pub use site_import::{SiteImportError, import_added_site};
 pub use status::{NodeStatus, get_node_status};
 

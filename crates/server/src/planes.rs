@@ -10,15 +10,15 @@ use pandofs_namespace::NamespaceOptions;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
 use pandofs_store::{Store, StoreOptions};
-use pandofs_transport::{Layout, NodeId, ShardRouter, SharedNetwork};
+use pandofs_transport::{Layout, LoopAddress, ShardId, ShardRouter, SharedNetwork};
 
 use crate::ServerError;
 use crate::balancer::{BalancerOptions, start_balancer};
-use crate::status::register_status_service;
+use crate::status::StatusService;
 
-/// The outside world of one plane. The planes may share `runtime` and `network`, but not `disk` or `engine`.
-pub struct PlaneResources {
-    pub node: NodeId,
+/// The outside world of one event loop. Loops may share `runtime`, and those of different planes also `network`.
+pub struct LoopResources {
+    pub address: LoopAddress,
     pub layout: Rc<Layout>,
     pub runtime: SharedRuntime,
     pub network: SharedNetwork,
@@ -34,24 +34,27 @@ pub struct NodeOptions {
     pub namespace: NamespaceOptions,
 }
 
-/// Recovers the shards of the node and serves them for as long as the runtime runs.
-pub fn start_metadata_plane(resources: PlaneResources, options: NodeOptions) -> Result<Rc<Consensus>, ServerError> {
-    let PlaneResources { node, layout, runtime, network, disk, engine } = resources;
+/// Recovers the shards of one event loop and serves them for as long as the runtime runs.
+pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Result<Rc<Consensus>, ServerError> {
+    let LoopResources { address, layout, runtime, network, disk, engine } = resources;
     let database = Database::new(runtime.clone(), engine);
+    let site = address.node.site;
     let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());
-    let consensus = Consensus::open(router.clone(), node, disk.clone(), database.clone(), options.consensus)?;
-    let store_options = StoreOptions { is_added_site: layout.is_added_site(node.site), ..options.store };
-    let store = Store::new(router.clone(), node.site, &database, consensus.clone(), store_options);
-    let chunks = ChunkClient::new(runtime, network, layout, node.site, ChunkOptions::default());
+    let consensus = Consensus::open(router.clone(), address, disk.clone(), database.clone(), options.consensus)?;
+    let store_options = StoreOptions { is_added_site: layout.is_added_site(site), ..options.store };
+    let store = Store::new(router.clone(), site, &database, consensus.clone(), store_options);
+    let chunks = ChunkClient::new(runtime, network, layout, site, ChunkOptions::default());
     let latencies = pandofs_namespace::start(&store, chunks.clone(), options.namespace);
-    start_balancer(router.clone(), node.site, consensus.clone(), options.balancer);
-    register_status_service(&router, node, consensus.clone(), chunks, disk, latencies);
+    if address.loop_index == router.layout.get_loop_index(ShardId::TOPOLOGY) {
+        start_balancer(router.clone(), site, consensus.clone(), options.balancer);
+    }
+    StatusService { router, address, consensus: consensus.clone(), chunks, disk, latencies }.register_handler();
     Ok(consensus)
 }
 
 /// Recovers the chunks of the node and serves them for as long as the runtime runs.
-pub async fn start_data_plane(resources: PlaneResources) -> Result<Rc<ChunkServer>, ServerError> {
-    let PlaneResources { node, layout, runtime, network, disk, engine } = resources;
+pub async fn start_data_plane(resources: LoopResources) -> Result<Rc<ChunkServer>, ServerError> {
+    let LoopResources { address, layout, runtime, network, disk, engine } = resources;
     let database = Database::new(runtime.clone(), engine);
-    ChunkServer::start(runtime, network, layout, node, disk, database).await.map_err(ServerError::DataPlane)
+    ChunkServer::start(runtime, network, layout, address.node, disk, database).await.map_err(ServerError::DataPlane)
 }

@@ -1,8 +1,9 @@
-//! A node as a process: one thread per plane, on sockets and files.
+//! A node as a process: one thread per event loop, on sockets and files.
 //!
 //! Everything acknowledged is durable, so the process can be killed at any time. SIGTERM only spares the site an election.
 
-use std::convert::Infallible;
+use std::future::pending;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,18 +11,21 @@ use std::thread;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use pandofs_cluster::ClusterDirectory;
-use pandofs_host::{HostDisk, HostError, HostNetwork, run_on_runtime, serve_revocations};
+use pandofs_cluster::{ClusterConfig, ClusterDirectory};
+use pandofs_host::{HostDisk, HostError, HostNetwork, LoopQueues, run_on_runtime, serve_revocations};
 use pandofs_lsm::LsmEngine;
 use pandofs_runtime::SharedRuntime;
-use pandofs_transport::{NodeId, Plane, Role};
-use tokio::sync::oneshot;
+use pandofs_transport::{LoopAddress, NodeId, Plane, Role};
+use tokio::sync::{Barrier, SetOnce};
 
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
 use crate::shutdown::shut_down_on_sigterm;
-use crate::{NodeOptions, PlaneResources, ServerError, start_data_plane, start_metadata_plane};
+use crate::{LoopResources, NodeOptions, ServerError, start_data_plane, start_metadata_loop};
 
-/// Runs `node` on the calling thread and one more. Succeeds after SIGTERM.
+/// That of a main thread.
+const STACK_BYTES: usize = 8 << 20;
+
+/// Runs `node` until one of its event loops fails. Succeeds after SIGTERM.
 pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerError> {
     cluster.get_credential_files(Role::Node(node)).check_certificate().map_err(HostError::from)?;
     let identity = NodeIdentity {
@@ -31,84 +35,113 @@ pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerEr
     };
     let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
     cluster.load_revocation_file(&cluster.get_data_directory(node)).map_err(HostError::from)?;
-    let host = &NodeHost { cluster, node, directory };
-    // Each plane stops when the other has dropped its end of a channel.
-    let (ready_sender, ready_receiver) = oneshot::channel();
+    let metadata_loop_count = cluster.get_layout().event_loop_count;
+    let host = NodeHost {
+        cluster,
+        node,
+        directory,
+        data_plane_started: Barrier::new(usize::from(metadata_loop_count) + 1),
+        handover_ended: Barrier::new(metadata_loop_count.into()),
+        result: SetOnce::new(),
+    };
     thread::scope(|scope| {
-        let data_plane = move || run_on_runtime(async |runtime| host.run_data_plane(runtime, ready_sender).await);
-        let builder = thread::Builder::new().name("data-plane".into());
-        builder.spawn_scoped(scope, data_plane).map_err(ServerError::DataPlane)?;
-        run_on_runtime(async |runtime| {
-            let data_plane_stop = ready_receiver.await.map_err(|_| create_data_plane_error())??;
-            host.run_metadata_plane(runtime, data_plane_stop).await
-        })
-    })
+        for (plane, loop_count) in [(Plane::Data, 1), (Plane::Metadata, metadata_loop_count)] {
+            for queues in LoopQueues::create_connected(loop_count) {
+                let name = format!("{plane:?}-{}", queues.loop_index).to_lowercase();
+                let (host, builder) = (&host, thread::Builder::new().name(name).stack_size(STACK_BYTES));
+                if let Err(error) = builder.spawn_scoped(scope, move || host.run_loop(plane, queues)) {
+                    host.stop_node(Err(ServerError::Stopped(format!("cannot start a thread: {error}"))));
+                }
+            }
+        }
+    });
+    host.result.into_inner().expect("an event loop ends only with a result")
 }
-
-fn create_data_plane_error() -> ServerError {
-    ServerError::Stopped("the data plane panicked".into())
-}
-
-/// Resolves when the data plane has stopped, and stops the data plane when it is dropped.
-type StopReceiver = oneshot::Receiver<Infallible>;
 
 struct NodeHost<'a> {
     cluster: &'a ClusterDirectory,
     node: NodeId,
     directory: DataDirectory,
+    data_plane_started: Barrier,
+    handover_ended: Barrier,
+    /// That of the first event loop to end, which stops the others.
+    result: SetOnce<Result<(), ServerError>>,
 }
 
 impl NodeHost<'_> {
-    async fn open_resources(&self, runtime: SharedRuntime, plane: Plane) -> Result<PlaneResources, ServerError> {
-        let [disk_path, engine_path] = self.directory.get_plane_paths(plane);
+    fn stop_node(&self, result: Result<(), ServerError>) {
+        drop(self.result.set(result));
+    }
+
+    fn run_loop(&self, plane: Plane, queues: LoopQueues) {
+        let run_until_stopped = async |runtime| {
+            let serve_plane = async {
+                self.stop_node(match plane {
+                    Plane::Data => self.serve_data(runtime, queues).await,
+                    Plane::Metadata => self.serve_metadata(runtime, queues).await,
+                });
+            };
+            select(pin!(serve_plane), pin!(self.result.wait())).await;
+        };
+        if catch_unwind(AssertUnwindSafe(|| run_on_runtime(run_until_stopped))).is_err() {
+            self.stop_node(Err(ServerError::Stopped("an event loop panicked".into())));
+        }
+    }
+
+    async fn open_resources(
+        &self,
+        runtime: SharedRuntime,
+        plane: Plane,
+        queues: LoopQueues,
+    ) -> Result<LoopResources, ServerError> {
+        let [disk_path, engine_path] = self.directory.get_loop_paths(plane, queues.loop_index);
         // `HostDisk::open` makes the engine's directory durable.
         let engine = HostDisk::open(&engine_path)
             .and_then(|_| LsmEngine::open(&engine_path))
             .map_err(attach_path(&engine_path))?;
-        Ok(PlaneResources {
-            node: self.node,
+        Ok(LoopResources {
+            address: LoopAddress { node: self.node, loop_index: queues.loop_index },
             layout: Rc::new(self.cluster.get_layout().clone()),
             runtime,
             disk: HostDisk::open(&disk_path).map_err(attach_path(&disk_path))?,
             engine: Arc::new(engine),
-            network: HostNetwork::listen(self.cluster, self.node, plane).await?,
+            network: HostNetwork::listen_on_loop(self.cluster, self.node, plane, queues).await?,
         })
     }
 
-    async fn run_data_plane(&self, runtime: SharedRuntime, ready: oneshot::Sender<Result<StopReceiver, ServerError>>) {
-        let started = async {
-            let resources = self.open_resources(runtime, Plane::Data).await?;
-            Ok((resources.network.clone(), start_data_plane(resources).await?))
-        };
-        let (mut stop_sender, stop_receiver) = oneshot::channel();
-        match started.await {
-            Ok(_running) => {
-                drop(ready.send(Ok(stop_receiver)));
-                stop_sender.closed().await;
-            }
-            Err(error) => drop(ready.send(Err(error))),
-        }
+    async fn serve_data(&self, runtime: SharedRuntime, queues: LoopQueues) -> Result<(), ServerError> {
+        let resources = self.open_resources(runtime, Plane::Data, queues).await?;
+        let _running = (resources.network.clone(), start_data_plane(resources).await?);
+        self.data_plane_started.wait().await;
+        pending().await
     }
 
-    async fn run_metadata_plane(
-        &self,
-        runtime: SharedRuntime,
-        data_plane_stop: StopReceiver,
-    ) -> Result<(), ServerError> {
-        let mut options = NodeOptions::default();
-        options.consensus.checkpoint_dirty_bytes = u64::from(self.cluster.get_config().tuning.write_buffer_mib) << 20;
-        let tuning = &self.cluster.get_config().tuning;
-        options.consensus.snapshot_bytes_per_second = u64::from(tuning.snapshot_mib_per_second) << 20;
-        options.balancer.dead_node_timeout = Duration::from_secs(tuning.dead_node_seconds.into());
-        let resources = self.open_resources(runtime.clone(), Plane::Metadata).await?;
-        serve_revocations(runtime.clone(), resources.network.clone(), self.cluster, self.node);
-        let consensus = start_metadata_plane(resources, options)?;
-        let shutdown = pin!(shut_down_on_sigterm(&runtime, &consensus));
-        tracing::info!(node = self.cluster.get_node_name(self.node), "node started");
-        match select(select(pin!(consensus.wait_for_failure()), data_plane_stop), shutdown).await {
-            Either::Left((Either::Left((failure, _)), _)) => Err(ServerError::Stopped(failure)),
-            Either::Left(_) => Err(create_data_plane_error()),
+    async fn serve_metadata(&self, runtime: SharedRuntime, queues: LoopQueues) -> Result<(), ServerError> {
+        self.data_plane_started.wait().await;
+        let is_first_loop = queues.loop_index == 0;
+        let resources = self.open_resources(runtime.clone(), Plane::Metadata, queues).await?;
+        if is_first_loop {
+            serve_revocations(runtime.clone(), resources.network.clone(), self.cluster, self.node);
+        }
+        let consensus = start_metadata_loop(resources, create_loop_options(self.cluster.get_config()))?;
+        if is_first_loop {
+            tracing::info!(node = self.cluster.get_node_name(self.node), "node started");
+        }
+        let shutdown = pin!(shut_down_on_sigterm(&runtime, &consensus, &self.handover_ended));
+        match select(pin!(consensus.wait_for_failure()), shutdown).await {
+            Either::Left((failure, _)) => Err(ServerError::Stopped(failure)),
             Either::Right((result, _)) => result,
         }
     }
+}
+
+/// The event loops divide the node's limits on memory and log size between them.
+fn create_loop_options(config: &ClusterConfig) -> NodeOptions {
+    let (mut options, loop_count) = (NodeOptions::default(), u64::from(config.event_loop_count));
+    options.consensus.checkpoint_dirty_bytes = (u64::from(config.tuning.write_buffer_mib) << 20) / loop_count;
+    options.consensus.checkpoint_log_bytes /= loop_count;
+    options.consensus.retained_log_bytes /= loop_count;
+    options.consensus.snapshot_bytes_per_second = u64::from(config.tuning.snapshot_mib_per_second) << 20;
+    options.balancer.dead_node_timeout = Duration::from_secs(config.tuning.dead_node_seconds.into());
+    options
 }

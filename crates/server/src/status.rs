@@ -1,4 +1,5 @@
-//! [`Service::NodeStatus`]. The request is empty, and the reply is a [`NodeStatus`].
+//! [`Service::NodeStatus`]. The request is empty, and the reply is a [`NodeStatus`]. The first event loop answers
+//! for the node, and asks each other one for its [`LoopStatus`] through the same service.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -6,15 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use pandofs_chunks::{ChunkClient, ChunkStatus};
 use pandofs_consensus::{Consensus, ConsensusStatus};
 use pandofs_namespace::CallLatencies;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::{Disk, DiskUsage};
-use pandofs_transport::{CallError, NodeId, Request, Service, ShardRouter};
+use pandofs_transport::{CallError, LoopAddress, NodeId, Request, Service, ShardRouter};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const DATA_PLANE_TIMEOUT: Duration = Duration::from_millis(500);
+const LOOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+type LoopStatus = (ConsensusStatus, CallLatencies);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -33,43 +39,72 @@ pub struct NodeStatus {
     pub certificate_expires_at: Option<u64>,
 }
 
-/// A node answers once both of its planes serve requests. `router` must have a node or administrator certificate.
+/// A node answers once all its event loops serve requests. `router` must have a node or administrator certificate.
 pub async fn get_node_status(router: &ShardRouter, node: NodeId, timeout: Duration) -> Result<NodeStatus, CallError> {
-    let reply = router.network.call(node, Service::NodeStatus, Bytes::new(), timeout).await?;
+    request_status(router, node.into(), timeout).await
+}
+
+async fn request_status<T: DeserializeOwned>(
+    router: &ShardRouter,
+    address: LoopAddress,
+    timeout: Duration,
+) -> Result<T, CallError> {
+    let reply = router.network.call(address, Service::NodeStatus, Bytes::new(), timeout).await?;
     decode(&reply).map_err(|_| CallError::Rejected)
 }
 
-pub(crate) fn register_status_service(
-    router: &ShardRouter,
-    node: NodeId,
-    consensus: Rc<Consensus>,
-    chunks: Rc<ChunkClient>,
-    disk: Arc<dyn Disk>,
-    latencies: Rc<RefCell<CallLatencies>>,
-) {
-    let (runtime, start_time) = (router.runtime.clone(), router.runtime.get_monotonic_time());
-    let (site_count, network) = (router.layout.sites.len(), Rc::downgrade(&router.network));
-    let handler = move |request: Request| {
-        let (disk, consensus, latencies) = (disk.clone(), consensus.get_status(), *latencies.borrow());
-        let certificate_expires_at = network.upgrade().and_then(|network| network.get_certificate_expiry());
-        let uptime = runtime.get_monotonic_time() - start_time;
-        let disk_usage = runtime.run_blocking(move || disk.get_usage().ok());
-        let (chunks, timer) = (chunks.clone(), runtime.clone());
-        runtime.spawn(async move {
-            let chunks = timer.run_with_timeout(DATA_PLANE_TIMEOUT, chunks.get_node_status(node)).await.ok().flatten();
-            let program_version = env!("CARGO_PKG_VERSION").into();
-            let status = NodeStatus {
-                program_version,
-                uptime,
-                site_count,
-                consensus,
-                disk_usage: disk_usage.await,
-                chunks,
-                latencies,
-                certificate_expires_at,
-            };
-            (request.responder)(Ok(encode(&status)));
-        });
-    };
-    router.network.register_handler(Service::NodeStatus, Rc::new(handler));
+pub(crate) struct StatusService {
+    pub router: Rc<ShardRouter>,
+    pub address: LoopAddress,
+    pub consensus: Rc<Consensus>,
+    pub chunks: Rc<ChunkClient>,
+    pub disk: Arc<dyn Disk>,
+    pub latencies: Rc<RefCell<CallLatencies>>,
+}
+
+impl StatusService {
+    pub fn register_handler(self) {
+        let (network, start_time) = (self.router.network.clone(), self.router.runtime.get_monotonic_time());
+        let service = Rc::new(self);
+        let handler = move |Request { responder, .. }| {
+            if service.address.loop_index > 0 {
+                return responder(Ok(encode(&service.get_loop_status())));
+            }
+            let (runtime, service) = (&service.router.runtime, service.clone());
+            runtime.spawn(
+                async move { responder(service.collect_status(start_time).await.map(|status| encode(&status))) },
+            );
+        };
+        network.register_handler(Service::NodeStatus, Rc::new(handler));
+    }
+
+    fn get_loop_status(&self) -> LoopStatus {
+        (self.consensus.get_status(), *self.latencies.borrow())
+    }
+
+    async fn collect_status(&self, start_time: Duration) -> Result<NodeStatus, CallError> {
+        let (router, node, disk) = (&self.router, self.address.node, self.disk.clone());
+        let uptime = router.runtime.get_monotonic_time() - start_time;
+        let disk_usage = router.runtime.run_blocking(move || disk.get_usage().ok());
+        let (mut consensus, mut latencies) = self.get_loop_status();
+        let query_loop =
+            |loop_index| request_status::<LoopStatus>(router, LoopAddress { node, loop_index }, LOOP_TIMEOUT);
+        for (loop_consensus, loop_latencies) in
+            try_join_all((1..router.layout.event_loop_count).map(query_loop)).await?
+        {
+            consensus.append_loop(loop_consensus);
+            latencies.add_latencies(&loop_latencies);
+        }
+        let chunks = router.runtime.run_with_timeout(DATA_PLANE_TIMEOUT, self.chunks.get_node_status(node)).await;
+        Ok(NodeStatus {
+            program_version: env!("CARGO_PKG_VERSION").into(),
+            uptime,
+            site_count: router.layout.sites.len(),
+            consensus,
+            disk_usage: disk_usage.await,
+            chunks: chunks.ok().flatten(),
+            latencies,
+            certificate_expires_at: router.network.get_certificate_expiry(),
+        })
+    }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Inode};
-use pandofs_server::{NodeOptions, NodeStorage, SimulatedCluster, SiteImportError, import_added_site};
+use pandofs_server::{NodeOptions, SimulatedCluster, SiteImportError, import_added_site};
 use pandofs_sim::{Simulation, select_seeds};
 use pandofs_store::progress::{SyncError, wait_for_replication};
 use pandofs_transport::{Layout, SiteId};
@@ -148,9 +148,7 @@ fn the_import_completes_when_data_of_its_snapshot_is_overwritten_and_gone() {
         simulation.sleep(3 * SECOND).await;
         let cluster = original.append_site("haifa", 3);
         for node in original.list_nodes() {
-            let (storage, empty) = (cluster.get_storage(node), NodeStorage::create_empty(simulation));
-            let storage = NodeStorage { chunk_disk: empty.chunk_disk, chunk_engine: empty.chunk_engine, ..storage };
-            cluster.restart_node_with_storage(node, storage);
+            cluster.wipe_chunks_and_restart_node(node);
         }
         simulation.sleep(3 * SECOND).await;
         import_added_site(&cluster.administrator, HAIFA, AUSTIN, &|_| {}).await.unwrap();

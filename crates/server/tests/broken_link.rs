@@ -14,7 +14,10 @@ const DIRECTORY_COUNT: usize = 30;
 
 fn check_broken_link(seed: u64, node_count: u16, [first, second]: [NodeId; 2], is_one_way: bool) {
     Simulation::run(seed, async |simulation| {
-        let layout = Layout::create_uniform(&["austin"], node_count, 6);
+        let layout = Layout {
+            event_loop_count: [1, 3][seed as usize % 2],
+            ..Layout::create_uniform(&["austin"], node_count, 6)
+        };
         let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
         let client = Client::new(cluster.create_client_router(SITE, true), SITE, Credentials::ROOT);
         if is_one_way {

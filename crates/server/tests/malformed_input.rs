@@ -21,7 +21,8 @@ use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_sim::{Simulation, select_seeds};
 use pandofs_store::progress::get_site_progress;
 use pandofs_transport::{
-    CallError, Envelope, Handler, Layout, MapCache, Network, NodeId, Role, Service, ShardRouter, SharedNetwork, SiteId,
+    CallError, Envelope, Handler, Layout, LoopAddress, MapCache, Network, NodeId, Role, Service, ShardRouter,
+    SharedNetwork, SiteId,
 };
 
 const AUSTIN: SiteId = SiteId(0);
@@ -35,7 +36,7 @@ const BOUNDARY_VALUES: [u64; 12] =
 
 #[derive(Clone)]
 struct Sample {
-    node: NodeId,
+    destination: LoopAddress,
     service: Service,
     payload: Bytes,
 }
@@ -48,17 +49,17 @@ struct RecordingNetwork {
 impl Network for RecordingNetwork {
     fn call(
         &self,
-        node: NodeId,
+        destination: LoopAddress,
         service: Service,
         payload: Bytes,
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Result<Bytes, CallError>> {
-        self.samples.borrow_mut().push(Sample { node, service, payload: payload.clone() });
-        self.inner.call(node, service, payload, timeout)
+        self.samples.borrow_mut().push(Sample { destination, service, payload: payload.clone() });
+        self.inner.call(destination, service, payload, timeout)
     }
 
-    fn send_message(&self, node: NodeId, service: Service, payload: Bytes) {
-        self.inner.send_message(node, service, payload);
+    fn send_message(&self, destination: LoopAddress, service: Service, payload: Bytes) {
+        self.inner.send_message(destination, service, payload);
     }
 
     fn register_handler(&self, service: Service, handler: Handler) {
@@ -183,13 +184,13 @@ fn mutated_requests_leave_the_cluster_running_and_consistent() {
             let router = ShardRouter::new(plain.runtime.clone(), recorder.clone(), plain.layout.clone());
             run_workload(&Client::new(router, AUSTIN, Credentials::ROOT)).await.unwrap();
             let mut samples = recorder.samples.take();
-            let node = NodeId { site: AUSTIN, index: 0 };
-            samples.extend(list_services().map(|service| Sample { node, service, payload: encode(&1u64) }));
+            let destination = NodeId { site: AUSTIN, index: 0 }.into();
+            samples.extend(list_services().map(|service| Sample { destination, service, payload: encode(&1u64) }));
 
             let mut served_count = 0;
             for _ in 0..BATCH_COUNT {
                 let batch = (0..BATCH_LENGTH).map(|_| create_mutation(&*plain.runtime, &samples));
-                let calls = batch.map(|each| plain.network.call(each.node, each.service, each.payload, TIMEOUT));
+                let calls = batch.map(|each| plain.network.call(each.destination, each.service, each.payload, TIMEOUT));
                 served_count += join_all(calls).await.iter().flatten().count();
             }
             assert!(served_count > BATCH_COUNT * BATCH_LENGTH / 3, "only {served_count} requests passed the decoders");

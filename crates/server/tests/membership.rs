@@ -139,11 +139,11 @@ fn a_node_is_replaced_while_nodes_lose_power() {
 fn one_full_disk_fails_no_call() {
     run_under_load(3, 3, async |cluster| {
         let storage = cluster.get_storage(get_node(0));
-        storage.log_disk.set_capacity(0);
-        storage.metadata_engine.set_full(true);
+        storage.metadata[0].disk.set_capacity(0);
+        storage.metadata[0].engine.set_full(true);
         cluster.simulation.sleep(10 * SECOND).await;
-        storage.log_disk.set_capacity(u64::MAX);
-        storage.metadata_engine.set_full(false);
+        storage.metadata[0].disk.set_capacity(u64::MAX);
+        storage.metadata[0].engine.set_full(false);
         cluster.simulation.sleep(3 * SECOND).await;
         assert!(!get_node_status(&cluster.administrator, get_node(0), SECOND).await.unwrap().consensus.is_disk_full);
         cluster.kill_node(get_node(1));
@@ -157,7 +157,7 @@ fn a_full_site_refuses_new_files_but_serves_reads_and_deletions() {
         let cluster = start_cluster(simulation, 3).await;
         let client = create_client(&cluster, AUSTIN);
         client.write_file(b"old", b"content").await.unwrap();
-        let disks = [0, 1, 2].map(|index| cluster.get_storage(get_node(index)).log_disk);
+        let disks = [0, 1, 2].map(|index| cluster.get_storage(get_node(index)).metadata.remove(0).disk);
         for disk in &disks {
             disk.to_shared().open_file("filler").unwrap().set_length(31 << 20).unwrap();
             disk.set_capacity(32 << 20);

@@ -15,7 +15,7 @@
 //!     simulation.start_node(node).get_network().register_handler(Service::Namespace, Rc::new(echo));
 //!
 //!     let client = simulation.start_client(SiteId(0), false).get_network();
-//!     let reply = client.call(node, Service::Namespace, "ping".into(), Duration::from_secs(1)).await;
+//!     let reply = client.call(node.into(), Service::Namespace, "ping".into(), Duration::from_secs(1)).await;
 //!     assert_eq!(reply, Ok("ping".into()));
 //! });
 //! ```

@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::{
-    CallError, Caller, Handler, MAX_MESSAGE_BYTES, MapCache, Network, NodeId, Plane, Request, Responder, Service,
+    CallError, Caller, Handler, LoopAddress, MAX_MESSAGE_BYTES, MapCache, Network, NodeId, Plane, Request, Responder,
+    Service,
 };
 use tokio::sync::oneshot;
 
@@ -22,26 +23,51 @@ const REORDERING_DELAY: Duration = Duration::from_millis(20);
 
 type Reply = Result<Bytes, CallError>;
 
-impl Network for Process {
+/// Distinguishes the connections between two processes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Connection {
+    plane: Plane,
+    caller_loop_index: u8,
+    callee_loop_index: u8,
+}
+
+pub(crate) struct LoopNetwork {
+    pub process: Process,
+    pub loop_index: u8,
+    pub map_cache: Rc<MapCache>,
+}
+
+impl LoopNetwork {
+    fn select_connection(&self, destination: LoopAddress, service: Service) -> Connection {
+        Connection {
+            plane: service.get_plane(),
+            caller_loop_index: self.loop_index,
+            callee_loop_index: destination.loop_index,
+        }
+    }
+}
+
+impl Network for LoopNetwork {
     fn call(
         &self,
-        node: NodeId,
+        destination: LoopAddress,
         service: Service,
         payload: Bytes,
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Reply> {
         let (sender, receiver) = oneshot::channel();
-        let executor = &self.0.world.executor;
+        let (process, connection) = (&self.process, self.select_connection(destination, service));
+        let executor = &process.0.world.executor;
         let deadline = executor.get_time().saturating_add(timeout);
-        match self.find_destination(node, service, &payload) {
-            Ok(destination) => self.send_request(destination, service, payload, Some(sender)),
+        match process.find_callee(destination.node, service, &payload) {
+            Ok(callee) => process.send_request(callee, connection, service, payload, Some(sender)),
             Err(error) => {
-                executor.schedule_action(self.0.id, executor.get_time() + REFUSAL_DELAY, move || {
+                executor.schedule_action(process.0.id, executor.get_time() + REFUSAL_DELAY, move || {
                     drop(sender.send(Err(error)));
                 });
             }
         }
-        let runtime = self.get_runtime();
+        let runtime = process.get_runtime();
         Box::pin(async move {
             // The sender is dropped with a lost message, which the caller can detect only by its timeout.
             let reply = async {
@@ -55,25 +81,25 @@ impl Network for Process {
         })
     }
 
-    fn send_message(&self, node: NodeId, service: Service, payload: Bytes) {
-        if let Ok(destination) = self.find_destination(node, service, &payload) {
-            self.send_request(destination, service, payload, None);
+    fn send_message(&self, destination: LoopAddress, service: Service, payload: Bytes) {
+        if let Ok(callee) = self.process.find_callee(destination.node, service, &payload) {
+            self.process.send_request(callee, self.select_connection(destination, service), service, payload, None);
         }
     }
 
     fn register_handler(&self, service: Service, handler: Handler) {
-        if self.is_alive() {
-            let _previous = self.0.handlers.borrow_mut().insert(service, handler);
+        if self.process.is_alive() {
+            let _previous = self.process.0.handlers.borrow_mut().insert((self.loop_index, service), handler);
         }
     }
 
     fn get_map_cache(&self) -> &MapCache {
-        &self.0.map_cache
+        &self.map_cache
     }
 }
 
 impl Process {
-    fn find_destination(&self, node: NodeId, service: Service, payload: &Bytes) -> Result<Process, CallError> {
+    fn find_callee(&self, node: NodeId, service: Service, payload: &Bytes) -> Result<Process, CallError> {
         if payload.len() > MAX_MESSAGE_BYTES || !service.is_allowed_for(self.0.role) {
             return Err(CallError::Rejected);
         }
@@ -87,12 +113,19 @@ impl Process {
             .ok_or(CallError::NotSent)
     }
 
-    fn send_request(&self, callee: Process, service: Service, payload: Bytes, sender: Option<oneshot::Sender<Reply>>) {
+    fn send_request(
+        &self,
+        callee: Process,
+        connection: Connection,
+        service: Service,
+        payload: Bytes,
+        sender: Option<oneshot::Sender<Reply>>,
+    ) {
         self.0.world.executor.record_trace((payload.len() as u64) << 8 | service as u64);
         let caller = self.clone();
-        self.transmit(&callee.clone(), service.get_plane(), move || {
-            let handler = callee.0.handlers.borrow().get(&service).cloned();
-            let mut reply_path = ReplyPath { caller, callee, plane: service.get_plane(), sender };
+        self.transmit(&callee.clone(), connection, move || {
+            let handler = callee.0.handlers.borrow().get(&(connection.callee_loop_index, service)).cloned();
+            let mut reply_path = ReplyPath { caller, callee, connection, sender };
             let Some(handler) = handler else { return reply_path.send_reply(Err(CallError::NotSent)) };
             let caller = Caller { role: reply_path.caller.0.role };
             reply_path.caller.duplicate_request(&reply_path.callee, &handler, &payload);
@@ -113,7 +146,7 @@ impl Process {
     }
 
     /// Runs `deliver` in `receiver` after the link's delay, unless the message is lost.
-    fn transmit(&self, receiver: &Process, plane: Plane, deliver: impl FnOnce() + 'static) {
+    fn transmit(&self, receiver: &Process, connection: Connection, deliver: impl FnOnce() + 'static) {
         let (world, source, destination) = (self.0.world.clone(), self.0.endpoint, receiver.0.endpoint);
         let executor = &self.0.world.executor;
         let conditions = world.links.borrow().get_conditions(source, destination);
@@ -128,7 +161,7 @@ impl Process {
                 earliest + random.generate_duration(REORDERING_DELAY)
             } else {
                 let mut arrival_times = self.0.last_arrival_times.borrow_mut();
-                let last = arrival_times.entry((receiver.0.id, plane)).or_default();
+                let last = arrival_times.entry((receiver.0.id, connection)).or_default();
                 *last = earliest.max(*last);
                 *last
             }
@@ -145,7 +178,7 @@ impl Process {
 struct ReplyPath {
     caller: Process,
     callee: Process,
-    plane: Plane,
+    connection: Connection,
     sender: Option<oneshot::Sender<Reply>>,
 }
 
@@ -157,7 +190,7 @@ impl ReplyPath {
             Ok(payload) if payload.len() > MAX_MESSAGE_BYTES => Err(CallError::Rejected),
             reply => reply,
         };
-        self.callee.transmit(&self.caller, self.plane, move || drop(sender.send(reply)));
+        self.callee.transmit(&self.caller, self.connection, move || drop(sender.send(reply)));
     }
 }
 

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_runtime::{HashMap, LocalBoxFuture, Runtime, SharedRuntime};
-use pandofs_transport::{Handler, Layout, MapCache, Plane, Role, Service, ShardRouter, SharedNetwork};
+use pandofs_transport::{Handler, Layout, MapCache, Role, Service, ShardRouter, SharedNetwork};
 
 use crate::executor::ProcessId;
+use crate::network::{Connection, LoopNetwork};
 use crate::simulation::World;
 use crate::{Endpoint, SimulatedDisk};
 
@@ -27,10 +28,12 @@ pub(crate) struct ProcessData {
     pub id: ProcessId,
     pub role: Role,
     pub endpoint: Endpoint,
-    pub handlers: RefCell<BTreeMap<Service, Handler>>,
-    pub map_cache: MapCache,
-    /// Keeps the messages to each receiver in order.
-    pub last_arrival_times: RefCell<HashMap<(ProcessId, Plane), Duration>>,
+    /// By loop index and service.
+    pub handlers: RefCell<BTreeMap<(u8, Service), Handler>>,
+    /// By loop index.
+    map_caches: RefCell<BTreeMap<u8, Rc<MapCache>>>,
+    /// Keeps the messages of each connection in order.
+    pub last_arrival_times: RefCell<HashMap<(ProcessId, Connection), Duration>>,
     blocking_jobs: RefCell<BTreeMap<u64, Box<dyn FnOnce() + Send>>>,
     maximum_blocking_delay: Cell<Duration>,
     clock_offset_nanos: Cell<i64>,
@@ -44,7 +47,7 @@ impl Process {
             role,
             endpoint,
             handlers: RefCell::default(),
-            map_cache: MapCache::default(),
+            map_caches: RefCell::default(),
             last_arrival_times: RefCell::default(),
             blocking_jobs: RefCell::default(),
             maximum_blocking_delay: Cell::new(DEFAULT_BLOCKING_DELAY),
@@ -58,9 +61,15 @@ impl Process {
         Rc::new(self.clone())
     }
 
-    /// A network that serves both planes.
+    /// The network of the first event loop, which serves both planes.
     pub fn get_network(&self) -> SharedNetwork {
-        Rc::new(self.clone())
+        self.get_loop_network(0)
+    }
+
+    /// Each event loop has its own handlers, site maps and connections.
+    pub fn get_loop_network(&self, loop_index: u8) -> SharedNetwork {
+        let map_cache = self.0.map_caches.borrow_mut().entry(loop_index).or_default().clone();
+        Rc::new(LoopNetwork { process: self.clone(), loop_index, map_cache })
     }
 
     pub fn create_router(&self, layout: Rc<Layout>) -> Rc<ShardRouter> {

@@ -26,7 +26,7 @@ fn start_echo_node(simulation: &Simulation, node: NodeId) -> (Process, Rc<RefCel
 }
 
 async fn call_node(caller: &Process, node: NodeId) -> Result<Bytes, CallError> {
-    caller.get_network().call(node, Service::Raft, "x".into(), SECOND).await
+    caller.get_network().call(node.into(), Service::Raft, "x".into(), SECOND).await
 }
 
 /// Returns the trace digest and the order in which 200 messages arrived.
@@ -35,7 +35,7 @@ fn send_sequence(seed: u64, conditions: LinkConditions) -> (u64, Vec<u8>) {
         simulation.set_wan_conditions(conditions);
         let (sender, (_, received)) = (simulation.start_node(LOCAL), start_echo_node(simulation, REMOTE));
         for index in 0..200 {
-            sender.get_network().send_message(REMOTE, Service::Raft, vec![index].into());
+            sender.get_network().send_message(REMOTE.into(), Service::Raft, vec![index].into());
             sender.get_runtime().run_blocking(|| ()).await;
         }
         simulation.sleep(SECOND).await;
@@ -76,7 +76,7 @@ fn errors_tell_whether_a_request_can_have_been_executed() {
         assert_eq!(call_node(&caller, REMOTE).await, Err(CallError::NoReply));
         assert_eq!(call_node(&simulation.start_client(SiteId(1), true), REMOTE).await, Err(CallError::Rejected));
 
-        let reply = caller.get_network().call(REMOTE, Service::Raft, "x".into(), SECOND);
+        let reply = caller.get_network().call(REMOTE.into(), Service::Raft, "x".into(), SECOND);
         let (_, received) = start_echo_node(simulation, REMOTE);
         assert_eq!(reply.await, Err(CallError::NoReply));
         assert!(received.borrow().is_empty());

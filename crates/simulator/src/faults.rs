@@ -81,7 +81,7 @@ const FAULT_WEIGHTS: [(Fault, usize); 21] = [
 
 /// A node may refuse to start from a corrupted log. Its disks are then replaced, as the runbook says.
 pub fn restart_node(cluster: &SimulatedCluster, node: NodeId) {
-    match cluster.get_storage(node).log_disk.is_corrupted() {
+    match cluster.get_storage(node).has_corrupted_log() {
         true => cluster.wipe_and_restart_node(node),
         false => cluster.restart_node(node),
     }
@@ -180,8 +180,8 @@ impl<'a> FaultInjector<'a> {
                 cluster.get_process(node).set_blocking_delay(Duration::from_millis(simulation.choose(&[100, 1000])));
             }
             Fault::FillDisk => {
-                let NodeStorage { log_disk, chunk_disk, .. } = cluster.get_storage(node);
-                let disk = simulation.choose(&[log_disk, chunk_disk]);
+                let storage = cluster.get_storage(node);
+                let disk = simulation.choose(&storage.list_disks());
                 let usage = disk.get_usage().expect("a simulated disk reports its usage");
                 disk.set_capacity(usage.total_bytes - usage.available_bytes);
             }
@@ -193,12 +193,12 @@ impl<'a> FaultInjector<'a> {
                 self.replace_storage(node, |_| backup).await;
             }
             Fault::CorruptChunks => {
-                let disk = cluster.get_storage(self.backups[&site].0).chunk_disk;
+                let disk = cluster.get_storage(self.backups[&site].0).chunks.disk;
                 (0..simulation.choose(&[1, 4, 16])).for_each(|_| corrupt_random_byte(simulation, &disk));
             }
             Fault::CorruptLog => {
                 let corrupt_log = |storage: NodeStorage| {
-                    corrupt_random_byte(simulation, &storage.log_disk);
+                    corrupt_random_byte(simulation, &simulation.choose(&storage.metadata).disk);
                     storage
                 };
                 self.replace_storage(self.backups[&site].0, corrupt_log).await;
@@ -256,12 +256,17 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn repair_node(&self, node: NodeId) {
-        let NodeStorage { log_disk, chunk_disk, .. } = self.cluster.get_storage(node);
-        if log_disk.get_usage().is_ok_and(|usage| usage.total_bytes < DISK_CAPACITY_BYTES) {
+        let storage = self.cluster.get_storage(node);
+        if storage
+            .metadata
+            .iter()
+            .flat_map(|each| each.disk.get_usage())
+            .any(|usage| usage.total_bytes < DISK_CAPACITY_BYTES)
+        {
             // The node exits when it learns of a failed write, which can be after the repair.
             self.cluster.kill_node(node);
         }
-        [log_disk, chunk_disk].iter().for_each(|disk| disk.set_capacity(DISK_CAPACITY_BYTES));
+        storage.list_disks().iter().for_each(|disk| disk.set_capacity(DISK_CAPACITY_BYTES));
         if !self.cluster.get_process(node).is_alive() {
             restart_node(self.cluster, node);
         }

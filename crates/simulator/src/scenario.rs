@@ -56,6 +56,7 @@ impl Scenario {
         let site_change =
             (site_count > 1 && random.generate_bool(if site_count > 2 { 40 } else { 10 })).then_some(site_change);
         let mut layout = Layout::create_uniform(&SITE_NAMES[..site_count], node_count, data_shard_count);
+        layout.event_loop_count = random.choose(&[1, 1, 2, 3]).min(data_shard_count as u8 + 1);
         layout.sites[site_count - 1].is_added = site_change == Some(SiteChange::Addition);
         let choose_lasting_site =
             || SiteId(random.generate_index(site_count - usize::from(site_change.is_some())) as u16);

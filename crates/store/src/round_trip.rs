@@ -37,7 +37,7 @@ impl Store {
             let (runtime, round_trip) = (&router.runtime, &store.round_trips[peer.to_index()]);
             let node = router.list_replicas(peer, shard)[runtime.generate_random() as usize % REPLICA_COUNT];
             let (start, payload) = (runtime.get_monotonic_time(), encode(&Envelope { shard, timestamp: 0, body: () }));
-            let reply = router.network.call(node, Service::Leadership, payload, MAX_ROUND_TRIP).await;
+            let reply = router.network.call(node.into(), Service::Leadership, payload, MAX_ROUND_TRIP).await;
             round_trip.duration.set(reply.map_or(Duration::ZERO, |_| runtime.get_monotonic_time() - start));
             runtime.sleep(MEASUREMENT_INTERVAL).await;
             round_trip.is_measuring.set(false);

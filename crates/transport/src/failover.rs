@@ -62,7 +62,8 @@ impl ShardRouter {
     async fn probe_replica(self: Rc<Self>, shard: ShardId, replica: NodeId, now: Duration) {
         let payload = encode(&Envelope { shard, timestamp: 0, body: () });
         let forwarder = self.forwarding.find_forwarder(replica, Service::Leadership);
-        let reply = self.call_through(forwarder, replica, Service::Leadership, payload, PROBE_TIMEOUT);
+        let destination = self.layout.get_shard_address(replica, shard);
+        let reply = self.call_through(forwarder, destination, Service::Leadership, payload, PROBE_TIMEOUT);
         let Ok(reply) = reply.await else { return };
         if decode::<Envelope<Result<(), RouteError>>>(&reply).is_ok_and(|envelope| envelope.body.is_ok()) {
             self.update_probe(replica.site, shard, |probe| probe.leader = Some((replica, now)));

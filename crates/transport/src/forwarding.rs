@@ -15,7 +15,7 @@ use pandofs_runtime::codec::{decode_shared, encode, share_bytes};
 use pandofs_runtime::{LocalBoxFuture, probe};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallError, NodeId, Request, Role, Service, ShardId, ShardRouter, SiteId};
+use crate::{CallError, LoopAddress, NodeId, Request, Role, Service, ShardId, ShardRouter, SiteId};
 
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
 /// The pause after each check of the routes to one node.
@@ -24,6 +24,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Serialize, Deserialize)]
 struct ForwardedCall {
     node_index: u16,
+    loop_index: u8,
     service: Service,
     timeout: Duration,
     #[serde(deserialize_with = "share_bytes")]
@@ -56,8 +57,9 @@ impl ShardRouter {
             let Some(call) = call.filter(|call| is_local && call.service.can_be_forwarded()) else {
                 return responder(Err(CallError::Rejected));
             };
-            let node = NodeId { site, index: call.node_index };
-            let reply = router.network.call(node, call.service, call.payload, call.timeout);
+            let destination =
+                LoopAddress { node: NodeId { site, index: call.node_index }, loop_index: call.loop_index };
+            let reply = router.network.call(destination, call.service, call.payload, call.timeout);
             router.runtime.spawn(async move { responder(reply.await) });
         };
         self.network.register_handler(Service::Forward, Rc::new(handler));
@@ -66,23 +68,25 @@ impl ShardRouter {
     pub(crate) fn call_through(
         &self,
         forwarder: Option<NodeId>,
-        node: NodeId,
+        destination: LoopAddress,
         service: Service,
         payload: Bytes,
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Result<Bytes, CallError>> {
-        let Some(forwarder) = forwarder else { return self.network.call(node, service, payload, timeout) };
-        let call = ForwardedCall { node_index: node.index, service, timeout, payload };
-        self.network.call(forwarder, Service::Forward, encode(&call), timeout)
+        let Some(forwarder) = forwarder else { return self.network.call(destination, service, payload, timeout) };
+        let LoopAddress { node, loop_index } = destination;
+        let call = ForwardedCall { node_index: node.index, loop_index, service, timeout, payload };
+        self.network.call(LoopAddress { node: forwarder, loop_index }, Service::Forward, encode(&call), timeout)
     }
 
     /// Sends a message that has no reply, through the forwarder of `node` if it has one.
-    pub(crate) fn send_routed(&self, node: NodeId, service: Service, payload: Bytes) {
-        let Some(forwarder) = self.forwarding.find_forwarder(node, service) else {
-            return self.network.send_message(node, service, payload);
+    pub(crate) fn send_routed(&self, destination: LoopAddress, service: Service, payload: Bytes) {
+        let Some(forwarder) = self.forwarding.find_forwarder(destination.node, service) else {
+            return self.network.send_message(destination, service, payload);
         };
-        let call = ForwardedCall { node_index: node.index, service, timeout: PING_TIMEOUT, payload };
-        self.network.send_message(forwarder, Service::Forward, encode(&call));
+        let LoopAddress { node, loop_index } = destination;
+        let call = ForwardedCall { node_index: node.index, loop_index, service, timeout: PING_TIMEOUT, payload };
+        self.network.send_message(LoopAddress { node: forwarder, loop_index }, Service::Forward, encode(&call));
     }
 
     /// Looks for another route to `node`, a replica of `shard`, in the background.
@@ -112,8 +116,10 @@ impl ShardRouter {
 
     /// `None` if `node` answers directly, or not at all. The current forwarder is kept while it works.
     async fn select_forwarder(&self, shard: ShardId, node: NodeId) -> Option<NodeId> {
+        let destination = self.layout.get_shard_address(node, shard);
         // No map has a higher version, so the reply is empty.
-        let ping = |forwarder| self.call_through(forwarder, node, Service::SiteMap, encode(&u64::MAX), PING_TIMEOUT);
+        let ping =
+            |forwarder| self.call_through(forwarder, destination, Service::SiteMap, encode(&u64::MAX), PING_TIMEOUT);
         let forwarder = match self.forwarding.find_forwarder(node, Service::SiteMap) {
             Some(current) if ping(Some(current)).await.is_ok() => current,
             _ => {

@@ -9,7 +9,7 @@ mod network;
 mod router;
 mod site_map;
 
-pub use layout::{Layout, NodeId, REPLICA_COUNT, ShardId, SiteId, SiteLayout};
+pub use layout::{Layout, LoopAddress, NodeId, REPLICA_COUNT, ShardId, SiteId, SiteLayout};
 pub use membership::{ChangeError, MapCache, MapChange, Membership};
 pub use network::{
     CallError, Caller, Handler, MAX_MESSAGE_BYTES, Network, Plane, Request, Responder, Role, Service, SharedNetwork,

@@ -54,7 +54,7 @@ pub(crate) async fn poll_map(
             sources.extend(nodes.iter().cycle().skip(offset % nodes.len().max(1)).take(SOURCE_COUNT));
         }
         let asked = sources.into_iter().enumerate().filter(|(index, _)| is_searching || *index == round % SOURCE_COUNT);
-        asked.for_each(|(_, node)| membership.request_map(node));
+        asked.for_each(|(_, node)| membership.request_map(node.into()));
         drop(membership);
 
         runtime.sleep(POLL_INTERVAL).await;

@@ -17,8 +17,8 @@ use tokio::sync::Notify;
 
 use crate::map_polling::{PollState, poll_map};
 use crate::{
-    CallError, Layout, NodeAddresses, NodeId, Request, RouteError, Service, ShardId, ShardRouter, SharedNetwork,
-    SiteId, SiteMap,
+    CallError, Layout, LoopAddress, NodeAddresses, NodeId, Request, RouteError, Service, ShardId, ShardRouter,
+    SharedNetwork, SiteId, SiteMap,
 };
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,8 +30,8 @@ pub struct MapCache {
     sites: RefCell<BTreeMap<SiteId, KnownSite>>,
     /// The nodes of the cluster file, which may include some that are in no known map.
     listed_nodes: RefCell<Vec<NodeId>>,
-    /// The nodes that [`Membership::request_map`] is waiting for.
-    fetching_nodes: RefCell<BTreeSet<NodeId>>,
+    /// The event loops that [`Membership::request_map`] is waiting for.
+    pending_sources: RefCell<BTreeSet<LoopAddress>>,
     changed: Notify,
 }
 
@@ -127,19 +127,19 @@ impl Membership {
     /// Asks all nodes of `site`, and returns the newest known map when a majority has answered, or no more will.
     pub async fn refresh_map(&self, site: SiteId) -> Rc<SiteMap> {
         let fetches: FuturesUnordered<_> =
-            self.list_sources(site).into_iter().map(|node| self.fetch_map(node)).collect();
+            self.list_sources(site).into_iter().map(|node| self.fetch_map(node.into())).collect();
         let majority = fetches.len() / 2 + 1;
         fetches.filter(|&has_answered| std::future::ready(has_answered)).take(majority).count().await;
         self.get_map(site)
     }
 
-    /// Asks `node` for a newer map in the background.
-    pub fn request_map(&self, node: NodeId) {
-        if self.network.get_map_cache().fetching_nodes.borrow_mut().insert(node) {
+    /// Asks `source` for a newer map in the background.
+    pub fn request_map(&self, source: LoopAddress) {
+        if self.network.get_map_cache().pending_sources.borrow_mut().insert(source) {
             let membership = self.clone();
             self.runtime.spawn(async move {
-                membership.fetch_map(node).await;
-                membership.network.get_map_cache().fetching_nodes.borrow_mut().remove(&node);
+                membership.fetch_map(source).await;
+                membership.network.get_map_cache().pending_sources.borrow_mut().remove(&source);
             });
         }
     }
@@ -164,13 +164,14 @@ impl Membership {
         self.network.register_handler(Service::SiteMap, Rc::new(handler));
     }
 
-    /// Returns whether `node` has answered.
-    async fn fetch_map(&self, node: NodeId) -> bool {
-        let version = self.peek_map(node.site).version;
-        let reply = self.network.call(node, Service::SiteMap, encode(&version), FETCH_TIMEOUT).await;
+    /// Returns whether `source` has answered.
+    async fn fetch_map(&self, source: LoopAddress) -> bool {
+        let site = source.node.site;
+        let version = self.peek_map(site).version;
+        let reply = self.network.call(source, Service::SiteMap, encode(&version), FETCH_TIMEOUT).await;
         let Some(newer) = reply.ok().and_then(|payload| decode::<Option<SiteMap>>(&payload).ok()) else { return false };
-        newer.into_iter().for_each(|map| self.publish_map(node.site, Rc::new(map)));
-        self.access_site(node.site, |known| known.polling.has_answer.set(true));
+        newer.into_iter().for_each(|map| self.publish_map(site, Rc::new(map)));
+        self.access_site(site, |known| known.polling.has_answer.set(true));
         true
     }
 

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use pandofs_runtime::LocalBoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::{MapCache, NodeId};
+use crate::{LoopAddress, MapCache, NodeId};
 
 /// The largest request or reply payload.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
-/// A node has one listener and one event loop per plane, so that file data never delays metadata.
+/// Each plane of a node has its own listener and event loops, so that file data never delays metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Plane {
     Metadata,
@@ -122,21 +122,21 @@ pub struct Request {
 pub type Handler = Rc<dyn Fn(Request)>;
 
 /// Authenticated, multiplexed RPC. Messages can be lost, delayed, duplicated or reordered; between failures, those
-/// from one sender to one plane of one node arrive in order. The exceptions have their own connections:
+/// from one sender to one event loop arrive in order. The exceptions have their own connections:
 /// [`Service::RaftTransfer`] is ordered only with itself, and [`Plane::Data`] is unordered between sites. A handler is
 /// never invoked from within `call` or `send_message`, even if the destination is the sender.
 pub trait Network {
     /// Queues the request at once, before the returned future is polled.
     fn call(
         &self,
-        node: NodeId,
+        destination: LoopAddress,
         service: Service,
         payload: Bytes,
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Result<Bytes, CallError>>;
 
     /// Queues a message that has no reply. It is dropped if the node is unreachable or the send queue is full.
-    fn send_message(&self, node: NodeId, service: Service, payload: Bytes);
+    fn send_message(&self, destination: LoopAddress, service: Service, payload: Bytes);
 
     /// Requests for a service without a handler fail with [`CallError::NotSent`].
     fn register_handler(&self, service: Service, handler: Handler);

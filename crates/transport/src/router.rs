@@ -99,7 +99,7 @@ impl ShardRouter {
         let (node, timestamp) = (self.get_leader(site, shard), self.clock.get_highest_timestamp());
         let payload = encode(&Envelope { shard, timestamp, body });
         let forwarder = self.forwarding.find_forwarder(node, service);
-        let reply = self.call_through(forwarder, node, service, payload, timeout);
+        let reply = self.call_through(forwarder, self.layout.get_shard_address(node, shard), service, payload, timeout);
         let router = self.clone();
         async move {
             let reply = match select(reply, pin!(router.wait_for_new_route(shard, node, service, forwarder))).await {
@@ -135,7 +135,11 @@ impl ShardRouter {
     /// Sends `body` to the last known leader once, and asks for no reply.
     pub fn notify_leader<Q: Serialize>(&self, site: SiteId, shard: ShardId, service: Service, body: &Q) {
         let (node, timestamp) = (self.get_leader(site, shard), self.clock.get_highest_timestamp());
-        self.send_routed(node, service, encode(&Envelope { shard, timestamp, body }));
+        self.send_routed(
+            self.layout.get_shard_address(node, shard),
+            service,
+            encode(&Envelope { shard, timestamp, body }),
+        );
     }
 
     /// Like [`Self::call_once`], but tries each replica while the request is known to have had no effect.
@@ -202,7 +206,7 @@ impl ShardRouter {
         };
         let hinted = hint.filter(|&index| index != failed.index).map(|index| NodeId { index, ..failed });
         if hinted.is_some_and(|node| !replicas.contains(&node)) {
-            self.membership.request_map(failed);
+            self.membership.request_map(self.layout.get_shard_address(failed, shard));
         }
         let next_index = replicas.iter().position(|&replica| replica == failed).map_or(0, |index| index + 1);
         let next = hinted.unwrap_or(replicas[next_index % REPLICA_COUNT]);

@@ -77,7 +77,7 @@ impl Balancer {
         let extra_node_count = self.get_map().nodes.len().saturating_sub(REPLICA_COUNT) as u32;
         self.store.runtime.sleep_with_jitter(ANNOUNCEMENT_INTERVAL * extra_node_count).await;
         while list_members(&self.replicas.membership, peer.site).contains(&peer)
-            && network.call(peer, Service::ChunkPeer, request.clone(), RETRY_DELAY).await.is_err()
+            && network.call(peer.into(), Service::ChunkPeer, request.clone(), RETRY_DELAY).await.is_err()
         {
             self.store.runtime.sleep(RETRY_DELAY).await;
         }

@@ -13,7 +13,9 @@ use pandofs_engine::{Database, MemoryEngine};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_runtime::disk::Disk;
 use pandofs_sim::{Process, SimulatedDisk, Simulation};
-use pandofs_transport::{CallError, Handler, Layout, Network, NodeId, Plane, Service, SharedNetwork, SiteId};
+use pandofs_transport::{
+    CallError, Handler, Layout, LoopAddress, Network, NodeId, Plane, Service, SharedNetwork, SiteId,
+};
 
 pub const MIB: usize = 1 << 20;
 pub const SITES: [SiteId; 3] = [SiteId(0), SiteId(1), SiteId(2)];
@@ -56,15 +58,15 @@ impl Network for CountingNetwork {
 
     fn call(
         &self,
-        node: NodeId,
+        destination: LoopAddress,
         service: Service,
         payload: Bytes,
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Result<Bytes, CallError>> {
-        let (traffic, is_remote) = (self.traffic.clone(), node.site != self.site);
+        let (traffic, is_remote) = (self.traffic.clone(), destination.node.site != self.site);
         traffic.call_count.update(|count| count + usize::from(service.get_plane() == Plane::Data));
         traffic.sent_bytes.update(|count| count + payload.len());
-        let reply = self.network.call(node, service, payload, timeout);
+        let reply = self.network.call(destination, service, payload, timeout);
         Box::pin(async move {
             let payload = reply.await?;
             let counter = if is_remote { &traffic.wan_received_bytes } else { &traffic.received_bytes };
@@ -73,8 +75,8 @@ impl Network for CountingNetwork {
         })
     }
 
-    fn send_message(&self, node: NodeId, service: Service, payload: Bytes) {
-        self.network.send_message(node, service, payload);
+    fn send_message(&self, destination: LoopAddress, service: Service, payload: Bytes) {
+        self.network.send_message(destination, service, payload);
     }
 
     fn register_handler(&self, service: Service, handler: Handler) {

@@ -262,7 +262,7 @@ fn malformed_requests_are_rejected() {
         let send_request = async |version: u8, header: &[&[u8]], body: &[u8]| {
             let header = header.concat();
             let payload = Bytes::from([&[version][..], &(header.len() as u32).to_be_bytes(), &header, body].concat());
-            network.call(get_home_node(0), Service::Chunk, payload, Duration::from_secs(60)).await.map(drop)
+            network.call(get_home_node(0).into(), Service::Chunk, payload, Duration::from_secs(60)).await.map(drop)
         };
         let (put, read, ensure) = (&[2, 1][..], &[3][..], &[5][..]);
         let chunk = &[&blake3::hash(b"data").as_bytes()[..], &[4]].concat()[..];

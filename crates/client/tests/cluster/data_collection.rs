@@ -6,7 +6,6 @@ use futures_util::future::{Either, join_all, select};
 use pandofs_chunks::ChunkError;
 use pandofs_client::{Client, Credentials, Error, Inode, OpenOptions};
 use pandofs_runtime::disk::Disk;
-use pandofs_server::NodeStorage;
 use pandofs_store::progress::get_site_progress;
 use pandofs_transport::{NodeId, SiteId};
 
@@ -26,7 +25,7 @@ impl Fixture {
     async fn measure_collected_mib(&self, site: SiteId) -> Vec<u64> {
         self.cluster.simulation.sleep(COLLECTION_TIME).await;
         let usages =
-            self.cluster.layout.list_nodes(site).map(|node| self.cluster.get_storage(node).chunk_disk.get_usage());
+            self.cluster.layout.list_nodes(site).map(|node| self.cluster.get_storage(node).chunks.disk.get_usage());
         usages.map(Result::unwrap).map(|usage| (usage.total_bytes - usage.available_bytes) >> 20).collect()
     }
 }
@@ -111,7 +110,7 @@ fn a_paused_writer_gets_an_error_and_leaves_the_file_intact() {
 fn deleting_a_file_frees_space_on_full_disks() {
     run_test(4, async |fixture| {
         for node in fixture.cluster.list_nodes() {
-            fixture.cluster.get_storage(node).chunk_disk.set_capacity(16 << 20);
+            fixture.cluster.get_storage(node).chunks.disk.set_capacity(16 << 20);
         }
         let (client, contents) = (fixture.create_client(AUSTIN), [0; 2].map(|_| fixture.generate_bytes(10 * MIB)));
         client.write_file(b"a", &contents[0]).await.unwrap();
@@ -195,9 +194,7 @@ fn data_that_no_site_holds_leaves_the_lag_once_every_node_has_said_so() {
         austin.write_file(b"lost", &fixture.generate_bytes(33 * MIB)).await.unwrap();
         cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
         for node in cluster.layout.list_nodes(AUSTIN) {
-            let (chunk_disk, chunk_engine) = (cluster.simulation.create_disk(), Default::default());
-            cluster
-                .restart_node_with_storage(node, NodeStorage { chunk_disk, chunk_engine, ..cluster.get_storage(node) });
+            cluster.wipe_chunks_and_restart_node(node);
         }
         let content = fixture.generate_bytes(MIB);
         cluster.simulation.sleep(Duration::from_secs(10)).await;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, select};
 use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Error, Inode, LostFile, NamespaceError, RecoveryError, recover_lost_files};
-use pandofs_server::{NodeOptions, NodeStorage, SimulatedCluster, import_added_site};
+use pandofs_server::{NodeOptions, SimulatedCluster, import_added_site};
 use pandofs_sim::Simulation;
 use pandofs_store::progress::{SyncError, get_site_progress, wait_for_replication};
 use pandofs_store::retirement::{Retirement, retire_sites};
@@ -39,9 +39,7 @@ fn generate_version(file_index: usize, version: usize) -> Vec<u8> {
 /// The operations of `site` are still sent, but their data is gone.
 fn destroy_file_data(cluster: &SimulatedCluster, site: SiteId) {
     for node in cluster.layout.list_nodes(site) {
-        let empty = NodeStorage::create_empty(&cluster.simulation);
-        let (chunk_disk, chunk_engine) = (empty.chunk_disk, empty.chunk_engine);
-        cluster.restart_node_with_storage(node, NodeStorage { chunk_disk, chunk_engine, ..cluster.get_storage(node) });
+        cluster.wipe_chunks_and_restart_node(node);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use pandofs_transport::{CallError, NodeId, Request, Role, Service};
+use pandofs_transport::{CallError, Request, Role, Service};
 
 use super::Consensus;
 use crate::message::{Call, Packet, decode_versioned, encode_versioned};
@@ -32,7 +32,7 @@ impl Consensus {
     fn handle_packet(&self, node_index: u16, payload: &Bytes) -> Option<Bytes> {
         let packet: Packet = decode_versioned(payload)?;
         if packet.map_version > self.node.borrow().map.version {
-            self.router.membership.request_map(NodeId { site: self.site, index: node_index });
+            self.router.membership.request_map(self.get_peer_address(node_index));
         }
         self.node.borrow_mut().handle_packet(node_index, packet);
         Some(Bytes::new())

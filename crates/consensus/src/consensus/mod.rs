@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_engine::Database;
 use pandofs_runtime::disk::Disk;
-use pandofs_transport::{NodeId, ShardId, ShardRouter, SiteId, SiteMap};
+use pandofs_transport::{LoopAddress, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
 use tokio::sync::Notify;
 
 use self::pacing::Pacing;
@@ -28,6 +28,7 @@ const VACANT_TICKS: u32 = 9;
 pub struct Consensus {
     router: Rc<ShardRouter>,
     site: SiteId,
+    loop_index: u8,
     options: ConsensusOptions,
     disk: Arc<dyn Disk>,
     node: RefCell<Node>,
@@ -44,20 +45,21 @@ impl Consensus {
     /// Recovers the log from the files of `disk` that are named `log-*`. Blocks on the disk.
     pub fn open(
         router: Rc<ShardRouter>,
-        node: NodeId,
+        address: LoopAddress,
         disk: Arc<dyn Disk>,
         database: Rc<Database>,
         options: ConsensusOptions,
     ) -> Result<Rc<Self>, ConsensusError> {
-        let recovered = Node::recover(&router, node, disk.clone(), database, options.clone())?;
-        router.membership.publish_map(node.site, recovered.map.clone());
+        let recovered = Node::recover(&router, address, disk.clone(), database, options.clone())?;
+        router.membership.publish_map(address.node.site, recovered.map.clone());
         Ok(Rc::new(Self {
             node: RefCell::new(recovered),
             disk,
             next_page_time: Cell::default(),
             pacing: Pacing::default(),
             router,
-            site: node.site,
+            site: address.node.site,
+            loop_index: address.loop_index,
             options,
             is_turn_scheduled: Cell::new(false),
             is_tick_due: Cell::new(false),
@@ -159,6 +161,10 @@ impl Consensus {
 
     pub fn get_status(&self) -> ConsensusStatus {
         self.node.borrow().get_status()
+    }
+
+    fn get_peer_address(&self, node_index: u16) -> LoopAddress {
+        LoopAddress { node: NodeId { site: self.site, index: node_index }, loop_index: self.loop_index }
     }
 
     fn schedule_turn(&self) {

@@ -3,7 +3,7 @@
 use std::mem;
 use std::rc::Rc;
 
-use pandofs_transport::{CallError, NodeId, Service, ShardId};
+use pandofs_transport::{CallError, Service, ShardId};
 
 use super::Consensus;
 use super::disk_space::is_out_of_space;
@@ -89,11 +89,7 @@ impl Consensus {
         let mut has_sent_packet = false;
         node.peers.send_packets(node.wal.durable_position, node.map.version, is_map_new, |index, packet| {
             has_sent_packet = true;
-            self.router.network.send_message(
-                NodeId { site: self.site, index },
-                Service::Raft,
-                encode_versioned(packet),
-            );
+            self.router.network.send_message(self.get_peer_address(index), Service::Raft, encode_versioned(packet));
         });
         self.start_fetches(node);
         for transfer in transfers {
@@ -171,8 +167,7 @@ impl Consensus {
         while let Some(index) = node.peers.start_greeting() {
             let payload = encode_versioned(&Call::Greeting { session: node.peers.own_session });
             let timeout = self.options.tick_interval * GREETING_TIMEOUT_TICKS;
-            let reply =
-                self.router.network.call(NodeId { site: self.site, index }, Service::RaftTransfer, payload, timeout);
+            let reply = self.router.network.call(self.get_peer_address(index), Service::RaftTransfer, payload, timeout);
             self.spawn_task(reply, move |node, reply| {
                 if reply == Err(CallError::NotSent) {
                     node.handle_refused_greeting(index);

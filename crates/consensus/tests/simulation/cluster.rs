@@ -94,8 +94,13 @@ impl<'a> Cluster<'a> {
             (self.simulation.start_node(get_node_id(index)), &self.storages[index]);
         let (runtime, router) = (process.get_runtime(), process.create_router(self.layout.clone()));
         let database = Database::new(runtime.clone(), engine.clone());
-        let consensus =
-            Consensus::open(router, get_node_id(index), disk.to_shared(), database.clone(), self.options.clone())?;
+        let consensus = Consensus::open(
+            router,
+            get_node_id(index).into(),
+            disk.to_shared(),
+            database.clone(),
+            self.options.clone(),
+        )?;
         let machine = Machine::start(consensus, database, self.history.clone());
         self.nodes[index] = Some((process, machine.clone()));
 

@@ -38,7 +38,7 @@ impl Cluster<'_> {
             Some(learning @ ReplicaMove::Learning { node_index, .. }) => {
                 let is_safe = |rank| rank == learning.get_rank() || self.is_voter(shard, placement, rank);
                 if self.is_running(node_index.into()) && (0..3).all(is_safe) {
-                    placement.promote_learner(self.get_status(node_index.into()).session);
+                    placement.promote_learner(self.get_status(node_index.into()).sessions[0]);
                 }
             }
             Some(promoting) => {
@@ -58,7 +58,7 @@ impl Cluster<'_> {
     }
 
     async fn complete_move(&self) {
-        self.commit_placement(|placement| placement.promote_learner(self.get_status(3).session)).await;
+        self.commit_placement(|placement| placement.promote_learner(self.get_status(3).sessions[0])).await;
         self.simulation.wait_until(from_millis(5000), || self.are_all_voters()).await;
         self.commit_placement(|placement| placement.replica_move = None).await;
     }
@@ -131,7 +131,7 @@ fn a_promotion_survives_the_loss_of_the_leader() {
         // Only the leader and the outgoing node have the last entries.
         [1, 3].into_iter().for_each(|index| simulation.isolate_node(get_node_id(index)));
         cluster.commit_command(0, 8).await;
-        cluster.commit_placement(|placement| placement.promote_learner(cluster.get_status(3).session)).await;
+        cluster.commit_placement(|placement| placement.promote_learner(cluster.get_status(3).sessions[0])).await;
         let map: Rc<SiteMap> = cluster.get_map();
         cluster.kill_node(0);
         cluster.publish_map(2, map);
@@ -148,7 +148,7 @@ fn a_wiped_successor_does_not_rely_on_its_predecessor() {
     Simulation::run(4, async |simulation| {
         let mut cluster = start_cluster(simulation).await;
         cluster.add_learner().await;
-        cluster.commit_placement(|placement| placement.promote_learner(cluster.get_status(3).session)).await;
+        cluster.commit_placement(|placement| placement.promote_learner(cluster.get_status(3).sessions[0])).await;
         simulation.wait_until(from_millis(5000), || cluster.are_all_voters()).await;
         // Only the leader and the successor have the last entry.
         simulation.isolate_node(get_node_id(1));

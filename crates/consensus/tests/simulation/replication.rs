@@ -292,7 +292,7 @@ fn malformed_input_is_rejected_without_a_panic() {
             let mut payload: Vec<u8> = (0..length % 24).map(|_| simulation.generate_random_below(4) as u8).collect();
             payload.insert(0, 1 + u8::from(length % 100 == 0));
             let service = if length % 2 == 0 { Service::Raft } else { Service::RaftTransfer };
-            let reply = network.call(get_node_id(0), service, payload.into(), from_millis(1000)).await;
+            let reply = network.call(get_node_id(0).into(), service, payload.into(), from_millis(1000)).await;
             rejected_count += u32::from(reply == Err(CallError::Rejected));
         }
         assert!(rejected_count > 1000);

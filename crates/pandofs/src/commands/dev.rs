@@ -95,8 +95,8 @@ pub enum DevSiteCommand {
 
 /// Create or resume a cluster, and return once its mounts work
 ///
-/// An option that is omitted keeps the value that the cluster last ran with. --sites, --nodes and --shards are fixed
-/// at creation; the others can change while the cluster is down.
+/// An option that is omitted keeps the value that the cluster last ran with. --sites, --nodes, --shards and --loops
+/// are fixed at creation; the others can change while the cluster is down.
 #[derive(Args)]
 #[command(after_help = "\
 Examples:
@@ -116,6 +116,9 @@ pub struct UpCommand {
     /// Data shards per site [default: 12]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=4096))]
     shards: Option<u16>,
+    /// Metadata event loops per node, at most one more than --shards [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
+    loops: Option<u8>,
     /// Mounts per site [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=100))]
     mounts: Option<u16>,
@@ -195,6 +198,7 @@ impl UpCommand {
             node_count: self.nodes,
             mount_count: self.mounts,
             data_shard_count: self.shards,
+            event_loop_count: self.loops,
             has_delay: self.wan.map(|delay| delay == WanDelay::Default),
             loss_percent: self.loss,
             megabits_per_second: self.wan_mbit,

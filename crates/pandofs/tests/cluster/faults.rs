@@ -103,7 +103,7 @@ fn killing_one_node_per_site_under_load_loses_no_acknowledged_write() {
 
 #[test]
 fn nodes_restart_one_at_a_time_under_load_without_a_failed_call() {
-    let cluster = TestCluster::start("--sites 1 --shards 6");
+    let cluster = TestCluster::start("--sites 1 --shards 6 --loops 3");
     let (mount, directory) = (&cluster.list_mounts()[0], cluster.get_directory());
     let (saved_counts, is_stopped) = ([0; 4].map(AtomicUsize::new), &AtomicBool::new(false));
     thread::scope(|scope| {
@@ -135,7 +135,7 @@ fn nodes_restart_one_at_a_time_under_load_without_a_failed_call() {
 
 #[test]
 fn nodes_are_added_and_removed_under_load_without_a_failed_call() {
-    let cluster = TestCluster::start("--sites 2 --wan none --shards 3");
+    let cluster = TestCluster::start("--sites 2 --wan none --shards 3 --loops 2");
     let mounts = cluster.list_mounts();
     let (saved_counts, is_stopped) = ([0, 0].map(AtomicUsize::new), &AtomicBool::new(false));
     cluster.assert_failure("node drain --cluster DIR austin-0", 1, "add a node first");
@@ -234,7 +234,7 @@ fn a_wiped_node_catches_up_and_then_replaces_another() {
 
 #[test]
 fn down_then_up_keeps_everything() {
-    let cluster = TestCluster::start("--sites 2 --nodes 4");
+    let cluster = TestCluster::start("--sites 2 --nodes 4 --loops 3");
     let mounts = cluster.list_mounts();
     fs::create_dir(mounts[0].join("directory")).unwrap();
     for index in 0..20 {
@@ -254,6 +254,7 @@ fn down_then_up_keeps_everything() {
     cluster.run_command("dev down DIR");
     cluster.assert_failure("dev heal DIR", 1, "is not running");
     cluster.assert_failure("dev up DIR --nodes 3", 2, "--nodes 3 contradicts");
+    cluster.assert_failure("dev up DIR --loops 1", 2, "--loops 1 contradicts");
     let config = ClusterDirectory::load(&cluster.get_directory()).unwrap().get_config().clone();
     // The bind fails only if another cluster has taken the port already, which serves the test as well.
     let _taken_port = TcpListener::bind(&config.sites[0].nodes[0].address);

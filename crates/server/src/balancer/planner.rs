@@ -116,10 +116,11 @@ impl Planner<'_> {
                 if self.get_state(node_index) != NodeState::Active || self.list_other_nodes(shard, rank).any(is_lost) {
                     placement.replica_move = None;
                 } else if let Some(status) = self.find_status(node_index)
+                    && let Some(&session) = status.sessions.get(usize::from(self.layout.get_loop_index(shard)))
                     && is_ready
                     && self.are_others_voters(shard, rank)
                 {
-                    placement.promote_learner(status.session);
+                    placement.promote_learner(session);
                 }
             }
             ReplicaMove::Promoting { .. } => {

@@ -38,7 +38,7 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
             applied_index: 0,
         })
     });
-    let status = ConsensusStatus { groups: groups.collect(), ..ConsensusStatus::default() };
+    let status = ConsensusStatus { groups: groups.collect(), sessions: vec![0], ..ConsensusStatus::default() };
     Observation { status: (!is_dead).then_some(status), has_timed_out: is_dead }
 }
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_sim::Process;
-use pandofs_transport::{ChangeError, MapChange, Network, NodeAddresses, NodeId, SiteId, SiteLayout, SiteMap};
+use pandofs_transport::{ChangeError, MapChange, NodeAddresses, NodeId, SiteId, SiteLayout, SiteMap};
 
 use super::SimulatedCluster;
 
@@ -68,7 +68,9 @@ impl SimulatedCluster {
 
     /// Tells a new process about the nodes that have been added so far, as a current cluster file does.
     pub(super) fn load_cluster_file(&self, process: &Process) {
-        process.get_map_cache().set_listed_nodes(self.nodes.borrow().keys().copied());
+        for loop_index in 0..self.layout.event_loop_count {
+            process.get_loop_network(loop_index).get_map_cache().set_listed_nodes(self.nodes.borrow().keys().copied());
+        }
     }
 
     async fn change_map(&self, site: SiteId, change: MapChange) -> Result<(), ChangeError> {

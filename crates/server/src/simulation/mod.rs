@@ -8,48 +8,62 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_all};
 use pandofs_consensus::ConsensusError;
 use pandofs_engine::MemoryEngine;
 use pandofs_sim::{Process, SimulatedDisk, Simulation};
 use pandofs_store::progress::wait_for_replication;
-use pandofs_transport::{Layout, NodeId, NodeState, ShardId, ShardRouter, SiteId};
+use pandofs_transport::{Layout, LoopAddress, NodeId, NodeState, ShardId, ShardRouter, SiteId};
 
 use crate::{
-    NodeOptions, NodeStatus, PlaneResources, ServerError, get_node_status, start_data_plane, start_metadata_plane,
+    LoopResources, NodeOptions, NodeStatus, ServerError, get_node_status, start_data_plane, start_metadata_loop,
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(100);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Everything of a node that outlives its process. Clones refer to the same storage.
+/// Everything of an event loop that outlives its process. Clones refer to the same storage.
+#[derive(Clone)]
+pub struct LoopStorage {
+    pub disk: SimulatedDisk,
+    pub engine: Arc<MemoryEngine>,
+}
+
+impl LoopStorage {
+    fn create_empty(simulation: &Simulation) -> Self {
+        Self { disk: simulation.create_disk(), engine: Arc::default() }
+    }
+}
+
 #[derive(Clone)]
 pub struct NodeStorage {
-    pub log_disk: SimulatedDisk,
-    pub metadata_engine: Arc<MemoryEngine>,
-    pub chunk_disk: SimulatedDisk,
-    pub chunk_engine: Arc<MemoryEngine>,
+    /// By loop index.
+    pub metadata: Vec<LoopStorage>,
+    pub chunks: LoopStorage,
 }
 
 impl NodeStorage {
-    pub fn create_empty(simulation: &Simulation) -> Self {
-        Self {
-            log_disk: simulation.create_disk(),
-            metadata_engine: Arc::default(),
-            chunk_disk: simulation.create_disk(),
-            chunk_engine: Arc::default(),
-        }
+    fn create_empty(simulation: &Simulation, layout: &Layout) -> Self {
+        let create_storage = || LoopStorage::create_empty(simulation);
+        Self { metadata: (0..layout.event_loop_count).map(|_| create_storage()).collect(), chunks: create_storage() }
     }
 
     /// An independent backup of the current contents.
     pub fn create_copy(&self) -> Self {
-        Self {
-            log_disk: self.log_disk.create_copy(),
-            metadata_engine: Arc::new(self.metadata_engine.create_copy()),
-            chunk_disk: self.chunk_disk.create_copy(),
-            chunk_engine: Arc::new(self.chunk_engine.create_copy()),
-        }
+        let copy_storage = |LoopStorage { disk, engine }: &LoopStorage| LoopStorage {
+            disk: disk.create_copy(),
+            engine: Arc::new(engine.create_copy()),
+        };
+        Self { metadata: self.metadata.iter().map(copy_storage).collect(), chunks: copy_storage(&self.chunks) }
+    }
+
+    pub fn list_disks(&self) -> Vec<&SimulatedDisk> {
+        self.metadata.iter().chain([&self.chunks]).map(|storage| &storage.disk).collect()
+    }
+
+    pub fn has_corrupted_log(&self) -> bool {
+        self.metadata.iter().any(|storage| storage.disk.is_corrupted())
     }
 }
 
@@ -107,7 +121,7 @@ impl SimulatedCluster {
 
     pub fn kill_node_with_power_loss(&self, node: NodeId) {
         let storage = self.get_storage(node);
-        self.get_process(node).kill_with_power_loss(&[&storage.log_disk, &storage.chunk_disk]);
+        self.get_process(node).kill_with_power_loss(&storage.list_disks());
     }
 
     /// Starts a new process for `node`, after killing the previous one if it is still alive.
@@ -116,7 +130,12 @@ impl SimulatedCluster {
     }
 
     pub fn wipe_and_restart_node(&self, node: NodeId) {
-        self.restart_node_with_storage(node, NodeStorage::create_empty(&self.simulation));
+        self.restart_node_with_storage(node, NodeStorage::create_empty(&self.simulation, &self.layout));
+    }
+
+    pub fn wipe_chunks_and_restart_node(&self, node: NodeId) {
+        let chunks = LoopStorage::create_empty(&self.simulation);
+        self.restart_node_with_storage(node, NodeStorage { chunks, ..self.get_storage(node) });
     }
 
     /// As in production, the process exits if its disk fails or it cannot start because its disk is full or its
@@ -124,22 +143,25 @@ impl SimulatedCluster {
     pub fn restart_node_with_storage(&self, node: NodeId, storage: NodeStorage) {
         let process = self.simulation.start_node(node);
         self.load_cluster_file(&process);
-        let create_resources = |disk: &SimulatedDisk, engine: &Arc<MemoryEngine>| PlaneResources {
-            node,
+        let create_resources = |(loop_index, storage): (u8, &LoopStorage)| LoopResources {
+            address: LoopAddress { node, loop_index },
             layout: self.layout.clone(),
             runtime: process.get_runtime(),
-            network: process.get_network(),
-            disk: disk.to_shared(),
-            engine: engine.clone(),
+            network: process.get_loop_network(loop_index),
+            disk: storage.disk.to_shared(),
+            engine: storage.engine.clone(),
         };
-        let data_resources = create_resources(&storage.chunk_disk, &storage.chunk_engine);
-        let metadata_resources = create_resources(&storage.log_disk, &storage.metadata_engine);
+        let data_resources = create_resources((0, &storage.chunks));
+        let metadata_resources = Vec::from_iter((0..).zip(&storage.metadata).map(create_resources));
         let (options, own_process) = (self.options.clone(), process.clone());
-        let is_log_corrupted = storage.log_disk.is_corrupted();
+        let is_log_corrupted = storage.has_corrupted_log();
         process.get_runtime().spawn(async move {
             let result = async {
                 let _chunk_server = start_data_plane(data_resources).await?;
-                Ok(start_metadata_plane(metadata_resources, options)?.wait_for_failure().await)
+                let loops =
+                    metadata_resources.into_iter().map(|resources| start_metadata_loop(resources, options.clone()));
+                let loops = loops.collect::<Result<Vec<_>, _>>()?;
+                Ok(select_all(loops.iter().map(|consensus| Box::pin(consensus.wait_for_failure()))).await.0)
             };
             match result.await {
                 Err(error) if !is_storage_full(&error) && !is_log_corrupted => panic!("{node:?} cannot start: {error}"),

@@ -91,7 +91,9 @@ impl Register {
         let (least_value, call) =
             (self.known_value.get(), Call::GetAttributes { inode: self.inode, combine_partitions: false });
         let request = Envelope { shard: self.shard, timestamp: 0, body: Request::new(Credentials::ROOT, None, call) };
-        let reply = self.reader.get_router().network.call(node, Service::Namespace, encode(&request), READ_TIMEOUT);
+        let router = self.reader.get_router();
+        let destination = router.layout.get_shard_address(node, self.shard);
+        let reply = router.network.call(destination, Service::Namespace, encode(&request), READ_TIMEOUT);
         let Ok(reply) = reply.await else { return };
         match decode::<Envelope<Result<Response, RouteError>>>(&reply).expect("a reply decodes").body {
             Ok(Response::Reply(Reply::Attributes(attributes))) => {

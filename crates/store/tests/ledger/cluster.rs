@@ -72,7 +72,8 @@ impl Cluster {
             retained_log_bytes: 64 << 10,
             ..ConsensusOptions::default()
         };
-        let consensus = Consensus::open(router.clone(), node, disk.to_shared(), database.clone(), options).unwrap();
+        let consensus =
+            Consensus::open(router.clone(), node.into(), disk.to_shared(), database.clone(), options).unwrap();
         let options = StoreOptions {
             stream_batch_bytes: 512,
             is_added_site: node.site == SiteId(3),

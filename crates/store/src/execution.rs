@@ -2,8 +2,12 @@
 //!
 //! A transaction that holds locks waits only briefly for another one, and never for a job, which rules out lasting
 //! deadlocks. Otherwise it releases everything, queues for the contended lock, and starts again with that lock held.
+//!
+//! It also queues without locks while too many others are joining a remote shard. The queue would otherwise form at that
+//! shard, where locks expire and commits are recovered after fixed times, and an overload would end all progress.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -12,6 +16,7 @@ use pandofs_runtime::probe;
 use pandofs_transport::ShardId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
 use crate::command::Effects;
 use crate::leader::Leader;
@@ -20,13 +25,38 @@ use crate::transaction::{Access, Branch, Query};
 use crate::{Interrupt, RequestId, Store, StoreError, Transaction};
 
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a transaction waits for another shard to get a leader. It ends before the client's attempt does, which would
+/// leave the client with an unknown outcome.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(400);
 const QUEUED_WAIT: LockWait = LockWait { timeout: Duration::from_millis(700), may_wait_for_job: true };
 /// The wait for a lock while others are held is between this value and twice it, so that one side of a deadlock wins.
 const BRIEF_WAIT_MICROS: u64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The transactions of one coordinating shard that can wait for the first reply of one remote shard.
+const JOIN_WINDOW_SIZE: usize = 64;
+
+/// Indexed by the remote shard.
+pub(crate) struct JoinWindows(Vec<Arc<Semaphore>>);
+
+impl JoinWindows {
+    pub fn new(store: &Store) -> Self {
+        Self(store.router.layout.list_shards().map(|_| Arc::new(Semaphore::new(JOIN_WINDOW_SIZE))).collect())
+    }
+
+    fn get_window(&self, shard: ShardId) -> Arc<Semaphore> {
+        self.0[shard.to_index()].clone()
+    }
+}
+
+/// What the next attempt waits for, before it takes any other lock.
+enum Contention {
+    Lock(ShardId, Access),
+    JoinWindow(ShardId),
+}
 
 enum Failure {
-    Contended(ShardId, Access),
+    Contended(Contention),
+    NoLeader,
     Error(StoreError),
 }
 
@@ -55,18 +85,22 @@ impl Store {
         }
         leader.admission.wait_for_turn(&*leader.runtime).await;
         self.consensus.wait_for_capacity().await;
-        let deadline = leader.runtime.get_monotonic_time() + TRANSACTION_TIMEOUT;
-        let (mut contended, mut is_outcome_unknown) = (None, false);
-        while leader.check_active().is_ok() && leader.runtime.get_monotonic_time() < deadline {
+        let start = leader.runtime.get_monotonic_time();
+        let get_elapsed_time = || leader.runtime.get_monotonic_time() - start;
+        let (mut contention, mut has_queued, mut is_outcome_unknown) = (None, false, false);
+        while leader.check_active().is_ok() && get_elapsed_time() < TRANSACTION_TIMEOUT {
             let mut transaction = self.begin_transaction(&leader);
-            match transaction.execute(request, contended.take(), &mut body).await {
+            has_queued |= matches!(contention, Some(Contention::JoinWindow(_)));
+            transaction.may_exceed_windows = has_queued || contention.is_some();
+            match transaction.execute(request, contention.take(), &mut body).await {
                 Ok(value) => return Ok(value),
-                Err(Failure::Contended(shard, access)) => contended = Some((shard, access)),
+                Err(Failure::Contended(cause)) => contention = Some(cause),
                 Err(Failure::Error(error @ (StoreError::InvalidRequest | StoreError::RequestExpired))) => {
                     return Err(error);
                 }
-                Err(Failure::Error(error)) => {
-                    is_outcome_unknown |= error == StoreError::OutcomeUnknown;
+                Err(Failure::NoLeader) if get_elapsed_time() >= LEADER_TIMEOUT => break,
+                Err(failure) => {
+                    is_outcome_unknown |= matches!(failure, Failure::Error(StoreError::OutcomeUnknown));
                     drop(transaction);
                     leader.runtime.sleep_with_jitter(RETRY_DELAY).await;
                 }
@@ -84,6 +118,7 @@ impl Store {
             branches: Vec::new(),
             needs_counters: false,
             is_discarded: false,
+            may_exceed_windows: false,
             lease_writer: None,
         }
     }
@@ -93,12 +128,11 @@ impl Transaction<'_> {
     async fn execute<T: Serialize + DeserializeOwned>(
         &mut self,
         request: RequestId,
-        contended: Option<(ShardId, Access)>,
+        contention: Option<Contention>,
         body: &mut impl FnMut(&mut Transaction) -> Result<T, Interrupt>,
     ) -> Result<T, Failure> {
-        if let Some((shard, access)) = contended {
-            self.get_branch(shard).missing.push(access);
-            self.fetch_missing(QUEUED_WAIT).await?;
+        if let Some(contention) = contention {
+            Box::pin(self.wait_for_turn(contention)).await?;
         }
         loop {
             // The body may consult state that only the leader of the coordinating shard keeps current.
@@ -132,8 +166,38 @@ impl Transaction<'_> {
             if self.needs_counters {
                 self.coordinator.reserve_counters().await.map_err(|_| StoreError::Aborted)?;
             }
+            self.take_join_permits()?;
             let micros = BRIEF_WAIT_MICROS + self.coordinator.runtime.generate_random() % BRIEF_WAIT_MICROS;
             self.fetch_missing(LockWait { timeout: Duration::from_micros(micros), may_wait_for_job: false }).await?;
+        }
+    }
+
+    async fn wait_for_turn(&mut self, contention: Contention) -> Result<(), Failure> {
+        match contention {
+            Contention::Lock(shard, access) => {
+                self.get_branch(shard).missing.push(access);
+                self.fetch_missing(QUEUED_WAIT).await
+            }
+            Contention::JoinWindow(shard) => {
+                let Leader { runtime, join_windows, .. } = self.coordinator;
+                let permit =
+                    runtime.run_with_timeout(TRANSACTION_TIMEOUT, join_windows.get_window(shard).acquire_owned());
+                self.get_branch(shard).join_permit = permit.await.map_err(|_| StoreError::Aborted)?.ok();
+                Ok(())
+            }
+        }
+    }
+
+    fn take_join_permits(&mut self) -> Result<(), Failure> {
+        let joining = self.branches.iter_mut().filter(|branch| branch.leader.is_none() && branch.token.is_none());
+        let full_shards = joining.filter(|branch| branch.join_permit.is_none()).filter_map(|branch| {
+            branch.join_permit = self.coordinator.join_windows.get_window(branch.shard).try_acquire_owned().ok();
+            branch.join_permit.is_none().then_some(branch.shard)
+        });
+        // The lowest is the topology shard, which is the most likely to be overloaded.
+        match full_shards.min() {
+            Some(shard) if !self.may_exceed_windows => Err(Failure::Contended(Contention::JoinWindow(shard))),
+            _ => Ok(()),
         }
     }
 
@@ -149,7 +213,7 @@ impl Transaction<'_> {
     async fn fetch_missing(&mut self, wait: LockWait) -> Result<(), Failure> {
         let (store, id) = (self.store, self.id);
         let fetch = async |branch: &mut Branch| {
-            let accesses = std::mem::take(&mut branch.missing);
+            let (accesses, _join_permit) = (std::mem::take(&mut branch.missing), branch.join_permit.take());
             let request = ParticipantRequest::Acquire { id, token: branch.token, accesses: accesses.clone(), wait };
             match store.call_participant(branch.shard, request).await {
                 Ok(ParticipantReply::Acquired { token, results }) => {
@@ -158,8 +222,9 @@ impl Transaction<'_> {
                     Ok(())
                 }
                 Ok(ParticipantReply::Contended(lock, mode)) => {
-                    Err(Failure::Contended(branch.shard, Access { lock, mode, query: Query::Lock }))
+                    Err(Failure::Contended(Contention::Lock(branch.shard, Access { lock, mode, query: Query::Lock })))
                 }
+                Err(StoreError::Aborted) => Err(Failure::NoLeader),
                 _ => Err(StoreError::Aborted.into()),
             }
         };

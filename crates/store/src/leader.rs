@@ -23,6 +23,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::admission::Admission;
 use crate::command::{Command, TransactionId};
+use crate::execution::JoinWindows;
 use crate::job::{Epoch, JobState};
 use crate::lease::Leases;
 use crate::lock::LockList;
@@ -49,6 +50,7 @@ pub(crate) struct Leader {
     pub table: Table,
     pub runtime: SharedRuntime,
     pub transactions: RefCell<Transactions>,
+    pub join_windows: JoinWindows,
     pub counters: RefCell<Range<u64>>,
     pub snapshots: RefCell<OpenSnapshots>,
     pub streams: Streams,
@@ -82,6 +84,7 @@ impl Leader {
             table: replica.table.clone(),
             runtime,
             transactions: RefCell::default(),
+            join_windows: JoinWindows::new(store),
             counters: RefCell::new(state.counter_limit..state.counter_limit),
             snapshots: RefCell::default(),
             streams: Streams::new(store),

@@ -250,7 +250,7 @@ impl SiteSnapshot {
         let (router, site) = (&self.router, self.site);
         let reply =
             router.call_with_retries(site, shard, Service::Snapshot, &request, CALL_TIMEOUT / 4, CALL_TIMEOUT).await;
-        let reply: SnapshotReply = reply.unwrap_or(Err(StoreError::NotLeader { leader_index: None }));
+        let reply: SnapshotReply = reply.unwrap_or(Err(StoreError::TimedOut));
         reply.map_err(|cause| SnapshotError { shard, cause })
     }
 }

@@ -82,6 +82,8 @@ pub enum StoreError {
     /// This attempt had no effect.
     #[error("the request started so long ago that the outcome of its earlier attempts is no longer recorded")]
     RequestExpired,
+    #[error("the request timed out: the shard has no reachable leader, or is overloaded")]
+    TimedOut,
 }
 
 impl StoreError {
@@ -90,7 +92,7 @@ impl StoreError {
         match self {
             Self::NotLeader { leader_index } => RouteError::NotLeader { leader_index },
             Self::Aborted | Self::SnapshotExpired => RouteError::NotLeader { leader_index: None },
-            Self::OutcomeUnknown => RouteError::NoReply,
+            Self::OutcomeUnknown | Self::TimedOut => RouteError::NoReply,
             Self::InvalidRequest | Self::SiteRefused | Self::RequestExpired => RouteError::Rejected,
         }
     }

@@ -8,6 +8,7 @@ use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::command::TransactionId;
 use crate::leader::Leader;
@@ -80,6 +81,7 @@ pub(crate) struct Branch {
     pub leader: Option<Rc<Leader>>,
     /// Set once the shard's leader has registered the transaction.
     pub token: Option<Token>,
+    pub join_permit: Option<OwnedSemaphorePermit>,
     pub missing: Vec<Access>,
     pub fetched: HashMap<Access, QueryResult>,
     pub writes: WriteBatch,
@@ -95,6 +97,8 @@ pub struct Transaction<'a> {
     pub(crate) branches: Vec<Branch>,
     pub(crate) needs_counters: bool,
     pub(crate) is_discarded: bool,
+    /// Set after the transaction has queued, so that it cannot starve.
+    pub(crate) may_exceed_windows: bool,
     /// The client that requested the transaction, if it caches rows.
     pub lease_writer: Option<Box<LeaseWriter>>,
 }
@@ -173,6 +177,7 @@ impl Transaction<'_> {
                 shard,
                 leader: self.store.get_leader(shard).ok(),
                 token: None,
+                join_permit: None,
                 missing: Vec::new(),
                 fetched: HashMap::default(),
                 writes: WriteBatch::default(),

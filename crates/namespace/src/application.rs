@@ -12,8 +12,8 @@ use pandofs_engine::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 use pandofs_store::{
-    Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, LockId, PendingWriters, StableTimestamps,
-    Store, Write, WriteBatch,
+    Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, PendingValues, StableTimestamps, Store, Write,
+    WriteBatch,
 };
 use pandofs_transport::{ShardId, SiteId};
 
@@ -257,8 +257,8 @@ impl Application for NamespaceApplication {
         }
     }
 
-    fn compute_value(&self, request: &[u8], writers: &PendingWriters) -> Result<Bytes, LockId> {
-        serve_excerpt(&self.state, &self.state.store.upgrade().expect("the store is the caller"), request, writers)
+    fn compute_value(&self, request: &[u8], pending: &mut PendingValues) -> Bytes {
+        serve_excerpt(&self.state, &self.state.store.upgrade().expect("the store is the caller"), request, pending)
     }
 
     fn needs_maintenance(&self, shard: ShardId) -> bool {

@@ -6,7 +6,7 @@
 //! | group | the `Entry` and `Conflict` rows of a name group | | every change |
 //! | header | a partition's header | changes of its entries and times | changes of state and ownership, splits |
 //! | directory | a directory's record, placement and visibility | a change of another depends on them | they can change |
-//! | token | whether a directory has a keep token | a call on an excerpt adds or removes a subdirectory | it can gain its first or lose its last |
+//! | token | whether a directory has a keep token | it gains or loses a subdirectory | it can gain its first or lose its last |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
 //!
 //! Clients cache rows under leases on the file, group and header locks, so no change of those rows may skip its lock.
@@ -20,12 +20,14 @@ pub(crate) const COUNTS_LOCK: LockId = compose_lock(0, Inode::ROOT, 0);
 
 pub(crate) const MOVE_LOG_LOCK: LockId = compose_lock(6, Inode::ROOT, 0);
 
+pub(crate) const DIRECTORY_LOCK_KIND: u8 = 2;
+
 pub(crate) fn get_directory_lock(inode: Inode) -> LockId {
-    compose_lock(2, inode, 0)
+    compose_lock(DIRECTORY_LOCK_KIND, inode, 0)
 }
 
 pub(crate) fn get_token_lock(inode: Inode) -> LockId {
-    compose_lock(2, inode, 1)
+    compose_lock(7, inode, 0)
 }
 
 const fn compose_lock(kind: u8, inode: Inode, detail: u64) -> LockId {

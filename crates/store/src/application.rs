@@ -6,7 +6,7 @@ use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobAborted, JobStep, LockId, PendingWriters, WriteBatch};
+use crate::{JobAborted, JobStep, PendingValues, WriteBatch};
 
 /// Bulk data that a published operation refers to, and that each receiving site must fetch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,10 +58,9 @@ pub trait Application {
     /// ignored.
     fn observe_writes(&self, shard: ShardId, writes: &WriteBatch);
 
-    /// Answers [`crate::Transaction::compute_value`] on the leader of its shard. After an error of `writers`, the store
-    /// takes that lock in shared mode, and calls again.
-    fn compute_value(&self, _request: &[u8], _writers: &PendingWriters) -> Result<Bytes, LockId> {
-        Ok(Bytes::new())
+    /// Answers [`crate::Transaction::compute_value`] on the leader of its shard.
+    fn compute_value(&self, _request: &[u8], _pending: &mut PendingValues) -> Bytes {
+        Bytes::new()
     }
 
     /// Polled on the leader of `shard` many times a second.

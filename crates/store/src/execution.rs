@@ -175,7 +175,7 @@ impl Transaction<'_> {
     async fn wait_for_turn(&mut self, contention: Contention) -> Result<(), Failure> {
         match contention {
             Contention::Lock(shard, access) => {
-                self.get_branch(shard).missing.push(access);
+                self.get_branch(shard).missing.push(Access { query: Query::Lock, ..access });
                 self.fetch_missing(QUEUED_WAIT).await
             }
             Contention::JoinWindow(shard) => {
@@ -221,8 +221,8 @@ impl Transaction<'_> {
                     branch.fetched.extend(accesses.into_iter().zip(results));
                     Ok(())
                 }
-                Ok(ParticipantReply::Contended(lock, mode)) => {
-                    Err(Failure::Contended(Contention::Lock(branch.shard, Access { lock, mode, query: Query::Lock })))
+                Ok(ParticipantReply::Contended(index)) => {
+                    Err(Failure::Contended(Contention::Lock(branch.shard, accesses[index].clone())))
                 }
                 Err(StoreError::Aborted) => Err(Failure::NoLeader),
                 _ => Err(StoreError::Aborted.into()),

@@ -4,6 +4,7 @@
 //! transaction that holds locks waits for a bounded time and never for a job.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -110,6 +111,18 @@ impl JobStep {
     /// after this job has committed, and exceeds those of all earlier changes to the rows whose locks the job holds now.
     pub fn generate_timestamp(&self) -> u64 {
         self.clock.generate_timestamp()
+    }
+
+    /// Like [`crate::PendingValues::set_value`].
+    pub fn set_pending_value(&mut self, lock: LockId, value: Option<NonZeroU64>) {
+        self.leader.transactions.borrow_mut().locks.set_pending_value(lock, self.id, value);
+    }
+
+    /// The transactions that then take those locks of `kind` must check that they do not invalidate the job.
+    pub fn release_shared_locks(&mut self, kind: u8) -> Result<(), JobAborted> {
+        self.leader.touch(self.id).map_err(|_| JobAborted)?;
+        self.leader.transactions.borrow_mut().release_shared_locks(self.id, kind);
+        Ok(())
     }
 
     /// The committed rows, without this job's writes. Read only rows whose lock the job holds, and never write to it.

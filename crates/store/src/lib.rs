@@ -5,7 +5,7 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | What each replica applies | `command`, `rows`, `replica` |
-//! | What a shard's leader adds | `leader`, `transaction_table`, `lock`, `participant`, `read`, `snapshot`, `lease` |
+//! | What a shard's leader adds | `leader`, `transaction_table`, `lock`, `pending`, `participant`, `read`, `snapshot`, `lease` |
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
 //! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `attachment_epoch`, `gossip` |
 //! | Site-wide merges | `poll`, `unmerged`, `cut`, `coordinator`, `job`, `pacing`, `time_slice` |
@@ -33,6 +33,7 @@ mod log;
 mod lost_attachment;
 mod pacing;
 mod participant;
+mod pending;
 mod poll;
 pub mod progress;
 mod read;
@@ -58,6 +59,7 @@ pub use cut::Vector;
 pub use job::{JobAborted, JobStep, RemoteOperations};
 pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
 pub use lock::{LockId, LockMode};
+pub use pending::{PendingValueUnknown, PendingValues};
 pub use read::ReadView;
 pub use replica::AppliedCommit;
 pub use rows::{FIRST_RESERVED_TAG, SITE_LOCAL_TAG};
@@ -67,5 +69,4 @@ pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
 pub use stability::{MAX_GENERATION_COUNT, StableTimestamps};
 pub use store::{Store, StoreError, StoreOptions};
 pub use transaction::{Interrupt, Row, Transaction};
-pub use transaction_table::PendingWriters;
 pub use write::{Write, WriteBatch};

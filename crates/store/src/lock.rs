@@ -1,6 +1,7 @@
 //! A shard leader's table of shared and exclusive locks, with a first-in, first-out queue per lock.
 
 use std::collections::hash_map::Entry;
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use pandofs_runtime::HashMap;
@@ -27,6 +28,10 @@ impl LockId {
         Self((kind as u64) << 56 | mix_bits(mix_bits(detail) ^ object) >> 9 << 1)
     }
 
+    pub const fn get_kind(self) -> u8 {
+        (self.0 >> 56) as u8
+    }
+
     pub(crate) fn for_session(client: u64, slot: u32) -> Self {
         Self::new(0xF1, client, slot.into())
     }
@@ -43,6 +48,15 @@ impl LockList {
 
     pub fn iterate(&self) -> impl Iterator<Item = (LockId, LockMode)> {
         Self::decode(self.0.as_flattened())
+    }
+
+    /// Removes and returns the locks that are listed as shared and match `predicate`.
+    pub fn extract_shared(&mut self, predicate: impl Fn(LockId) -> bool) -> Vec<LockId> {
+        let (locks, mut extracted) = (std::mem::take(self), Vec::new());
+        for (lock, mode) in locks.iterate() {
+            if mode == LockMode::Shared && predicate(lock) { extracted.push(lock) } else { self.push(lock, mode) }
+        }
+        extracted
     }
 
     pub fn encode(&self) -> Bytes {
@@ -71,6 +85,8 @@ struct Lock {
     mode: LockMode,
     holders: SmallVec<[TransactionId; 1]>,
     waiters: Vec<Waiter>,
+    /// See [`crate::PendingValues`].
+    pending_value: Option<NonZeroU64>,
 }
 
 impl Lock {
@@ -105,7 +121,7 @@ impl LockTable {
         let lock = match self.locks.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                entry.insert(Lock { mode, holders: [owner].into(), waiters: Vec::new() });
+                entry.insert(Lock { mode, holders: [owner].into(), waiters: Vec::new(), pending_value: None });
                 return Acquisition::Acquired;
             }
         };
@@ -134,6 +150,7 @@ impl LockTable {
         let Entry::Occupied(mut entry) = self.locks.entry(id) else { return };
         let lock = entry.get_mut();
         lock.holders.retain(|holder| *holder != owner);
+        lock.pending_value.take_if(|_| lock.holders.is_empty());
         lock.waiters.retain(|waiter| waiter.owner != owner);
         while lock.waiters.first().is_some_and(|waiter| lock.is_compatible(waiter.owner, waiter.mode)) {
             let waiter = lock.waiters.remove(0);
@@ -147,6 +164,18 @@ impl LockTable {
 
     pub fn get_holders(&self, id: LockId) -> Option<(LockMode, &[TransactionId])> {
         self.locks.get(&id).map(|lock| (lock.mode, lock.holders.as_slice()))
+    }
+
+    pub fn get_pending_value(&self, id: LockId) -> Option<NonZeroU64> {
+        self.locks.get(&id)?.pending_value
+    }
+
+    pub fn set_pending_value(&mut self, id: LockId, owner: TransactionId, value: Option<NonZeroU64>) {
+        if let Some(lock) =
+            self.locks.get_mut(&id).filter(|lock| lock.mode == LockMode::Exclusive && lock.holders[0] == owner)
+        {
+            lock.pending_value = value;
+        }
     }
 
     pub fn is_held_or_awaited_by(&self, id: LockId, owner: TransactionId) -> bool {

@@ -10,7 +10,7 @@ use crate::command::{Command, Effects, Intent, Proposal, TransactionId};
 use crate::leader::Leader;
 use crate::transaction::{Access, QueryResult};
 use crate::transaction_table::{Phase, Token};
-use crate::{Application, LockId, LockMode, PendingWriters, Store, StoreError};
+use crate::{Application, PendingValues, Store, StoreError};
 
 /// How long a participant's answer may take, beyond any wait for a lock.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -56,8 +56,8 @@ pub(crate) enum ParticipantReply {
         token: Token,
         results: Vec<QueryResult>,
     },
-    /// This lock could not be taken, and the transaction was released.
-    Contended(LockId, LockMode),
+    /// The access with this index could not be locked, and the transaction was released.
+    Contended(usize),
     Prepared,
     Committed,
     /// The transaction holds nothing on this shard.
@@ -160,22 +160,7 @@ async fn acquire(
     wait: LockWait,
 ) -> Result<ParticipantReply, StoreError> {
     let token = leader.join(id, token)?;
-    let evaluate_queries = || {
-        let writers = PendingWriters { transactions: &leader.transactions.borrow(), reader: id };
-        accesses.iter().map(|access| access.query.evaluate(&leader.table, application, &writers)).collect()
-    };
-    let mut locks = accesses.iter().map(|access| (access.lock, access.mode));
-    loop {
-        let (lock, mode) = match locks.next() {
-            Some(request) => request,
-            None => match evaluate_queries() {
-                Ok(results) => return Ok(ParticipantReply::Acquired { token, results }),
-                Err(lock) => {
-                    probe!("store.pending_writer_awaited");
-                    (lock, LockMode::Shared)
-                }
-            },
-        };
+    for (index, &Access { lock, mode, .. }) in accesses.iter().enumerate() {
         let is_blocked_by_job = || {
             let transactions = leader.transactions.borrow();
             transactions.job.is_some_and(|job| transactions.locks.is_held_or_awaited_by(lock, job))
@@ -187,9 +172,13 @@ async fn acquire(
         if !is_locked {
             probe!("store.lock_contended");
             leader.transactions.borrow_mut().abandon(id);
-            return Ok(ParticipantReply::Contended(lock, mode));
+            return Ok(ParticipantReply::Contended(index));
         }
     }
+    let mut pending = PendingValues { transactions: &mut leader.transactions.borrow_mut(), id };
+    let results =
+        accesses.iter().map(|access| access.query.evaluate(&leader.table, application, &mut pending)).collect();
+    Ok(ParticipantReply::Acquired { token, results })
 }
 
 async fn prepare(

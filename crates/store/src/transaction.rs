@@ -14,7 +14,7 @@ use crate::command::TransactionId;
 use crate::leader::Leader;
 use crate::log::Item;
 use crate::transaction_table::Token;
-use crate::{Application, Attachment, LeaseWriter, LockId, LockMode, PendingWriters, Store, Write, WriteBatch};
+use crate::{Application, Attachment, LeaseWriter, LockId, LockMode, PendingValues, Store, Write, WriteBatch};
 
 /// A key and its value.
 pub type Row = (Bytes, Bytes);
@@ -44,21 +44,15 @@ pub(crate) struct QueryResult {
 }
 
 impl Query {
-    /// Fails with a lock that the transaction must take first.
-    pub fn evaluate(
-        &self,
-        table: &Table,
-        application: &dyn Application,
-        writers: &PendingWriters,
-    ) -> Result<QueryResult, LockId> {
-        Ok(match self {
+    pub fn evaluate(&self, table: &Table, application: &dyn Application, pending: &mut PendingValues) -> QueryResult {
+        match self {
             Self::Lock => QueryResult::default(),
             Self::Key(key) => QueryResult { value: table.get(key), rows: Vec::new() },
             Self::Prefix(prefix) => QueryResult { value: None, rows: scan_prefix(table, prefix) },
             Self::Computed(request) => {
-                QueryResult { value: Some(application.compute_value(request, writers)?), rows: Vec::new() }
+                QueryResult { value: Some(application.compute_value(request, pending)), rows: Vec::new() }
             }
-        })
+        }
     }
 }
 

@@ -56,6 +56,15 @@ impl Transactions {
         }
     }
 
+    /// The transaction must have joined, and must not be waiting for a lock.
+    pub fn release_shared_locks(&mut self, id: TransactionId, kind: u8) {
+        let participant = self.participants.get_mut(&id).expect("the transaction has joined");
+        let is_shared = |lock| matches!(self.locks.get_holders(lock), Some((LockMode::Shared, _)));
+        for lock in participant.locks.extract_shared(|lock| lock.get_kind() == kind && is_shared(lock)) {
+            self.locks.release(lock, id);
+        }
+    }
+
     pub fn remove(&mut self, id: TransactionId) {
         self.release_locks(id);
         self.participants.remove(&id);
@@ -90,25 +99,5 @@ impl Transactions {
             participant.locks.push(lock, mode);
         }
         Some(acquisition != Acquisition::Contended)
-    }
-}
-
-/// The local transactions of a shard other than one. Jobs are not among them.
-pub struct PendingWriters<'a> {
-    pub(crate) transactions: &'a Transactions,
-    pub(crate) reader: TransactionId,
-}
-
-impl PendingWriters<'_> {
-    /// Fails with `lock` if one of them holds it exclusively.
-    pub fn check_lock(&self, lock: LockId) -> Result<(), LockId> {
-        match self.transactions.locks.get_holders(lock) {
-            Some((LockMode::Exclusive, &[holder]))
-                if holder != self.reader && Some(holder) != self.transactions.job =>
-            {
-                Err(lock)
-            }
-            _ => Ok(()),
-        }
     }
 }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_client::{Error, Inode, OpenOptions};
-use pandofs_transport::{NodeId, ShardId};
+use pandofs_server::{NodeOptions, SimulatedCluster};
+use pandofs_sim::Simulation;
+use pandofs_transport::{Layout, NodeId, ShardId};
 
-use crate::fixture::{AUSTIN, list_names, open_path, run_test};
+use crate::fixture::{AUSTIN, Fixture, list_names, open_path, run_test};
 
 /// P1: a write without a quorum is refused within this time.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -101,5 +103,27 @@ fn an_append_with_an_unknown_outcome_is_not_repeated() {
         file.append(b"2").await.unwrap();
         file.close().await.unwrap();
         assert_eq!(other.read_file(b"log").await.unwrap(), "12");
+    });
+}
+
+#[test]
+fn calls_that_need_another_shard_without_a_quorum_are_refused() {
+    Simulation::run(1, async |simulation| {
+        let layout = Layout::create_uniform(&["austin"], 9, 2);
+        let fixture = Fixture { cluster: SimulatedCluster::start(simulation, layout, NodeOptions::default()).await };
+        let (cluster, client) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        let nodes = &cluster.administrator.list_replicas(AUSTIN, ShardId::TOPOLOGY)[..2];
+        // More calls than can join the topology shard at once.
+        let create_directory = async |index: u32| {
+            client.create_directory(Inode::ROOT, index.to_string().as_bytes(), 0o755).await.map(drop)
+        };
+        nodes.iter().for_each(|&node| cluster.kill_node(node));
+        simulation.sleep(Duration::from_secs(5)).await;
+        let results = join_all((0..200).map(create_directory)).await;
+        assert_eq!(results, vec![Err(Error::Unavailable { shard: ShardId(1) }); 200]);
+        client.create_file(Inode::ROOT, b"f", 0o644, b"").await.unwrap();
+        nodes.iter().for_each(|&node| cluster.restart_node(node));
+        cluster.wait_for_leaders().await;
+        assert_eq!(join_all((0..200).map(create_directory)).await, vec![Ok(()); 200]);
     });
 }

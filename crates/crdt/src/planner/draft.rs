@@ -80,7 +80,7 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
             for inode in changes.written.into_iter().filter(|inode| !self.directories.contains_key(inode)) {
                 self.reader.view.lock_topology(TopologyLock::Write(inode))?;
             }
-            for inode in changes.read {
+            for inode in changes.ancestors.into_iter().chain(changes.parents) {
                 self.reader.view.lock_topology(TopologyLock::Read(inode))?;
             }
             (claims, states) = (changes.claims, changes.states);

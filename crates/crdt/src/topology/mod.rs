@@ -36,10 +36,13 @@ pub struct StateChange {
 pub struct TopologyChanges {
     pub claims: Vec<ClaimChange>,
     pub states: Vec<StateChange>,
-    /// The directories whose placement or visibility the effects depend on, other than `written`.
-    pub read: Vec<Inode>,
-    /// The directories whose record, placement or visibility the batch can change. Two batches have the same effects in
-    /// either order if neither writes a directory that the other reads or writes.
+    /// The directories whose placement the search for cycles has read, other than `written`. A move of one of them
+    /// changes the effects only if it closes a cycle.
+    pub ancestors: Vec<Inode>,
+    /// The directories whose keep token the effects depend on, other than `written`.
+    pub parents: Vec<Inode>,
+    /// The directories whose record, placement or visibility the batch can change, and the members of the cycles that it
+    /// breaks. Two batches have the same effects in either order if neither writes a directory in a list of the other.
     pub written: Vec<Inode>,
 }
 

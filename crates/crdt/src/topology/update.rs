@@ -30,8 +30,9 @@ pub(super) struct Update<'a> {
     reparented: Vec<Inode>,
     /// In a large batch: the directories whose walk has reached the root. No pop changes those.
     acyclic: HashSet<Inode>,
-    /// The directories that the update has looked at, if the effects are requested.
-    read: Vec<Inode>,
+    /// As in [`TopologyChanges`], if the effects are requested.
+    ancestors: Vec<Inode>,
+    parents: Vec<Inode>,
 }
 
 impl<'a> Update<'a> {
@@ -43,7 +44,8 @@ impl<'a> Update<'a> {
             detached: Vec::new(),
             reparented: Vec::new(),
             acyclic: HashSet::default(),
-            read: Vec::new(),
+            ancestors: Vec::new(),
+            parents: Vec::new(),
         }
     }
 
@@ -113,7 +115,7 @@ impl<'a> Update<'a> {
         let mut checkpoint = start;
         for (inode, step_count) in self.topology.list_ancestors(start).skip(1).zip(1u64..) {
             if self.snapshots.is_some() {
-                self.read.push(inode);
+                self.ancestors.push(inode);
             }
             if self.acyclic.contains(&inode) {
                 break;
@@ -137,6 +139,7 @@ impl<'a> Update<'a> {
         let get_age = |inode| (topology.get_placement(inode).map(|placement| placement.timestamp), inode);
         let newest = *members.iter().max_by_key(|member| get_age(member.inode)).expect("a cycle has a member");
         probe!("crdt.cycle_popped");
+        members.iter().for_each(|member| self.take_snapshot(member.inode));
         self.topology.pop_log.record_pop(newest, members);
         self.set_pop_count(newest.inode, newest.pop_count + 1);
     }
@@ -168,7 +171,7 @@ impl<'a> Update<'a> {
             let node = self.topology.nodes.get_or_insert(inode);
             // Without a token, the visibility depends on all children.
             if self.snapshots.is_some() {
-                if node.has_token { self.read.push(inode) } else { self.take_snapshot(inode) }
+                if node.has_token { self.parents.push(inode) } else { self.take_snapshot(inode) }
             }
             let node = self.topology.nodes.get_or_insert(inode);
             let count = node.visible_child_count.checked_add_signed(delta).expect("an attached child is counted");
@@ -192,10 +195,13 @@ impl<'a> Update<'a> {
 
     fn collect_effects(mut self) -> TopologyChanges {
         let Some(snapshots) = self.snapshots else { return TopologyChanges::default() };
-        self.read.sort_unstable();
-        self.read.dedup();
-        self.read.retain(|inode| !snapshots.contains_key(inode));
-        let mut changes = TopologyChanges { read: self.read, ..TopologyChanges::default() };
+        for inodes in [&mut self.ancestors, &mut self.parents] {
+            inodes.sort_unstable();
+            inodes.dedup();
+            inodes.retain(|inode| !snapshots.contains_key(inode));
+        }
+        let mut changes =
+            TopologyChanges { ancestors: self.ancestors, parents: self.parents, ..TopologyChanges::default() };
         for (inode, (before, previous_claim)) in snapshots {
             changes.written.push(inode);
             let (after, claim) = (self.topology.get_state(inode), self.topology.get_claim(inode));

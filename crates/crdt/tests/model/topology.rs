@@ -57,7 +57,7 @@ fn generate_batch(rng: &mut Pcg64, records: &Records, max_size: usize) -> Vec<(I
 }
 
 fn is_written_by(reader: &TopologyChanges, writer: &TopologyChanges) -> bool {
-    reader.read.iter().chain(&reader.written).any(|inode| writer.written.contains(inode))
+    reader.ancestors.iter().chain(&reader.parents).chain(&reader.written).any(|inode| writer.written.contains(inode))
 }
 
 /// Returns the number of pairs of batches that could have run concurrently.

@@ -1,9 +1,11 @@
 //! Steps 0 to 2 of a merge on the topology shard.
 
 use std::mem;
+use std::num::NonZeroU64;
 
 use pandofs_crdt::{
-    Change, DirectoryChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Operation, TopologyChanges,
+    Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Operation,
+    TopologyChanges,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, probe};
@@ -13,7 +15,7 @@ use pandofs_transport::ShardId;
 use super::message::{Message, Outbox, decode_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
-use crate::locks::{get_directory_lock, get_token_lock};
+use crate::locks::{DIRECTORY_LOCK_KIND, get_directory_lock, get_token_lock};
 use crate::rows::{Counts, HeaderDelta};
 use crate::writes::{write_counts, write_directory};
 
@@ -156,8 +158,8 @@ async fn lock_ancestors(
     for (&inode, record) in records {
         step.yield_if_due().await?;
         let (parent, mut next) = (get_parent(inode), get_new_parent(record));
-        if let Some(parent) = parent.or(next) {
-            step.request_lock(get_directory_lock(parent), LockMode::Shared)?;
+        for parent in parent.into_iter().chain(next) {
+            step.request_lock(get_token_lock(parent), LockMode::Shared)?;
         }
         if parent.is_none() || parent == next {
             continue;
@@ -170,7 +172,8 @@ async fn lock_ancestors(
     step.wait_for_locks().await.map(drop)
 }
 
-/// Returns once an evaluation has all its locks without waiting, so that no local call can invalidate it.
+/// Returns once an evaluation has all its locks without waiting, so that no local call can invalidate it. The locks on
+/// ancestors are then released: from now on, each local move checks its own path against the new parents.
 async fn evaluate_records(
     state: &NodeState,
     step: &mut JobStep,
@@ -183,9 +186,16 @@ async fn evaluate_records(
     loop {
         let (changes, discarded_moves) = state.topology.borrow_mut().evaluate_merge(records);
         let exclusive = changes.written.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive));
-        let shared = changes.read.iter().map(|&inode| (get_directory_lock(inode), LockMode::Shared));
-        exclusive.chain(shared).try_for_each(|(lock, mode)| step.request_lock(lock, mode))?;
+        let tokens = changes.parents.iter().map(|&inode| (get_token_lock(inode), LockMode::Shared));
+        let shared = changes.ancestors.iter().map(|&inode| (get_directory_lock(inode), LockMode::Shared));
+        exclusive.chain(tokens).chain(shared).try_for_each(|(lock, mode)| step.request_lock(lock, mode))?;
         if !step.wait_for_locks().await? {
+            for change in &changes.claims {
+                if let ClaimChange::Add(claim) = change {
+                    step.set_pending_value(get_directory_lock(claim.inode), NonZeroU64::new(claim.location.parent.0));
+                }
+            }
+            step.release_shared_locks(DIRECTORY_LOCK_KIND)?;
             return Ok((changes, discarded_moves));
         }
         probe!("namespace.topology_evaluated_again");

@@ -4,21 +4,20 @@
 //! The topology leader gives an excerpt only if the call changes no other directory. Otherwise, and if the planner asks
 //! for more than the excerpt, the call is redirected to the topology leader, which plans it on the whole topology.
 //!
-//! Such a move holds no lock on the ancestors of its destination, and still closes no cycle, whichever of the pending
-//! transactions commit:
-//!
-//! - With other calls: a move waits for the calls that hold an ancestor exclusively. Of the moves on a cycle, the last
-//!   to be checked would have met one of the others.
-//! - With a merge, or a call of the topology leader: those lock all ancestors of their own destinations, and on a cycle
-//!   these would include a directory that a pending move holds.
+//! Such a move neither locks nor waits for the ancestors of its destination. Every pending move, local or merged, states
+//! its new parent as a pending value, and a move is accepted only if no path of committed and pending parents leads from
+//! its destination to itself. So no cycle forms, whichever of them commit. A merge that has not stated its parents yet,
+//! and a call of the topology leader, instead lock the ancestors of their destinations.
+
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use pandofs_crdt::{DirectoryRecord, DirectoryState, Inode, Topology, TopologyLock};
 use pandofs_protocol::Redirect;
 use pandofs_protocol::limits::MAX_DIRECTORY_DEPTH;
 use pandofs_runtime::codec::{encode, encode_inline};
-use pandofs_runtime::probe;
-use pandofs_store::{LockId, LockMode, PendingWriters, Store};
+use pandofs_runtime::{HashSet, probe};
+use pandofs_store::{LockMode, PendingValues, Store};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -92,44 +91,47 @@ impl Mutation<'_, '_> {
 }
 
 /// Answers an encoded [`ExcerptRequest`] on the topology leader.
-pub(crate) fn serve_excerpt(
-    state: &NodeState,
-    store: &Store,
-    request: &[u8],
-    writers: &PendingWriters,
-) -> Result<Bytes, LockId> {
-    let request: ExcerptRequest = decode_stored(request);
+pub(crate) fn serve_excerpt(state: &NodeState, store: &Store, request: &[u8], pending: &mut PendingValues) -> Bytes {
+    let request @ ExcerptRequest { directory, target_parent, .. } = decode_stored(request);
     let topology = state.topology.borrow();
-    let has_space = request.target_parent.is_none() || !store.is_out_of_space(ShardId::TOPOLOGY);
-    let reply = (has_space && is_excerpt_sufficient(&topology, request, writers)?).then(|| {
-        let mut record = topology.get_record(request.directory);
+    let has_space = target_parent.is_none() || !store.is_out_of_space(ShardId::TOPOLOGY);
+    let reply = (has_space && is_excerpt_sufficient(&topology, request, pending)).then(|| {
+        pending.set_value(get_directory_lock(directory), target_parent.and_then(|parent| NonZeroU64::new(parent.0)));
+        let mut record = topology.get_record(directory);
         if let Some(record) = &mut record {
-            state.prune_directory(request.directory, record);
+            state.prune_directory(directory, record);
         }
         ExcerptReply { record, horizon: store.get_horizon() }
     });
-    Ok(encode(&reply))
+    encode(&reply)
 }
 
-fn is_excerpt_sufficient(
-    topology: &Topology,
-    request: ExcerptRequest,
-    writers: &PendingWriters,
-) -> Result<bool, LockId> {
+fn is_excerpt_sufficient(topology: &Topology, request: ExcerptRequest, pending: &PendingValues) -> bool {
     let ExcerptRequest { directory, source_parent, target_parent } = request;
     let mut existing = request.list_parents().chain(source_parent.and(Some(directory)));
     if existing.any(|inode| topology.get_state(inode) != DirectoryState::Live) || topology.is_cycle_member(directory) {
-        return Ok(false);
+        return false;
     }
-    let Some(target_parent) = target_parent else { return Ok(!topology.has_visible_child(directory)) };
-    for (ancestor, depth) in topology.list_ancestors(target_parent).zip(1..) {
-        if depth >= MAX_DIRECTORY_DEPTH || request.is_move() && (ancestor == directory || topology.is_popped(ancestor))
-        {
-            return Ok(false);
-        }
-        if request.is_move() {
-            writers.check_lock(get_directory_lock(ancestor))?;
-        }
+    match target_parent {
+        Some(parent) if request.is_move() => is_destination_safe(topology, directory, parent, pending),
+        Some(parent) => topology.list_ancestors(parent).nth(MAX_DIRECTORY_DEPTH - 1).is_none(),
+        None => !topology.has_visible_child(directory),
     }
-    Ok(true)
+}
+
+/// Whether no committed or pending ancestor of `target_parent` is `directory`, needs a pin, or exceeds the depth limit.
+fn is_destination_safe(topology: &Topology, directory: Inode, target_parent: Inode, pending: &PendingValues) -> bool {
+    let (mut next_start, mut starts, mut pending_parents) = (Some(target_parent), Vec::new(), HashSet::default());
+    while let Some(start) = next_start {
+        for (ancestor, depth) in topology.list_ancestors(start).zip(1..) {
+            probe!("namespace.move_opposes_pending_move" if ancestor == directory && start != target_parent);
+            if ancestor == directory || topology.is_popped(ancestor) || depth >= MAX_DIRECTORY_DEPTH {
+                return false;
+            }
+            let Ok(parent) = pending.get_value(get_directory_lock(ancestor)) else { return false };
+            starts.extend(parent.map(|parent| Inode(parent.get())).filter(|&parent| pending_parents.insert(parent)));
+        }
+        next_start = starts.pop();
+    }
+    true
 }

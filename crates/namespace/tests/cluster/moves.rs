@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures_util::future::{LocalBoxFuture, join_all};
+use futures_util::future::{LocalBoxFuture, join, join_all};
 use futures_util::{FutureExt, TryFutureExt};
 use pandofs_crdt::DirectoryRecord;
 use pandofs_engine::KeyRange;
@@ -16,6 +16,9 @@ use pandofs_transport::ShardId;
 use crate::session::{Session, to_text};
 use crate::tree::read_common_tree;
 use crate::{merge_sites, start_cluster};
+
+/// Inside a site, where a test counts round trips.
+const ROUND_TRIP: Duration = Duration::from_millis(20);
 
 async fn move_directory(session: &Session, directory: Inode, target_parent: Inode) -> Result<(), Error> {
     let Reply::Path(path) = session.call(Call::GetPath { directory }).await? else { panic!("expected a path") };
@@ -83,7 +86,6 @@ fn ring_of_concurrent_moves_at_one_site_loses_exactly_one() {
 /// One each for the client's request, the locks, the `Prepare` and its replication.
 #[test]
 fn directory_calls_take_four_round_trips() {
-    const ROUND_TRIP: Duration = Duration::from_millis(20);
     Simulation::run(1, async |simulation| {
         let cluster = start_cluster(simulation, 1, 4000).await;
         let (session, mut parents) = (Session::open(&cluster, 0), Vec::new());
@@ -107,5 +109,53 @@ fn directory_calls_take_four_round_trips() {
         // A call can also queue behind a periodic log entry.
         latencies.sort();
         assert!(latencies[latencies.len() * 9 / 10] < ROUND_TRIP * 9 / 2, "{latencies:?}");
+    });
+}
+
+#[test]
+fn move_does_not_wait_for_a_merge_of_moves_below_it() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_cluster(simulation, 2, 4000).await;
+        let [local, remote] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+        let top = local.make_directory(Inode::ROOT, "0").await.unwrap();
+        let parents = [local.make_directory(top, "a").await.unwrap(), local.make_directory(top, "b").await.unwrap()];
+        local.make_directory(parents[0], "d").await.unwrap();
+        merge_sites(&cluster).await;
+        simulation.set_lan_conditions(LinkConditions::with_delay(ROUND_TRIP / 2, Duration::ZERO));
+        let mut latencies = Vec::new();
+        for index in 0..60 {
+            remote.rename((parents[index % 2], "d"), (parents[1 - index % 2], "d")).await.unwrap();
+            simulation.sleep(ROUND_TRIP / 2 * index as u32).await;
+            let start = simulation.get_time();
+            local.rename((Inode::ROOT, &index.to_string()), (Inode::ROOT, &(index + 1).to_string())).await.unwrap();
+            latencies.push(simulation.get_time() - start);
+            cluster.wait_for_replication().await;
+        }
+        assert!(latencies.iter().all(|&latency| latency < ROUND_TRIP * 11 / 2), "{latencies:?}");
+    });
+}
+
+#[test]
+fn calls_race_with_every_step_of_an_opposed_merge() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_cluster(simulation, 2, 4000).await;
+        let [local, remote] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+        let other = Session::open(&cluster, 0);
+        simulation.set_lan_conditions(LinkConditions::with_delay(ROUND_TRIP / 2, Duration::ZERO));
+        for index in 0..60 {
+            let top = local.make_directory(Inode::ROOT, &index.to_string()).await.unwrap();
+            let make_directory = async |name| local.make_directory(top, name).await.unwrap();
+            let (a, b, removed) = (make_directory("a").await, make_directory("b").await, make_directory("c").await);
+            cluster.wait_for_replication().await;
+            remote.remove(top, "c", true).await.unwrap();
+            remote.rename((top, "a"), (b, "a")).await.unwrap();
+            simulation.sleep(ROUND_TRIP / 2 * index).await;
+            let (moved, created) = join(local.rename((top, "b"), (a, "b")), other.make_directory(removed, "d")).await;
+            assert!(matches!(moved, Ok(()) | Err(Error::MoveIntoDescendant)), "{moved:?}");
+            assert!(matches!(created, Ok(_) | Err(Error::NotFound)), "{created:?}");
+        }
+        cluster.wait_for_replication().await;
+        simulation.set_lan_conditions(LinkConditions::LAN);
+        read_common_tree(&cluster).await;
     });
 }

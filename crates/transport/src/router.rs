@@ -248,9 +248,13 @@ pub fn register_shard_service<Q, R, F>(
         clock.observe_timestamp(timestamp);
         let (reply, clock) = (handle(ShardRequest { caller, shard, body }), clock.clone());
         // An `async` block would hold `reply` twice: as a capture, and as the awaited future.
-        runtime.spawn(reply.map(move |body| {
+        let mut task = Box::pin(reply.map(move |body| {
             responder(Ok(encode(&Envelope { shard, timestamp: clock.get_highest_timestamp(), body })));
         }));
+        // Most requests of a transaction complete at once, and a task would cost as much as they do.
+        if service != Service::Transaction || task.as_mut().now_or_never().is_none() {
+            runtime.spawn_boxed(task);
+        }
     };
     router.network.register_handler(service, Rc::new(handler));
 }

@@ -202,7 +202,7 @@ impl Connection {
             }
             // The timeout grows with the elapsed time, so that a leader that is merely slow gets to reply.
             // The last attempt gets enough time for a refusal, which would otherwise count as an unknown outcome.
-            let timeout = ATTEMPT_TIMEOUT.max((now - start) / 2).min(deadline - now).max(MAX_RETRY_DELAY);
+            let timeout = ATTEMPT_TIMEOUT.max((now - start) / 2).min(deadline - now).max(ATTEMPT_TIMEOUT / 2);
             match self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await {
                 Ok(response) => {
                     self.clock_recovery.cancel_recovery();

@@ -27,7 +27,7 @@ use crate::{Interrupt, RequestId, Store, StoreError, Transaction};
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a transaction waits for another shard to get a leader. It ends before the client's attempt does, which would
 /// leave the client with an unknown outcome.
-const LEADER_TIMEOUT: Duration = Duration::from_millis(400);
+const LEADER_TIMEOUT: Duration = Duration::from_millis(300);
 const QUEUED_WAIT: LockWait = LockWait { timeout: Duration::from_millis(700), may_wait_for_job: true };
 /// The wait for a lock while others are held is between this value and twice it, so that one side of a deadlock wins.
 const BRIEF_WAIT_MICROS: u64 = 10_000;

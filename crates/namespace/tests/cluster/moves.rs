@@ -117,19 +117,19 @@ fn move_does_not_wait_for_a_merge_of_moves_below_it() {
     Simulation::run(1, async |simulation| {
         let cluster = start_cluster(simulation, 2, 4000).await;
         let [local, remote] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
-        let top = local.make_directory(Inode::ROOT, "0").await.unwrap();
-        let parents = [local.make_directory(top, "a").await.unwrap(), local.make_directory(top, "b").await.unwrap()];
-        local.make_directory(parents[0], "d").await.unwrap();
-        merge_sites(&cluster).await;
         simulation.set_lan_conditions(LinkConditions::with_delay(ROUND_TRIP / 2, Duration::ZERO));
         let mut latencies = Vec::new();
         for index in 0..60 {
-            remote.rename((parents[index % 2], "d"), (parents[1 - index % 2], "d")).await.unwrap();
-            simulation.sleep(ROUND_TRIP / 2 * index as u32).await;
-            let start = simulation.get_time();
-            local.rename((Inode::ROOT, &index.to_string()), (Inode::ROOT, &(index + 1).to_string())).await.unwrap();
-            latencies.push(simulation.get_time() - start);
+            // Each is moved only once, because the pruning of its placements would lock it too.
+            let top = local.make_directory(Inode::ROOT, "top").await.unwrap();
+            let target = local.make_directory(top, "target").await.unwrap();
+            local.make_directory(top, "d").await.unwrap();
             cluster.wait_for_replication().await;
+            remote.rename((top, "d"), (target, "d")).await.unwrap();
+            simulation.sleep(ROUND_TRIP / 2 * index).await;
+            let start = simulation.get_time();
+            local.rename((Inode::ROOT, "top"), (Inode::ROOT, &index.to_string())).await.unwrap();
+            latencies.push(simulation.get_time() - start);
         }
         assert!(latencies.iter().all(|&latency| latency < ROUND_TRIP * 11 / 2), "{latencies:?}");
     });

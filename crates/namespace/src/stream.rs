@@ -3,9 +3,9 @@
 //! An operation is published on the shard that holds its record, and a manifest that refers to chunks is attached.
 
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Operation};
+use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Inode, Operation};
 use pandofs_protocol::ShardMap;
-use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::codec::{decode, decode_prefix, encode};
 use pandofs_store::{Attachment, JobAborted, RemoteOperations, SupersededAttachment, Transaction};
 use pandofs_transport::ShardId;
 
@@ -49,6 +49,11 @@ pub(crate) fn create_attachment(operation: &Operation) -> Option<Attachment> {
 
 pub(crate) fn attach_manifest(manifest: Manifest) -> Attachment {
     Attachment { descriptor: manifest.to_bytes(), byte_count: manifest.get_allocated_bytes(), superseded: None }
+}
+
+/// The first field of what [`decode_operation`] returns.
+pub(crate) fn peek_inode(item: &RemoteOperations) -> Option<Inode> {
+    decode_prefix(item.payload.get(1..)?)
 }
 
 /// An operation cannot be skipped, so one that this build cannot read stops merging until the node is upgraded.

@@ -89,6 +89,11 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
         .map_err(|_| DecodeError { byte_count: bytes.len(), type_name: std::any::type_name::<T>() })
 }
 
+/// Like [`decode`], but ignores the bytes after the value.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().map(|(value, _)| value)
+}
+
 /// Like [`decode`], but the fields that use [`share_bytes`] can refer to `bytes`, and so keep all of it allocated.
 pub fn decode_shared<'a, T: Deserialize<'a>>(bytes: &'a Bytes) -> Result<T, DecodeError> {
     if bytes.len() < MINIMUM_SHARED_BYTES {

@@ -39,6 +39,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.purge_deferred", 200),
     ("namespace.revival_followed", 200),
     ("namespace.stable_cycle_pinned", 20_000),
+    ("namespace.topology_effects_corrected", 200),
     ("namespace.topology_evaluated_again", 5000),
     ("simulator.byte_corrupted", 200),
     ("simulator.call_unavailable", 20_000),

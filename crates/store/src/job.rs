@@ -8,6 +8,7 @@ use std::num::NonZeroU64;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use pandofs_engine::Table;
 use pandofs_runtime::HybridClock;
 use pandofs_transport::{ShardId, SiteId};
@@ -22,6 +23,9 @@ use crate::time_slice::TimeSlice;
 use crate::{JobKind, JobWorker, LockId, LockMode, Store, StoreError, Vector, Write, WriteBatch};
 
 const CALLS_PER_CLOCK_READ: u32 = 16;
+/// A step gets one more thread at each of these multiples of [`crate::StoreOptions::min_offloaded_bytes`]. An event loop has
+/// few threads, which its shards share.
+const THREAD_THRESHOLDS: [usize; 3] = [1, 8, 16];
 
 /// The job lost its coordinator, or this node lost the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,7 +56,8 @@ pub struct JobStep {
     requests: BTreeMap<LockId, (LockMode, oneshot::Receiver<()>)>,
     slice: Rc<TimeSlice>,
     call_count: u32,
-    has_large_input: bool,
+    /// 0 if computations run on the event loop.
+    thread_count: usize,
 }
 
 impl JobStep {
@@ -98,13 +103,26 @@ impl JobStep {
         &mut self,
         computation: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, JobAborted> {
-        if !self.has_large_input {
+        Ok(self.run_computations([computation]).await?.remove(0))
+    }
+
+    /// Like [`Self::run_computation`], with one thread for each.
+    pub async fn run_computations<T: Send + 'static>(
+        &mut self,
+        computations: impl IntoIterator<Item = impl FnOnce() -> T + Send + 'static>,
+    ) -> Result<Vec<T>, JobAborted> {
+        if self.thread_count == 0 {
             self.yield_if_slice_ended().await?;
-            return Ok(computation());
+            return Ok(computations.into_iter().map(|computation| computation()).collect());
         }
-        let output = self.leader.runtime.run_blocking(computation).await;
+        let outputs = join_all(computations.into_iter().map(|each| self.leader.runtime.run_blocking(each))).await;
         self.leader.touch(self.id).map_err(|_| JobAborted)?;
-        Ok(output)
+        Ok(outputs)
+    }
+
+    /// The number of computations between which this step should divide its work.
+    pub fn get_part_count(&self) -> usize {
+        self.thread_count.max(1)
     }
 
     /// A timestamp to record as the time of a row's last change, for [`crate::StableTimestamps`]. It becomes stable only
@@ -132,12 +150,17 @@ impl JobStep {
 
     /// Reads `keys` like [`Self::get_table`], but without blocking the event loop on the engine.
     pub async fn read_rows(&mut self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, JobAborted> {
-        let mut read = self.leader.table.start_batch_read(keys.len());
-        for key in keys {
-            self.yield_if_due().await?;
-            read.add_key(key);
+        let (part_size, mut keys) = (keys.len().div_ceil(self.get_part_count()), keys.into_iter());
+        let mut reads = Vec::new();
+        while keys.len() > 0 {
+            let mut read = self.leader.table.start_batch_read(part_size);
+            for key in keys.by_ref().take(part_size) {
+                self.yield_if_due().await?;
+                read.add_key(key);
+            }
+            reads.push(read.finish());
         }
-        let values = read.finish().await;
+        let values = join_all(reads).await.into_iter().flatten().collect();
         self.leader.touch(self.id).map_err(|_| JobAborted)?;
         Ok(values)
     }
@@ -252,6 +275,7 @@ impl Store {
             state.input_bytes += inputs.map(Bytes::len).sum::<usize>();
             state.input_bytes
         })?;
+        let offloaded_bytes = self.options.min_offloaded_bytes;
         let mut step = JobStep {
             index,
             operations,
@@ -264,7 +288,7 @@ impl Store {
             requests: BTreeMap::new(),
             slice: self.job_slice.clone(),
             call_count: 0,
-            has_large_input: input_bytes >= self.options.min_offloaded_bytes,
+            thread_count: THREAD_THRESHOLDS.partition_point(|multiple| multiple * offloaded_bytes <= input_bytes),
         };
         worker.run_step(&mut step).await.map_err(|JobAborted| StoreError::Aborted)?;
         leader.update_job(job.id, |state| {

@@ -25,7 +25,7 @@ const SIZE_CHECK_COUNT: u64 = 64;
 #[derive(Default)]
 struct PartitionWork {
     delta: HeaderDelta,
-    has_claim_changes: bool,
+    has_file_changes: bool,
     needs_report: bool,
     needs_size_check: bool,
 }
@@ -110,7 +110,7 @@ impl Work {
         work.changes = sort_claim_changes(claims);
         for (group, change) in &work.changes {
             let partition = work.partitions.entry(group.parent).or_default();
-            partition.has_claim_changes = true;
+            partition.has_file_changes |= !change.get_claim().is_directory();
             partition.needs_size_check |=
                 matches!(change, ClaimChange::Add(_)) && group.hash.is_multiple_of(check_interval);
         }
@@ -179,7 +179,7 @@ fn encode_entry_key(change: &ClaimChange) -> Bytes {
     RowKey::Entry(change.get_claim().location.clone()).encode()
 }
 
-/// A partition that is not live is reported on, like an announced one, if its entries change.
+/// A partition that is not live is reported on, like an announced one, if its files change.
 async fn lock_inactive_partitions(
     state: &NodeState,
     shard: ShardId,
@@ -188,7 +188,7 @@ async fn lock_inactive_partitions(
 ) -> Result<(), JobAborted> {
     let mut locks = Vec::new();
     for (&directory, work) in &mut work.partitions {
-        if work.has_claim_changes && state.is_inactive(shard, directory) {
+        if work.has_file_changes && state.is_inactive(shard, directory) {
             work.needs_report = true;
             locks.push((get_header_lock(directory), LockMode::Exclusive));
         }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use pandofs_crdt::{
     Change, ClaimChange, DiscardedMove, FileChange, FileRecord, Inode, Operation, PinTarget, diff_claims,
 };
+use pandofs_runtime::hash::mix_bits;
 use pandofs_store::{JobAborted, JobStep, LockId, LockMode, RemoteOperations, Row, WriteBatch};
 use pandofs_transport::ShardId;
 
@@ -20,35 +21,56 @@ use crate::collection::retention::Retention;
 use crate::file::{RowSource, load_record};
 use crate::locks::get_file_lock;
 use crate::rows::RowKey;
-use crate::stream::create_attachment;
+use crate::stream::{create_attachment, peek_inode};
 use crate::writes::{FileSummary, FileTotals, write_file};
 
 pub(super) async fn apply_operations(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
-    let (items, outbox) = (mem::take(&mut step.operations), Outbox::new(state, shard));
-    let Plan { operations, locks, keys, mut outbox } =
-        step.run_computation(move || Plan::new(&items, outbox)).await??;
-    step.lock_all(locks.into_iter().map(|lock| (lock, LockMode::Exclusive))).await?;
-    let mut output = Output::new(step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
-    let values = step.read_rows(keys).await?;
-    let apply = move || {
-        let deferred = output.apply_prefetched(&operations, values, &mut outbox);
-        (output, deferred, outbox.encode_messages())
-    };
-    let (mut output, deferred, messages) = step.run_computation(apply).await?;
-    let mut outbox = Outbox::new(state, shard);
-    for operations in group_by_record(&deferred) {
-        step.yield_if_due().await?;
-        let load = || load_record(operations[0].inode, &mut step.get_table());
-        let Ok(stored) = if needs_read(operations) { load() } else { Ok(None) };
-        let mut retention = Retention::new(state, shard);
-        let observe = |record: &FileRecord, operation: &Operation| retention.observe_operation(step, record, operation);
-        output.apply_record(stored, operations, observe, &mut outbox);
+    let parts = split_by_record(mem::take(&mut step.operations), step.get_part_count()).into_iter().map(|items| {
+        let outbox = Outbox::new(state, shard);
+        move || Plan::new(&items, outbox)
+    });
+    let mut plans = step.run_computations(parts).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let locks = plans.iter().flat_map(|plan| &plan.locks);
+    step.lock_all(locks.map(|&lock| (lock, LockMode::Exclusive))).await?;
+    let key_counts: Vec<_> = plans.iter().map(|plan| plan.keys.len()).collect();
+    let keys = plans.iter_mut().flat_map(|plan| mem::take(&mut plan.keys)).collect();
+    let mut values = step.read_rows(keys).await?.into_iter();
+    let (timestamp, horizon) = (step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
+    let parts = plans.into_iter().zip(key_counts).map(|(Plan { operations, mut outbox, .. }, key_count)| {
+        let (mut output, values) = (Output::new(timestamp, horizon), values.by_ref().take(key_count).collect());
+        move || (output.apply_prefetched(&operations, values, &mut outbox), output, outbox.encode_messages())
+    });
+    let (mut outbox, mut discarded_moves) = (Outbox::new(state, shard), Vec::new());
+    for (deferred, mut output, messages) in step.run_computations(parts).await? {
+        for operations in group_by_record(&deferred) {
+            step.yield_if_due().await?;
+            let load = || load_record(operations[0].inode, &mut step.get_table());
+            let Ok(stored) = if needs_read(operations) { load() } else { Ok(None) };
+            let mut retention = Retention::new(state, shard);
+            let observe = |record: &_, operation: &_| retention.observe_operation(step, record, operation);
+            output.apply_record(stored, operations, observe, &mut outbox);
+        }
+        step.lock_all(output.changed_copies.into_iter().map(|copy| (get_file_lock(copy), LockMode::Exclusive))).await?;
+        output.totals.write_rows(&mut |write| output.writes.push(write));
+        step.write_all(output.writes);
+        step.send_all(messages);
+        discarded_moves.extend(output.discarded_moves);
     }
-    step.lock_all(output.changed_copies.into_iter().map(|copy| (get_file_lock(copy), LockMode::Exclusive))).await?;
-    step.write_all(output.writes);
-    output.totals.write_rows(&mut |write| step.write(write));
-    step.send_all(messages.into_iter().chain(outbox.encode_messages()));
-    append_moves(step, output.discarded_moves).await
+    step.send_all(outbox.encode_messages());
+    append_moves(step, discarded_moves).await
+}
+
+/// Divides `items` between threads. Those of one record stay together and in order.
+fn split_by_record(items: Vec<RemoteOperations>, part_count: usize) -> Vec<Vec<RemoteOperations>> {
+    if part_count == 1 {
+        return vec![items];
+    }
+    let mut parts = vec![Vec::new(); part_count];
+    for item in items {
+        let hash = peek_inode(&item).map_or(0, |inode| mix_bits(inode.0));
+        parts[hash as usize % part_count].push(item);
+    }
+    parts
 }
 
 struct Plan {

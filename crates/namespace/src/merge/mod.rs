@@ -2,10 +2,10 @@
 //!
 //! | Step | Data shards | Topology shard |
 //! |---|---|---|
-//! | 0 | apply file operations; send claim changes and header deltas | announces token removals |
-//! | 1 | update entries and headers; report whether announced and non-live directories have files | applies directory operations |
-//! | 2 | | adds the reports; sends claim and state changes |
-//! | 3 | update entries and headers | |
+//! | 0 | apply file operations; send claim changes and header deltas | the same for directories; announces token removals |
+//! | 1 | update entries and headers; report whether announced and non-live directories have files | |
+//! | 2 | | adds the reports; sends corrections if they revive or hide a directory |
+//! | 3 | apply any corrections | |
 //!
 //! Step 1 keeps each header that it read locked, so no local call can invalidate a report, or delete a directory that
 //! is getting a file. The topology shard locks only the directories that it changes, and those on which its result depends.
@@ -23,7 +23,6 @@ mod topology;
 use std::mem;
 use std::rc::Rc;
 
-use pandofs_crdt::Operation;
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_store::{JobAborted, JobStep, JobWorker, WriteBatch};
 use pandofs_transport::ShardId;
@@ -39,8 +38,7 @@ struct NotPrefetched;
 pub(crate) struct MergeWorker {
     state: Rc<NodeState>,
     shard: ShardId,
-    /// On the topology shard: the operations that await step 1, and the result that awaits step 2.
-    directory_operations: Vec<Operation>,
+    /// On the topology shard: the result that awaits step 2.
     draft: topology::Draft,
     /// On a data shard: the writes of step 1, which step 3 reads on top of the committed rows.
     entry_writes: WriteBatch,
@@ -48,13 +46,7 @@ pub(crate) struct MergeWorker {
 
 impl MergeWorker {
     pub fn new(state: Rc<NodeState>, shard: ShardId) -> Self {
-        Self {
-            state,
-            shard,
-            directory_operations: Vec::new(),
-            draft: topology::Draft::default(),
-            entry_writes: WriteBatch::default(),
-        }
+        Self { state, shard, draft: topology::Draft::default(), entry_writes: WriteBatch::default() }
     }
 }
 
@@ -63,12 +55,8 @@ impl JobWorker for MergeWorker {
         Box::pin(async move {
             let state = &*self.state;
             match (self.shard, step.index) {
-                (ShardId::TOPOLOGY, ROUTING_STEP) => {
-                    self.directory_operations = topology::announce_directories(state, step).await?;
-                }
-                (ShardId::TOPOLOGY, REPORTING_STEP) => {
-                    self.draft = topology::draft_records(state, step, &self.directory_operations).await?;
-                }
+                (ShardId::TOPOLOGY, ROUTING_STEP) => self.draft = topology::apply_operations(state, step).await?,
+                (ShardId::TOPOLOGY, REPORTING_STEP) => topology::schedule_next_step(step),
                 (ShardId::TOPOLOGY, _) => topology::write_records(state, step, mem::take(&mut self.draft)).await?,
                 (shard, ROUTING_STEP) => files::apply_operations(state, shard, step).await?,
                 (shard, _) => {

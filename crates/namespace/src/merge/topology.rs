@@ -1,4 +1,4 @@
-//! Steps 0 to 2 of a merge on the topology shard.
+//! Steps 0 and 2 of a merge on the topology shard.
 
 use std::mem;
 use std::num::NonZeroU64;
@@ -26,23 +26,7 @@ fn list_changes(operations: &[Operation]) -> impl Iterator<Item = (&Operation, &
     })
 }
 
-/// Returns the operations of the cut.
-pub(super) async fn announce_directories(state: &NodeState, step: &mut JobStep) -> Result<Vec<Operation>, JobAborted> {
-    let (items, mut outbox) = (mem::take(&mut step.operations), Outbox::new(state, ShardId::TOPOLOGY));
-    let route = move || {
-        let operations = outbox.route_operations(&items)?;
-        for (operation, _) in list_changes(&operations).filter(|(_, change)| change.can_remove_last_token()) {
-            outbox.add_announcement(operation.inode);
-        }
-        Ok((operations, outbox.encode_messages()))
-    };
-    let (operations, messages) = step.run_computation(route).await??;
-    step.send_all(messages);
-    schedule_next_step(step);
-    Ok(operations)
-}
-
-fn schedule_next_step(step: &mut JobStep) {
+pub(super) fn schedule_next_step(step: &mut JobStep) {
     step.send(ShardId::TOPOLOGY, encode(&Message::default()));
 }
 
@@ -55,12 +39,64 @@ pub(super) struct Draft {
     effects: (TopologyChanges, Vec<DiscardedMove>),
 }
 
-/// Runs while the data shards update their entries. Their reports seldom change the result.
-pub(super) async fn draft_records(
-    state: &NodeState,
-    step: &mut JobStep,
-    operations: &[Operation],
-) -> Result<Draft, JobAborted> {
+/// Sends the effects that the cut has unless a report changes them, which needs a race with the removal of a directory.
+pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep) -> Result<Draft, JobAborted> {
+    let (items, mut outbox) = (mem::take(&mut step.operations), Outbox::new(state, ShardId::TOPOLOGY));
+    let (operations, mut outbox) = step.run_computation(move || (outbox.route_operations(&items), outbox)).await?;
+    let operations = operations?;
+    let draft = draft_records(state, step, &operations).await?;
+    let route = move || {
+        for (operation, _) in list_changes(&operations).filter(|(_, change)| change.can_remove_last_token()) {
+            outbox.add_announcement(operation.inode);
+        }
+        // A directory that the cut both creates and removes has no change of state, but needs its `Inactive` row.
+        for &inode in &draft.new_directories {
+            outbox.add_header_delta(inode, HeaderDelta::from_state(DirectoryState::Deleted));
+        }
+        replace_changes(&TopologyChanges::default(), &draft.effects.0, &mut outbox);
+        (draft, outbox.encode_messages())
+    };
+    let (draft, messages) = step.run_computation(route).await?;
+    step.send_all(messages);
+    schedule_next_step(step);
+    Ok(draft)
+}
+
+/// Sends what turns the effects of `sent` into those of `actual`. Both are relative to the committed state.
+fn replace_changes(sent: &TopologyChanges, actual: &TopologyChanges, outbox: &mut Outbox) {
+    let get_claim_inode = |change: &ClaimChange| change.get_claim().inode;
+    for change in list_difference(&sent.claims, &actual.claims, get_claim_inode) {
+        outbox.add_claim_change(match change.clone() {
+            ClaimChange::Add(claim) => ClaimChange::Remove(claim),
+            ClaimChange::Remove(claim) => ClaimChange::Add(claim),
+        });
+    }
+    for change in list_difference(&actual.claims, &sent.claims, get_claim_inode) {
+        outbox.add_claim_change(change.clone());
+    }
+    // Of two states for one header, the outbox keeps the later.
+    for change in list_difference(&sent.states, &actual.states, |change| change.inode) {
+        outbox.add_header_delta(change.inode, HeaderDelta::from_state(change.before));
+    }
+    for change in list_difference(&actual.states, &sent.states, |change| change.inode) {
+        outbox.add_header_delta(change.inode, HeaderDelta::from_state(change.after));
+    }
+}
+
+/// The elements of `left` that `right` lacks. `right` is sorted by inode.
+fn list_difference<'a, T: PartialEq>(
+    left: &'a [T],
+    right: &[T],
+    get_inode: fn(&T) -> Inode,
+) -> impl Iterator<Item = &'a T> {
+    debug_assert!(right.is_sorted_by_key(get_inode));
+    left.iter().filter(move |&element| {
+        let start = right.partition_point(|other| get_inode(other) < get_inode(element));
+        !right[start..].iter().take_while(|other| get_inode(other) == get_inode(element)).any(|other| other == element)
+    })
+}
+
+async fn draft_records(state: &NodeState, step: &mut JobStep, operations: &[Operation]) -> Result<Draft, JobAborted> {
     let locks = list_changes(operations).map(|(operation, _)| get_directory_lock(operation.inode));
     step.lock_all(locks.map(|lock| (lock, LockMode::Exclusive))).await?;
     let (mut records, mut new_directories) = (HashMap::default(), Vec::new());
@@ -74,7 +110,6 @@ pub(super) async fn draft_records(
     let mut records = Vec::from_iter(records);
     records.sort_unstable_by_key(|&(inode, _)| inode);
     let effects = evaluate_records(state, step, &records).await?;
-    schedule_next_step(step);
     Ok(Draft { records, new_directories, effects })
 }
 
@@ -82,7 +117,7 @@ fn load_record(state: &NodeState, inode: Inode) -> DirectoryRecord {
     state.topology.borrow().get_record(inode).unwrap_or_default()
 }
 
-/// Records which partitions of the directories without a token have files.
+/// Records which partitions of the directories without a token have files, and corrects the effects that were sent.
 async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<(), JobAborted> {
     let messages: Vec<_> = decode_messages(mem::take(&mut step.messages)).collect();
     let reports =
@@ -104,7 +139,12 @@ async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft)
         }
     }
     if has_changed {
-        draft.effects = evaluate_records(state, step, &draft.records).await?;
+        probe!("namespace.topology_effects_corrected");
+        let effects = evaluate_records(state, step, &draft.records).await?;
+        let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
+        replace_changes(&draft.effects.0, &effects.0, &mut outbox);
+        step.send_all(outbox.encode_messages());
+        draft.effects = effects;
     }
     Ok(())
 }
@@ -117,32 +157,17 @@ pub(super) async fn write_records(state: &NodeState, step: &mut JobStep, mut dra
         step.yield_if_due().await?;
         state.prepare_directory(*inode, record, timestamp);
     }
-    let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
-    let encode = move || (encode_draft(draft, &mut outbox), outbox.encode_messages());
-    let (writes, messages) = step.run_computation(encode).await?;
+    let writes = step.run_computation(move || encode_draft(draft)).await?;
     step.write_all(writes);
-    step.send_all(messages);
     Ok(())
 }
 
-fn encode_draft(
-    Draft { records, mut new_directories, effects: (changes, _) }: Draft,
-    outbox: &mut Outbox,
-) -> WriteBatch {
+fn encode_draft(Draft { records, new_directories, effects: (changes, _) }: Draft) -> WriteBatch {
     let mut writes = WriteBatch::default();
     for (inode, record) in records {
         write_directory(inode, &record, &mut |write| writes.push(write));
     }
     write_counts(Counts::from_state_changes(new_directories.len(), &changes.states), &mut |write| writes.push(write));
-    // A directory that the cut both creates and removes has no change of state, but needs its `Inactive` row.
-    new_directories.retain(|inode| changes.states.binary_search_by_key(inode, |change| change.inode).is_err());
-    for inode in new_directories {
-        outbox.add_header_delta(inode, HeaderDelta::from_state(DirectoryState::Deleted));
-    }
-    for change in changes.states {
-        outbox.add_header_delta(change.inode, HeaderDelta::from_state(change.after));
-    }
-    changes.claims.into_iter().for_each(|change| outbox.add_claim_change(change));
     writes
 }
 

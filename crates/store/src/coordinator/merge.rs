@@ -12,9 +12,6 @@ use crate::poll::ShardReport;
 use crate::rows::MergeState;
 use crate::{JobKind, StoreError, Vector};
 
-/// The data shards have little to do from this step of a merge on, so that is when they read the next cut of a backlog.
-const OVERLAPPED_STEP: u32 = 2;
-
 impl Coordinator {
     /// Merges as much as `reports` allow.
     pub(super) async fn merge_cut(&mut self, reports: &[ShardReport]) {
@@ -68,7 +65,8 @@ impl Coordinator {
         let shards = shards.filter_map(|(shard, report)| has_operations(report).then_some(shard)).collect();
         let state = MergeState { merged: cut.clone(), ..self.store.load_merge_state() };
         let mut job = self.start_job(JobKind::Merge, shards, state).await?;
-        job.run_steps(OVERLAPPED_STEP).await;
+        // Once the shards have taken this cut from their inboxes, they can read the next one.
+        job.run_step().await;
         let poll = async { if is_partial { self.poll_shards(Some(cut)).await } else { None } };
         let (result, next_reports) = join(job.finish(), poll).await;
         self.next_reports = next_reports.filter(|_| result.is_ok());

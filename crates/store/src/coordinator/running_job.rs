@@ -85,17 +85,11 @@ impl Coordinator {
 }
 
 impl RunningJob {
-    /// Runs the remaining steps below `end_index`. [`Self::finish`] reports a failure.
-    pub async fn run_steps(&mut self, end_index: u32) {
-        while self.next_index < end_index && !self.mailboxes.is_empty() && self.result.is_ok() {
-            self.run_step().await;
-            self.next_index += 1;
-        }
-    }
-
     /// Runs the remaining steps, and commits or aborts.
     pub async fn finish(mut self) -> Result<CallCounts, StoreError> {
-        self.run_steps(u32::MAX).await;
+        while !self.mailboxes.is_empty() && self.result.is_ok() {
+            self.run_step().await;
+        }
         if self.result.is_ok() {
             self.result = self.commit().await.and(self.result);
         }
@@ -111,8 +105,10 @@ impl RunningJob {
         self.result
     }
 
-    async fn run_step(&mut self) {
+    /// [`Self::finish`] reports a failure.
+    pub async fn run_step(&mut self) {
         let (index, start) = (self.next_index, self.leader.runtime.get_monotonic_time());
+        self.next_index += 1;
         let mailboxes = std::mem::take(&mut self.mailboxes);
         let call_shard = async |(shard, messages)| {
             let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());

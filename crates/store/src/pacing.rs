@@ -8,8 +8,10 @@ use std::time::Duration;
 
 /// The least budget of a merge that has priority over local calls. Larger cuts amortize its waits.
 const PRIORITY_BUDGET: Duration = Duration::from_millis(350);
-/// A round needs about 7 round trips. With this many in the budget, they take at most a third of it.
+/// A round needs 5 to 7 round trips. With this many in the budget, they take at most a third of it.
 const ROUND_TRIPS_PER_BUDGET: u32 = 20;
+/// The estimate rises by a fraction of itself, so that a single stalled poll has no effect, but at least by this much.
+const MIN_ROUND_TRIP_RISE: Duration = Duration::from_micros(20);
 /// Jobs are serial, so maintenance pauses for a multiple of its duration while there is something to merge.
 const MERGE_TIME_PER_MAINTENANCE: u32 = 3;
 const BACKLOG_TIME_PER_MAINTENANCE: u32 = 15;
@@ -20,7 +22,7 @@ pub(crate) struct Pacing {
     min_cut_bytes: usize,
     max_cut_bytes: usize,
     /// Follows the fastest polls. It does not rise while large cuts are merged, because those slow the polls down.
-    round_trip: Duration,
+    round_trip: Option<Duration>,
     has_backlog: bool,
     cut_bytes: usize,
     last_maintenance: Range<Duration>,
@@ -32,7 +34,7 @@ impl Pacing {
             base_budget,
             min_cut_bytes,
             max_cut_bytes,
-            round_trip: Duration::ZERO,
+            round_trip: None,
             has_backlog: false,
             cut_bytes: min_cut_bytes,
             last_maintenance: Range::default(),
@@ -46,14 +48,16 @@ impl Pacing {
 
     pub fn record_poll(&mut self, duration: Duration) {
         let is_rising = !self.has_backlog || self.cut_bytes == self.min_cut_bytes;
-        self.round_trip = duration.min(self.round_trip + if is_rising { duration / 32 } else { Duration::ZERO });
+        let raise =
+            |previous: Duration| if is_rising { previous + MIN_ROUND_TRIP_RISE.max(previous / 32) } else { previous };
+        self.round_trip = Some(self.round_trip.map_or(duration, raise).min(duration));
     }
 
     /// `has_backlog` tells whether `cut_bytes` has limited the cut. Only then does its duration say much about the limit.
     /// `has_priority` is set if local mutations are absent, or are being delayed anyway.
     pub fn record_merge(&mut self, cut_bytes: usize, duration: Duration, has_backlog: bool, has_priority: bool) {
         self.has_backlog = has_backlog;
-        let budget = self.base_budget + ROUND_TRIPS_PER_BUDGET * self.round_trip;
+        let budget = self.base_budget + ROUND_TRIPS_PER_BUDGET * self.round_trip.unwrap_or_default();
         let budget = if has_priority { budget.max(PRIORITY_BUDGET) } else { budget };
         let factor = budget.div_duration_f64(duration).clamp(0.5, if has_backlog { 2.0 } else { 1.0 });
         self.cut_bytes = ((cut_bytes as f64 * factor) as usize).clamp(self.min_cut_bytes, self.max_cut_bytes);
@@ -84,6 +88,14 @@ mod tests {
             pacing.record_merge(cut_bytes, 7 * round_trip + Duration::from_millis(cut_bytes as u64 >> 10), true, false);
         }
         pacing.get_cut_bytes() >> 10
+    }
+
+    #[test]
+    fn a_stalled_poll_does_not_enlarge_cuts() {
+        let mut pacing = Pacing::new(Duration::from_millis(60), (32 << 10, 512 << 10));
+        [1, 600].into_iter().for_each(|milliseconds| pacing.record_poll(Duration::from_millis(milliseconds)));
+        pacing.record_merge(64 << 10, Duration::from_millis(100), true, false);
+        assert!(pacing.get_cut_bytes() < 64 << 10);
     }
 
     #[test]

@@ -17,6 +17,7 @@ use pandofs_runtime::probe;
 use pandofs_transport::{MAX_MESSAGE_BYTES, Service, SiteId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::attachment::AttachmentProgress;
 use crate::command::Command;
@@ -37,6 +38,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An idle sender checks this often that a receiver that has not merged everything still knows its position.
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
 const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    /// Creating a context costs more than processing a small batch.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -235,7 +243,9 @@ impl Store {
         let mut items = Vec::new();
         segment.items.iter().for_each(|item| item.encode(&mut items));
         if !items.is_empty() {
-            items = zstd::bulk::compress(&items, COMPRESSION_LEVEL).expect("the output buffer has the maximum size");
+            items = COMPRESSOR
+                .with_borrow_mut(|zstd| zstd.compress(&items))
+                .expect("the output buffer has the maximum size");
         }
         probe!("store.items_relayed" if origin != self.site && !items.is_empty());
         let batch = Batch { origin, after, through: segment.through, items: items.into() };
@@ -309,8 +319,8 @@ fn select_new_items(compressed: &[u8], position: u64, through: u64) -> Option<(B
     if compressed.is_empty() {
         return Some((Bytes::new(), 0));
     }
-    let size = usize::try_from(zstd::zstd_safe::get_frame_content_size(compressed).ok()??).ok()?;
-    let all_items = Bytes::from(zstd::bulk::decompress(compressed, size.min(MAX_MESSAGE_BYTES)).ok()?);
+    let size = usize::try_from(zstd::zstd_safe::get_frame_content_size(compressed).ok()??).ok()?.min(MAX_MESSAGE_BYTES);
+    let all_items = Bytes::from(DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size)).ok()?);
     let (mut rest, mut new_items, mut previous) = (all_items.clone(), all_items, 0);
     while !rest.is_empty() {
         previous =

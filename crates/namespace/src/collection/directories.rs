@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use pandofs_crdt::{DirectoryRecord, Inode};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockId, LockMode, Write};
+use pandofs_store::{JobAborted, JobStep, LockMode, Write};
 use pandofs_transport::ShardId;
 
 use super::DIRECTORY_GRACE_GENERATIONS;
@@ -47,16 +47,11 @@ fn prune_record(state: &NodeState, inode: Inode, horizon: u64) -> Option<Directo
     Some(record)
 }
 
-async fn lock_exclusively(step: &mut JobStep, mut locks: impl Iterator<Item = LockId>) -> Result<(), JobAborted> {
-    locks.try_for_each(|lock| step.request_lock(lock, LockMode::Exclusive))?;
-    step.wait_for_locks().await.map(drop)
-}
-
 pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
     let candidates = HashSet::from_iter(list_purgeable(state, BATCH_SIZE));
     let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
     let prunable = state.directory_index.borrow().list_prunable(horizon, BATCH_SIZE);
-    lock_exclusively(step, candidates.iter().chain(&prunable).copied().map(get_directory_lock)).await?;
+    step.lock_all(candidates.iter().chain(&prunable).map(|&inode| (get_directory_lock(inode), LockMode::Exclusive))).await?;
     // A call that held one of the locks can have changed the directory, or referred to it.
     let mut purged = list_purgeable(state, BATCH_SIZE);
     purged.retain(|inode| candidates.contains(inode));
@@ -93,7 +88,7 @@ pub(crate) async fn delete_partitions(
     step: &mut JobStep,
     directories: &[Inode],
 ) -> Result<(), JobAborted> {
-    lock_exclusively(step, directories.iter().copied().map(get_header_lock)).await?;
+    step.lock_all(directories.iter().map(|&directory| (get_header_lock(directory), LockMode::Exclusive))).await?;
     for &directory in directories {
         let is_split = state.is_split(shard, directory);
         if state.shards.list_partition_shards(directory, is_split).any(|partition| partition == shard) {

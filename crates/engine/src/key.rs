@@ -28,7 +28,8 @@ impl KeyHead {
     /// The bytes that order keys with equal heads.
     #[inline]
     pub fn get_tail(key: &[u8]) -> &[u8] {
-        key.get(PREFIX_LENGTH..).unwrap_or_default()
+        // An empty slice with a dangling pointer makes the masked loads of `memcmp` very slow.
+        &key[PREFIX_LENGTH.min(key.len())..]
     }
 
     /// Whether only one key has this head.

@@ -4,7 +4,6 @@
 //! tells which, and a checksum. LZ4 keeps point reads cheap. A value that is larger than a block is instead one zstd frame,
 //! which is smaller, and which later merges copy without decompressing it.
 
-use std::borrow::Cow;
 use std::io;
 
 use crate::checksum::{append_checksum, verify_checksum};
@@ -23,10 +22,10 @@ pub(crate) fn append_block(buffer: &mut Vec<u8>, rows: &[u8], may_compress: bool
 }
 
 /// The rows of a stored block. `None` if it is corrupt.
-pub(crate) fn unpack_block(block: &[u8]) -> Option<Cow<'_, [u8]>> {
+pub(crate) fn unpack_block(block: &[u8]) -> Option<Vec<u8>> {
     match verify_checksum(block)?.split_last()? {
-        (&PLAIN, rows) => Some(Cow::Borrowed(rows)),
-        (&LZ4, compressed) => lz4_flex::block::decompress_size_prepended(compressed).ok().map(Cow::Owned),
+        (&PLAIN, rows) => Some(rows.to_vec()),
+        (&LZ4, compressed) => lz4_flex::block::decompress_size_prepended(compressed).ok(),
         _ => None,
     }
 }

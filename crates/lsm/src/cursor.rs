@@ -95,7 +95,7 @@ impl<'a> Cursor<'a> {
         }
         let buffer_offset = index.get_offset(self.buffered_blocks.start);
         let [start, end] = [block_index, block_index + 1].map(|each| (index.get_offset(each) - buffer_offset) as usize);
-        Ok(unpack_block(&self.buffer[start..end]).ok_or_else(|| self.run.create_block_error(block_index))?.into_owned())
+        unpack_block(&self.buffer[start..end]).ok_or_else(|| self.run.create_block_error(block_index))
     }
 }
 

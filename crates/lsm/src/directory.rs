@@ -4,9 +4,9 @@
 //! |---|---|
 //! | `lock` | empty; locked while the database is open |
 //! | `manifest` | the format version as a little-endian `u32`, the encoded [`Manifest`], checksum |
-//! | `N.run` | see `run` |
+//! | `N.run` | see `run`; or empty, as a spare |
 //!
-//! A run file is durable before a manifest refers to it, and is deleted only after a durable manifest has ceased to.
+//! A run file is durable before a manifest refers to it, and is emptied only after a durable manifest has ceased to.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -66,6 +66,25 @@ impl Drop for FileGuard {
     }
 }
 
+/// The emptied files of replaced runs. New runs reuse them, because ext4 without a journal searches past all recently
+/// deleted inodes when it creates a file, which can take milliseconds.
+#[derive(Clone, Default)]
+pub(crate) struct SpareFiles(Arc<Mutex<Vec<RunId>>>);
+
+impl SpareFiles {
+    /// A failure only wastes space until the next start.
+    pub fn add_file(&self, id: RunId, file: &File) {
+        match file.set_len(0) {
+            Ok(()) => lock(&self.0).push(id),
+            Err(error) => tracing::warn!("cannot truncate {id}: {error}"),
+        }
+    }
+}
+
+fn open_run_file(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).open(path)
+}
+
 /// A failure only wastes space until the next start.
 fn remove_file(path: &Path) {
     if let Err(error) = fs::remove_file(path) {
@@ -81,6 +100,7 @@ pub(crate) struct Directory {
     path: PathBuf,
     _lock_file: File,
     next_run_id: AtomicU64,
+    spare_files: SpareFiles,
     tables: Mutex<Arc<Tables>>,
     /// Held during a commit, so that reads do not wait for the disk.
     commit_lock: Mutex<()>,
@@ -99,6 +119,7 @@ impl Directory {
             path: path.into(),
             _lock_file: lock_file,
             next_run_id: AtomicU64::new(run_ids.last().map_or(0, |id| id.0 + 1)),
+            spare_files: SpareFiles::default(),
             tables: Mutex::default(),
             commit_lock: Mutex::default(),
         };
@@ -121,7 +142,7 @@ impl Directory {
         };
         let bytes = fs::read(self.path.join(MANIFEST_NAME)).map_err(|error| name_error(&MANIFEST_NAME, error))?;
         let load_run = |id| {
-            let file = File::open(self.get_run_path(id)).map_err(|error| name_error(&id, error))?;
+            let file = open_run_file(&self.get_run_path(id)).map_err(|error| name_error(&id, error))?;
             Run::load(id, file).map(Arc::new)
         };
         let load_family =
@@ -143,9 +164,11 @@ impl Directory {
     }
 
     pub fn create_run_file(&self) -> io::Result<(File, FileGuard)> {
-        let id = RunId(self.next_run_id.fetch_add(1, Ordering::Relaxed));
+        let spare_id = lock(&self.spare_files.0).pop();
+        let id = spare_id.unwrap_or_else(|| RunId(self.next_run_id.fetch_add(1, Ordering::Relaxed)));
         let path = self.get_run_path(id);
-        Ok((File::create_new(&path)?, FileGuard { id, path: Some(path) }))
+        let file = if spare_id.is_some() { open_run_file(&path) } else { File::create_new(&path) }?;
+        Ok((file, FileGuard { id, path: Some(path) }))
     }
 
     /// Atomically and durably applies `edit`, which receives the runs of `new_runs` in the same order. After an error,
@@ -171,7 +194,7 @@ impl Directory {
         previous
             .iter_runs()
             .filter(|run| !live_ids.contains(&run.id))
-            .for_each(|run| remove_file(&self.get_run_path(run.id)));
+            .for_each(|run| _ = run.recycler.set(self.spare_files.clone()));
         Ok(())
     }
 

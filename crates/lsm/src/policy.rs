@@ -19,8 +19,6 @@ const EAGER_MERGE_RUN_COUNT: usize = 24;
 /// A smaller run counts as this large, because rewriting it costs less than the sync.
 const MIN_RUN_BYTES: u64 = 256 << 10;
 const MIN_GARBAGE_BYTES: u64 = 16 << 10;
-/// A merge that only removes garbage writes at most this many bytes for each byte that it frees.
-const MAX_WRITTEN_PER_FREED_BYTE: u64 = 2;
 /// A smaller output is not compressed: it is soon merged again, and its rows are the most likely to be read.
 const MIN_COMPRESSED_BYTES: u64 = 4 << 20;
 
@@ -51,13 +49,14 @@ pub(crate) fn select_inputs(runs: &[Arc<Run>], idle_count: usize, discarded: &Di
     Some(Selection { inputs, output_bytes, options })
 }
 
-/// The oldest runs, as many as make a merge most worthwhile. The newest runs of a queue have no garbage, and are left out.
+/// The oldest runs, as many as maximize the bytes that a merge frees minus those that it writes, unless that is negative.
+/// The newest runs of a queue have no garbage, and so are left out.
 fn select_garbage(runs: &[Arc<Run>], discarded: &DiscardedRanges) -> Option<Range<usize>> {
     let mut estimate = Estimate::default();
     let candidates = runs.iter().enumerate().rev().filter_map(|(start, run)| {
         estimate.add_run(run, discarded);
         let garbage_bytes = Some(estimate.get_garbage_bytes()).filter(|&bytes| bytes >= MIN_GARBAGE_BYTES)?;
-        let gain = (MAX_WRITTEN_PER_FREED_BYTE * garbage_bytes).checked_sub(estimate.input_bytes - garbage_bytes)?;
+        let gain = garbage_bytes.checked_sub(estimate.input_bytes - garbage_bytes)?;
         Some((gain, start))
     });
     candidates.max().map(|(_, start)| start..runs.len())

@@ -11,6 +11,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::{Mutex, OnceLock};
 
 use bytes::Bytes;
 use pandofs_engine::{KeyHead, KeyRange};
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::{EncodedRow, count_shared_bytes};
 use crate::checksum::{create_corruption_error, verify_checksum};
 use crate::compression::unpack_block;
-use crate::directory::RunId;
+use crate::directory::{RunId, SpareFiles};
 use crate::filter::Filter;
 
 const FOOTER_BYTES: u64 = 8;
@@ -105,9 +106,25 @@ pub(crate) struct Run {
     pub id: RunId,
     pub file: File,
     pub summary: Summary,
+    /// Set once no durable manifest refers to this run.
+    pub recycler: OnceLock<SpareFiles>,
+    /// Batches and checkpoints read keys in ascending order, so consecutive point reads often share a block.
+    last_block: Mutex<Option<(usize, Vec<u8>)>>,
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        if let Some(recycler) = self.recycler.get() {
+            recycler.add_file(self.id, &self.file);
+        }
+    }
 }
 
 impl Run {
+    pub fn new(id: RunId, file: File, summary: Summary) -> Self {
+        Self { id, file, summary, recycler: OnceLock::new(), last_block: Mutex::default() }
+    }
+
     pub fn load(id: RunId, file: File) -> io::Result<Self> {
         let corrupt = || create_corruption_error(format_args!("the summary of {id}"));
         let end = file.metadata()?.len().checked_sub(FOOTER_BYTES).ok_or_else(corrupt)?;
@@ -118,7 +135,7 @@ impl Run {
         file.read_exact_at(&mut bytes, start)?;
         let mut summary: Summary = verify_checksum(&bytes).and_then(|bytes| decode(bytes).ok()).ok_or_else(corrupt)?;
         summary.index.shrink_to_fit();
-        Ok(Self { id, file, summary })
+        Ok(Self::new(id, file, summary))
     }
 
     /// The size of all blocks before their compression.
@@ -142,6 +159,12 @@ impl Run {
         self.file.read_exact_at(buffer, start)
     }
 
+    fn read_rows(&self, block_index: usize) -> io::Result<Vec<u8>> {
+        let mut block = Vec::new();
+        self.read_blocks(block_index..block_index + 1, &mut block)?;
+        unpack_block(&block).ok_or_else(|| self.create_block_error(block_index))
+    }
+
     pub fn create_block_error(&self, block_index: usize) -> io::Error {
         create_corruption_error(format_args!("block {block_index} of {}", self.id))
     }
@@ -152,13 +175,16 @@ impl Run {
         if block_index == self.summary.index.get_block_count() {
             return Ok(None);
         }
-        let mut buffer = Vec::new();
-        self.read_blocks(block_index..block_index + 1, &mut buffer)?;
-        let rows = unpack_block(&buffer).ok_or_else(|| self.create_block_error(block_index))?;
-        let Some(row) = search_block(&rows, key).ok_or_else(|| self.create_block_error(block_index))? else {
+        // The event loop must not wait for the read of another thread.
+        let (mut guard, mut uncached) = (self.last_block.try_lock(), None);
+        let rows = match guard.as_deref_mut().unwrap_or(&mut uncached) {
+            Some((index, rows)) if *index == block_index => rows,
+            block => &block.insert((block_index, self.read_rows(block_index)?)).1,
+        };
+        let Some(row) = search_block(rows, key).ok_or_else(|| self.create_block_error(block_index))? else {
             return Ok(None);
         };
-        Ok(Some(row.to_stored_row(key, &rows).unpack_value()?.map(|value| value.into_owned().into())))
+        Ok(Some(row.to_stored_row(key, rows).unpack_value()?.map(|value| value.into_owned().into())))
     }
 }
 

@@ -148,7 +148,7 @@ impl RunWriter {
         append_checksum(&mut self.buffer, summary_start);
         self.buffer.extend_from_slice(&(self.buffer_offset + summary_start as u64).to_le_bytes());
         self.file.write_all(&self.buffer)?;
-        Ok(Some(NewRun { run: Run { id: self.guard.id, file: self.file, summary }, guard: self.guard }))
+        Ok(Some(NewRun { run: Run::new(self.guard.id, self.file, summary), guard: self.guard }))
     }
 }
 
@@ -172,7 +172,7 @@ mod tests {
             let change = Change { key: &[index], value: Some(value), is_new: true };
             writer.add_row(StoredRow { change, is_compressed: false }).unwrap();
         }
-        let Run { id, file, .. } = writer.finish().unwrap().unwrap().run;
+        let Run { id, ref file, .. } = writer.finish().unwrap().unwrap().run;
         let read_values = || {
             let get_value = |index| Ok(Run::load(id, file.try_clone()?)?.get(&[index])?.unwrap().unwrap().to_vec());
             let mut scanned = Vec::new();

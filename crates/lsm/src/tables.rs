@@ -30,7 +30,7 @@ impl Family {
 
 #[derive(Clone, Default)]
 pub(crate) struct Tables {
-    /// Newest first. A deleted run stays readable while it is referenced.
+    /// Newest first. A replaced run stays readable while it is referenced.
     pub runs: BTreeMap<Family, Vec<Arc<Run>>>,
     pub discarded: BTreeMap<ShardId, DiscardedRanges>,
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pandofs_engine::testing::{TestRuntime, check_against_model};
-use pandofs_engine::{Database, EngineReader, KeyRange, ScanLimit};
+use pandofs_engine::{Database, Engine, EngineReader, KeyRange, ScanLimit};
 use pandofs_lsm::LsmEngine;
 use pandofs_transport::ShardId;
 use tempfile::tempdir;
@@ -153,7 +153,7 @@ fn overwritten_and_discarded_rows_leave_the_disk_without_further_writes() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
     let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
     let table = database.get_table(ShardId(1));
-    for round in 0..2 {
+    for round in 0..3 {
         (0..10_000u32).for_each(|index| table.put(index.to_be_bytes(), [round; 100]));
         runtime.run_to_completion(database.write_checkpoint()).unwrap();
     }
@@ -176,12 +176,29 @@ fn deleted_rows_are_removed_in_spite_of_a_much_larger_family() {
 }
 
 #[test]
+fn file_of_a_replaced_run_is_reused_only_after_its_last_snapshot() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let engine = Arc::new(LsmEngine::open(directory.path()).unwrap());
+    let (database, mut snapshots) = (Database::new(runtime.clone(), engine.clone()), Vec::new());
+    for round in 0..30 {
+        database.get_table(ShardId(1)).clear();
+        database.get_table(ShardId(1)).put("key", [round]);
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+        snapshots.extend((round % 10 == 0).then(|| (round, engine.clone().create_snapshot())));
+    }
+    assert_eq!(list_run_files(directory.path()).len(), snapshots.len() + 2);
+    for (round, snapshot) in snapshots {
+        assert_eq!(*snapshot.get(ShardId(1), b"key").unwrap().unwrap(), [round]);
+    }
+}
+
+#[test]
 fn large_merges_compress_their_rows() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
     let open_database = || Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
     let build_value = |index: u32| index.to_be_bytes().repeat(index as usize % 1000);
     let database = open_database();
-    for _ in 0..2 {
+    for _ in 0..3 {
         (0..4000u32).for_each(|index| database.get_table(ShardId(1)).put(index.to_be_bytes(), build_value(index)));
         runtime.run_to_completion(database.write_checkpoint()).unwrap();
     }

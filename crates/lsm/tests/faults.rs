@@ -101,6 +101,7 @@ fn checkpoints_resume_after_full_disk() {
     let (database_path, filler_path) = (directory.path().join("database"), directory.path().join("filler"));
     let writer = Writer { queue_value_bytes: 1, ..Writer::open(&database_path) };
     let (mut generation, mut failure_count) = (0, 0);
+    writer.write_generation(generation).unwrap();
     // The amount of free space decides whether the run, the manifest or a compaction fails first.
     for free_bytes in (0..160 << 10).step_by(4 << 10) {
         let mut filler = fs::File::create(&filler_path).unwrap();

@@ -51,7 +51,8 @@ pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -
     let candidates = HashSet::from_iter(list_purgeable(state, BATCH_SIZE));
     let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
     let prunable = state.directory_index.borrow().list_prunable(horizon, BATCH_SIZE);
-    step.lock_all(candidates.iter().chain(&prunable).map(|&inode| (get_directory_lock(inode), LockMode::Exclusive))).await?;
+    step.lock_all(candidates.iter().chain(&prunable).map(|&inode| (get_directory_lock(inode), LockMode::Exclusive)))
+        .await?;
     // A call that held one of the locks can have changed the directory, or referred to it.
     let mut purged = list_purgeable(state, BATCH_SIZE);
     purged.retain(|inode| candidates.contains(inode));

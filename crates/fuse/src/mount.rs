@@ -10,6 +10,7 @@ use std::time::Duration;
 use fuser::{Config, MountOption, Session, SessionACL};
 use futures_util::future::{Either, select};
 use pandofs_client::{Client, LeasePolicy};
+use pandofs_host::BusyPoller;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
@@ -33,7 +34,7 @@ pub struct MountFlags {
 }
 
 /// Mounts the site of `client` at `mountpoint`, and serves it until it is unmounted or the process receives SIGTERM or
-/// SIGINT. It must run on a tokio event loop, such as that of `pandofs_host::run_with_router`.
+/// SIGINT. It must run on an event loop of `pandofs_host`, such as that of `run_with_router`.
 ///
 /// Unless `flags` forbid it, this enables the cache of `client`, and lets the kernel cache too.
 ///
@@ -54,10 +55,16 @@ pub async fn serve_mount(client: Client, mountpoint: &Path, flags: MountFlags) -
     let (result_sender, mut session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse".into()).spawn(move || result_sender.send(session.run()))?;
     runtime.spawn({
-        let (runtime, state) = (runtime.clone(), state.clone());
+        let (runtime, state, poller) = (runtime.clone(), state.clone(), BusyPoller::new());
         async move {
             while let Some(job) = job_receiver.recv().await {
-                runtime.spawn_boxed(job(state.clone()));
+                let (task, poller) = (job(state.clone()), poller.clone());
+                // A node's reply follows the start of a request, and the caller's next request follows its end.
+                runtime.spawn(async move {
+                    poller.expect_event();
+                    task.await;
+                    poller.expect_event();
+                });
             }
         }
     });

@@ -10,6 +10,7 @@
 //! # }
 //! ```
 
+mod busy_polling;
 mod calls;
 mod connection;
 mod disk;
@@ -34,6 +35,7 @@ mod uncached;
 
 use std::rc::Rc;
 
+pub use busy_polling::BusyPoller;
 pub use disk::HostDisk;
 pub use gateway::GatewayPreamble;
 pub use loopback::LoopQueues;

@@ -3,9 +3,12 @@
 use bytes::Bytes;
 use pandofs_chunks::{ChunkEpochs, Manifest};
 use pandofs_protocol::{Call, Create, Entry, NewContent, NewFile, OpenFile, RemovedLink};
+use pandofs_runtime::probe;
 
 use crate::error::expect_reply;
-use crate::{AccessMask, Attributes, ChangeToken, Client, Error, FileKind, Inode, NamespaceError, Rename, TimeUpdate};
+use crate::{
+    AccessMask, Attributes, ChangeToken, Client, Error, FileKind, Inode, NameHash, NamespaceError, Rename, TimeUpdate,
+};
 
 /// How often a lookup is repeated if the entry's inode is deleted before its attributes are read.
 const MAX_LOOKUP_ATTEMPTS: usize = 64;
@@ -72,8 +75,16 @@ impl Client {
     }
 
     pub(crate) async fn lookup_entry(&self, parent: Inode, name: &[u8]) -> Result<Entry, Error> {
-        let name = Bytes::copy_from_slice(name);
-        expect_reply!(self.send_call(Call::Lookup { parent, name }).await?, Entry)
+        let (connection, name) = (&self.shared.connection, Bytes::copy_from_slice(name));
+        let cache = connection.cache.get().filter(|cache| cache.lacks_name(parent, &name));
+        let result = self.send_call(Call::Lookup { parent, name }).await;
+        if result.as_ref().is_err_and(|error| error.is_not_found())
+            && cache.is_some_and(|cache| cache.record_absent_name(parent))
+        {
+            probe!("client.listing_fetched_for_absent_names");
+            let _ = self.fetch_page(parent, NameHash::START, None).await;
+        }
+        expect_reply!(result?, Entry)
     }
 
     /// Creates a regular file with its content, atomically. Up to 4 KiB take one round trip. Fails if `name` exists.

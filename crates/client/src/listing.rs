@@ -78,7 +78,7 @@ impl Client {
         Ok(entries)
     }
 
-    async fn fetch_page(
+    pub(crate) async fn fetch_page(
         &self,
         directory: Inode,
         cursor: NameHash,

@@ -4,6 +4,7 @@
 //! this client's acknowledgement. So a cached answer is as current as one from a leader. The cache sits below all calls:
 //! [`Cache::answer_call`] stands in for a read, and [`Mutation`] keeps the values current through this client's writes.
 
+mod absent_names;
 mod answers;
 mod changes;
 mod demand;
@@ -23,12 +24,14 @@ use pandofs_store::{LeaseKey, SessionId};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
 use tokio::sync::Notify;
 
+use self::absent_names::ABSENT_COUNT_GENERATION_SIZE;
 use self::changes::{ChangeLog, Stamp};
 use self::demand::BUSY_READ_COUNT;
 pub use self::demand::LeasePolicy;
 pub(crate) use self::mutation::Mutation;
 use self::session::Session;
 use self::values::{Value, Values};
+use crate::hints::InodeCache;
 use crate::{Attributes, Client, Inode};
 
 /// Above this estimate, the shard with the most bytes starts again with an empty cache.
@@ -47,6 +50,7 @@ pub(crate) struct Cache {
     is_root_trusted: Cell<bool>,
     shards: Vec<RefCell<ShardCache>>,
     changes: RefCell<ChangeLog>,
+    absent_counts: RefCell<InodeCache<u32>>,
     policy: LeasePolicy,
     recall_handler: RecallHandler,
     lease_renewed: Notify,
@@ -75,6 +79,7 @@ impl Cache {
             is_root_trusted: Cell::new(false),
             shards: router.layout.list_shards().map(|_| RefCell::default()).collect(),
             changes: RefCell::default(),
+            absent_counts: RefCell::new(InodeCache::new(ABSENT_COUNT_GENERATION_SIZE)),
             policy,
             recall_handler,
             lease_renewed: Notify::new(),

@@ -146,6 +146,23 @@ fn a_client_holds_a_lease_only_while_it_reads_more_often_than_it_would_poll() {
 }
 
 #[test]
+fn a_few_absent_names_make_further_ones_need_no_node() {
+    run_test(6, async |fixture| {
+        let (client, writer) = (create_caching_client(&fixture), fixture.create_client(AUSTIN));
+        let directory = writer.create_directories(b"d", 0o755).await.unwrap();
+        writer.write_file(b"d/f", b"content").await.unwrap();
+        warm_cache(&client, "d/f").await;
+        for index in 0..10 {
+            let (name, start) = (format!("absent{index}"), fixture.cluster.simulation.get_time());
+            assert_eq!(client.lookup(directory, name.as_bytes()).await, Err(NamespaceError::NotFound.into()));
+            assert_eq!(fixture.cluster.simulation.get_time() == start, index >= 4, "{name}");
+        }
+        let created = writer.create_file(directory, b"absent9", 0o644, b"").await;
+        assert_eq!(client.lookup(directory, b"absent9").await, created);
+    });
+}
+
+#[test]
 fn the_cache_grants_no_access_that_a_node_refuses() {
     run_test(2, async |fixture| {
         let owner = create_caching_client(&fixture);

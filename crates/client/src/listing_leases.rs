@@ -1,12 +1,12 @@
 //! Leases the entries of a listing, with their attributes, ahead of its reader.
 
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, join, join_all};
 use futures_util::{StreamExt, stream};
-use pandofs_protocol::Call;
+use pandofs_protocol::{Call, ShardMap};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::listing::PageReceiver;
-use crate::{Client, DirectoryEntry, Inode};
+use crate::{Client, DirectoryEntry, FileKind, Inode};
 
 /// The entries that one call leases. They occupy the leader for about 1 ms.
 pub(crate) const LEASE_BATCH_SIZE: usize = 128;
@@ -41,13 +41,27 @@ pub(crate) fn start_leasing(
         return None;
     }
     let (caller, entries, (sender, receiver)) = (client.clone(), entries.to_vec(), oneshot::channel());
+    let shard_map = ShardMap::new(&client.get_router().layout);
     client.get_runtime().spawn(async move {
-        cache.wait_for_lease(shard).await;
-        let missing = entries.into_iter().filter(|entry| !cache.has_entry(shard, parent, &entry.name, entry.inode));
-        let names: Vec<_> = missing.map(|entry| entry.name).collect();
-        if !names.is_empty() {
-            let _ = caller.send_call(Call::LeaseNames { parent, names }).await;
-        }
+        let lease_names = async {
+            cache.wait_for_lease(shard).await;
+            let missing = entries.iter().filter(|entry| !cache.has_entry(shard, parent, &entry.name, entry.inode));
+            let names: Vec<_> = missing.map(|entry| entry.name.clone()).collect();
+            if !names.is_empty() {
+                let _ = caller.send_call(Call::LeaseNames { parent, names }).await;
+            }
+        };
+        let lease_attributes = async |inode| {
+            let home = shard_map.get_home_shard(inode);
+            if cache.record_reads(home, 1) {
+                cache.wait_for_lease(home).await;
+                let _ = caller.send_call(Call::GetAttributes { inode, combine_partitions: false }).await;
+            }
+        };
+        // A file stays on its shard when its entry is moved, or its directory is split.
+        let files = entries.iter().filter(|entry| entry.kind != FileKind::Directory).map(|entry| entry.inode);
+        let moved_files = files.filter(|&inode| shard_map.get_home_shard(inode) != shard);
+        join(lease_names, join_all(moved_files.map(lease_attributes))).await;
         drop(sender);
     });
     Some(receiver)

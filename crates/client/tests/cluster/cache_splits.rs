@@ -106,3 +106,20 @@ fn later_partitions_are_leased_ahead_of_a_reader_that_needs_attributes() {
         }
     });
 }
+
+#[test]
+fn a_listing_leases_the_attributes_of_files_from_before_the_split() {
+    run_test_with_options(4, create_options(), async |fixture| {
+        let (reader, writer) = (create_caching_client(&fixture), fixture.create_client(AUSTIN));
+        let directory = writer.create_directories(b"d", 0o755).await.unwrap();
+        for name in generate_names("f") {
+            writer.create_file(directory, name.as_bytes(), 0o644, b"").await.unwrap();
+        }
+        split_directory(&writer, directory).await;
+        let (mut listing, mut cursor) = (reader.open_listing(directory), NameHash::START);
+        while let entries @ [.., last] = listing.read_leased_entries(cursor, 100).await.unwrap() {
+            assert!(entries.iter().all(|entry| reader.get_cached_attributes(entry.inode).is_some()));
+            cursor = NameHash(last.hash.0 + 1);
+        }
+    });
+}

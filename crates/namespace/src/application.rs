@@ -291,6 +291,11 @@ impl Application for NamespaceApplication {
         import::list_row_replacements(table, key)
     }
 
+    fn was_attachment_complete(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> bool {
+        let range = ranges::get_incomplete_range(origin, timestamp, timestamp);
+        self.state.get_table(shard).scan(&range, ScanLimit::with_row_count(1)).is_empty()
+    }
+
     fn list_replacements(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> Option<Vec<Bytes>> {
         let is_origin_retired = self.state.store.upgrade()?.is_retired(shard, origin);
         list_replacements(&self.state.get_table(shard), origin, timestamp, is_origin_retired)

@@ -101,6 +101,12 @@ pub trait Application {
         Box::pin(std::future::ready(false))
     }
 
+    /// Whether the site has ever held the attachment of the operation of `origin` at `timestamp`, which is merged into
+    /// `shard`, or its replacements.
+    fn was_attachment_complete(&self, _shard: ShardId, _origin: SiteId, _timestamp: u64) -> bool {
+        false
+    }
+
     /// Called when the attachment of the operation of `origin` at `timestamp` is unavailable. If the operation is merged
     /// into `shard`, returns the descriptors that the site needs instead: none if its data was purged since.
     fn list_replacements(&self, _shard: ShardId, _origin: SiteId, _timestamp: u64) -> Option<Vec<Bytes>> {

@@ -122,6 +122,13 @@ impl Store {
                     return;
                 }
             }
+            // An earlier leader had fetched the data, and the site has freed it since.
+            if row_key.is_none()
+                && confirm_merge(leader, origin, timestamp).await
+                && self.get_application().was_attachment_complete(leader.shard, origin, timestamp)
+            {
+                return;
+            }
             self.router.runtime.sleep(RETRY_DELAY).await;
         }
     }
@@ -135,4 +142,12 @@ impl Store {
         let is_importing = self.list_peer_sites().any(|peer| get_complete(peer) < imported.get(peer));
         if is_importing { 0 } else { get_complete(origin) }
     }
+}
+
+/// Whether the table of `leader` is certain to reflect the merge of the operation of `origin` at `timestamp`.
+async fn confirm_merge(leader: &Leader, origin: SiteId, timestamp: u64) -> bool {
+    let is_committed = timestamp <= leader.streams.directive.borrow().merged.get(origin);
+    is_committed
+        && leader.confirm_leadership().await.is_ok()
+        && leader.wait_for_transactions(leader.list_prepared()).await.is_ok()
 }

@@ -213,3 +213,29 @@ fn data_that_no_site_holds_leaves_the_lag_once_every_node_has_said_so() {
         assert_eq!(get_lag().await.data_bytes, 0);
     });
 }
+
+#[test]
+fn a_new_leader_does_not_wait_for_data_that_its_site_has_fetched_and_freed() {
+    run_test(22, async |fixture| {
+        let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        cluster.wait_for_replication().await;
+        // This file keeps the site's stored position, from which a new leader fetches, before the other files.
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        austin.write_file(b"unavailable", &fixture.generate_bytes(MIB)).await.unwrap();
+        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.wipe_chunks_and_restart_node(node));
+        cluster.simulation.heal_network();
+        cluster.simulation.sleep(Duration::from_secs(10)).await;
+        for directory in ["a", "b", "c", "d"] {
+            let path = format!("{directory}/file");
+            austin.create_directories(directory.as_bytes(), 0o755).await.unwrap();
+            austin.write_file(path.as_bytes(), &fixture.generate_bytes(MIB)).await.unwrap();
+            cluster.simulation.sleep(Duration::from_secs(2)).await;
+            austin.write_file(path.as_bytes(), b"inline").await.unwrap();
+        }
+        assert!(fixture.measure_collected_mib(MUNICH).await.iter().all(|&mib| mib < 4));
+
+        cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.restart_node(node));
+        austin.write_file(b"unavailable", b"inline").await.unwrap();
+        cluster.wait_for_replication().await;
+    });
+}

@@ -122,7 +122,7 @@ pub(crate) async fn release_versions(state: &NodeState, shard: ShardId, step: &m
 }
 
 /// The manifests of the files to which the transaction of `origin` at `time` gave incomplete versions. `None` until the
-/// transaction is merged.
+/// transaction is merged, and once its data was complete.
 ///
 /// Hidden versions count, like deleted files until they are purged, because a concurrent rename can reveal them. Those
 /// that a live file hides do not count if `is_origin_retired`: nothing would replace their lost data.

@@ -3,17 +3,18 @@
 //! It asks the same [`SOURCE_COUNT`] nodes in turn, so connections grow linearly with the number of processes. For a
 //! node of that site they are the replicas of the topology shard, which learn each map from its log. Any other process
 //! picks them at random. While none answers it tries the others, so it follows the site while one node that it knows runs.
+//! That search backs off unless the nodes refuse at once: in an overloaded site, each new connection adds to the load.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
 use pandofs_runtime::SharedRuntime;
 
 use crate::{Layout, Membership, Network, NodeId, REPLICA_COUNT, ShardId, SiteId};
 
 const SOURCE_COUNT: usize = REPLICA_COUNT;
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The most poll intervals for which a search waits for silent nodes before it tries others.
+const MAX_SEARCH_BACKOFF: usize = 16;
 /// A map that nobody reads is polled once in this many intervals.
 const UNUSED_INTERVAL_COUNT: usize = 10;
 
@@ -38,6 +39,7 @@ pub(crate) async fn poll_map(
     state: Rc<PollState>,
 ) {
     let (mut offset, mut failure_count) = (runtime.generate_random() as u32 as usize, 0);
+    let (mut search_round, mut search_backoff) = (0, 0);
     for round in 0.. {
         let Some(network) = network.upgrade() else { return };
         let membership = Membership::new(runtime.clone(), network, layout.clone());
@@ -48,21 +50,28 @@ pub(crate) async fn poll_map(
             sources.extend(voters.map(|index| NodeId { site, index }));
         }
         let is_searching = failure_count >= SOURCE_COUNT || failure_count == round;
-        offset += if is_searching { SOURCE_COUNT } else { 0 };
+        let was_refused = round == search_round + 1 && !membership.is_fetching(site);
+        if !is_searching {
+            search_backoff = 0;
+        } else if was_refused || round >= search_round + search_backoff {
+            offset += SOURCE_COUNT;
+            (search_round, search_backoff) = (round, (2 * search_backoff).clamp(2, MAX_SEARCH_BACKOFF));
+        }
         if sources.is_empty() || is_searching {
             let nodes = membership.list_sources(site);
             sources.extend(nodes.iter().cycle().skip(offset % nodes.len().max(1)).take(SOURCE_COUNT));
         }
         let asked = sources.into_iter().enumerate().filter(|(index, _)| is_searching || *index == round % SOURCE_COUNT);
         asked.for_each(|(_, node)| membership.request_map(node.into()));
+        let interval = membership.peek_map(site).get_poll_interval();
         drop(membership);
 
-        runtime.sleep(POLL_INTERVAL).await;
+        runtime.sleep(interval).await;
         for _ in 1..UNUSED_INTERVAL_COUNT {
             if state.is_used.get() || !state.has_answer.get() || Rc::strong_count(&state.waiter_token) > 1 {
                 break;
             }
-            runtime.sleep(POLL_INTERVAL).await;
+            runtime.sleep(interval).await;
         }
         state.is_used.set(false);
     }

@@ -144,6 +144,10 @@ impl Membership {
         }
     }
 
+    pub(crate) fn is_fetching(&self, site: SiteId) -> bool {
+        self.network.get_map_cache().fetching_nodes.borrow().iter().any(|node| node.site == site)
+    }
+
     /// Adopts `map`, which `site` has committed, if it is newer than the known one.
     pub fn publish_map(&self, site: SiteId, map: Rc<SiteMap>) {
         if map.version > self.get_map(site).version && map.is_valid(&self.layout) {

@@ -3,6 +3,8 @@
 //! Version 0 is a function of the [`Layout`]. Each later version is an entry in the log of the site's topology shard,
 //! so two maps of a site with equal versions are equal, and any copy is safe to pass on.
 
+use std::time::Duration;
+
 use pandofs_runtime::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +12,8 @@ use crate::{Layout, Plane, REPLICA_COUNT, ShardId, SiteId};
 
 /// The limit on the nodes that a site has ever had.
 pub const MAX_NODE_COUNT: usize = 1024;
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_INTERVAL_PER_NODE: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -198,6 +202,11 @@ impl SiteMap {
     /// The indexes of the nodes that are not removed.
     pub fn list_members(&self) -> impl Iterator<Item = u16> + Clone {
         (0..).zip(&self.nodes).filter(|(_, node)| node.state != NodeState::Removed).map(|(index, _)| index)
+    }
+
+    /// The interval of the polls between the topology shard and each node. It bounds that shard's load in a large site.
+    pub fn get_poll_interval(&self) -> Duration {
+        MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * self.list_members().count() as u32)
     }
 
     pub fn count_replicas(&self, node_index: u16) -> usize {

@@ -75,11 +75,12 @@ impl Balancer {
     async fn announce_start(self: Rc<Self>, peer: NodeId) {
         let (network, request) = (self.replicas.rpc.get_network(), encode_message(&Request::Balance, &[]));
         let extra_node_count = self.get_map().nodes.len().saturating_sub(REPLICA_COUNT) as u32;
-        self.store.runtime.sleep_with_jitter(ANNOUNCEMENT_INTERVAL * extra_node_count).await;
+        let delay = ANNOUNCEMENT_INTERVAL * extra_node_count;
+        self.store.runtime.sleep_with_jitter(delay).await;
         while list_members(&self.replicas.membership, peer.site).contains(&peer)
             && network.call(peer.into(), Service::ChunkPeer, request.clone(), RETRY_DELAY).await.is_err()
         {
-            self.store.runtime.sleep(RETRY_DELAY).await;
+            self.store.runtime.sleep(RETRY_DELAY.max(delay)).await;
         }
     }
 

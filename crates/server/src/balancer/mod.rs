@@ -22,7 +22,6 @@ use self::changes::apply_change;
 use self::planner::{Observation, plan_map};
 use crate::get_node_status;
 
-const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const MOVE_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -100,8 +99,8 @@ impl Balancer {
         // By node index. Only the time during which this node led and ran counts.
         let mut silences = Vec::new();
         loop {
-            let is_settled = self.router.membership.get_map(self.site).is_settled();
-            let interval = if is_settled { IDLE_INTERVAL } else { MOVE_INTERVAL };
+            let map = self.router.membership.get_map(self.site);
+            let interval = if map.is_settled() { map.get_poll_interval() } else { MOVE_INTERVAL };
             self.router.runtime.sleep(interval).await;
             if self.run_round(&mut silences, interval).await.is_err() {
                 silences.clear();

@@ -78,13 +78,24 @@ pub enum Request {
     ReadBatch {
         chunks: Vec<ChunkId>,
     },
+    /// Like [`Self::Put`], but the node reads the chunk from the node of its site with `source_index`, if it lacks it.
+    Copy {
+        chunk: ChunkId,
+        source_index: u16,
+        epoch: u64,
+    },
 }
 
 impl Request {
     pub fn is_allowed_for_clients(&self) -> bool {
         !matches!(
             self,
-            Self::GetState | Self::ListLeases | Self::Sweep { .. } | Self::Balance | Self::StoreEpoch { .. }
+            Self::GetState
+                | Self::ListLeases
+                | Self::Sweep { .. }
+                | Self::Balance
+                | Self::StoreEpoch { .. }
+                | Self::Copy { .. }
         )
     }
 }

@@ -41,7 +41,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// Hashing this many bytes takes longer than passing them to another thread.
 const BLOCKING_VERIFICATION_BYTES: usize = 256 << 10;
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The slow reads that may ask a further replica at a time. When the reader's own link is the limit, all are slow.
+const MAX_HEDGE_COUNT: usize = 2;
+pub const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The unacknowledged bytes that one node is sent. A replica that falls further behind the other two misses writes.
 const MAX_PUT_BYTES_PER_NODE: usize = 48 << 20;
 
@@ -53,6 +55,7 @@ pub struct Replicas {
     pub site: SiteId,
     pub rpc: Rpc,
     put_budgets: RefCell<BTreeMap<NodeId, Arc<Semaphore>>>,
+    hedge_slots: Semaphore,
 }
 
 impl Replicas {
@@ -72,6 +75,7 @@ impl Replicas {
             membership,
             site,
             put_budgets,
+            hedge_slots: Semaphore::new(MAX_HEDGE_COUNT),
         })
     }
 
@@ -114,15 +118,20 @@ impl Replicas {
     /// The verified bytes of the aligned `range`, from any replica at this site. The next replica is asked when one
     /// fails or is slow. Each call runs to its end, so that a silent node becomes suspect.
     pub async fn read_local(self: &Rc<Self>, chunk: ChunkId, range: Range<usize>) -> Option<Bytes> {
-        let mut reads = FuturesUnordered::new();
+        let (mut reads, mut hedge_permit) = (FuturesUnordered::new(), None);
         let previous_nodes = list_previous_nodes(&self.membership, self.site, &chunk);
         for node in self.list_responsive_first(self.site, &chunk).into_iter().chain(previous_nodes) {
             let (replicas, range) = (self.clone(), range.clone());
             let read = async move { replicas.read_replica(node, chunk, range).await };
             reads.push(TaskHandle::spawn(&self.runtime, read).join());
             let overdue = pin!(self.rpc.wait_until_overdue(node));
-            let outcome = self.runtime.run_with_timeout(HEDGE_DELAY, select(reads.next(), overdue)).await;
-            if let Ok(Either::Left((Some(Some(data)), _))) = outcome {
+            let slow = pin!(async {
+                self.runtime.sleep(HEDGE_DELAY).await;
+                if hedge_permit.is_none() {
+                    hedge_permit = self.hedge_slots.acquire().await.ok();
+                }
+            });
+            if let Either::Left((Some(Some(data)), _)) = select(reads.next(), select(overdue, slow)).await {
                 return Some(data);
             }
         }
@@ -310,6 +319,16 @@ impl Replicas {
         }
     }
 
+    /// Repeats `request` while it is pending.
+    pub async fn run_command(&self, node: NodeId, request: &Request) -> Result<Result<(), ChunkError>, Unreachable> {
+        let payload = encode_message(request, &[]);
+        loop {
+            if let Some(result) = self.send_command(node, payload.clone()).await? {
+                return Ok(result);
+            }
+        }
+    }
+
     /// Returns once the coordinator of each subtree has confirmed that this site holds it durably, in `epoch`.
     pub async fn ensure_subtrees(
         &self,
@@ -361,13 +380,9 @@ impl Replicas {
         epoch: u64,
     ) -> Result<Result<(), ChunkError>, Unreachable> {
         for batch in subtrees.chunks(MAX_BATCH_LENGTH) {
-            let payload = encode_message(&Request::Ensure { subtrees: batch.to_vec(), purpose, epoch }, &[]);
-            loop {
-                match self.send_command(node, payload.clone()).await? {
-                    Some(Ok(())) => break,
-                    Some(error) => return Ok(error),
-                    None => {}
-                }
+            let result = self.run_command(node, &Request::Ensure { subtrees: batch.to_vec(), purpose, epoch }).await?;
+            if result.is_err() {
+                return Ok(result);
             }
         }
         Ok(Ok(()))

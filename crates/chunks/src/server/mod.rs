@@ -123,6 +123,7 @@ impl ChunkServer {
             Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
             Request::Put { chunks, .. } | Request::ReadBatch { chunks } => is_valid_batch(chunks),
             Request::Read { chunk, range } => chunk.is_valid() && chunk.is_aligned_range(range),
+            Request::Copy { chunk, .. } => chunk.is_valid(),
             Request::Probe { chunks, .. } => chunks.len() <= MAX_BATCH_LENGTH && chunks.iter().all(ChunkId::is_valid),
             Request::Ensure { subtrees, purpose, .. } => {
                 let max_height = if *purpose == Purpose::Read { 0 } else { MAX_HEIGHT };
@@ -149,6 +150,10 @@ impl ChunkServer {
                 let records = records.filter(|_| body.is_empty()).ok_or(CallError::Rejected)?;
                 self.store.index.raise_epoch(epoch);
                 self.store.write_chunks(records).await.map_or(Reply::Pending, to_reply)
+            }
+            Request::Copy { chunk, source_index, epoch } => {
+                self.store.index.raise_epoch(epoch);
+                to_reply(self.repair.copy_replica(chunk, source_index).await)
             }
             Request::Read { chunk, range } => match self.read_chunk(chunk, range).await {
                 Some(record) => return Ok(encode_message(&Reply::Data, &[&record.proof, &record.data])),

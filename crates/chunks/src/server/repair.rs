@@ -3,25 +3,29 @@
 //! Shortly after a node has stored a chunk, it probes the chunk's other two replicas. It records durably which of them
 //! have not confirmed the chunk, and sends it to those, however long they are down. So a missed write does not depend on
 //! the writer staying alive. A node also replaces its own replica when a read finds it missing or corrupt.
+//!
+//! The receiver of a chunk pulls it. A node misses writes when it is overloaded, and a push from each holder would then
+//! multiply its load.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_runtime::probe;
 use pandofs_transport::NodeId;
 use tokio::sync::{Notify, Semaphore};
 
-use super::segment::Position;
+use super::segment::{Position, Record};
 use super::store::Store;
 use crate::ChunkError;
 use crate::chunk::ChunkId;
 use crate::placement::place_chunk;
-use crate::protocol::PutMessage;
-use crate::replicas::Replicas;
+use crate::protocol::Request;
+use crate::replicas::{RETRY_DELAY, Replicas};
 use crate::single_flight::SingleFlight;
 
 /// The time that the original write has to reach a peer, and the interval between attempts.
@@ -36,6 +40,7 @@ pub struct Repair {
     store: Rc<Store>,
     replicas: Rc<Replicas>,
     local_repairs: SingleFlight<ChunkId, ()>,
+    copies: SingleFlight<ChunkId, Result<(), ChunkError>>,
     slots: Semaphore,
     /// Notified when the peer has failed to confirm a record.
     peer_signals: RefCell<BTreeMap<NodeId, Rc<Notify>>>,
@@ -44,8 +49,9 @@ pub struct Repair {
 impl Repair {
     pub fn new(node: NodeId, store: Rc<Store>, replicas: Rc<Replicas>) -> Rc<Self> {
         let local_repairs = SingleFlight::new(replicas.runtime.clone());
+        let copies = SingleFlight::new(replicas.runtime.clone());
         let slots = Semaphore::new(REPAIR_CONCURRENCY);
-        Rc::new(Self { node, store, replicas, local_repairs, slots, peer_signals: RefCell::default() })
+        Rc::new(Self { node, store, replicas, local_repairs, copies, slots, peer_signals: RefCell::default() })
     }
 
     /// Replaces this node's replica of `chunk` in the background, if another node of the site has an intact one.
@@ -54,43 +60,71 @@ impl Repair {
         if !is_needed || self.local_repairs.get_task_count() >= MAX_QUEUED_REPAIR_COUNT {
             return;
         }
-        let repair = self.clone();
+        let (repair, is_missing) = (self.clone(), self.store.index.find_record(&chunk).is_none());
         self.local_repairs.start_task(chunk, async move {
-            if repair.replace_replica(chunk, false).await.is_err() {
+            let permit = repair.slots.acquire().await;
+            if is_missing && (repair.copies.find_task(&chunk).is_some() || repair.is_stored(&chunk).await) {
+                return;
+            }
+            let result = repair.replace_replica(chunk, false).await;
+            drop(permit);
+            if result.is_err() {
                 // The failed reads have requested repairs on the other replicas, whose reads must not restart this one.
                 repair.replicas.runtime.sleep(REPAIR_DELAY).await;
             }
         });
     }
 
+    async fn is_stored(&self, chunk: &ChunkId) -> bool {
+        self.store.queue.wait_for_write(chunk).await;
+        self.store.index.find_record(chunk).is_some()
+    }
+
     pub async fn replace_replica(&self, chunk: ChunkId, may_use_other_sites: bool) -> Result<(), ChunkError> {
-        let _permit = self.slots.acquire().await;
         let data = match self.replicas.read_local(chunk, chunk.get_full_range()).await {
             Some(data) => data,
             None if may_use_other_sites => self.replicas.read_from_any_node(chunk).await?,
             None => return Err(ChunkError::Unavailable),
         };
-        self.replicas
-            .write_replica(self.node, &PutMessage::new(chunk, &data, self.store.index.get_epoch()).payload)
-            .await?;
+        self.write_own_replica(chunk, data).await?;
         self.store.counters.borrow_mut().repaired_chunk_count += 1;
         Ok(())
     }
 
-    /// Returns whether the replica was sent. An unreadable one is skipped, so that it does not block those after it. Its
-    /// repair adds a new record to confirm.
-    pub async fn send_replica(self: &Rc<Self>, chunk: ChunkId, peer: NodeId) -> Result<bool, ChunkError> {
-        let _permit = self.slots.acquire().await;
-        let Some(record) = self.store.read_chunk(chunk, chunk.get_full_range()).await else {
-            if self.store.index.find_record(&chunk).is_some() {
-                self.request_local_repair(chunk);
+    async fn write_own_replica(&self, chunk: ChunkId, data: Bytes) -> Result<(), ChunkError> {
+        let record = Record { chunk, proof: chunk.create_proof(&data).ok_or(ChunkError::Unavailable)?.into(), data };
+        loop {
+            match self.store.write_chunks(vec![record.clone()]).await {
+                Some(result) => return result,
+                None => self.replicas.runtime.sleep_with_jitter(RETRY_DELAY).await,
             }
-            return Ok(false);
+        }
+    }
+
+    /// Serves [`Request::Copy`].
+    pub async fn copy_replica(self: &Rc<Self>, chunk: ChunkId, source_index: u16) -> Result<(), ChunkError> {
+        let (repair, source) = (self.clone(), NodeId { index: source_index, ..self.node });
+        let copy = async move {
+            let _permit = repair.slots.acquire().await;
+            if repair.is_stored(&chunk).await {
+                return Ok(());
+            }
+            let data = repair.replicas.read_replica(source, chunk, chunk.get_full_range()).await;
+            repair.write_own_replica(chunk, data.ok_or(ChunkError::Unavailable)?).await
         };
-        let message = PutMessage::new(chunk, &record.data, self.store.index.get_epoch());
-        self.replicas.write_replica(peer, &message.payload).await?;
-        self.store.counters.borrow_mut().sent_chunk_count += 1;
-        Ok(true)
+        self.copies.start_task(chunk, copy).join().await?;
+        self.store.index.retain_record(&chunk).then_some(()).ok_or(ChunkError::Unavailable)
+    }
+
+    /// Returns whether `peer` now holds `chunk`. An unreadable replica is skipped, so that it does not block those after
+    /// it. Its repair adds a new record to confirm.
+    pub async fn send_replica(&self, chunk: ChunkId, peer: NodeId) -> Result<bool, ChunkError> {
+        let request = Request::Copy { chunk, source_index: self.node.index, epoch: self.store.index.get_epoch() };
+        let Err(error) = self.replicas.run_command(peer, &request).await.unwrap_or(Err(ChunkError::NoQuorum)) else {
+            self.store.counters.borrow_mut().sent_chunk_count += 1;
+            return Ok(true);
+        };
+        self.store.read_chunk(chunk, chunk.get_full_range()).await.map_or(Ok(false), |_| Err(error))
     }
 
     fn is_placed_on(&self, node: NodeId, chunk: &ChunkId) -> bool {

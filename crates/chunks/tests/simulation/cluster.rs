@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, ChunkServer, ChunkStatus, Manifest};
 use pandofs_engine::{Database, MemoryEngine};
-use pandofs_runtime::LocalBoxFuture;
 use pandofs_runtime::disk::Disk;
+use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_sim::{Process, SimulatedDisk, Simulation};
 use pandofs_transport::{
     CallError, Handler, Layout, LoopAddress, Network, NodeId, Plane, Service, SharedNetwork, SiteId,
@@ -43,9 +43,12 @@ pub struct Traffic {
     pub sent_bytes: Cell<usize>,
     pub received_bytes: Cell<usize>,
     pub wan_received_bytes: Cell<usize>,
+    /// Added to each reply of more than 1 MiB.
+    pub large_reply_delay: Cell<Duration>,
 }
 
 struct CountingNetwork {
+    runtime: SharedRuntime,
     network: SharedNetwork,
     site: SiteId,
     traffic: Rc<Traffic>,
@@ -66,9 +69,12 @@ impl Network for CountingNetwork {
         let (traffic, is_remote) = (self.traffic.clone(), destination.node.site != self.site);
         traffic.call_count.update(|count| count + usize::from(service.get_plane() == Plane::Data));
         traffic.sent_bytes.update(|count| count + payload.len());
-        let reply = self.network.call(destination, service, payload, timeout);
+        let (reply, runtime) = (self.network.call(destination, service, payload, timeout), self.runtime.clone());
         Box::pin(async move {
             let payload = reply.await?;
+            if payload.len() > MIB {
+                runtime.sleep(traffic.large_reply_delay.get()).await;
+            }
             let counter = if is_remote { &traffic.wan_received_bytes } else { &traffic.received_bytes };
             counter.update(|count| count + payload.len());
             Ok(payload)
@@ -124,7 +130,12 @@ impl Cluster {
     pub async fn start_with_engine(&self, node: NodeId, engine: Arc<MemoryEngine>) -> io::Result<()> {
         let process = self.simulation.start_node(node);
         let (runtime, traffic) = (process.get_runtime(), self.server_traffic.clone());
-        let network = Rc::new(CountingNetwork { network: process.get_network(), site: node.site, traffic });
+        let network = Rc::new(CountingNetwork {
+            runtime: process.get_runtime(),
+            network: process.get_network(),
+            site: node.site,
+            traffic,
+        });
         self.processes.borrow_mut().insert(node, process);
         let (disk, database) = (self.get_disk(node).to_shared(), Database::new(runtime.clone(), engine));
         ChunkServer::start(runtime, network, self.layout.clone(), node, disk, database).await.map(drop)
@@ -149,7 +160,8 @@ impl Cluster {
 
     pub fn start_client(&self, site: SiteId, options: ChunkOptions) -> Rc<ChunkClient> {
         let (process, traffic) = (self.simulation.start_client(site, false), self.client_traffic.clone());
-        let network = Rc::new(CountingNetwork { network: process.get_network(), site, traffic });
+        let network =
+            Rc::new(CountingNetwork { runtime: process.get_runtime(), network: process.get_network(), site, traffic });
         ChunkClient::new(process.get_runtime(), network, self.layout.clone(), site, options)
     }
 

@@ -74,6 +74,36 @@ fn a_node_receives_the_writes_that_it_missed_even_after_its_peers_restart() {
 }
 
 #[test]
+fn a_missed_chunk_is_transferred_once_although_two_nodes_hold_it() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        cluster.get_process(get_home_node(0)).kill();
+        let (_, content) = cluster.write_file(20 * MIB, ChunkOptions::default()).await;
+        simulation.sleep(REPAIR_TIME).await;
+        cluster.start_node(get_home_node(0)).await.unwrap();
+        simulation.sleep(REPAIR_TIME).await;
+
+        assert!(cluster.get_stored_bytes(get_home_node(0)) > content.len());
+        let transferred_bytes = cluster.server_traffic.sent_bytes.get() + cluster.server_traffic.received_bytes.get();
+        assert!(transferred_bytes < content.len() + MIB, "{transferred_bytes} bytes");
+    });
+}
+
+#[test]
+fn a_reader_on_a_slow_link_requests_few_chunks_twice() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let (manifest, content) = cluster.write_file(30 * MIB, ChunkOptions::default()).await;
+        cluster.client_traffic.large_reply_delay.set(Duration::from_millis(500));
+        cluster.assert_content(HOME, &manifest, &content).await;
+        simulation.sleep(Duration::from_secs(1)).await;
+
+        let received_bytes = cluster.client_traffic.received_bytes.get();
+        assert!(received_bytes < content.len() * 5 / 4, "{received_bytes} bytes");
+    });
+}
+
+#[test]
 fn a_paused_node_blocks_neither_writes_nor_reads() {
     Simulation::run(2, async |simulation| {
         let cluster = Cluster::start(simulation, 1, 3).await;

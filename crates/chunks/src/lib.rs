@@ -27,6 +27,7 @@ mod single_flight;
 mod status;
 mod survival;
 mod tree;
+mod window;
 
 pub use client::{ChunkClient, ChunkOptions};
 pub use collector::{Collector, NodePoll, References};

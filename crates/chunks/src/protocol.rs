@@ -68,8 +68,10 @@ pub enum Request {
         incarnation: u64,
         batch: SweepBatch,
     },
-    /// Asks the node to send the other nodes the chunks that they lack.
-    Balance,
+    /// Asks the node to send the other nodes the chunks that they lack. The nodes with `relay_indexes` pass it on.
+    Balance {
+        relay_indexes: Vec<u16>,
+    },
     /// Raises the node's epoch durably.
     StoreEpoch {
         epoch: u64,
@@ -93,7 +95,7 @@ impl Request {
             Self::GetState
                 | Self::ListLeases
                 | Self::Sweep { .. }
-                | Self::Balance
+                | Self::Balance { .. }
                 | Self::StoreEpoch { .. }
                 | Self::Copy { .. }
         )

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +25,7 @@ use crate::placement::{list_members, list_previous_nodes, place_chunk};
 use crate::protocol::{MAX_BATCH_LENGTH, Purpose, PutMessage, Reply, Request, Subtree, encode_message};
 use crate::rpc::{Rpc, Unreachable};
 use crate::single_flight::TaskHandle;
+use crate::window::Window;
 
 pub const QUORUM: usize = REPLICA_COUNT / 2 + 1;
 
@@ -44,8 +44,6 @@ const BLOCKING_VERIFICATION_BYTES: usize = 256 << 10;
 /// The slow reads that may ask a further replica at a time. When the reader's own link is the limit, all are slow.
 const MAX_HEDGE_COUNT: usize = 2;
 pub const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The unacknowledged bytes that one node is sent. A replica that falls further behind the other two misses writes.
-const MAX_PUT_BYTES_PER_NODE: usize = 48 << 20;
 
 /// The site's nodes as one process sees them.
 pub struct Replicas {
@@ -54,7 +52,8 @@ pub struct Replicas {
     pub membership: Membership,
     pub site: SiteId,
     pub rpc: Rpc,
-    put_budgets: RefCell<BTreeMap<NodeId, Arc<Semaphore>>>,
+    /// A replica that falls behind the other two by more than its window misses writes.
+    put_windows: RefCell<BTreeMap<NodeId, Rc<Window>>>,
     hedge_slots: Semaphore,
 }
 
@@ -66,7 +65,7 @@ impl Replicas {
         site: SiteId,
         service: Service,
     ) -> Rc<Self> {
-        let put_budgets = RefCell::default();
+        let put_windows = RefCell::default();
         let membership = Membership::new(runtime.clone(), network.clone(), layout.clone());
         Rc::new(Self {
             rpc: Rpc::new(runtime.clone(), network, site, service),
@@ -74,7 +73,7 @@ impl Replicas {
             layout,
             membership,
             site,
-            put_budgets,
+            put_windows,
             hedge_slots: Semaphore::new(MAX_HEDGE_COUNT),
         })
     }
@@ -289,18 +288,22 @@ impl Replicas {
         }
     }
 
-    /// Once sent, the message counts against the node's budget until the node answers, even if this future is dropped.
+    /// Once sent, the message counts against the node's window until the node answers, even if this future is dropped.
     async fn send_put(self: &Rc<Self>, node: NodeId, payload: &Bytes) -> CommandResult {
-        let create_budget = || Arc::new(Semaphore::new(MAX_PUT_BYTES_PER_NODE));
-        let budget = self.put_budgets.borrow_mut().entry(node).or_insert_with(create_budget).clone();
-        let permit = budget.acquire_many_owned(payload.len() as u32).await;
+        let window = self.put_windows.borrow_mut().entry(node).or_default().clone();
+        let permit = window.reserve_bytes(payload.len()).await;
         if self.rpc.check_suspect(node) {
             return Err(Unreachable);
         }
         let (replicas, payload) = (self.clone(), payload.clone());
         let call = async move {
-            let _permit = permit;
-            replicas.send_command(node, payload).await
+            let start = replicas.runtime.get_monotonic_time();
+            let result = replicas.send_command(node, payload).await;
+            // A node whose queue is full discards the payload at once.
+            let is_refused = matches!(result, Ok(None));
+            let latency = if is_refused { Duration::MAX } else { replicas.runtime.get_monotonic_time() - start };
+            window.release_bytes(permit, latency);
+            result
         };
         TaskHandle::spawn(&self.runtime, call).join().await
     }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use pandofs_transport::{MapChange, NodeId, NodeState, REPLICA_COUNT, Service, ShardRouter, SiteMap};
+use pandofs_transport::{MapChange, NodeId, NodeState, REPLICA_COUNT, ShardRouter, SiteMap};
 
 use super::index::{Cursor, RecordRow};
 use super::repair::{REPAIR_CONCURRENCY, Repair};
@@ -20,7 +20,6 @@ use super::store::Store;
 use crate::ChunkError;
 use crate::chunk::{ChunkId, Fingerprint};
 use crate::placement::{list_members, place_chunk};
-use crate::protocol::{Request, encode_message};
 use crate::replicas::Replicas;
 
 /// What one node sends.
@@ -30,9 +29,6 @@ const BATCH_DELAY: Duration = Duration::from_millis(2);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time before a pass is repeated for a node that answers, but has refused a chunk.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// The mean time between two announcements of one node's start, so that a large site does not open a connection between
-/// every two nodes at once.
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Balancer {
     node: NodeId,
@@ -65,22 +61,8 @@ impl Balancer {
         loop {
             for peer in list_members(membership, site).into_iter().filter(|&peer| known_peers.insert(peer)) {
                 self.store.runtime.spawn(self.repair.clone().run_peer_repair(peer));
-                self.store.runtime.spawn(self.clone().announce_start(peer));
             }
             map = membership.wait_for_newer_map(site, map.version).await;
-        }
-    }
-
-    /// Bypasses the health checks, so that a peer that starts a moment later does not become suspect.
-    async fn announce_start(self: Rc<Self>, peer: NodeId) {
-        let (network, request) = (self.replicas.rpc.get_network(), encode_message(&Request::Balance, &[]));
-        let extra_node_count = self.get_map().nodes.len().saturating_sub(REPLICA_COUNT) as u32;
-        let delay = ANNOUNCEMENT_INTERVAL * extra_node_count;
-        self.store.runtime.sleep_with_jitter(delay).await;
-        while list_members(&self.replicas.membership, peer.site).contains(&peer)
-            && network.call(peer.into(), Service::ChunkPeer, request.clone(), RETRY_DELAY).await.is_err()
-        {
-            self.store.runtime.sleep(RETRY_DELAY.max(delay)).await;
         }
     }
 

@@ -1,5 +1,6 @@
 //! The chunk server of one node: request validation and dispatch.
 
+mod announcement;
 mod balance;
 mod compaction;
 mod index;
@@ -11,7 +12,6 @@ mod shipping;
 mod small_chunks;
 mod store;
 mod sweep;
-mod window;
 mod write_queue;
 
 use std::io;
@@ -26,6 +26,7 @@ use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
 use pandofs_transport::{CallError, Layout, NodeId, Service, SharedNetwork};
 
+use self::announcement::Announcer;
 use self::balance::Balancer;
 use self::repair::Repair;
 use self::segment::Record;
@@ -49,6 +50,7 @@ pub struct ChunkServer {
     repair: Rc<Repair>,
     shipping: Rc<Shipping>,
     balancer: Rc<Balancer>,
+    announcer: Rc<Announcer>,
     leases: Leases,
     incarnation: u64,
 }
@@ -68,6 +70,7 @@ impl ChunkServer {
         let store = Store::open(runtime.clone(), replicas.membership.clone(), node, disk, database).await?;
         let repair = Repair::new(node, store.clone(), replicas.clone());
         let balancer = Balancer::start(node, store.clone(), replicas.clone(), repair.clone());
+        let announcer = Announcer::start(node, replicas.clone());
         runtime.spawn(repair.clone().run_first_probes());
         runtime.spawn(compaction::run_compaction(store.clone(), repair.clone()));
         runtime.spawn(scrub::run_scrub(store.clone(), repair.clone(), balancer.clone()));
@@ -79,6 +82,7 @@ impl ChunkServer {
             repair,
             shipping,
             balancer,
+            announcer,
             leases: Leases::default(),
             incarnation,
         });
@@ -118,7 +122,7 @@ impl ChunkServer {
     fn is_valid(&self, request: &Request) -> bool {
         match request {
             Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState => true,
-            Request::ListLeases | Request::Balance | Request::StoreEpoch { .. } => true,
+            Request::ListLeases | Request::Balance { .. } | Request::StoreEpoch { .. } => true,
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
             Request::Put { chunks, .. } | Request::ReadBatch { chunks } => is_valid_batch(chunks),
@@ -198,7 +202,8 @@ impl ChunkServer {
                 self.store.index.raise_epoch(epoch);
                 to_reply(Box::pin(self.store.index.write_checkpoint()).await.map_err(|_| ChunkError::NoQuorum))
             }
-            Request::Balance => {
+            Request::Balance { relay_indexes } => {
+                self.announcer.relay_start(&relay_indexes);
                 self.balancer.request_pass();
                 Reply::Done
             }

@@ -20,13 +20,13 @@ use tokio::sync::Semaphore;
 
 use super::small_chunks::{ship_batch, split_into_batches};
 use super::store::Store;
-use super::window::Window;
 use crate::ChunkError;
 use crate::chunk::{ChunkId, MAX_CHUNK_BYTES};
 use crate::manifest::decode_page;
 use crate::protocol::{Purpose, PutMessage, Subtree, list_subtrees};
 use crate::replicas::{QUORUM, Replicas};
 use crate::single_flight::SingleFlight;
+use crate::window::Window;
 
 /// The subtrees of one request that are queued at a time. It keeps a large file from starving the others.
 const REQUEST_CONCURRENCY: usize = 32;

@@ -12,11 +12,11 @@ use futures_util::future::{Either, join_all, select};
 use pandofs_runtime::HashSet;
 use pandofs_transport::{NodeId, SiteId};
 
-use super::window::Window;
 use crate::chunk::ChunkId;
 use crate::placement::place_chunk;
 use crate::protocol::{MAX_BATCH_BYTES, Purpose, Reply, Request, encode_message, take_chunk_bytes};
 use crate::replicas::Replicas;
+use crate::window::Window;
 
 pub fn split_into_batches(chunks: impl Iterator<Item = ChunkId>) -> Vec<Vec<ChunkId>> {
     let (mut batches, mut free_bytes) = (Vec::<Vec<_>>::new(), 0);

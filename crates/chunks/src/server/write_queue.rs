@@ -5,9 +5,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use pandofs_runtime::HashMap;
 use tokio::sync::{Notify, oneshot};
 
@@ -169,11 +171,22 @@ impl Store {
                 let _ = self.runtime.run_with_timeout(pause_end - start, queue.group_added.notified()).await;
             } else if groups.is_empty() {
                 queue.group_added.notified().await;
-            } else if self.commit_groups(groups).await.is_ok() && large_bytes > 0 {
+            } else if large_bytes == 0 {
+                let _ = self.commit_groups(groups).await;
+            } else if self.commit_large_groups(groups, &mut pacer).await.is_ok() {
                 let end = self.runtime.get_monotonic_time();
                 pause_end = end + pacer.record_write(large_bytes, end - start);
             }
         }
+    }
+
+    /// Also measures the scheduling delay, without waiting for it.
+    async fn commit_large_groups(&self, groups: Vec<Group>, pacer: &mut Pacer) -> WriteResult {
+        let start = self.runtime.get_monotonic_time();
+        let (empty_job, mut commit) = (pin!(self.runtime.run_blocking(|| ())), pin!(self.commit_groups(groups)));
+        let first = select(empty_job, &mut commit).await;
+        pacer.record_scheduling_delay(self.runtime.get_monotonic_time() - start);
+        if let Either::Right((result, _)) = first { result } else { commit.await }
     }
 
     async fn commit_groups(&self, mut groups: Vec<Group>) -> WriteResult {

@@ -90,6 +90,37 @@ fn a_missed_chunk_is_transferred_once_although_two_nodes_hold_it() {
 }
 
 #[test]
+fn writers_send_few_chunks_twice_to_nodes_with_slow_disks() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        for node in cluster.layout.list_nodes(HOME) {
+            cluster.get_process(node).set_blocking_delay(Duration::from_millis(500));
+        }
+        join_all([0; 4].map(|_| cluster.write_file(48 * MIB, ChunkOptions::default()))).await;
+        let sent_bytes = cluster.client_traffic.sent_bytes.get();
+        assert!(sent_bytes < 3 * 4 * 50 * MIB, "{sent_bytes} bytes");
+    });
+}
+
+#[test]
+fn the_calls_of_a_starting_site_grow_linearly_and_a_wiped_node_is_refilled() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, node) = (Cluster::start(simulation, 1, 40).await, get_home_node(39));
+        simulation.sleep(Duration::from_secs(60)).await;
+        let call_count = cluster.server_traffic.call_count.get();
+        assert!(call_count < 15 * 40, "{call_count} calls");
+
+        cluster.write_file(10_000, create_tiny_options()).await;
+        simulation.sleep(REPAIR_TIME).await;
+        let expected_bytes = cluster.get_status(node).await.stored_bytes;
+        cluster.wipe_and_start_node(node).await;
+        simulation.sleep(REPAIR_TIME).await;
+        assert!(expected_bytes > 0);
+        assert_eq!(cluster.get_status(node).await.stored_bytes, expected_bytes);
+    });
+}
+
+#[test]
 fn a_reader_on_a_slow_link_requests_few_chunks_twice() {
     Simulation::run(1, async |simulation| {
         let cluster = Cluster::start(simulation, 1, 3).await;

@@ -1,13 +1,14 @@
-//! A limit on the bytes in flight from another site that adapts to the link.
+//! A limit on the bytes in flight, from another site or to one node, that adapts to the link and the disk.
 //!
 //! The window must exceed the link's bandwidth-delay product to fill it. Any excess waits in send queues, where it
 //! delays the chunks that readers are waiting for, and on a slow link would make calls time out. So the window doubles
-//! each round trip while fetches are fast, and halves while they are slow.
+//! each round trip while transfers are fast, and halves while they are slow.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::chunk::{BLOCK_BYTES, MAX_CHUNK_BYTES};
 
@@ -19,23 +20,23 @@ const TARGET_LATENCY: Duration = Duration::from_millis(1500);
 
 pub struct Window {
     size: Cell<usize>,
-    free_bytes: Semaphore,
+    free_bytes: Arc<Semaphore>,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: Cell::new(INITIAL_WINDOW_BYTES), free_bytes: Semaphore::new(INITIAL_WINDOW_BYTES) }
+        Self { size: Cell::new(INITIAL_WINDOW_BYTES), free_bytes: Arc::new(Semaphore::new(INITIAL_WINDOW_BYTES)) }
     }
 }
 
 impl Window {
-    pub async fn reserve_bytes(&self, byte_count: usize) -> SemaphorePermit<'_> {
+    pub async fn reserve_bytes(&self, byte_count: usize) -> OwnedSemaphorePermit {
         let weight = byte_count.max(BLOCK_BYTES) as u32;
-        self.free_bytes.acquire_many(weight).await.expect("the semaphore is never closed")
+        self.free_bytes.clone().acquire_many_owned(weight).await.expect("the semaphore is never closed")
     }
 
-    /// Ends a reservation whose fetch took `latency`.
-    pub fn release_bytes(&self, mut permit: SemaphorePermit<'_>, latency: Duration) {
+    /// Ends a reservation whose transfer took `latency`.
+    pub fn release_bytes(&self, mut permit: OwnedSemaphorePermit, latency: Duration) {
         let (size, weight) = (self.size.get(), permit.num_permits());
         if latency <= TARGET_LATENCY {
             self.size.set((size + weight).min(MAX_WINDOW_BYTES));

@@ -1,8 +1,9 @@
 //! Whom a process asks for the map of a site, and how often.
 //!
 //! It asks the same [`SOURCE_COUNT`] nodes in turn, so connections grow linearly with the number of processes. For a
-//! node of that site they are the replicas of the topology shard, which learn each map from its log. Any other process
-//! picks them at random. While none answers it tries the others, so it follows the site while one node that it knows runs.
+//! node of that site they are the replicas of the topology shard, which learn each map from its log. A node of another site
+//! asks those of the first shard that it has called, to which it needs connections anyway. Any other process picks them at
+//! random. While none answers it tries the others, so it follows the site while one node that it knows runs.
 //! That search backs off unless the nodes refuse at once: in an overloaded site, each new connection adds to the load.
 
 use std::cell::Cell;
@@ -20,12 +21,14 @@ const UNUSED_INTERVAL_COUNT: usize = 10;
 
 #[derive(Default)]
 pub(crate) struct PollState {
-    /// Whether this process serves the map.
-    pub is_member: Cell<bool>,
+    /// The shard whose replicas are asked.
+    pub source_shard: Cell<Option<ShardId>>,
     /// Whether the map was read since the last poll.
     pub is_used: Cell<bool>,
     /// Whether a node has answered since the last poll.
     pub has_answer: Cell<bool>,
+    /// Whether a request has timed out since the last poll.
+    pub has_timeout: Cell<bool>,
     /// Each waiter for a newer map holds a clone.
     pub waiter_token: Rc<()>,
 }
@@ -45,19 +48,20 @@ pub(crate) async fn poll_map(
         let membership = Membership::new(runtime.clone(), network, layout.clone());
         failure_count = if state.has_answer.take() || round == 0 { 0 } else { failure_count + 1 };
         let mut sources = Vec::new();
-        if state.is_member.get() {
-            let voters = membership.peek_map(site).get_placement(ShardId::TOPOLOGY).list_voters();
+        if let Some(shard) = state.source_shard.get() {
+            let voters = membership.peek_map(site).get_placement(shard).list_voters();
             sources.extend(voters.map(|index| NodeId { site, index }));
         }
         let is_searching = failure_count >= SOURCE_COUNT || failure_count == round;
-        let was_refused = round == search_round + 1 && !membership.is_fetching(site);
+        let was_silent = state.has_timeout.take() || membership.is_fetching(site);
+        let was_refused = round == search_round + 1 && !was_silent;
         if !is_searching {
             search_backoff = 0;
         } else if was_refused || round >= search_round + search_backoff {
             offset += SOURCE_COUNT;
             (search_round, search_backoff) = (round, (2 * search_backoff).clamp(2, MAX_SEARCH_BACKOFF));
         }
-        if sources.is_empty() || is_searching {
+        if sources.is_empty() || failure_count >= SOURCE_COUNT {
             let nodes = membership.list_sources(site);
             sources.extend(nodes.iter().cycle().skip(offset % nodes.len().max(1)).take(SOURCE_COUNT));
         }

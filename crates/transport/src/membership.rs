@@ -145,7 +145,13 @@ impl Membership {
     }
 
     pub(crate) fn is_fetching(&self, site: SiteId) -> bool {
-        self.network.get_map_cache().fetching_nodes.borrow().iter().any(|node| node.site == site)
+        self.network.get_map_cache().pending_sources.borrow().iter().any(|address| address.node.site == site)
+    }
+
+    /// Like [`Self::get_map`], and the first call selects the replicas of `shard` as the nodes to poll.
+    pub(crate) fn get_map_from_shard(&self, site: SiteId, shard: ShardId) -> Rc<SiteMap> {
+        self.access_site(site, |known| known.polling.source_shard.update(|selected| selected.or(Some(shard))));
+        self.get_map(site)
     }
 
     /// Adopts `map`, which `site` has committed, if it is newer than the known one.
@@ -158,7 +164,7 @@ impl Membership {
 
     /// Serves the map of `site`. The request is the caller's version, and the reply is a newer map, if there is one.
     pub fn serve_map(&self, site: SiteId) {
-        self.access_site(site, |known| known.polling.is_member.set(true));
+        self.access_site(site, |known| known.polling.source_shard.set(Some(ShardId::TOPOLOGY)));
         let membership = self.clone();
         let handler = move |Request { payload, responder, .. }| {
             let map = membership.get_map(site);
@@ -171,8 +177,12 @@ impl Membership {
     /// Returns whether `source` has answered.
     async fn fetch_map(&self, source: LoopAddress) -> bool {
         let site = source.node.site;
+        let start = self.runtime.get_monotonic_time();
         let version = self.peek_map(site).version;
         let reply = self.network.call(source, Service::SiteMap, encode(&version), FETCH_TIMEOUT).await;
+        if self.runtime.get_monotonic_time() >= start + FETCH_TIMEOUT {
+            self.access_site(site, |known| known.polling.has_timeout.set(true));
+        }
         let Some(newer) = reply.ok().and_then(|payload| decode::<Option<SiteMap>>(&payload).ok()) else { return false };
         newer.into_iter().for_each(|map| self.publish_map(site, Rc::new(map)));
         self.access_site(site, |known| known.polling.has_answer.set(true));

@@ -83,7 +83,11 @@ impl ShardRouter {
 
     /// The nodes that hold `shard` in the newest known map of `site`. The first is the preferred leader.
     pub fn list_replicas(&self, site: SiteId, shard: ShardId) -> [NodeId; REPLICA_COUNT] {
-        self.membership.get_map(site).get_placement(shard).list_voters().map(|index| NodeId { site, index })
+        let map = match self.forwarding.own_site.get() {
+            Some(own_site) if own_site != site => self.membership.get_map_from_shard(site, shard),
+            _ => self.membership.get_map(site),
+        };
+        map.get_placement(shard).list_voters().map(|index| NodeId { site, index })
     }
 
     /// Sends `body` to the last known leader, before the returned future is polled. A failure selects another replica

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,7 +42,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// Hashing this many bytes takes longer than passing them to another thread.
 const BLOCKING_VERIFICATION_BYTES: usize = 256 << 10;
-/// The slow reads that may ask a further replica at a time. When the reader's own link is the limit, all are slow.
+/// The calls in flight that repeat a slow read. When the reader's own link is the limit, all are slow.
 const MAX_HEDGE_COUNT: usize = 2;
 pub const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -54,7 +55,7 @@ pub struct Replicas {
     pub rpc: Rpc,
     /// A replica that falls behind the other two by more than its window misses writes.
     put_windows: RefCell<BTreeMap<NodeId, Rc<Window>>>,
-    hedge_slots: Semaphore,
+    hedge_slots: Arc<Semaphore>,
 }
 
 impl Replicas {
@@ -74,7 +75,7 @@ impl Replicas {
             membership,
             site,
             put_windows,
-            hedge_slots: Semaphore::new(MAX_HEDGE_COUNT),
+            hedge_slots: Arc::new(Semaphore::new(MAX_HEDGE_COUNT)),
         })
     }
 
@@ -120,15 +121,16 @@ impl Replicas {
         let (mut reads, mut hedge_permit) = (FuturesUnordered::new(), None);
         let previous_nodes = list_previous_nodes(&self.membership, self.site, &chunk);
         for node in self.list_responsive_first(self.site, &chunk).into_iter().chain(previous_nodes) {
-            let (replicas, range) = (self.clone(), range.clone());
-            let read = async move { replicas.read_replica(node, chunk, range).await };
+            let (replicas, range, permit) = (self.clone(), range.clone(), hedge_permit.take());
+            let read = async move {
+                let _permit = permit;
+                replicas.read_replica(node, chunk, range).await
+            };
             reads.push(TaskHandle::spawn(&self.runtime, read).join());
             let overdue = pin!(self.rpc.wait_until_overdue(node));
             let slow = pin!(async {
                 self.runtime.sleep(HEDGE_DELAY).await;
-                if hedge_permit.is_none() {
-                    hedge_permit = self.hedge_slots.acquire().await.ok();
-                }
+                hedge_permit = self.hedge_slots.clone().acquire_owned().await.ok();
             });
             if let Either::Left((Some(Some(data)), _)) = select(reads.next(), select(overdue, slow)).await {
                 return Some(data);

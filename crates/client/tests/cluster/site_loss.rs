@@ -1,6 +1,6 @@
 //! The loss and retirement of a whole site.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
@@ -9,11 +9,12 @@ use std::time::Duration;
 use futures_util::future::{join_all, select};
 use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Error, Inode, LostFile, NamespaceError, RecoveryError, recover_lost_files};
+use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
 use pandofs_server::{NodeOptions, SimulatedCluster, import_added_site};
 use pandofs_sim::Simulation;
 use pandofs_store::progress::{SyncError, get_site_progress, wait_for_replication};
 use pandofs_store::retirement::{Retirement, retire_sites};
-use pandofs_transport::{Layout, SiteId};
+use pandofs_transport::{Layout, ShardId, SiteId};
 
 use crate::fixture::{list_names, rename_path};
 
@@ -128,6 +129,43 @@ fn file_without_a_complete_version_becomes_empty_and_the_retired_site_read_only(
         let refusal = writer.remove_file(directory, b"new").await;
         assert_eq!(refusal, Err(Error::Namespace(NamespaceError::SiteRefused)));
     });
+}
+
+/// The leader of the data shard misses an operation whose data is lost, and resumes `resume_delay` after the topology
+/// leader has died. The next topology leader polls it first, because it is the shard's preferred leader.
+async fn check_sync_with_deposed_leader(simulation: &Simulation, resume_delay: Duration) {
+    let ([origin, receiver], data_shard) = (SURVIVORS, ShardId(1));
+    // With six nodes, no node holds both shards.
+    let layout = Layout::create_uniform(&["austin", "munich"], 6, 1);
+    let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+    cluster.wait_for_replication().await;
+    let [deposed, followers @ ..] = cluster.administrator.list_replicas(receiver, data_shard);
+    assert_eq!(cluster.find_leader(receiver, data_shard).await, Some(deposed));
+    cluster.get_process(deposed).pause();
+    followers.into_iter().for_each(|follower| simulation.cut_link(deposed, follower));
+    simulation.sleep(Duration::from_secs(3)).await;
+
+    create_client(&cluster, origin).create_file(Inode::ROOT, b"file", 0o644, &generate_version(0, 0)).await.unwrap();
+    destroy_file_data(&cluster, origin);
+    simulation.sleep(Duration::from_secs(10)).await;
+    assert!(matches!(create_client(&cluster, receiver).read_file(b"file").await, Err(Error::Content(_))));
+
+    cluster.kill_node(cluster.find_leader(receiver, ShardId::TOPOLOGY).await.unwrap());
+    simulation.sleep(resume_delay).await;
+    cluster.get_process(deposed).resume();
+    let result = wait_for_replication(&cluster.administrator, &[origin], &[receiver], Duration::from_secs(10)).await;
+    assert!(result.is_err(), "sync succeeded without the file's data, with resume_delay {resume_delay:?}");
+}
+
+#[test]
+fn a_deposed_leader_does_not_report_missing_file_data_as_complete() {
+    let is_polled = Rc::new(Cell::new(false));
+    let observed = is_polled.clone();
+    set_observer(Some(Box::new(move |name, _| observed.set(observed.get() || name == "store.deposed_leader_polled"))));
+    for resume_delay in (0..=1200).step_by(200).map(Duration::from_millis) {
+        Simulation::run(1, async |simulation| check_sync_with_deposed_leader(simulation, resume_delay).await);
+    }
+    assert!(is_polled.get() || !ARE_PROBES_ENABLED, "no resume_delay led to a poll of the deposed leader");
 }
 
 #[test]

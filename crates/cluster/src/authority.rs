@@ -16,9 +16,10 @@ use std::time::{Duration, SystemTime};
 use pandofs_transport::Role;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams,
+    Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SanType,
 };
 
+use crate::certificate::CLUSTER_NAME_SUFFIX;
 use crate::directory::{AUTHORITY_NAME, CERTIFICATE_DIRECTORY_NAME};
 use crate::files::{PRIVATE_MODE, PUBLIC_MODE, attach_path, load_pem, replace_file};
 use crate::validation::is_valid_machine_name;
@@ -62,9 +63,15 @@ impl<'a> Authority<'a> {
         Ok(Self { cluster, issuer: Issuer::new(create_authority_parameters(), KeyPair::from_pem(&key)?) })
     }
 
-    pub(crate) fn create(cluster: &'a ClusterDirectory) -> Result<Self, ClusterError> {
-        let key = KeyPair::generate()?;
-        write_pair(cluster, AUTHORITY_NAME, &create_authority_parameters().self_signed(&key)?, &key)?;
+    pub(crate) fn create(
+        cluster: &'a ClusterDirectory,
+        inherited_cluster_id: Option<&str>,
+    ) -> Result<Self, ClusterError> {
+        let (key, mut parameters) = (KeyPair::generate()?, create_authority_parameters());
+        if let Some(id) = inherited_cluster_id {
+            parameters.subject_alt_names.push(SanType::DnsName(format!("{id}{CLUSTER_NAME_SUFFIX}").try_into()?));
+        }
+        write_pair(cluster, AUTHORITY_NAME, &parameters.self_signed(&key)?, &key)?;
         Self::load(cluster)
     }
 
@@ -157,7 +164,7 @@ impl<'a> Authority<'a> {
         if get_output_path(AUTHORITY_NAME, "key").exists() {
             return refuse("it holds the key of an authority".into());
         } else if load_pem(&get_output_path(AUTHORITY_NAME, "pem")).is_ok_and(|existing| authority != existing) {
-            return refuse("it belongs to another cluster".into());
+            return refuse("its certificates are from another cluster or a replaced authority".into());
         }
         let (revoked, mut holders_by_stem) = (self.cluster.get_revocations().get_list(), BTreeMap::new());
         for holder in holders {

@@ -9,13 +9,15 @@ use pandofs_transport::{NodeId, Role, SiteId};
 use rustls::pki_types::CertificateDer;
 use x509_parser::num_bigint::BigUint;
 use x509_parser::parse_x509_certificate;
-use x509_parser::prelude::GeneralName;
+use x509_parser::prelude::{GeneralName, X509Certificate};
 
 use crate::ClusterError;
 use crate::files::load_pem;
 
 /// How long before its expiry a certificate is reported.
 pub const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
+/// Follows the cluster id in the DNS name of an authority that has replaced another.
+pub(crate) const CLUSTER_NAME_SUFFIX: &str = ".cluster.pandofs.invalid";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Serial(pub(crate) BigUint);
@@ -40,12 +42,9 @@ impl Certificate {
     /// `None` unless `der` is the certificate of a role. The signature is not checked.
     pub fn parse(der: &[u8]) -> Option<Self> {
         let (_, parsed) = parse_x509_certificate(der).ok()?;
-        let GeneralName::DNSName(name) = parsed.subject_alternative_name().ok()??.value.general_names.first()? else {
-            return None;
-        };
         Some(Self {
             holder: parsed.subject().iter_common_name().next()?.as_str().ok()?.into(),
-            role: parse_certificate_name(name)?,
+            role: parse_certificate_name(find_dns_name(&parsed)?)?,
             serial: Serial(parsed.serial.clone()),
             expires_at: parsed.validity().not_after.to_datetime().into(),
             der: der.to_vec().into(),
@@ -68,6 +67,19 @@ impl Certificate {
         let parsed = parse_x509_certificate(&self.der).ok().zip(parse_x509_certificate(authority).ok());
         parsed.is_some_and(|((_, own), (_, authority))| own.verify_signature(Some(authority.public_key())).is_ok())
     }
+}
+
+fn find_dns_name<'a>(certificate: &'a X509Certificate) -> Option<&'a str> {
+    match certificate.subject_alternative_name().ok()??.value.general_names.first()? {
+        GeneralName::DNSName(name) => Some(name),
+        _ => None,
+    }
+}
+
+/// `None` if `authority` is the certificate of a cluster's first authority.
+pub(crate) fn parse_inherited_cluster_id(authority: &[u8]) -> Option<String> {
+    let (_, parsed) = parse_x509_certificate(authority).ok()?;
+    Some(find_dns_name(&parsed)?.strip_suffix(CLUSTER_NAME_SUFFIX)?.into())
 }
 
 /// The DNS name in the certificate that grants `role`. It is never resolved.

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use pandofs_transport::{Layout, NodeId, Role, SiteId};
 use rustls::pki_types::CertificateDer;
 
+use crate::certificate::parse_inherited_cluster_id;
 use crate::files::{PUBLIC_MODE, attach_path, load_pem, replace_file};
 use crate::{Authority, ClusterConfig, ClusterError, CredentialFiles, NodeConfig, Revocations, SiteConfig};
 
@@ -37,13 +38,19 @@ impl ClusterDirectory {
     /// Creates a cluster in `path` from a copy of `cluster_file`. Fails if `path` already holds one.
     pub fn initialize_from_file(path: &Path, cluster_file: &Path) -> Result<Self, ClusterError> {
         let text = fs::read_to_string(cluster_file).map_err(attach_path(cluster_file))?;
-        Self::new(path, parse_config(cluster_file, &text)?).write_files(&text)
+        Self::new(path, parse_config(cluster_file, &text)?).write_files(&text, None)
     }
 
     /// Creates a cluster in `path`. Fails if `path` already holds one.
     pub fn initialize(path: &Path, config: &ClusterConfig) -> Result<Self, ClusterError> {
         let text = config.to_toml();
-        Self::new(path, parse_config(&path.join(CLUSTER_FILE_NAME), &text)?).write_files(&text)
+        Self::new(path, parse_config(&path.join(CLUSTER_FILE_NAME), &text)?).write_files(&text, None)
+    }
+
+    /// Creates a directory in `path` with a new authority for this cluster, whose nodes can keep their data. It needs
+    /// no key of this directory.
+    pub fn replace_authority(&self, path: &Path) -> Result<Self, ClusterError> {
+        Self::new(path, self.config.clone()).write_files(&self.read_cluster_file()?, Some(&self.load_cluster_id()?))
     }
 
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
@@ -73,7 +80,7 @@ impl ClusterDirectory {
             return Ok(existing);
         }
         let cluster_file = self.path.join(CLUSTER_FILE_NAME);
-        let mut text = fs::read_to_string(&cluster_file).map_err(attach_path(&cluster_file))?;
+        let mut text = self.read_cluster_file()?;
         let keys = toml::to_string(node).map_err(io::Error::other).map_err(attach_path(&cluster_file))?;
         text += &format!("\n[[added_nodes.{}]]\n{keys}", self.layout.get_site_name(site));
         let changed = self.with_config(parse_config(&cluster_file, &text)?);
@@ -99,7 +106,7 @@ impl ClusterDirectory {
             return self.find_site(&site.name);
         }
         let cluster_file = self.path.join(CLUSTER_FILE_NAME);
-        let existing_text = fs::read_to_string(&cluster_file).map_err(attach_path(&cluster_file))?;
+        let existing_text = self.read_cluster_file()?;
         let table = toml::to_string(&BTreeMap::from([("sites", [&site])])).map_err(io::Error::other);
         let text = format!("{existing_text}\n{}", table.map_err(attach_path(&cluster_file))?);
         let config = ClusterConfig::parse(&text).map_err(|error| ClusterError::InvalidSite(error.message))?;
@@ -153,9 +160,10 @@ impl ClusterDirectory {
         self.path.join(node.data_directory.clone().unwrap_or_else(|| Path::new("data").join(&node.name)))
     }
 
-    /// A fingerprint of the certificate authority, which distinguishes this cluster from all others.
+    /// A fingerprint of the first certificate authority, which distinguishes this cluster from all others.
     pub fn load_cluster_id(&self) -> Result<String, ClusterError> {
-        Ok(blake3::hash(&self.load_authority_certificate()?).to_hex()[..32].into())
+        let authority = self.load_authority_certificate()?;
+        Ok(parse_inherited_cluster_id(&authority).unwrap_or_else(|| blake3::hash(&authority).to_hex()[..32].into()))
     }
 
     pub fn load_authority_certificate(&self) -> Result<CertificateDer<'static>, ClusterError> {
@@ -199,7 +207,7 @@ impl ClusterDirectory {
     }
 
     /// The cluster file is written last, so a directory that can be loaded is complete.
-    fn write_files(self, text: &str) -> Result<Self, ClusterError> {
+    fn write_files(self, text: &str, inherited_cluster_id: Option<&str>) -> Result<Self, ClusterError> {
         let cluster_file = self.path.join(CLUSTER_FILE_NAME);
         if fs::read(&cluster_file).is_ok_and(|existing| existing != text.as_bytes()) {
             return Err(ClusterError::AlreadyInitialized { path: cluster_file });
@@ -213,9 +221,15 @@ impl ClusterDirectory {
 
         let nodes = self.config.list_nodes().map(|(node, _)| Role::Node(node));
         let clients = [false, true].map(|is_root_trusted| Role::Client { is_root_trusted });
-        Authority::create(&self)?.issue_role_certificates(nodes.chain(clients).chain([Role::Administrator]))?;
+        let authority = Authority::create(&self, inherited_cluster_id)?;
+        authority.issue_role_certificates(nodes.chain(clients).chain([Role::Administrator]))?;
         self.write_cluster_file(text)?;
         Ok(self)
+    }
+
+    fn read_cluster_file(&self) -> Result<String, ClusterError> {
+        let cluster_file = self.path.join(CLUSTER_FILE_NAME);
+        fs::read_to_string(&cluster_file).map_err(attach_path(&cluster_file))
     }
 
     fn write_cluster_file(&self, text: &str) -> Result<(), ClusterError> {

@@ -27,6 +27,7 @@ pub enum CertificateCommand {
     Renew(RenewCommand),
     Revoke(RevokeCommand),
     List(ListCommand),
+    ReplaceAuthority(ReplaceAuthorityCommand),
 }
 
 /// Issue a certificate to a client machine or an administrator
@@ -117,6 +118,20 @@ pub struct ListCommand {
     json: bool,
 }
 
+/// Create a new authority for an existing cluster, after the key of the old one was leaked or lost
+///
+/// It needs no key, and changes only the new directory. The two authorities do not trust each other, so stop all nodes
+/// and mounts before you install the new certificates. The nodes keep their data.
+#[derive(Args)]
+#[command(after_help = "Example:\n  pandofs certificate replace-authority --cluster authority --to new-authority")]
+pub struct ReplaceAuthorityCommand {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// The directory to create, like that of `init`
+    #[arg(long = "to", value_name = "DIR")]
+    output_directory: PathBuf,
+}
+
 #[derive(Serialize)]
 struct CertificateReport {
     name: String,
@@ -135,6 +150,7 @@ impl CertificateCommand {
             Self::Renew(command) => command.run(),
             Self::Revoke(command) => command.run(),
             Self::List(command) => command.run(),
+            Self::ReplaceAuthority(command) => command.run(),
         }
     }
 }
@@ -186,6 +202,16 @@ impl ListCommand {
         let names = Vec::from_iter(expiring.map(|each| each.holder.as_str()));
         ensure!(names.is_empty(), "these certificates have expired or expire soon; renew them: {}", names.join(" "));
         Ok(())
+    }
+}
+
+impl ReplaceAuthorityCommand {
+    fn run(self) -> Result<()> {
+        self.cluster.load()?.replace_authority(&self.output_directory)?;
+        print_line(format_args!(
+            "Created {:?}. Each machine accepts the old authority until it restarts with an export of the new one.",
+            self.output_directory
+        ))
     }
 }
 

@@ -94,6 +94,27 @@ fn all_certificates_are_replaced_without_a_restart() {
 }
 
 #[test]
+fn a_new_authority_keeps_the_data_and_shares_no_trust_with_the_old_one() {
+    let cluster = TestCluster::start("--sites 1 --shards 1");
+    let (directory, file) = (cluster.get_directory(), cluster.list_mounts()[0].join("file"));
+    fs::write(&file, vec![1; 1 << 20]).unwrap();
+    // The second replacement inherits a cluster id that was itself inherited.
+    for _ in 0..2 {
+        cluster.run_command("dev down DIR");
+        let script = "rm -rf old
+            pandofs certificate export --cluster . --to old administrator
+            pandofs certificate replace-authority --cluster old --to new
+            rm -r certificates; mv new/certificates .";
+        run_script(&directory, script);
+        cluster.run_command("dev up DIR");
+        assert!(fs::read(&file).unwrap() == vec![1; 1 << 20]);
+        let old = ClusterDirectory::load(&directory.join("old")).unwrap();
+        assert!(!run_with_router(&old, Identity::Administrator, async |router| is_answered(&router, 0).await).unwrap());
+    }
+    cluster.assert_failure("certificate replace-authority --cluster DIR/old --to DIR", 1, "never overwrites");
+}
+
+#[test]
 fn an_exported_client_has_only_its_own_key_and_squashes_root() {
     let cluster = TestCluster::start("--sites 1 --shards 1 --mounts 0");
     let directory = cluster.get_directory();

@@ -29,8 +29,9 @@ impl MountProcess {
     ) -> Result<Self> {
         ensure!(!is_mounted(mount_point)?, "{mount_point:?} already holds a FUSE mount");
         let mut command = Command::new(executable);
-        command.args(["mount", "--foreground", "--cluster"]).arg(cluster_directory).args(options).arg(mount_point);
-        let startup = Startup::spawn(format!("the mount at {mount_point:?}"), &mut command, log_path)?;
+        command.args(["mount", "--foreground", "--detach", "--cluster"]).arg(cluster_directory);
+        command.args(options).arg(mount_point);
+        let startup = Startup::spawn_attached(format!("the mount at {mount_point:?}"), &mut command, log_path)?;
         Ok(Self { startup, mount_point: mount_point.into() })
     }
 

@@ -35,11 +35,11 @@ struct Stat {
 }
 
 impl Process {
-    /// Starts `command` in its own process group, with its output appended to `log_path`.
+    /// Starts `command` with its output appended to `log_path`.
     fn spawn(command: &mut Command, log_path: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log_path);
         let log = log.with_context(|| format!("cannot open {log_path:?}"))?;
-        command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // The child is never waited for, so its id stays reserved until this process exits.
         let pid = command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))?.id() as i32;
         let stat = read_stat(format!("/proc/{pid}")).with_context(|| format!("cannot read /proc/{pid}/stat"))?;
@@ -97,7 +97,13 @@ pub struct Startup {
 }
 
 impl Startup {
+    /// Starts `command` in its own process group.
     pub fn spawn(description: String, command: &mut Command, log_path: &Path) -> Result<Self> {
+        Self::spawn_attached(description, command.process_group(0), log_path)
+    }
+
+    /// Starts `command`, by default in the process group of the caller.
+    pub fn spawn_attached(description: String, command: &mut Command, log_path: &Path) -> Result<Self> {
         let log_offset = fs::metadata(log_path).map_or(0, |metadata| metadata.len());
         Ok(Self { process: Process::spawn(command, log_path)?, description, log_path: log_path.into(), log_offset })
     }

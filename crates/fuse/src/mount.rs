@@ -39,11 +39,19 @@ pub struct MountFlags {
 /// Unless `flags` forbid it, this enables the cache of `client`, and lets the kernel cache too.
 ///
 /// A mount by root is open to all users. Any other user mounts through `fusermount3`, and has the mount to itself.
-pub async fn serve_mount(client: Client, mountpoint: &Path, flags: MountFlags) -> io::Result<()> {
+///
+/// `on_mounted` runs once the mount exists, before it serves a call.
+pub async fn serve_mount(
+    client: Client,
+    mountpoint: &Path,
+    flags: MountFlags,
+    on_mounted: impl FnOnce() -> io::Result<()>,
+) -> io::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // The kernel bounds the queue: it has one request per blocked thread, and a limited number in the background.
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel::<Job>();
     let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client, flags))?;
+    on_mounted()?;
     let (runtime, mut unmounter) = (client.get_runtime().clone(), session.unmount_callable());
     let kernel_cache = KernelCache::new(runtime.clone(), Notifications::new(session.as_fd().try_clone_to_owned()?));
     if !flags.is_uncached {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use nix::unistd::{Pid, setpgid};
 use pandofs_client::{Client, Credentials, Inode};
 use pandofs_cluster::ClusterDirectory;
 use pandofs_dev::{MountProcess, UsageError, remove_stale_mount};
@@ -46,6 +47,10 @@ pub struct MountCommand {
     /// Serve the mount in this process, until it is unmounted or receives SIGTERM or SIGINT
     #[arg(long)]
     foreground: bool,
+    /// Leave the caller's process group once the mount exists. Until then, autofs blocks every other group's access to
+    /// the mount point
+    #[arg(long, hide = true, requires = "foreground")]
+    detach: bool,
     /// Where the background process logs [default: ~/.local/state/pandofs/mount.log]
     #[arg(long, value_name = "FILE", conflicts_with = "foreground")]
     log_file: Option<PathBuf>,
@@ -108,7 +113,8 @@ impl MountCommand {
             let client = Client::new(router, site, Credentials::ROOT);
             client.get_attributes(Inode::ROOT).await.with_context(|| format!("cannot reach the site {}", self.site))?;
             tracing::info!(site = self.site, ?mount_point, is_root_trusted, "mounting");
-            serve_mount(client, mount_point, flags)
+            let detach = || if self.detach { Ok(setpgid(Pid::this(), Pid::this())?) } else { Ok(()) };
+            serve_mount(client, mount_point, flags, detach)
                 .await
                 .with_context(|| format!("the mount at {mount_point:?} failed"))
         })?

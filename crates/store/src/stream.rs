@@ -154,7 +154,7 @@ impl Store {
                 leader.streams.get_log(origin).changed.notified().await;
             }
             let probe_timeout = self.extend_timeout(peer, PROBE_TIMEOUT);
-            if self.send_batches(&leader, origin, peer, probe_timeout).await.is_ok() {
+            if self.abort_on_recovery(peer, self.send_batches(&leader, origin, peer, probe_timeout)).await.is_ok() {
                 is_probe_due = false;
             } else {
                 self.measure_round_trip(peer);

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use futures_util::future::{join, select};
-use pandofs_sim::{LinkConditions, Simulation};
+use pandofs_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_store::import::import_site;
 use pandofs_store::progress::{SyncError, get_site_position, get_site_progress, wait_for_replication};
 use pandofs_store::retirement::{list_active_sites, retire_sites};
@@ -199,4 +199,28 @@ fn replication_continues_at_a_round_trip_of_eight_seconds() {
         simulation.sleep(120 * SECOND).await;
         assert_eq!(Client::new(&cluster, 1).read_counter(Counter::Transfers(0)).await, 1);
     });
+}
+
+#[test]
+fn a_call_that_was_lost_on_a_slow_link_does_not_delay_replication_after_the_repair() {
+    for seed in select_seeds(0..4) {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3);
+            let client = Client::new(&cluster, 0);
+            simulation.set_wan_conditions(LinkConditions::with_delay(9 * SECOND, SECOND / 10));
+            for second in 0..80 {
+                if second == 78 {
+                    simulation.partition_sites(&[&SITES[..1], &SITES[1..]]);
+                }
+                client.transfer_amount().await;
+                simulation.sleep(SECOND).await;
+            }
+            simulation.set_wan_conditions(LinkConditions::with_delay(SECOND / 10, SECOND / 100));
+            simulation.heal_network();
+            let start = simulation.get_time();
+            wait_for_replication(&cluster.administrator, &SITES, &SITES, 60 * SECOND).await.unwrap();
+            let duration = simulation.get_time() - start;
+            assert!(duration < 15 * SECOND, "seed {seed}: replication took {duration:?}");
+        });
+    }
 }

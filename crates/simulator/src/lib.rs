@@ -45,6 +45,7 @@ const LATE_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The measurements of a run that has passed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outcome {
+    pub seed: u64,
     /// A hash of the whole schedule.
     pub trace_digest: u64,
     pub simulated_time: Duration,
@@ -116,6 +117,7 @@ pub fn run_seed(seed: u64) -> Outcome {
         let (histories, probe_counts) = recorder.finish();
         let check_history = |history| replay::check_history(&cluster.layout, history, &workloads.ledgers);
         Outcome {
+            seed,
             trace_digest: simulation.get_trace_digest(),
             simulated_time: simulation.get_time(),
             convergence_time,

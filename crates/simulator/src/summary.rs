@@ -14,7 +14,8 @@ pub struct Summary {
     /// The message of each seed that failed.
     pub failures: BTreeMap<u64, String>,
     simulated_time: Duration,
-    longest_convergence_time: Duration,
+    /// Its duration and its seed.
+    longest_convergence: (Duration, u64),
     checked_state_count: u64,
     /// For each probe, the number of passed seeds that reached it.
     probe_seed_counts: BTreeMap<String, u64>,
@@ -26,7 +27,7 @@ impl From<Outcome> for Summary {
             passed_seed_count: 1,
             failures: BTreeMap::new(),
             simulated_time: outcome.simulated_time,
-            longest_convergence_time: outcome.convergence_time,
+            longest_convergence: (outcome.convergence_time, outcome.seed),
             checked_state_count: outcome.checked_state_count,
             probe_seed_counts: outcome.probe_counts.into_keys().map(|name| (name.into(), 1)).collect(),
         }
@@ -38,7 +39,7 @@ impl Summary {
         self.passed_seed_count += other.passed_seed_count;
         self.failures.extend(other.failures);
         self.simulated_time += other.simulated_time;
-        self.longest_convergence_time = self.longest_convergence_time.max(other.longest_convergence_time);
+        self.longest_convergence = self.longest_convergence.max(other.longest_convergence);
         self.checked_state_count += other.checked_state_count;
         for (name, count) in other.probe_seed_counts {
             *self.probe_seed_counts.entry(name).or_default() += count;
@@ -64,12 +65,13 @@ impl fmt::Display for Summary {
         }
         write!(
             formatter,
-            "{} seeds passed, {} failed; {:.0?} simulated, {} states checked, longest convergence {:.1?}",
+            "{} seeds passed, {} failed; {:.0?} simulated, {} states checked, longest convergence {:.1?} (seed {})",
             self.passed_seed_count,
             self.failures.len(),
             self.simulated_time,
             self.checked_state_count,
-            self.longest_convergence_time
+            self.longest_convergence.0,
+            self.longest_convergence.1
         )
     }
 }

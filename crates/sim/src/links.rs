@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_transport::{NodeId, SiteId};
+use pandofs_transport::{NodeId, Plane, SiteId};
 
 /// What happens to each message on a link. Loss, duplication and reordering are off by default.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -74,11 +74,12 @@ pub(crate) struct Links {
     pub wan: LinkConditions,
     /// Pairs of source and destination.
     pub blocked: Vec<(Endpoint, Endpoint)>,
+    pub drops_wan_file_data: bool,
 }
 
 impl Default for Links {
     fn default() -> Self {
-        Self { lan: LinkConditions::LAN, wan: LinkConditions::WAN, blocked: Vec::new() }
+        Self { lan: LinkConditions::LAN, wan: LinkConditions::WAN, blocked: Vec::new(), drops_wan_file_data: false }
     }
 }
 
@@ -91,6 +92,11 @@ impl Links {
             Some((source, destination)) if source != destination => self.wan,
             _ => self.lan,
         }
+    }
+
+    pub fn is_dropped(&self, source: Endpoint, destination: Endpoint, plane: Plane) -> bool {
+        let sites = source.get_site().zip(destination.get_site());
+        self.drops_wan_file_data && plane == Plane::Data && sites.is_some_and(|(first, second)| first != second)
     }
 
     pub fn is_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {

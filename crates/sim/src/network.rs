@@ -150,7 +150,8 @@ impl Process {
         let (world, source, destination) = (self.0.world.clone(), self.0.endpoint, receiver.0.endpoint);
         let executor = &self.0.world.executor;
         let conditions = world.links.borrow().get_conditions(source, destination);
-        let is_lost = executor.borrow_random().generate_bool(conditions.loss_probability);
+        let is_lost = executor.borrow_random().generate_bool(conditions.loss_probability)
+            || world.links.borrow().is_dropped(source, destination, connection.plane);
         if is_lost || world.links.borrow().is_blocked(source, destination) {
             return;
         }

@@ -192,6 +192,11 @@ impl Simulation {
         }
     }
 
+    /// From now on, every message of the data plane between two sites is lost.
+    pub fn drop_wan_file_data(&self) {
+        self.0.world.links.borrow_mut().drops_wan_file_data = true;
+    }
+
     /// Unblocks all links. Their conditions stay.
     pub fn heal_network(&self) {
         self.0.world.links.borrow_mut().blocked.clear();

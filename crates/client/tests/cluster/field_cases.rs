@@ -282,6 +282,10 @@ fn a_name_that_arrives_before_its_bytes_never_gives_wrong_ones() {
             let (cluster, reader, content) = (&sites.cluster, sites.get_client(Q), generate_content(6 << 20));
             // The round trip exceeds the usual timeouts between sites, as on a link with full queues.
             sites.simulation.set_wan_conditions(LinkConditions::with_delay(Duration::from_millis(700), Duration::ZERO));
+            if failed_site == Some(P) {
+                // Simulated links have no bandwidth limit, so the bytes could otherwise arrive before the name.
+                sites.simulation.drop_wan_file_data();
+            }
             sites.get_client(P).write_file(b"out", &content).await.unwrap();
             sites.run_script(P, "create done 1").await;
             while reader.resolve_path(b"done").await.is_err() {

@@ -6,7 +6,7 @@ use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Error, FileKind, Inode, NamespaceError};
 use pandofs_crdt::testing::{Command, mask_suffix_ids, parse_command};
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_sim::Simulation;
+use pandofs_sim::{Simulation, select_seeds};
 use pandofs_transport::{Layout, SiteId};
 
 use crate::fixture::{list_names, rename_path};
@@ -21,14 +21,16 @@ pub struct Sites {
     clients: Vec<Client>,
 }
 
-pub fn run_on_sites(site_count: usize, test: impl AsyncFnOnce(Sites)) {
-    Simulation::run(1, async |simulation| {
-        let layout = Layout::create_uniform(&["p", "q", "r", "s", "t"][..site_count], 3, 4);
-        let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
-        let create_client = |site| Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT);
-        let clients = cluster.layout.list_sites().map(create_client).collect();
-        test(Sites { cluster, simulation: simulation.clone(), clients }).await;
-    });
+pub fn run_on_sites(site_count: usize, test: impl AsyncFn(Sites)) {
+    for seed in select_seeds(1..2) {
+        Simulation::run(seed, async |simulation| {
+            let layout = Layout::create_uniform(&["p", "q", "r", "s", "t"][..site_count], 3, 4);
+            let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+            let create_client = |site| Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT);
+            let clients = cluster.layout.list_sites().map(create_client).collect();
+            test(Sites { cluster, simulation: simulation.clone(), clients }).await;
+        });
+    }
 }
 
 impl Sites {

@@ -22,5 +22,18 @@ user, conflicts, `status`, the web page, renewal, revocation, a rolling restart,
 A default of `/etc/pandofs` for `--cluster` was rejected: a command copied from the status of a test cluster, such as
 `site retire`, would then act on the machine's real cluster.
 
-Not tried: the units under a running systemd, which only passed `systemd-analyze verify`; and a mount by an ordinary user,
-because `/dev/fuse` was root's alone. Both forms of that mount failed with a message that names the device.
+## Under systemd
+
+That trial had no running systemd, and no `/dev/fuse` for ordinary users. A second one had two Debian 12 guests with their
+own kernel, under QEMU's software emulation: a node with a data disk, and a client. The other eight nodes of the three sites
+were plain processes on the guests' isolated network.
+
+These worked as written: both units, the fstab helper, both forms of an ordinary user's mount, a reboot of each guest, a
+retirement, a new authority, a reinstall and a purge. A writer had no failed call during a rolling restart and the
+replacement of the disk.
+
+| Problem | Change |
+|---|---|
+| systemd tries an fstab entry once, so a client that boots before its site needs `x-systemd.automount`. With that option the mount hung until its timeout: autofs admits only the mounting process group, which the background process had left. | The process leaves the group after mounting. The manual recommends the option. |
+| The unit waits for a missing data disk only because fstab lists it. | The manual says so. |
+| The manual did not say what to do after the death of a mount's process. | It does. Under autofs, `mount` then repairs the mount but reports that it exists already. |

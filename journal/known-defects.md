@@ -40,6 +40,28 @@ could not be tested on the machine at hand; the code no longer depends on the us
 Timeouts of 1, 1 and 4 s stalled the streams at a round trip above 4 s. Longer ones in the cycle would delay the end of
 every partition by as much. The store now measures the round trip after a failure, and doubles it for its timeouts.
 
+That broke P4 in turn. With a round trip of 18 s, a batch that was lost just before the repair held its stream for 35 s. A
+paused node also counted as a long round trip, until the next failure. A long round trip is now measured every second, and
+a stream starts again when it falls to a quarter: the same case takes 8 s.
+
+This was found by reading, in a search for the cause of the simulator's rare convergences of 24 s. It fits them, but their
+seeds were not reproduced: at `e61cd03`, seed 41187 takes 9.6 s, and the slowest of 7,975 others 13.0 s. The simulator now
+names its slowest seed.
+
+## A test that failed once
+
+`a_name_that_arrives_before_its_bytes_never_gives_wrong_ones` is deterministic, and passed 100 times under load. Any change
+of the code changes its schedule, though, and 35 of 200 other seeds failed. It expected an error after the origin's death,
+but the bytes had arrived first, and were right in all 19 cases that were compared. Cutting the link at the death, or letting
+the streams adapt first, left 16 of 100 and 57 of 200 failures. That case now drops file data between the sites, keeps its
+assertions, and passes 200 of 200.
+
+## A new certificate authority
+
+Replacing it while the cluster runs needs two trusted roots, two revocation lists and three rounds of copies, and trusts a
+leaked key meanwhile. With a stop, the only obstacle was that the cluster id is the hash of the authority's certificate. A
+later authority now carries that id as its DNS name.
+
 ## Real processes
 
 All runs used a debug build on a machine with a load average above 50.

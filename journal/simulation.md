@@ -69,13 +69,13 @@ All 17 planted bugs were caught again after the second run, each within 49 seeds
 
 About 20,000 further seeds ran on eight commits during the speed work, with site changes and corrupted bytes. They found
 the last two bugs of the table above, and none in the last 9,700. Two runs each had a convergence of about 24 s, where
-the others stayed below 14 s; that was not traced.
+the others stayed below 14 s; [a likely cause](known-defects.md#slow-links) is fixed.
 
 The runs after the speed work found three bugs, which the smaller runs had been too small to meet:
 
 | Bug | Seeds | Cause and fix |
 |---|---|---|
-| `sync` succeeded although a site lacked a file's data | 94941 of `5c50a03` | A deposed leader answered a poll, took its merged vector as proof that its own table held those items, found none, and reported their data as fetched. It now confirms its leadership before a poll extends its logs. A trace shows the cause. The fix also changes the seed's schedule, so its passing proves little; the probe `store.deposed_leader_polled` shows that 0.3% of the seeds reach the new refusal. No test fails without the fix. |
+| `sync` succeeded although a site lacked a file's data | 94941 of `5c50a03` | A deposed leader answered a poll, took its merged vector as proof that its own table held those items, found none, and reported their data as fetched. It now confirms its leadership before a poll extends its logs. A trace shows the cause. The fix also changes the seed's schedule, so its passing proves little; the probe `store.deposed_leader_polled` shows that 0.3% of the seeds reach the new refusal. `a_deposed_leader_does_not_report_missing_file_data_as_complete` fails without the fix. |
 | `site retire` never finished | 17457 and 45216 of `5c50a03` | A site asked the peer that had *received* most of a silent origin to relay it. That figure only rises, but a failover loses positions that are only in memory. The peer that had merged the final cut was never asked. The relay is now the peer that has merged most. |
 | `site retire` emptied a file that a survivor had overwritten | 80921 of `2ef4fd2` | The survivor had freed the old data, and the recovering site had not merged the overwrite. The recovery now finds data absent, merges all survivors, and only then commits. |
 

@@ -116,7 +116,7 @@ impl JobStep {
             return Ok(computations.into_iter().map(|computation| computation()).collect());
         }
         let outputs = join_all(computations.into_iter().map(|each| self.leader.runtime.run_blocking(each))).await;
-        self.leader.touch(self.id).map_err(|_| JobAborted)?;
+        self.resume()?;
         Ok(outputs)
     }
 
@@ -129,6 +129,11 @@ impl JobStep {
     /// after this job has committed, and exceeds those of all earlier changes to the rows whose locks the job holds now.
     pub fn generate_timestamp(&self) -> u64 {
         self.clock.generate_timestamp()
+    }
+
+    /// What the exclusive holder of `lock` has passed to [`crate::PendingValues::set_value`].
+    pub fn get_pending_value(&self, lock: LockId) -> Option<NonZeroU64> {
+        self.leader.transactions.borrow().locks.get_pending_value(lock)
     }
 
     /// Like [`crate::PendingValues::set_value`].
@@ -161,7 +166,7 @@ impl JobStep {
             reads.push(read.finish());
         }
         let values = join_all(reads).await.into_iter().flatten().collect();
-        self.leader.touch(self.id).map_err(|_| JobAborted)?;
+        self.resume()?;
         Ok(values)
     }
 
@@ -187,6 +192,12 @@ impl JobStep {
     pub async fn yield_if_due(&mut self) -> Result<(), JobAborted> {
         self.call_count += 1;
         if self.call_count.is_multiple_of(CALLS_PER_CLOCK_READ) { self.yield_if_slice_ended().await } else { Ok(()) }
+    }
+
+    /// Follows a wait for another thread, during which local calls have had their turn.
+    fn resume(&self) -> Result<(), JobAborted> {
+        self.slice.renew_if_used_up(&*self.leader.runtime);
+        self.leader.touch(self.id).map_err(|_| JobAborted)
     }
 
     async fn yield_if_slice_ended(&mut self) -> Result<(), JobAborted> {
@@ -268,7 +279,7 @@ impl Store {
         let worker = worker.ok_or(StoreError::Aborted)?;
         leader.wait_for_lock(job.id, LockId::JOB, LockMode::Exclusive).await?;
         let mut worker = worker.unwrap_or_else(|| self.get_application().create_worker(leader.shard, job.kind));
-        self.job_slice.start_if_idle(leader.runtime.get_monotonic_time());
+        self.job_slice.renew_if_used_up(&*leader.runtime);
         let (operations, call_counts) = if index == 0 { read_cut(&leader, &job) } else { Default::default() };
         let inputs = operations.iter().map(|each| &each.payload).chain(messages.iter().map(|(_, message)| message));
         let input_bytes = leader.update_job(job.id, |state| {

@@ -15,13 +15,14 @@ const MAX_SLICE: Duration = Duration::from_millis(10);
 pub(crate) struct TimeSlice {
     /// In monotonic time.
     end: Cell<Duration>,
+    last_length: Cell<Duration>,
 }
 
 impl TimeSlice {
-    /// Starts a slice if none has been used recently.
-    pub fn start_if_idle(&self, now: Duration) {
-        if now > self.end.get() + MAX_SLICE {
-            self.end.set(now + MIN_SLICE);
+    /// For a step that has just been woken, and so need not yield again.
+    pub fn renew_if_used_up(&self, runtime: &dyn Runtime) {
+        if self.is_used_up(runtime) {
+            self.end.set(runtime.get_monotonic_time() + self.last_length.get().max(MIN_SLICE));
         }
     }
 
@@ -36,7 +37,8 @@ impl TimeSlice {
             runtime.yield_now().await;
             let now = runtime.get_monotonic_time();
             if self.end.get() == end {
-                return self.end.set(now + (now - yielded_at).clamp(MIN_SLICE, MAX_SLICE));
+                self.last_length.set((now - yielded_at).clamp(MIN_SLICE, MAX_SLICE));
+                return self.end.set(now + self.last_length.get());
             }
             if now < self.end.get() {
                 return;

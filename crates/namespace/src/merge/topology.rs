@@ -97,8 +97,7 @@ fn list_difference<'a, T: PartialEq>(
 }
 
 async fn draft_records(state: &NodeState, step: &mut JobStep, operations: &[Operation]) -> Result<Draft, JobAborted> {
-    let locks = list_changes(operations).map(|(operation, _)| get_directory_lock(operation.inode));
-    step.lock_all(locks.map(|lock| (lock, LockMode::Exclusive))).await?;
+    lock_expected_directories(state, step, operations).await?;
     let (mut records, mut new_directories) = (HashMap::default(), Vec::new());
     for (operation, change) in list_changes(operations) {
         step.yield_if_due().await?;
@@ -106,7 +105,6 @@ async fn draft_records(state: &NodeState, step: &mut JobStep, operations: &[Oper
         new_directories.extend(record.placements.is_empty().then_some(operation.inode));
         record.apply_change(operation.stamp.timestamp, change);
     }
-    lock_ancestors(state, step, &records).await?;
     let mut records = Vec::from_iter(records);
     records.sort_unstable_by_key(|&(inode, _)| inode);
     let effects = evaluate_records(state, step, &records).await?;
@@ -171,27 +169,38 @@ fn encode_draft(Draft { records, new_directories, effects: (changes, _) }: Draft
     writes
 }
 
-/// Takes the locks that the evaluation of `records` needs unless it finds a cycle, so that it is seldom repeated.
-async fn lock_ancestors(
+/// Takes the locks that the evaluation needs unless it finds a cycle, so that it is seldom repeated. A wait lasts a whole
+/// local call, so there is only one: the walks also follow the moves of the calls that are waited for.
+async fn lock_expected_directories(
     state: &NodeState,
     step: &mut JobStep,
-    records: &HashMap<Inode, DirectoryRecord>,
+    operations: &[Operation],
 ) -> Result<(), JobAborted> {
     let get_parent = |inode| state.topology.borrow().get_parent(inode);
-    let get_new_parent = |record: &DirectoryRecord| Some(record.placements.last()?.location.parent);
-    let mut walked = HashSet::from_iter([Inode::ROOT]);
-    for (&inode, record) in records {
+    let get_pending_parent = |step: &JobStep, lock| step.get_pending_value(lock).map(|parent| Inode(parent.get()));
+    let (mut parents, mut ancestors) = (Vec::new(), Vec::new());
+    for (&Operation { inode, .. }, change) in list_changes(operations) {
         step.yield_if_due().await?;
-        let (parent, mut next) = (get_parent(inode), get_new_parent(record));
-        for parent in parent.into_iter().chain(next) {
-            step.request_lock(get_token_lock(parent), LockMode::Shared)?;
+        let (lock, parent) = (get_directory_lock(inode), get_parent(inode));
+        step.request_lock(lock, LockMode::Exclusive)?;
+        if change.can_remove_last_token() {
+            step.request_lock(get_token_lock(inode), LockMode::Exclusive)?;
         }
-        if parent.is_none() || parent == next {
-            continue;
-        }
-        while let Some(ancestor) = next.filter(|&ancestor| walked.insert(ancestor)) {
-            step.request_lock(get_directory_lock(ancestor), LockMode::Shared)?;
-            next = records.get(&ancestor).map_or_else(|| get_parent(ancestor), get_new_parent);
+        let new_parent = change.placement.as_ref().map(|placement| placement.location.parent);
+        parents.extend([parent, new_parent, get_pending_parent(step, lock)].into_iter().flatten());
+        ancestors.extend(parent.and(new_parent).filter(|_| parent != new_parent));
+    }
+    for parent in parents {
+        step.yield_if_due().await?;
+        step.request_lock(get_token_lock(parent), LockMode::Shared)?;
+    }
+    let mut walked = HashSet::from_iter([Inode::ROOT]);
+    while let Some(ancestor) = ancestors.pop() {
+        if walked.insert(ancestor) {
+            step.yield_if_due().await?;
+            let lock = get_directory_lock(ancestor);
+            step.request_lock(lock, LockMode::Shared)?;
+            ancestors.extend(get_parent(ancestor).into_iter().chain(get_pending_parent(step, lock)));
         }
     }
     step.wait_for_locks().await.map(drop)

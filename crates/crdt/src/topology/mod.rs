@@ -126,7 +126,7 @@ impl Topology {
     pub fn get_state(&self, inode: Inode) -> DirectoryState {
         match self.nodes.get(inode) {
             _ if inode == Inode::ROOT => DirectoryState::Live,
-            Some(node) if node.has_token => DirectoryState::Live,
+            Some(node) if node.has_token() => DirectoryState::Live,
             Some(node) if node.has_record() && node.is_visible() => DirectoryState::Revived,
             _ => DirectoryState::Deleted,
         }
@@ -154,7 +154,7 @@ impl Topology {
 
     /// `inode` and its ancestors, without the root.
     pub fn list_ancestors(&self, inode: Inode) -> impl Iterator<Item = Inode> {
-        iter::successors(Some(inode), |inode| self.get_parent(*inode)).take_while(|inode| *inode != Inode::ROOT)
+        self.nodes.list_ancestors(inode)
     }
 
     /// Whether the newest placement of `inode` is popped.

@@ -1,8 +1,9 @@
 //! The nodes of the topology, by inode.
 
-use std::array;
+use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::num::NonZeroU64;
+use std::{array, iter};
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
@@ -12,6 +13,15 @@ use crate::Inode;
 /// A hash table blocks its thread while it grows. With this many tables, each pause is that many times shorter.
 const TABLE_COUNT: usize = 256;
 
+/// What makes a directory visible without a visible subdirectory.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Liveness {
+    Token,
+    Files,
+    #[default]
+    None,
+}
+
 /// What walks and visibility need is decoded; the rest of the record stays encoded, which saves memory.
 #[derive(Default)]
 pub(super) struct Node {
@@ -19,8 +29,9 @@ pub(super) struct Node {
     pub encoded_record: Box<[u8]>,
     pub parent: Option<NonZeroU64>,
     pub visible_child_count: u32,
-    pub has_token: bool,
-    pub has_files: bool,
+    pub liveness: Liveness,
+    /// Where a walk last found the parent in its table, which saves two cache misses. It can be stale or truncated.
+    parent_index_hint: Cell<u16>,
     /// Whether `parent` counts this node while it is visible. False for a changed node during an update.
     pub is_attached: bool,
 }
@@ -34,8 +45,12 @@ impl Node {
         !self.encoded_record.is_empty()
     }
 
+    pub fn has_token(&self) -> bool {
+        self.liveness == Liveness::Token
+    }
+
     pub fn is_visible(&self) -> bool {
-        self.has_token || self.has_files || self.visible_child_count > 0
+        self.liveness != Liveness::None || self.visible_child_count > 0
     }
 }
 
@@ -95,6 +110,24 @@ impl NodeMap {
     pub fn get(&self, inode: Inode) -> Option<&Node> {
         let table = &self.tables[get_table_index(inode)];
         table.find_index(inode).map(|index| &table.entries[index].1)
+    }
+
+    /// `inode` and its ancestors, without the root.
+    pub fn list_ancestors(&self, inode: Inode) -> impl Iterator<Item = Inode> {
+        let start = (inode != Inode::ROOT).then(|| (inode, self.get(inode)));
+        iter::successors(start, |(_, node)| self.find_parent((*node)?)).map(|(inode, _)| inode)
+    }
+
+    fn find_parent(&self, child: &Node) -> Option<(Inode, Option<&Node>)> {
+        let parent = child.get_parent().filter(|&parent| parent != Inode::ROOT)?;
+        let table = &self.tables[get_table_index(parent)];
+        let hinted = table.entries.get(usize::from(child.parent_index_hint.get())).filter(|entry| entry.0 == parent);
+        let entry = hinted.or_else(|| {
+            let index = table.find_index(parent)?;
+            child.parent_index_hint.set(index as u16);
+            Some(&table.entries[index])
+        });
+        Some((parent, entry.map(|(_, node)| node)))
     }
 
     pub fn get_mut(&mut self, inode: Inode) -> Option<&mut Node> {

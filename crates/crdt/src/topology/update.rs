@@ -14,6 +14,7 @@ use std::num::NonZeroU64;
 use pandofs_runtime::codec;
 use pandofs_runtime::{HashSet, probe};
 
+use super::nodes::Liveness;
 use super::pop_log::Member;
 use super::{StateChange, Topology, TopologyChanges};
 use crate::{Claim, ClaimChange, DirectoryRecord, DirectoryState, Inode, Placement};
@@ -83,8 +84,11 @@ impl<'a> Update<'a> {
         let node = self.topology.nodes.get_or_insert(inode);
         let is_mkdir = !node.has_record() && placements.len() == 1;
         node.encoded_record = record.map(|record| codec::encode_inline(record)[..].into()).unwrap_or_default();
-        node.has_token = record.is_some_and(|record| !record.tokens.is_empty());
-        node.has_files = record.is_some_and(|record| record.file_partitions != 0);
+        node.liveness = match record {
+            Some(record) if !record.tokens.is_empty() => Liveness::Token,
+            Some(record) if record.file_partitions != 0 => Liveness::Files,
+            _ => Liveness::None,
+        };
         self.set_parent(inode, placements.iter().nth_back(self.topology.get_pop_count(inode)));
         // A cycle through a new directory also has a move of this batch, unless the records are being loaded.
         if is_mkdir && self.snapshots.is_some() {
@@ -171,11 +175,11 @@ impl<'a> Update<'a> {
             let node = self.topology.nodes.get_or_insert(inode);
             // Without a token, the visibility depends on all children.
             if self.snapshots.is_some() {
-                if node.has_token { self.parents.push(inode) } else { self.take_snapshot(inode) }
+                if node.has_token() { self.parents.push(inode) } else { self.take_snapshot(inode) }
             }
             let node = self.topology.nodes.get_or_insert(inode);
             let count = node.visible_child_count.checked_add_signed(delta).expect("an attached child is counted");
-            if node.has_token || node.has_files || count.min(node.visible_child_count) > 0 {
+            if node.liveness != Liveness::None || count.min(node.visible_child_count) > 0 {
                 node.visible_child_count = count;
                 return;
             }

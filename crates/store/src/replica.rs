@@ -4,12 +4,10 @@
 //! The locks of the transaction keep conflicting entries behind that entry, so all replicas reach the same rows. Until
 //! the entry is applied, both the intent row and the decision row exist; a new leader that finds both logs it again.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use bytes::Bytes;
 use pandofs_engine::Table;
 use pandofs_runtime::codec::{encode, encode_into};
-use pandofs_runtime::probe;
+use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_transport::{ShardId, SiteId};
 use serde::Serialize;
 
@@ -42,9 +40,9 @@ pub(crate) struct Replica {
     pub table: Table,
     pub state: ShardState,
     pub marks: Marks,
-    pub intents: BTreeMap<TransactionId, Intent>,
+    pub intents: HashMap<TransactionId, Box<Intent>>,
     /// The intents that have a decision row.
-    committed_intents: BTreeSet<TransactionId>,
+    committed_intents: HashSet<TransactionId>,
     /// The interval and the value of the volume row that was written last.
     last_volume: Option<(u64, Volume)>,
     /// For encoding rows without an allocation.
@@ -59,8 +57,8 @@ impl Replica {
             table,
             state: ShardState::default(),
             marks: Marks::default(),
-            intents: BTreeMap::new(),
-            committed_intents: BTreeSet::new(),
+            intents: HashMap::default(),
+            committed_intents: HashSet::default(),
             last_volume: None,
             buffer: Vec::new(),
         }
@@ -71,7 +69,7 @@ impl Replica {
         self.marks = load_or_default(&self.table, MARKS_KEY);
         self.last_volume = None;
         let decode_intent = |(_, value): (Bytes, Bytes)| match decode_stored(&value) {
-            Command::Prepare(intent) => (intent.proposal.id, intent),
+            Command::Prepare(intent) => (intent.proposal.id, Box::new(intent)),
             command => panic!("an intent row of {} holds {command:?}", self.shard),
         };
         self.intents = scan_prefix(&self.table, INTENT_PREFIX).into_iter().map(decode_intent).collect();
@@ -97,7 +95,7 @@ impl Replica {
             }
             Command::Prepare(intent) => {
                 self.table.insert(encode_intent_key(intent.proposal.id), entry);
-                self.intents.insert(intent.proposal.id, intent);
+                self.intents.insert(intent.proposal.id, Box::new(intent));
                 return;
             }
             Command::Resolve { id, is_committed } => {

@@ -79,8 +79,12 @@ impl Mutation<'_, '_> {
         let token_locks = tokens.map(|(inode, mode)| transaction.lock(shard, get_token_lock(inode), mode));
         let token_locks = token_locks.fold(Ok(()), Result::and);
         let lock = get_directory_lock(request.directory);
-        let reply = token_locks.and(transaction.compute_value(shard, lock, &encode_inline(&request)))?;
-        let Some(ExcerptReply { record, horizon }) = decode_stored(&reply) else {
+        let mut reply = token_locks.and(transaction.compute_value(shard, lock, &encode_inline(&request)));
+        // The home partition of a split parent counts its subdirectories. Locking it later would take another round.
+        for parent in [request.source_parent, request.target_parent].into_iter().flatten() {
+            reply = self.lock_home_header(parent, LockMode::Shared).and(reply);
+        }
+        let Some(ExcerptReply { record, horizon }) = decode_stored(&reply?) else {
             probe!("namespace.excerpt_refused");
             return Err(Failure::Redirect(Redirect::Topology));
         };

@@ -15,7 +15,7 @@ use pandofs_transport::ShardId;
 
 use crate::session::{Session, to_text};
 use crate::tree::read_common_tree;
-use crate::{merge_sites, start_cluster};
+use crate::{isolate_sites, merge_sites, start_cluster};
 
 /// Inside a site, where a test counts round trips.
 const ROUND_TRIP: Duration = Duration::from_millis(20);
@@ -86,12 +86,31 @@ fn ring_of_concurrent_moves_at_one_site_loses_exactly_one() {
 /// One each for the client's request, the locks, the `Prepare` and its replication.
 #[test]
 fn directory_calls_take_four_round_trips() {
+    check_round_trip_count(4000);
+}
+
+#[test]
+fn directory_calls_in_split_directories_take_four_round_trips() {
+    check_round_trip_count(1);
+}
+
+fn check_round_trip_count(split_threshold: u64) {
     Simulation::run(1, async |simulation| {
-        let cluster = start_cluster(simulation, 1, 4000).await;
+        let cluster = start_cluster(simulation, 2, split_threshold).await;
+        // This blocks collection, whose jobs would lock the directories and share their logs.
+        isolate_sites(simulation);
         let (session, mut parents) = (Session::open(&cluster, 0), Vec::new());
         for index in 0..12 {
             parents.push(session.make_directory(Inode::ROOT, &index.to_string()).await.unwrap());
-            session.make_directory(parents[index], "first").await.unwrap();
+            for name in ["first", "second"] {
+                session.make_directory(parents[index], name).await.unwrap();
+            }
+        }
+        simulation.sleep(Duration::from_secs(5)).await;
+        for &parent in &parents {
+            assert_eq!(session.get_attributes(parent).await.unwrap().is_split, split_threshold == 1);
+            // The session learns of the split through a redirect.
+            assert_eq!(session.look_up(parent, "d").await, Err(Error::NotFound));
         }
         simulation.set_lan_conditions(LinkConditions::with_delay(ROUND_TRIP / 2, Duration::ZERO));
         let measure_latency = async |call: LocalBoxFuture<'_, Result<(), Error>>| {

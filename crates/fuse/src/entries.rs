@@ -74,10 +74,12 @@ impl Context {
         Ok(())
     }
 
-    pub async fn remove_directory(&self, parent: INodeNo, name: &[u8]) -> Result<(), Failure> {
+    pub async fn remove_directory(&self, parent: INodeNo, name: Bytes) -> Result<(), Failure> {
+        let removed_nodes = self.list_removed_nodes(&(parent.0, name.clone()));
         let parent = self.resolve_node(parent);
-        self.client.remove_directory(parent, name).await?;
-        self.mount.kernel_cache.forget_dentry(parent, name);
+        self.client.remove_directory(parent, &name).await?;
+        self.mount.kernel_cache.forget_dentry(parent, &name);
+        self.mount.nodes.borrow_mut().mark_dead(&removed_nodes);
         Ok(())
     }
 
@@ -98,9 +100,14 @@ impl Context {
             target_name: target.1.clone(),
             no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
         };
+        let replaced_nodes = self.list_removed_nodes(&target);
         self.client.rename_entry(rename).await?;
         let kernel_cache = &self.mount.kernel_cache;
         kernel_cache.move_dentry((source_parent, &source.1), (target_parent, target.clone()), &self.client).await;
-        Ok(Box::new(move || self.mount.nodes.borrow_mut().record_rename(&source, target)))
+        Ok(Box::new(move || {
+            let mut nodes = self.mount.nodes.borrow_mut();
+            nodes.mark_dead(&replaced_nodes);
+            nodes.record_rename(&source, target);
+        }))
     }
 }

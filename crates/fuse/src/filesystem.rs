@@ -152,7 +152,7 @@ impl Filesystem for Adapter {
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            context.remove_directory(parent, &name).await
+            context.remove_directory(parent, name).await
         });
     }
 

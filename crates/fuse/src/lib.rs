@@ -26,6 +26,7 @@ mod notifications;
 mod page_versions;
 mod read_ahead;
 mod reply;
+mod system_call;
 mod timeouts;
 mod xattrs;
 

@@ -13,8 +13,9 @@ use pandofs_client::{Attributes, FileKind, Inode, VersionId};
 
 use crate::context::Context;
 use crate::errno::Failure;
-use crate::nodes::{FoundDirectory, get_file_alias};
+use crate::nodes::{FoundDirectory, Location, NodeId, get_file_alias};
 use crate::reply::DeferredValue;
+use crate::system_call::is_creating_name;
 use crate::timeouts::TimedAttributes;
 
 /// A collision between two threads only hides a race.
@@ -70,6 +71,16 @@ impl Context {
         inode
     }
 
+    /// The directory nodes that the kernel may mark as deleted if this request removes or replaces `location`.
+    pub fn list_removed_nodes(&self, location: &Location) -> Vec<NodeId> {
+        let nodes = self.mount.nodes.borrow();
+        let is_match = |lookup: &&Lookup| lookup.parent == nodes.get_inode(location.0) && lookup.name == location.1;
+        nodes.list_resolved_nodes(
+            location,
+            self.previous_lookup.as_ref().filter(is_match).and_then(|lookup| lookup.inode),
+        )
+    }
+
     /// Whether the kernel has been told the size of `version`, or of one that was current when this system call started.
     /// If not, it asks before a read, but drops the reply if a write or an invalidation overtakes it.
     pub fn is_size_known(&self, inode: Inode, version: Option<VersionId>) -> bool {
@@ -87,7 +98,9 @@ impl Context {
         let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
         let rename_count = mount.nodes.borrow().get_rename_count();
         let attributes = find_entry(self, parent_inode, name.clone()).await?;
-        let needs_alias = mount.last_lookups.has_moved(thread_id);
+        let needs_splice = mount.nodes.borrow().has_other_parent(attributes.inode, parent.0);
+        let needs_alias = mount.last_lookups.has_moved(thread_id)
+            || needs_splice && is_creating_name(mount.client.get_runtime(), thread_id).await;
         Ok(Box::new(move || {
             let (mut nodes, location) = (mount.nodes.borrow_mut(), (parent.0, name));
             let node = if attributes.kind == FileKind::Directory {

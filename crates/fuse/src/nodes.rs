@@ -10,6 +10,9 @@
 //! id, which has no dentry yet. The old id stays valid until the kernel forgets it, and `stat` reports the inode number
 //! for both. The table has one entry for each directory node in the kernel's cache, which therefore bounds it.
 //!
+//! After `rmdir` or `rename`, the kernel treats the node that it had found at the removed name as deleted for good, even
+//! if another mount has moved that directory away in between. So a later lookup of that directory gets an alias too.
+//!
 //! The alias of any other file needs no entry. It must never get a page cache of its own, so it names no inode: a request
 //! on it fails with `ESTALE`, and the kernel repeats the system call. Only `getattr` sees through it, for `O_PATH`.
 
@@ -40,6 +43,8 @@ struct Node {
     splicing_thread: Option<u32>,
     /// The table's `rename_count` after the last rename of this node through this mount.
     renamed_at: u64,
+    /// The kernel may have marked the node as deleted.
+    is_dead: bool,
 }
 
 /// A lookup or `mkdir` that has found a directory.
@@ -81,6 +86,24 @@ impl NodeTable {
         self.ids_by_inode.get(&inode).is_some_and(|&id| id != inode.0)
     }
 
+    /// Whether the kernel has the dentry of `inode` under another node than `parent`.
+    pub fn has_other_parent(&self, inode: Inode, parent: NodeId) -> bool {
+        self.ids_by_inode.get(&inode).is_some_and(|id| self.nodes[id].location.0 != parent)
+    }
+
+    /// The nodes that a system call can have found at `location`. `looked_up` is the result of its own lookup, if it has
+    /// sent one. They differ if another thread has found a newer state since.
+    pub fn list_resolved_nodes(&self, location: &Location, looked_up: Option<Inode>) -> Vec<NodeId> {
+        let looked_up = looked_up.and_then(|inode| self.ids_by_inode.get(&inode));
+        self.ids_by_location.get(location).into_iter().chain(looked_up).copied().collect()
+    }
+
+    pub fn mark_dead(&mut self, ids: &[NodeId]) {
+        for &id in ids {
+            self.nodes.entry(id).and_modify(|node| node.is_dead = true);
+        }
+    }
+
     pub fn get_rename_count(&self) -> u64 {
         self.rename_count
     }
@@ -95,10 +118,10 @@ impl NodeTable {
     /// Returns the id to reply with, and counts the kernel's reference to it.
     pub fn record_lookup(&mut self, found: FoundDirectory, now: Duration) -> NodeId {
         let Some(&id) = self.ids_by_inode.get(&found.inode) else { return self.insert_node(found) };
-        if found.needs_alias {
+        let node = &self.nodes[&id];
+        if found.needs_alias || node.is_dead {
             return self.insert_node(found);
         }
-        let node = &self.nodes[&id];
         // A revalidation holds no lock, so its result can be older than a rename that the kernel has applied since.
         if node.renamed_at <= found.rename_count {
             let (parent, _) = found.location;
@@ -149,7 +172,10 @@ impl NodeTable {
         }
         self.ids_by_inode.insert(inode, id);
         self.ids_by_location.insert(location.clone(), id);
-        self.nodes.insert(id, Node { inode, lookup_count: 1, location, splicing_thread: None, renamed_at: 0 });
+        self.nodes.insert(
+            id,
+            Node { inode, lookup_count: 1, location, splicing_thread: None, renamed_at: 0, is_dead: false },
+        );
         id
     }
 

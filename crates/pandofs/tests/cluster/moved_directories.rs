@@ -4,8 +4,10 @@ use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::time::Duration;
+use std::{io, thread};
 
 use crate::mount::start_two_mounts;
 
@@ -75,24 +77,60 @@ fn open_directory_follows_moves_and_can_reach_its_former_parent() {
     assert_eq!(get_inode(first.join("c/a")), inode);
 }
 
-#[test]
-fn moved_directory_is_found_while_another_thread_renames() {
+/// Runs `access` on each new path of a directory that the second mount moves, while the first mount is busy with renames.
+/// Returns the directory's inode too.
+fn access_during_renames<T>(access: impl Fn(PathBuf) -> io::Result<T>) -> (u64, Vec<io::Result<T>>) {
     let (_cluster, [first, second]) = start_two_mounts();
     create_directories(&first, &["p/d", "q", "x/busy", "y"]);
     let (inode, is_stopped) = (get_inode(first.join("p/d")), AtomicBool::new(false));
-    let results: Vec<_> = thread::scope(|scope| {
+    thread::scope(|scope| {
         scope.spawn(|| {
             while !is_stopped.load(Ordering::Relaxed) {
                 move_entry(&first, "x/busy", "y/busy");
                 move_entry(&first, "y/busy", "x/busy");
             }
         });
-        let move_and_find = |[source, target]: [&str; 2]| {
-            fs::rename(second.join(source), second.join(target)).and_then(|()| first.join(target).metadata())
+        let move_and_access = |[source, target]: [&str; 2]| {
+            fs::rename(second.join(source), second.join(target)).and_then(|()| access(first.join(target)))
         };
-        let results = [["p/d", "q/d"], ["q/d", "p/d"]].into_iter().cycle().take(40).map(move_and_find).collect();
+        let results = [["p/d", "q/d"], ["q/d", "p/d"]].into_iter().cycle().take(40).map(move_and_access).collect();
         is_stopped.store(true, Ordering::Relaxed);
-        results
-    });
+        (inode, results)
+    })
+}
+
+#[test]
+fn moved_directory_is_found_while_another_thread_renames() {
+    let (inode, results) = access_during_renames(fs::metadata);
     assert!(results.into_iter().all(|result| result.unwrap().ino() == inode));
+}
+
+#[test]
+fn mkdir_finds_a_moved_directory_while_another_thread_renames() {
+    // Each descriptor keeps the old dentry in the kernel.
+    let (_, results) = access_during_renames(|path| Ok((fs::create_dir(&path), File::open(&path)?)));
+    for result in results {
+        assert_eq!(result.unwrap().0.unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+    }
+}
+
+#[test]
+fn directory_that_is_moved_away_during_its_replacement_stays_usable() {
+    let (_cluster, mounts) = start_two_mounts();
+    for round in 0..100 {
+        let [first, second] = mounts.each_ref().map(|mount| mount.join(round.to_string()));
+        create_directories(&first, &["p/source", "p/target"]);
+        let (_target, barrier) = (File::open(first.join("p/target")).unwrap(), Barrier::new(2));
+        get_inode(second.join("p/target"));
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                barrier.wait();
+                move_entry(&second, "p/target", "p/moved");
+            });
+            barrier.wait();
+            thread::sleep(Duration::from_micros(10 * round));
+            move_entry(&first, "p/source", "p/target");
+        });
+        fs::write(first.join("p/moved/file"), "").unwrap_or_else(|error| panic!("round {round}: {error}"));
+    }
 }

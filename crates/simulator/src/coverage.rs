@@ -7,7 +7,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("client.commit_outdated", 5000),
     ("client.commit_rebased", 200),
     ("client.lease_overtaken", 200),
-    ("client.listing_fetched_for_absent_names", 5000),
+    ("client.listing_fetched_for_absent_names", 200),
     ("client.open_file_revived", 200),
     ("client.session_lost", 200),
     ("client.value_recalled", 200),

@@ -27,6 +27,8 @@ const DATA_STRIPE_COUNT: u8 = 4;
 const LAN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer, because a new connection to another site costs three round trips of the WAN.
 const WAN_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// Each poll goes to a random node of the cluster, so connections that stayed open would accumulate.
+const REVOCATION_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Who a process is and where it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +65,7 @@ enum Channel {
     Metadata,
     /// Keeps snapshots from delaying Raft heartbeats.
     RaftTransfer,
+    WanRevocation,
     Data {
         stripe: u8,
     },
@@ -150,6 +153,9 @@ impl HostNetwork {
     fn select_channel(&self, node: NodeId, service: Service) -> Channel {
         match service.get_plane() {
             Plane::Metadata if service == Service::RaftTransfer => Channel::RaftTransfer,
+            Plane::Metadata if service == Service::Revocation && self.find_wan_source(node).is_some() => {
+                Channel::WanRevocation
+            }
             Plane::Metadata => Channel::Metadata,
             Plane::Data if self.find_wan_source(node).is_none() => Channel::Data { stripe: 0 },
             Plane::Data => {
@@ -170,7 +176,11 @@ impl HostNetwork {
         let address = self.config.find_address(node, plane).or_else(|| Some(mapped.as_ref()?.get_address(plane)))?;
         let gateway = self.find_wan_source(node).and_then(|site| self.config.sites[site.to_index()].gateway.as_deref());
         let preamble = gateway.map(|_| GatewayPreamble { node, plane });
-        let idle_timeout = if self.find_wan_source(node).is_some() { WAN_IDLE_TIMEOUT } else { LAN_IDLE_TIMEOUT };
+        let idle_timeout = match key {
+            (_, Channel::WanRevocation) => REVOCATION_IDLE_TIMEOUT,
+            _ if self.find_wan_source(node).is_some() => WAN_IDLE_TIMEOUT,
+            _ => LAN_IDLE_TIMEOUT,
+        };
         let node_name = self.config.find_node(node).map_or_else(|| format!("{node:?}"), |entry| entry.name.clone());
         let route =
             Route { destination, node_name, address: gateway.unwrap_or(address).into(), preamble, idle_timeout };

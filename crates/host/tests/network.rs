@@ -273,6 +273,23 @@ fn only_connections_between_sites_use_the_gateway() {
 }
 
 #[test]
+fn only_the_connection_of_a_revocation_poll_to_another_site_closes_soon() {
+    run_test(async |mut cluster| {
+        let gateway = start_gateway(&mut cluster).await;
+        let server = cluster.start_echo_node(REMOTE, Service::Namespace).await;
+        server.register_handler(Service::Revocation, Rc::new(|request| (request.responder)(Ok(request.payload))));
+        let client = HostNetwork::new(&cluster.directory, CLIENT).unwrap();
+        for (delay_seconds, expected_new_connection_count) in [(0, 2), (4, 1)] {
+            sleep(Duration::from_secs(delay_seconds)).await;
+            for service in [Service::Namespace, Service::Revocation] {
+                call_node(&client, REMOTE, service).await.unwrap();
+            }
+            assert_eq!(gateway.preambles.take().len(), expected_new_connection_count);
+        }
+    });
+}
+
+#[test]
 fn stalled_connection_is_replaced() {
     run_test(async |mut cluster| {
         let gateway = start_gateway(&mut cluster).await;

@@ -50,6 +50,7 @@ The other figures are single runs on a busy machine, so only those of one row ca
 | Excerpts, with design 1 | p99 / p99.9 of `metadata` at 8,000/s on five sites with 20,000 directories, ms | 141 / 253 | 111 / 173 |
 | A merge releases its ancestors | The same | 109 / 168 | 88 / 129 |
 | Excerpts, with design 2 | The same with directory calls only, at 3,000/s | 154 / 228 | 81 / 131 |
+| Five event loops per node instead of one | Calls per second on 3 nodes, saturated | 15,800 | 36,700 |
 | Each node remembers its parent's index | `measure_topology 2000000`: set a record / evaluate and set it, µs, two runs | 7.8-9.7 / 19-23 | 4.2 / 11 |
 | | The same with 100,000 directories, three runs | 2.3-3.0 / 7.4-9.8 | 2.1-2.3 / 7.8-8.3 |
 
@@ -85,4 +86,4 @@ one call in flight: 455, 470 and 417 calls/s before, and 451, 350 and 493 after,
 
 The target of 200,000 calls/s allows the topology leader 5 µs per call. It takes about 21, in a flat profile: 16% walks
 (before the parent's index), 8% copying, and the rest in three messages, two log entries, five rows and their locks.
-Reaching it needs calls batched into one transaction, or more than one thread. The data shards would also need 60 cores.
+Reaching it needs calls batched into one transaction, or more than one thread. The whole site would also need 67 cores.

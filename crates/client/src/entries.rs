@@ -176,7 +176,17 @@ impl Client {
     }
 
     pub async fn remove_directory(&self, parent: Inode, name: &[u8]) -> Result<(), Error> {
-        self.remove_link(Call::RemoveDirectory { parent, name: Bytes::copy_from_slice(name) }).await
+        self.remove_expected_directory(parent, name, None).await
+    }
+
+    /// Fails with [`NamespaceError::StaleInode`] if `expected` is set, and is not the inode of `name`.
+    pub async fn remove_expected_directory(
+        &self,
+        parent: Inode,
+        name: &[u8],
+        expected: Option<Inode>,
+    ) -> Result<(), Error> {
+        self.remove_link(Call::RemoveDirectory { parent, name: Bytes::copy_from_slice(name), expected }).await
     }
 
     pub async fn rename_entry(&self, rename: Rename) -> Result<(), Error> {

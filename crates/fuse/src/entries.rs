@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, OpenFlags, RenameFlags};
-use pandofs_client::{FileKind, Rename};
+use pandofs_client::{Error, FileKind, NamespaceError, Rename};
 
 use crate::context::Context;
 use crate::convert::to_open_options;
@@ -75,9 +75,10 @@ impl Context {
     }
 
     pub async fn remove_directory(&self, parent: INodeNo, name: Bytes) -> Result<(), Failure> {
-        let removed_nodes = self.list_removed_nodes(&(parent.0, name.clone()));
+        let location = (parent.0, name.clone());
+        let (removed_nodes, expected) = (self.list_removed_nodes(&location), self.find_resolved_directory(&location));
         let parent = self.resolve_node(parent);
-        self.client.remove_directory(parent, &name).await?;
+        self.check_resolution(&location, self.client.remove_expected_directory(parent, &name, expected).await)?;
         self.mount.kernel_cache.forget_dentry(parent, &name);
         self.mount.nodes.borrow_mut().mark_dead(&removed_nodes);
         Ok(())
@@ -99,9 +100,10 @@ impl Context {
             target_parent,
             target_name: target.1.clone(),
             no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
+            expected_target: self.find_resolved_directory(&target),
         };
         let replaced_nodes = self.list_removed_nodes(&target);
-        self.client.rename_entry(rename).await?;
+        self.check_resolution(&target, self.client.rename_entry(rename).await)?;
         let kernel_cache = &self.mount.kernel_cache;
         kernel_cache.move_dentry((source_parent, &source.1), (target_parent, target.clone()), &self.client).await;
         Ok(Box::new(move || {
@@ -109,5 +111,13 @@ impl Context {
             nodes.mark_dead(&replaced_nodes);
             nodes.record_rename(&source, target);
         }))
+    }
+
+    /// Forgets the directory at `location` if `result` shows it to be outdated. The kernel then repeats the system call.
+    fn check_resolution(&self, location: &Location, result: Result<(), Error>) -> Result<(), Error> {
+        if result == Err(NamespaceError::StaleInode.into()) {
+            self.mount.nodes.borrow_mut().clear_location(location);
+        }
+        result
     }
 }

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::errno::Failure;
 use crate::nodes::{FoundDirectory, Location, NodeId, get_file_alias};
 use crate::reply::DeferredValue;
-use crate::system_call::is_creating_name;
+use crate::system_call::cannot_retry_lookup;
 use crate::timeouts::TimedAttributes;
 
 /// A collision between two threads only hides a race.
@@ -73,12 +73,21 @@ impl Context {
 
     /// The directory nodes that the kernel may mark as deleted if this request removes or replaces `location`.
     pub fn list_removed_nodes(&self, location: &Location) -> Vec<NodeId> {
-        let nodes = self.mount.nodes.borrow();
-        let is_match = |lookup: &&Lookup| lookup.parent == nodes.get_inode(location.0) && lookup.name == location.1;
-        nodes.list_resolved_nodes(
-            location,
-            self.previous_lookup.as_ref().filter(is_match).and_then(|lookup| lookup.inode),
-        )
+        let looked_up = self.find_own_lookup(location).and_then(|lookup| lookup.inode);
+        self.mount.nodes.borrow().list_resolved_nodes(location, looked_up)
+    }
+
+    /// The directory that this system call has found at `location`, by a lookup or else in the kernel's cache.
+    pub fn find_resolved_directory(&self, location: &Location) -> Option<Inode> {
+        match self.find_own_lookup(location) {
+            Some(lookup) => lookup.inode.filter(|&inode| self.mount.nodes.borrow().has_node(inode)),
+            None => self.mount.nodes.borrow().find_live_inode(location),
+        }
+    }
+
+    fn find_own_lookup(&self, (parent, name): &Location) -> Option<&Lookup> {
+        let parent = self.mount.nodes.borrow().get_inode(*parent);
+        self.previous_lookup.as_ref().filter(|lookup| lookup.parent == parent && lookup.name == name)
     }
 
     /// Whether the kernel has been told the size of `version`, or of one that was current when this system call started.
@@ -100,7 +109,7 @@ impl Context {
         let attributes = find_entry(self, parent_inode, name.clone()).await?;
         let needs_splice = mount.nodes.borrow().has_other_parent(attributes.inode, parent.0);
         let needs_alias = mount.last_lookups.has_moved(thread_id)
-            || needs_splice && is_creating_name(mount.client.get_runtime(), thread_id).await;
+            || needs_splice && cannot_retry_lookup(mount.client.get_runtime(), thread_id).await;
         Ok(Box::new(move || {
             let (mut nodes, location) = (mount.nodes.borrow_mut(), (parent.0, name));
             let node = if attributes.kind == FileKind::Directory {

@@ -11,7 +11,8 @@
 //! for both. The table has one entry for each directory node in the kernel's cache, which therefore bounds it.
 //!
 //! After `rmdir` or `rename`, the kernel treats the node that it had found at the removed name as deleted for good, even
-//! if another mount has moved that directory away in between. So a later lookup of that directory gets an alias too.
+//! if another mount has moved that directory away in between. So the call names the directory that it expects there, and
+//! fails with `ESTALE` otherwise. A request does not tell the node, so a later lookup of any candidate gets an alias too.
 //!
 //! The alias of any other file needs no entry. It must never get a page cache of its own, so it names no inode: a request
 //! on it fails with `ESTALE`, and the kernel repeats the system call. Only `getattr` sees through it, for `O_PATH`.
@@ -80,6 +81,15 @@ pub(crate) struct NodeTable {
 impl NodeTable {
     pub fn get_inode(&self, id: NodeId) -> Inode {
         self.nodes.get(&id).map_or(Inode(id), |node| node.inode)
+    }
+
+    pub fn has_node(&self, inode: Inode) -> bool {
+        self.ids_by_inode.contains_key(&inode)
+    }
+
+    pub fn find_live_inode(&self, location: &Location) -> Option<Inode> {
+        let node = &self.nodes[self.ids_by_location.get(location)?];
+        (!node.is_dead).then_some(node.inode)
     }
 
     pub fn has_alias(&self, inode: Inode) -> bool {

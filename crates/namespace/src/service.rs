@@ -118,7 +118,7 @@ impl NamespaceService {
             | Call::MakeDirectory { parent, name, .. }
             | Call::Unlink { parent, name }
             | Call::UnlinkUnchanged { parent, name, .. }
-            | Call::RemoveDirectory { parent, name }
+            | Call::RemoveDirectory { parent, name, .. }
             | Call::Link { parent, name, .. } => validate_location(parent, name)?,
             Call::Rename(Rename { source_parent, source_name, target_parent, target_name, .. }) => {
                 validate_location(source_parent, source_name)?;

@@ -54,7 +54,8 @@ pub enum Call {
     /// `Removed(Some(_))`. Fails with [`Error::FileChanged`](crate::Error::FileChanged) unless `name` has that state.
     UnlinkUnchanged { parent: Inode, name: Bytes, expected: ChangeToken },
     /// `Removed(Some(_))`.
-    RemoveDirectory { parent: Inode, name: Bytes },
+    /// `expected` is like [`Rename::expected_target`].
+    RemoveDirectory { parent: Inode, name: Bytes, expected: Option<Inode> },
     /// `Attributes`.
     Link { inode: Inode, parent: Inode, name: Bytes },
     /// `Removed`, with the inode that was replaced.
@@ -155,6 +156,8 @@ pub struct Rename {
     pub target_name: Bytes,
     /// `RENAME_NOREPLACE`.
     pub no_replace: bool,
+    /// If set, the call fails with [`Error::StaleInode`](crate::Error::StaleInode) unless the target name has this inode.
+    pub expected_target: Option<Inode>,
 }
 
 /// Replaces version `base` of an open regular file. Permissions are checked as for [`Call::Open`] with `is_open`.
@@ -234,7 +237,7 @@ impl Call {
             | Self::Unlink { parent, name }
             | Self::UnlinkUnchanged { parent, name, .. }
             | Self::MakeDirectory { parent, name, .. }
-            | Self::RemoveDirectory { parent, name }
+            | Self::RemoveDirectory { parent, name, .. }
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),

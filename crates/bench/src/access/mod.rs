@@ -94,6 +94,7 @@ impl Access<'_> {
                     target_parent: target.directory,
                     target_name: target.name.into(),
                     no_replace: false,
+                    expected_target: None,
                 };
                 client.rename_entry(rename).await
             }

@@ -42,7 +42,7 @@ impl<'a> Mutation<'a> {
                 mutation.expect_entry_change(*parent, name);
                 mutation.expect_inode_change(*inode);
             }
-            Call::Unlink { parent, name } | Call::RemoveDirectory { parent, name } => {
+            Call::Unlink { parent, name } | Call::RemoveDirectory { parent, name, .. } => {
                 let removed = mutation.expect_entry_change(*parent, name).flatten();
                 removed.into_iter().for_each(|(inode, _)| mutation.expect_inode_change(inode));
             }
@@ -128,7 +128,10 @@ impl<'a> Mutation<'a> {
                 self.set_entry(*parent, name, Some((attributes.inode, attributes.kind)));
                 self.set_attributes(*attributes, None);
             }
-            (Call::Unlink { parent, name } | Call::RemoveDirectory { parent, name }, Reply::Removed(Some(removed))) => {
+            (
+                Call::Unlink { parent, name } | Call::RemoveDirectory { parent, name, .. },
+                Reply::Removed(Some(removed)),
+            ) => {
                 self.set_entry(*parent, name, None);
                 self.drop_inode(removed.inode);
             }

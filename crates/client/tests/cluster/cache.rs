@@ -69,7 +69,16 @@ async fn make_random_call(client: &Client, directories: &[Inode]) -> Result<(), 
         _ => {
             let (source_name, target_name) = (name.into(), target_name.into());
             let (source_parent, no_replace) = (parent, false);
-            client.rename_entry(Rename { source_parent, source_name, target_parent, target_name, no_replace }).await
+            client
+                .rename_entry(Rename {
+                    source_parent,
+                    source_name,
+                    target_parent,
+                    target_name,
+                    no_replace,
+                    expected_target: None,
+                })
+                .await
         }
     }
 }

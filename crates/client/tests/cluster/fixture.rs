@@ -76,6 +76,7 @@ pub async fn rename_path(client: &Client, source: &str, target: &str) {
         target_parent,
         target_name: Bytes::copy_from_slice(target_name),
         no_replace: false,
+        expected_target: None,
     };
     client.rename_entry(rename).await.unwrap();
 }

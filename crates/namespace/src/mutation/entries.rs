@@ -27,6 +27,11 @@ impl Slot {
         if self.entry.is_some() { Err(Error::AlreadyExists) } else { self.check_writable(user) }
     }
 
+    pub fn check_inode(&self, expected: Option<Inode>) -> Result<(), Error> {
+        let is_match = expected.is_none() || self.get_claim().map(|claim| claim.inode) == expected;
+        if is_match { Ok(()) } else { Err(Error::StaleInode) }
+    }
+
     fn get_claim(&self) -> Option<&Claim> {
         self.entry.as_ref().map(|entry| &entry.claim)
     }
@@ -109,6 +114,7 @@ impl Mutation<'_, '_> {
         let excerpt = moved.is_directory().then(|| self.fetch_excerpt(request));
         let moved_ownership = self.lock_ownership(moved);
         let (target_slot, moved_ownership) = (target_slot?, moved_ownership?);
+        target_slot.check_inode(rename.expected_target)?;
         let replaced = target_slot.get_claim();
         match replaced {
             Some(_) if rename.no_replace => return Err(Error::AlreadyExists.into()),

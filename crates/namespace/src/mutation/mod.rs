@@ -131,7 +131,10 @@ impl Mutation<'_, '_> {
             Call::UnlinkUnchanged { parent, name, expected } => {
                 self.remove_unchanged_file(locate(parent, name), *expected).map(Some).map(Reply::Removed)
             }
-            Call::RemoveDirectory { parent, name } => {
+            Call::RemoveDirectory { parent, name, expected } => {
+                if expected.is_some() {
+                    self.look_up_slot(&locate(parent, name))?.check_inode(*expected)?;
+                }
                 self.remove_entry(locate(parent, name), true).map(Some).map(Reply::Removed)
             }
             Call::Link { inode, parent, name } => self.link_file(*inode, locate(parent, name)).map(Reply::Attributes),
@@ -177,7 +180,7 @@ impl Mutation<'_, '_> {
         | Call::Unlink { parent, name }
         | Call::UnlinkUnchanged { parent, name, .. }
         | Call::MakeDirectory { parent, name, .. }
-        | Call::RemoveDirectory { parent, name }
+        | Call::RemoveDirectory { parent, name, .. }
         | Call::Link { parent, name, .. }
         | Call::Rename(Rename { source_parent: parent, source_name: name, .. })) = call
         else {

@@ -63,6 +63,7 @@ pub fn create_rename(source: (Inode, &str), target: (Inode, &str)) -> Rename {
         target_parent: target.0,
         target_name: to_bytes(target.1),
         no_replace: false,
+        expected_target: None,
     }
 }
 
@@ -193,7 +194,11 @@ impl Session {
 
     pub async fn remove(&self, parent: Inode, name: &str, is_directory: bool) -> Result<(), Error> {
         let name = to_bytes(name);
-        let call = if is_directory { Call::RemoveDirectory { parent, name } } else { Call::Unlink { parent, name } };
+        let call = if is_directory {
+            Call::RemoveDirectory { parent, name, expected: None }
+        } else {
+            Call::Unlink { parent, name }
+        };
         self.call(call).await.map(drop)
     }
 

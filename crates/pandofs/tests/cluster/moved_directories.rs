@@ -120,8 +120,8 @@ fn directory_that_is_moved_away_during_its_replacement_stays_usable() {
     for round in 0..100 {
         let [first, second] = mounts.each_ref().map(|mount| mount.join(round.to_string()));
         create_directories(&first, &["p/source", "p/target"]);
-        let (_target, barrier) = (File::open(first.join("p/target")).unwrap(), Barrier::new(2));
-        get_inode(second.join("p/target"));
+        let (target, barrier) = (File::open(first.join("p/target")).unwrap(), Barrier::new(2));
+        let target_inode = get_inode(second.join("p/target"));
         thread::scope(|scope| {
             scope.spawn(|| {
                 barrier.wait();
@@ -131,6 +131,12 @@ fn directory_that_is_moved_away_during_its_replacement_stays_usable() {
             thread::sleep(Duration::from_micros(10 * round));
             move_entry(&first, "p/source", "p/target");
         });
-        fs::write(first.join("p/moved/file"), "").unwrap_or_else(|error| panic!("round {round}: {error}"));
+        let write_file =
+            |path: PathBuf| fs::write(&path, "").unwrap_or_else(|error| panic!("round {round}, {path:?}: {error}"));
+        write_file(first.join("p/moved/file"));
+        // In the other order, the target was replaced, and the source was moved twice.
+        if get_inode(first.join("p/moved")) == target_inode {
+            write_file(format!("/proc/self/fd/{}/other", target.as_raw_fd()).into());
+        }
     }
 }

@@ -188,6 +188,7 @@ impl Contention {
                     },
                     target_name: name,
                     no_replace: random.generate_bool(10),
+                    expected_target: None,
                 };
                 client.rename_entry(rename).await?;
             }

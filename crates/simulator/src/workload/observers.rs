@@ -163,6 +163,7 @@ async fn rename_entry(client: &Client, parent: Inode, source_name: String, targe
         target_parent: parent,
         target_name: target_name.into(),
         no_replace: false,
+        expected_target: None,
     };
     client.rename_entry(rename).await
 }

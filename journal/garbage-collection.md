@@ -100,4 +100,4 @@ the run above are in [apply-path](apply-path.md) and [merge-speed](merge-speed.m
 The medians meet the aim of 1.2, except for the listing of an emptied directory: 1.31 (1.15 against 0.88 ms), down from
 3.6. With one million deletes it was 1.00. Such a directory stays split, so a listing asks 12 shards; why that is slower
 while cleanup is blocked is not established. Joining the partitions of an emptied directory would remove the fan-out.
-The run needed 52 GiB of disk, and nearly filled it.
+The run needed 52 GiB of disk, and nearly filled it. [Backlog storage](backlog-storage.md) has the cause, and what replaced the purge job.

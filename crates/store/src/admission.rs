@@ -25,8 +25,6 @@ pub(crate) struct Demand {
     /// The transactions since the previous poll.
     pub arrival_count: u64,
     waiting_count: u64,
-    /// Whether they wait for longer than a burst explains.
-    pub is_overloaded: bool,
 }
 
 #[derive(Default)]
@@ -45,7 +43,7 @@ impl Admission {
     pub fn take_demand(&self, now: Duration) -> Demand {
         let delay = self.next_start.get().saturating_sub(now);
         let waiting_count = self.limit.get().map_or(0, |limit| (delay.as_secs_f64() * limit.calls_per_second) as u64);
-        Demand { arrival_count: self.arrival_count.take(), waiting_count, is_overloaded: delay > BURST_TIME }
+        Demand { arrival_count: self.arrival_count.take(), waiting_count }
     }
 
     pub async fn wait_for_turn(&self, runtime: &dyn Runtime) {

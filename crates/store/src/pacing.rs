@@ -12,10 +12,18 @@ const PRIORITY_BUDGET: Duration = Duration::from_millis(350);
 const ROUND_TRIPS_PER_BUDGET: u32 = 20;
 /// The estimate rises by a fraction of itself, so that a single stalled poll has no effect, but at least by this much.
 const MIN_ROUND_TRIP_RISE: Duration = Duration::from_micros(20);
+/// A limit that cuts do not reach shrinks, so that a later backlog does not start with a long merge.
+const UNUSED_LIMIT_DECAY: f64 = 0.98;
 /// Jobs are serial, so maintenance pauses for a multiple of its duration while there is something to merge.
 const MERGE_TIME_PER_MAINTENANCE: u32 = 3;
 const BACKLOG_TIME_PER_MAINTENANCE: u32 = 15;
 const MAX_MAINTENANCE_DELAY: Duration = Duration::from_secs(2);
+
+/// Whether throughput matters more than local latency, given the local mutations of one round and the merged ones of the
+/// busiest peer. A site that writes about as fast as it merges would otherwise have to delay its calls.
+pub(crate) fn has_priority(local_call_count: u64, merged_call_count: u64) -> bool {
+    local_call_count == 0 || 3 * local_call_count > merged_call_count
+}
 
 pub(crate) struct Pacing {
     base_budget: Duration,
@@ -54,12 +62,11 @@ impl Pacing {
     }
 
     /// `has_backlog` tells whether `cut_bytes` has limited the cut. Only then does its duration say much about the limit.
-    /// `has_priority` is set if local mutations are absent, or are being delayed anyway.
     pub fn record_merge(&mut self, cut_bytes: usize, duration: Duration, has_backlog: bool, has_priority: bool) {
         self.has_backlog = has_backlog;
         let budget = self.base_budget + ROUND_TRIPS_PER_BUDGET * self.round_trip.unwrap_or_default();
         let budget = if has_priority { budget.max(PRIORITY_BUDGET) } else { budget };
-        let factor = budget.div_duration_f64(duration).clamp(0.5, if has_backlog { 2.0 } else { 1.0 });
+        let factor = budget.div_duration_f64(duration).clamp(0.5, if has_backlog { 2.0 } else { UNUSED_LIMIT_DECAY });
         self.cut_bytes = ((cut_bytes as f64 * factor) as usize).clamp(self.min_cut_bytes, self.max_cut_bytes);
     }
 
@@ -96,6 +103,19 @@ mod tests {
         [1, 600].into_iter().for_each(|milliseconds| pacing.record_poll(Duration::from_millis(milliseconds)));
         pacing.record_merge(64 << 10, Duration::from_millis(100), true, false);
         assert!(pacing.get_cut_bytes() < 64 << 10);
+    }
+
+    #[test]
+    fn waits_for_locks_do_not_shrink_the_cuts_of_a_busy_site() {
+        let settle = |local_call_count| {
+            let mut pacing = Pacing::new(Duration::from_millis(60), (32 << 10, 512 << 10));
+            for _ in 0..200 {
+                let duration = Duration::from_millis(100 + (pacing.get_cut_bytes() as u64 >> 10));
+                pacing.record_merge(pacing.get_cut_bytes(), duration, true, has_priority(local_call_count, 3000));
+            }
+            pacing.get_cut_bytes() >> 10
+        };
+        assert_eq!([0, 300, 2000].map(settle), [250, 32, 250]);
     }
 
     #[test]

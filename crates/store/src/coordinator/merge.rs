@@ -8,6 +8,7 @@ use super::Coordinator;
 use crate::admission::divide_call_rate;
 use crate::cut::{MergeRecord, choose_cut};
 use crate::job::CallCounts;
+use crate::pacing::has_priority;
 use crate::poll::ShardReport;
 use crate::rows::MergeState;
 use crate::{JobKind, StoreError, Vector};
@@ -27,13 +28,14 @@ impl Coordinator {
         if self.directive.merged.covers(&cut) {
             self.backlog.clear();
         } else {
-            match self.run_merge(reports, &cut, !limits.covers(&mergeable)).await {
+            let result = self.run_merge(reports, &cut, !limits.covers(&mergeable)).await;
+            let local_call_count = reports.iter().map(|report| report.demand.arrival_count).sum();
+            let has_priority = result.as_ref().is_ok_and(|counts| has_priority(local_call_count, counts.get_maximum()));
+            match result {
                 Ok(call_counts) => self.backlog.record_merge(self.get_time(), &cut, &limits, mergeable, call_counts),
                 Err(_) => self.backlog.clear(),
             }
             let (has_backlog, time) = (!self.backlog.is_empty(), self.get_time() - start);
-            let has_priority = reports.iter().all(|report| report.demand.arrival_count == 0)
-                || reports.iter().any(|report| report.demand.is_overloaded);
             self.pacing.record_merge(cut_bytes, time, has_backlog, has_priority);
             tracing::debug!(has_backlog, cut_bytes, ?time, "ran a merge");
         }

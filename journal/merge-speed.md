@@ -65,17 +65,51 @@ without purging, and 46 ms without huge pages. Pages are now kept for 10 s.
   flushes a second from 15 logs, and sometimes stalls all of them at once for 20 to 150 ms. Neither new files, overwrites
   nor deletions reproduced that alone, and no event loop was found blocked on the disk. The cause is not established.
 
-## What to try next
-
-1. Several event loops per node. The profile is flat, and one loop per node leaves a third of the machine idle.
-2. Start the next cut's first step while the previous cut commits. In catch-up, loops wait at step boundaries for 20% of the time.
-3. Fold only the header that a call reads. A read now folds all pending deltas of its table: 8% of a loop in catch-up.
-4. Purge and prune without a site-wide job, and delete log rows by range, without reading them.
-5. Keep the row cache across checkpoints.
-
 ## A burst is not a capacity
 
 Five-second steps completed 25,000 operations/s per site, and 15,000 looked nearly sustainable. A ten-minute run at 15,000
-filled the disk after seven: lag had reached 230 s, and 4.6 million tombstones were waiting at each site. Merges get at most
-half of a saturated event loop, and nothing slows local calls down when they fall behind. The run at 8,000 was stable, and no
-rate between the two was tried. Giving a backlog of merges priority over local calls is the obvious next change.
+filled the disk after seven: lag had reached 230 s, and 4.6 million tombstones were waiting at each site. The run at 8,000 was
+stable, and no rate between the two was tried. [Overload](overload.md) has the remedy.
+
+## Shortening the chain
+
+A catch-up still merged only about 110,000 operations/s, on event loops that were 57% busy. A round of 200 ms was a poll of 25,
+steps of 65, 50, 6 and 15, and a commit of 25. The figures in this table are single runs on tmpfs, on a machine at a load of 100
+to 1,400, so small differences mean nothing. *Catch-up* is `catch-up --backlog 800000`, and *overload* is `metadata --rate 25000`,
+both with `--shared-entries 10000 --directories 30000`.
+
+| Change | Its own effect |
+|---|---|
+| Decode, sort, apply and encode on worker threads. Records and name groups that need unforeseen rows return to the event loop | Catch-up 11.8 to 7.4 s. Event loop time 23 to 13 µs per operation of the backlog |
+| Poll for the next cut during the merge, share batches between peers, and reuse compression contexts | The pause between the merges of a backlog fell from about 17 to 3 ms (idle machine). The rest was not measured alone |
+| Evaluate the topology in step 0, and send corrections only if a report changes the result | Step 3, 8% to 18% of a merge, is gone. The topology step is now the longest |
+| Up to three threads for one shard's file records | Not measured alone |
+| One wait for all directory locks, instead of three | Overload: lock waits of the topology step 108 to 85 ms |
+| No yield directly after a wait for a thread | Overload: a data step 38 to 26 ms |
+
+Together, and with the directory calls and the purge that changed at the same time, on an idle machine with a disk, three
+alternating runs of `catch-up --backlog 1200000`:
+
+| | Convergence, s | Local p99, ms | Local p50, ms | CPU, µs |
+|---|---|---|---|---|
+| Before | 8.5 to 11.7 | 117 to 335 | 6.8 to 10.2 | 95 to 127 |
+| After | 6.1 to 7.1 | 61 to 131 | 8.3 to 12.9 | 77 to 87 |
+
+A site that had missed 1.2 million deletes converged in 5.3 s, of which merges took 3.7 s.
+
+**Two faults of the pacing.** The estimate of the round trip rose by a thirty-second of each poll, so one stalled poll could set the
+budget to half a second, and polls that overlap a merge never brought it down: one catch-up took 9.1 s with merges of 400 ms. It
+now rises by a fraction of itself. And under a high load, the wait for the slowest local directory call alone exceeded the
+budget, so cuts shrank to their minimum just when the site fell behind. Giving merges priority only once
+[calls were being delayed](overload.md) came 2 s too late, and came and went. It now depends on the ratio of local to merged calls.
+
+**Not built: two merges in flight.** Consecutive cuts nearly always share a record, so the second would wait for the first's locks,
+unless it read uncommitted rows. A create and an unlink in one cut already write only a tombstone.
+
+## What to try next
+
+1. The topology step is serial, and has a flat profile. Its evaluation alone takes 10 µs for each directory operation, without
+   yielding, which caps this mix near 500,000 operations/s. It decodes each record four times and walks its ancestors four times.
+2. Under load, that step waits for the slowest local directory call in flight. It could evaluate against pending moves instead.
+3. A commit is a quarter to a third of a merge. Its writes are copied several times on each replica, and applied without yielding.
+4. Keep the row cache across checkpoints.

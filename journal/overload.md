@@ -1,0 +1,34 @@
+# Overload
+
+## Problem
+
+Nothing slowed local calls when a site's merges fell behind. At 15,000 operations/s per site, lag reached 230 s and the disk
+was full after seven minutes. Any remedy must keep P8, so it cannot make a site wait for the progress of another, and it must
+not slow a lightly loaded site that merges a large backlog after a partition.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Against |
+|---|---|
+| A larger share of the event loop for merges | Merges are often limited by their waits, on loops that are half idle |
+| Origins slow down for a receiver that is behind | Calls would wait for another site |
+| A delay for each call, in proportion to the backlog | It punishes an idle site, and every catch-up, for no gain |
+| A limit while the backlog grows | The backlog also grows while a healed link delivers it. In timestamps, it need not shrink either: a burst is merged more slowly than it was written |
+| Refuse calls above a rate | Retries cost CPU, and after 12 s overload would be an error |
+| **Admit a multiple of the rate at which the busiest peer's calls are merged** | Does not help a site that is much slower than its peers |
+
+The chosen rule needs no estimate of capacity. During a catch-up the merged rate is high, so a light load stays below the limit.
+
+## What failed
+
+The first version lowered the multiple from 1 to 0.5 between 1 s and 2 s of backlog, and lifted the limit below 0.5 s. In the
+simulated test, at three times the capacity, the backlog then swung between 0.2 and 3.1 s: the age of a backlog reports a burst
+only seconds later. The slope now ends at 4 s, and a limit stays until the backlog is gone.
+
+## Result
+
+`metadata --rate 25000 --duration 30 --shared-entries 10000 --directories 30000`, one run on tmpfs, on a 32-core machine that other work
+kept at a load above 100: the slowest site completed 10,600 operations/s, visibility p99 was 4.7 s, and no call failed.
+A run of 15 s had the same visibility, so the lag does not grow.

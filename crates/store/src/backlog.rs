@@ -11,13 +11,15 @@ use std::time::Duration;
 use crate::Vector;
 use crate::job::CallCounts;
 
-/// A backlog limits calls from this age until it is gone.
+/// A backlog limits calls from this age until it is gone and merges have time to spare.
 const MIN_AGE: Duration = Duration::from_millis(500);
 /// The multiple is 1 at this age, which is therefore the lag that sustained overload adds.
 const TARGET_AGE: Duration = Duration::from_secs(1);
 /// The multiple falls linearly, and reaches [`MIN_MULTIPLE`] at this age. A steeper slope would oscillate.
 const MAX_AGE: Duration = Duration::from_secs(4);
 const MIN_MULTIPLE: f64 = 0.5;
+/// Merges have time to spare unless longer rounds than this fill a third of the time.
+const LONG_ROUND: Duration = Duration::from_millis(120);
 
 struct Merge {
     ended_at: Duration,
@@ -27,15 +29,17 @@ struct Merge {
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    /// The latest merges, all of which have left a backlog. Only the first is older than [`MAX_AGE`].
+    /// The latest merges since a backlog arose. Only the first is older than [`MAX_AGE`].
     merges: VecDeque<Merge>,
-    age: Duration,
-    has_reached_min_age: bool,
+    /// `None` if the last merge has left no backlog.
+    age: Option<Duration>,
+    /// Set once the backlog has reached [`MIN_AGE`]: the last [`Self::compute_merged_rate`] with a backlog.
+    saturated_rate: Option<f64>,
 }
 
 impl Backlog {
     pub fn is_empty(&self) -> bool {
-        self.merges.is_empty()
+        self.age.is_none()
     }
 
     pub fn clear(&mut self) {
@@ -53,27 +57,44 @@ impl Backlog {
     ) {
         self.merges.push_back(Merge { ended_at: now, mergeable, call_counts });
         let is_waiting = |(origin, timestamp)| timestamp > cut.get(origin) && cut.get(origin) == limits.get(origin);
-        let Some(oldest) = self.merges.iter().find(|merge| merge.mergeable.iterate().any(is_waiting)) else {
-            return self.clear();
-        };
-        self.age = now - oldest.ended_at;
-        self.has_reached_min_age |= self.age >= MIN_AGE;
+        let oldest = self.merges.iter().find(|merge| merge.mergeable.iterate().any(is_waiting));
+        self.age = oldest.map(|merge| now - merge.ended_at);
         while self.merges.get(1).is_some_and(|merge| now - merge.ended_at >= MAX_AGE) {
             self.merges.pop_front();
+        }
+        match self.age {
+            Some(age) if age >= MIN_AGE || self.saturated_rate.is_some() => {
+                self.saturated_rate = Some(self.compute_merged_rate());
+            }
+            None if !self.is_nearly_saturated() => self.clear(),
+            _ => {}
         }
     }
 
     /// The most local calls per second, over all shards.
     pub fn compute_call_rate(&self) -> Option<f64> {
-        if !self.has_reached_min_age {
-            return None;
-        }
+        let slack = MAX_AGE.saturating_sub(self.age.unwrap_or_default()).div_duration_f64(MAX_AGE - TARGET_AGE);
+        let multiple = MIN_MULTIPLE + slack * (1.0 - MIN_MULTIPLE);
+        self.saturated_rate.map(|_| multiple * self.compute_merged_rate())
+    }
+
+    /// The site that writes most has least to merge. Without a limit, it would keep its peers behind for ever.
+    fn is_nearly_saturated(&self) -> bool {
+        let pairs = self.merges.iter().zip(self.merges.iter().skip(1));
+        let rounds = pairs.map(|(previous, merge)| merge.ended_at - previous.ended_at);
+        self.saturated_rate.is_some_and(|rate| self.compute_merged_rate() > MIN_MULTIPLE * rate)
+            && rounds.filter(|&round| round > LONG_ROUND).sum::<Duration>() > self.get_duration() / 3
+    }
+
+    /// The calls per second of the busiest origin.
+    fn compute_merged_rate(&self) -> f64 {
         let mut call_counts = CallCounts::default();
         self.merges.iter().skip(1).for_each(|merge| call_counts.add_all(&merge.call_counts));
-        let duration = self.merges.back()?.ended_at - self.merges.front()?.ended_at;
-        let slack = MAX_AGE.saturating_sub(self.age).div_duration_f64(MAX_AGE - TARGET_AGE);
-        let multiple = MIN_MULTIPLE + slack * (1.0 - MIN_MULTIPLE);
-        Some(multiple * call_counts.get_maximum() as f64 / duration.as_secs_f64())
+        call_counts.get_maximum() as f64 / self.get_duration().as_secs_f64()
+    }
+
+    fn get_duration(&self) -> Duration {
+        self.merges[self.merges.len() - 1].ended_at - self.merges[0].ended_at
     }
 }
 
@@ -82,6 +103,21 @@ mod tests {
     use pandofs_transport::SiteId;
 
     use super::*;
+
+    #[test]
+    fn a_limit_outlasts_the_backlog_only_while_merges_are_long_and_large() {
+        let create_vector = |timestamp| Vector::from_iter([(SiteId(1), timestamp)]);
+        for (milliseconds, call_count, is_limited) in [(250, 200, true), (250, 100, false), (50, 50, false)] {
+            let (mut backlog, mut now) = (Backlog::default(), Duration::ZERO);
+            let merges = [(250, 250, 50); 20].into_iter().chain([(milliseconds, call_count, 100); 100]);
+            for (milliseconds, call_count, cut) in merges {
+                now += Duration::from_millis(milliseconds);
+                let (cut, call_counts) = (create_vector(cut), CallCounts([(SiteId(1), call_count)].into()));
+                backlog.record_merge(now, &cut, &cut, create_vector(100), call_counts);
+            }
+            assert_eq!(backlog.compute_call_rate().is_some(), is_limited);
+        }
+    }
 
     #[test]
     fn operations_that_lack_a_dependency_limit_nothing() {

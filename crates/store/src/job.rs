@@ -240,7 +240,7 @@ pub(crate) struct StepReply {
 
 /// The number of merged transactions of each origin.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct CallCounts(BTreeMap<SiteId, u64>);
+pub(crate) struct CallCounts(pub BTreeMap<SiteId, u64>);
 
 impl CallCounts {
     pub fn add_all(&mut self, other: &Self) {

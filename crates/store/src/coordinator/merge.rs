@@ -26,7 +26,7 @@ impl Coordinator {
         let cut = choose_cut(self.store.site, limits.clone(), &self.read_merge_records(&limits));
         let (start, cut_bytes) = (self.get_time(), self.directive.cut_bytes);
         if self.directive.merged.covers(&cut) {
-            self.backlog.clear();
+            self.backlog.record_merge(start, &cut, &limits, Vector::default(), CallCounts::default());
         } else {
             let result = self.run_merge(reports, &cut, !limits.covers(&mergeable)).await;
             let local_call_count = reports.iter().map(|report| report.demand.arrival_count).sum();

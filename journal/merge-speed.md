@@ -102,6 +102,8 @@ budget to half a second, and polls that overlap a merge never brought it down: o
 now rises by a fraction of itself. And under a high load, the wait for the slowest local directory call alone exceeded the
 budget, so cuts shrank to their minimum just when the site fell behind. Giving merges priority only once
 [calls were being delayed](overload.md) came 2 s too late, and came and went. It now depends on the ratio of local to merged calls.
+That change alone, on 5 sites of 10 two-core machines at 16,000 operations/s, took local p50 from 198 to 33 ms, p99 from 829 to
+152 ms, and visibility from 2.9 to 2.4 s. At 24,000 offered, visibility rose from 3.5 to 4.4 s (single runs).
 
 **Not built: two merges in flight.** Consecutive cuts nearly always share a record, so the second would wait for the first's locks,
 unless it read uncommitted rows. A create and an unlink in one cut already write only a tombstone.

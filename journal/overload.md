@@ -27,8 +27,16 @@ The first version lowered the multiple from 1 to 0.5 between 1 s and 2 s of back
 simulated test, at three times the capacity, the backlog then swung between 0.2 and 3.1 s: the age of a backlog reports a burst
 only seconds later. The slope now ends at 4 s, and a limit stays until the backlog is gone.
 
+With larger cuts, the test failed again. The site that writes most has least to merge, so it lost its backlog and its limit, and
+then kept both peers behind. A limit now also stays while rounds are long and merge at least half as much as during the backlog.
+
+**That instability is not fully removed.** In the test, a site's own calls do not slow its merges. When it runs for 100 s instead of
+20, two sites settle at one and a half times their share, and the third falls behind by a third of a second each second, at the
+lowest multiple. No rule that a site applies to its own backlog can prevent that. Real sites are coupled the other way: one merges
+about 200,000 operations/s while it takes 3,000 calls/s, and 60,000 while it takes 11,000 (the latter on a busy machine).
+
 ## Result
 
 `metadata --rate 25000 --duration 30 --shared-entries 10000 --directories 30000`, one run on tmpfs, on a 32-core machine that other work
 kept at a load above 100: the slowest site completed 10,600 operations/s, visibility p99 was 4.7 s, and no call failed.
-A run of 15 s had the same visibility, so the lag does not grow.
+Runs of 15 s had 4.6 and 4.9 s.

@@ -32,8 +32,8 @@ A fork remains possible if every peer that has the lost history is cut off at th
 The kernel ends `rename(a, b)` with success if both lookups give one inode. The first fix failed the second lookup with
 `ESTALE`, and had to read `/proc/TID/syscall` to spare other calls: a revalidation and a lookup look alike, so it takes
 two `ESTALE`s to stop a rename, and `open` retries only once. The lookup now succeeds with another node id. A rename
-then reaches the site, and any other call gets one `ESTALE` on the node and is repeated. Mounts by other users than root
-could not be tested on the machine at hand; the code no longer depends on the user.
+then reaches the site, and any other call gets one `ESTALE` on the node and is repeated. Its test also passes on the
+mounts of an ordinary user.
 
 ## Slow links
 

@@ -107,10 +107,12 @@ fn check_that_editors_and_redirections_leave_only_final_names(Case { cluster, au
 #[test]
 fn git_works_after_concurrent_commits_are_resolved() {
     let cluster = TestCluster::start("--sites 2 --wan none --shards 4");
-    let mounts = cluster.list_mounts();
+    // git refuses a directory of another user, and the root directory belongs to root.
+    let repositories = Vec::from_iter(cluster.list_mounts().iter().map(|mount| mount.join("repository")));
+    fs::create_dir(&repositories[0]).unwrap();
     // The date fixes the commit's hash, which must not already create the directory of the object of `shared`.
     run_script(
-        &mounts[0],
+        &repositories[0],
         "export GIT_AUTHOR_DATE='1700000000 +0000' GIT_COMMITTER_DATE='1700000000 +0000'
          git init -q -b main --template=; echo 0 > top.v; git add .; git commit -qm base",
     );
@@ -120,25 +122,25 @@ fn git_works_after_concurrent_commits_are_resolved() {
     let commit = |index: usize| {
         let script =
             format!("echo {index} >> top.v; echo same > shared; git add .; git commit -qm {index}; git rev-parse HEAD");
-        run_script(&mounts[index], &script)
+        run_script(&repositories[index], &script)
     };
     let commits = [commit(0), commit(1)];
     cluster.run_command("dev heal DIR");
     cluster.assert_converged();
 
-    assert_eq!(run_script(&mounts[0], "ls *.v"), "top.v\n");
+    assert_eq!(run_script(&repositories[0], "ls *.v"), "top.v\n");
     let actions = run_script(
-        &mounts[0],
+        &repositories[0],
         "pandofs conflicts resolve .git/objects --merge --all
          pandofs conflicts resolve .git/index.conflict-* --keep other",
     );
     assert!(actions.contains("merged"), "{actions}");
     cluster.sync_sites();
     let clone = tempfile::tempdir().unwrap();
-    run_script(&mounts[1], "git fsck --full; git gc -q --prune=now; git fsck --full; git status");
+    run_script(&repositories[1], "git fsck --full; git gc -q --prune=now; git fsck --full; git status");
     cluster.sync_sites();
     let fetch =
-        format!("git init -q; git fetch -q {:?} 'refs/heads/*:refs/remotes/r/*'; git rev-list --all", mounts[0]);
+        format!("git init -q; git fetch -q {:?} 'refs/heads/*:refs/remotes/r/*'; git rev-list --all", repositories[0]);
     let reachable = run_script(clone.path(), &fetch);
     assert!(commits.iter().all(|commit| reachable.contains(commit)), "{commits:?} are not in {reachable}");
 }

@@ -50,6 +50,41 @@ baseline of 11 ms (busy), so it is not within twice the baseline.
 The price: on a disk that other programs saturate, a node yields to them. One sequential write fell from 246 to 149 MiB/s
 (busy, 3 ms target). A pause in proportion to the target, without a fixed limit, made a very slow disk look hung.
 
+## Overloaded nodes received each chunk three times
+
+The first `bench data` on five sites of five two-core machines wrote 37 MB/s per site, where plain TCP carried 200 MB/s
+into each node. Byte counters showed the cause: the two or three slowest nodes of each site received 2 to 3.3 times what
+they stored. Single runs, each with the changes above it:
+
+| Change | Written per site, MB/s | Over all replicas, MB/s | Received / stored, worst node |
+|---|---|---|---|
+| None (other machines for the rates) | 37, 38 | 1,529, 1,580 | 3.4 |
+| A node pulls a missed chunk once, where both holders pushed it; at most two hedged reads | 33 | 1,409 | 3.4 |
+| A window per node that shrinks when a write is slow or refused | 111 | 2,567 | 1.25 |
+| The pacer's target includes the scheduling delay | 128 | 2,873 | 1.13 |
+| `nice 10` for the data plane's event loop (not kept) | 144 | 2,767 | |
+
+- **Repair was the wrong first guess.** It did send some chunks twice, but counters then showed that repairs
+  were under a fifth of the excess. The rest was writes: a node with a full disk queue discarded the payload, and each writer
+  resent up to 48 MiB every 100 ms.
+- **The queue was full because of the pacer.** On a machine without spare CPU a write took 11 ms, so the pacer kept it at 1 to
+  2 MiB and paused. It now times an empty job beside each write. The first version waited for that job, which made a slow disk
+  look hung; an existing test caught it.
+- **A reader that saturated its own link hedged every read**, since each took over 300 ms. A first limit released its permit
+  when the original read returned, so the next oldest read took it at once. It is now held until the second reply.
+- **Thread priority did not help metadata**: its p99 was 137 ms, against 130 to 159 ms without, and a baseline of 15 ms. The
+  metadata packets probably wait behind chunks in the network path, which no priority inside the process changes.
+
+Metadata p99 beside large writes is still not within twice its baseline, and the disk is only part of the cause (busy):
+
+| p99 beside the writes / alone, ms | Disk | tmpfs |
+|---|---|---|
+| Five sites | 49 / 4.1 | 14 / 2.6 |
+| One site | 15 / 3.8 | 22 / 3.4 |
+
+So no pacing of the disk can reach the limit. The benchmark's creates share their thread with streams that generate, hash and
+encrypt data, which is the next suspect: time them from a separate process first.
+
 ## Sequential access through a mount
 
 1 GiB in calls of 1 MiB, on one site of three nodes, read through a second mount (quiet):

@@ -66,6 +66,27 @@ A script on `3aa1f92` covered, once, what the flags do not: another user's acces
 extended attributes, symlinks, a 3 MB file and a split directory, on the same mount, another mount and another site. None of
 the 45 values was stale. A killed mount and a paused one each delayed the first write by 0.23 s, and the next by 0.02 s.
 
+## After the changes of merges, directory calls, event loops and revival
+
+Each of P1 to P9 had a check, but two changed areas had hardly a case. Two writers of a remotely deleted file had met once
+in 30 minutes. No workload called `rmdir` or replaced a directory, and no rule looked at the results of directory moves.
+So two workloads were added, which give about 200 revivals and 450 directory races inside a site in 4 minutes. The calls of
+such a race do not reveal their order, but there are only ten, so `directory-order` searches all orders on a model. The calls
+name their parents by handles, because a local disk does not resolve a path atomically with its call either.
+
+These runs had five sites, 4 minutes and steps of 100 ms, on a 32-core machine at a load average of 50 to 160. Each met all
+time limits.
+
+| Commit | Event loops | Result |
+|---|---|---|
+| `43a957b` | 1 | **A live directory stayed empty on one mount**, so 5 of 15 final trees differed. `mkdir` returned `ESTALE` 6 times. 11 of 471 races had no valid order. |
+| `72f4361` | 3 | The same two defects: 3 trees, 1 `ESTALE`, 6 of 425 races |
+| `c7c023a` | 1 | Equal trees and no `ESTALE`. In 3 of 449 races, an open handle of that directory still failed with `ENOENT`. |
+
+The first defect needs no fault. One mount renames a directory onto an empty one, which another mount moves away at that
+instant. Both calls succeed, correctly, and the first kernel marks the directory that it had looked up as removed. `fsck`
+was clean throughout, so only a check through real mounts could find it.
+
 ## Findings
 
 - **Two equal renames both succeeded**, in 36 of 220 races and without any fault. The likely cause is in the kernel: it
@@ -89,4 +110,5 @@ Each of these reported a violation that was none.
 | The ID in a suffix is the entry's own inode number | A conflict copy carries its file's number. The design allowed either reading. | Exactly that number, in base 36 |
 | One `read` returns the whole file | A read that had waited 20.7 s for data returned only its first page, which POSIX allows. | Read on after a page boundary. An early end of file is still a violation. |
 | Every system call returns within 15 s | The limit is promised for writes. Reads of data behind a partition waited up to 21.8 s. | `read` is exempt, and its times are reported. |
+| A move into a removed directory fails with `ENOENT` | If that directory was last under the source, `EINVAL` applies too, and POSIX does not rank errors. | Either error. The call must still fail. |
 | Any `fsck` violation means an invalid tree | `unreachable` is its documented answer for a site without a quorum. | That kind is no case. |

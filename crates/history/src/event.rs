@@ -58,6 +58,8 @@ pub enum Workload {
     Moves,
     FlagWrites,
     FlagReads,
+    Revivals,
+    Directories,
 }
 
 /// One call of a client, which consists of one or more system calls.
@@ -77,14 +79,17 @@ pub struct Operation {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
-    /// Creates an empty file with `O_EXCL`, or the objects of a flag.
+    /// Creates an empty file with `O_EXCL`, or the initial objects of a flag or a round.
     Create,
     /// Saves the record with this id.
     Write(u64),
     /// Renames the path to this destination.
     Rename(String),
     Unlink,
+    MakeDirectory,
+    RemoveDirectory,
     Read,
+    /// An `lstat`, or an `open` of a handle for later operations.
     Lookup,
     SetFlag(Flag),
     ReadFlag(Flag),

@@ -17,6 +17,42 @@ pub const DELETE_SUFFIX: &str = "delete";
 pub const CLASH_SUFFIX: &str = "clash";
 pub const CONFLICT_MARKER: &str = ".conflict-";
 
+/// The directories of a race when it starts, relative to its root.
+pub const INITIAL_DIRECTORIES: [&str; 5] = ["", "a", "b", "a/c", "b/d"];
+/// The owner of a directory race in which all sites take part. It is not a valid site name.
+pub const ALL_SITES: &str = "all_sites";
+pub const UNIQUE_NAME_PREFIX: &str = "unique.";
+
+/// A path under the result of [`get_race_root`].
+pub struct RacePath<'a> {
+    pub root: &'a str,
+    pub owner: &'a str,
+    pub relative_path: &'a str,
+}
+
+/// Returns the parent and the last component of `path`.
+pub fn split_path(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+/// Returns the root of a directory race, with a trailing slash. `owner` is a site or [`ALL_SITES`].
+pub fn get_race_root(owner: &str, round: i64) -> String {
+    format!("directories/{owner}.{round}/")
+}
+
+pub fn parse_race_path(path: &str) -> Option<RacePath<'_>> {
+    let (name, relative_path) = path.strip_prefix("directories/")?.split_once('/')?;
+    Some(RacePath { root: path.strip_suffix(relative_path)?, owner: name.split_once('.')?.0, relative_path })
+}
+
+pub fn get_revival_directory(site: &str, round: i64) -> String {
+    format!("revivals/{site}.{round}")
+}
+
+pub fn get_revival_path(site: &str, round: i64) -> String {
+    format!("{}/log", get_revival_directory(site, round))
+}
+
 pub fn get_register_path(mount: &str, suffix: &str) -> String {
     format!("registers/{mount}.{suffix}")
 }

@@ -40,6 +40,9 @@ enum Subcommand {
         /// The number of sites, each with three nodes, two mounts and an observer
         #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(2..=5))]
         sites: u8,
+        /// The number of metadata event loops per node
+        #[arg(long, default_value_t = 1)]
+        loops: u8,
         #[command(flatten)]
         recording: Recording,
         #[command(flatten)]
@@ -134,10 +137,13 @@ fn main() -> ExitCode {
 
 fn run_subcommand(subcommand: Subcommand) -> Result<()> {
     match subcommand {
-        Subcommand::Run { cluster, sites, recording, load, options } => {
+        Subcommand::Run { cluster, sites, loops, recording, load, options } => {
             ensure!(!cluster.directory.exists(), "--cluster {} already exists", cluster.directory.display());
             let result = cluster
-                .run_dev_command(&["up"], &["--sites", &sites.to_string(), "--mounts", "2"])
+                .run_dev_command(
+                    &["up"],
+                    &["--sites", &sites.to_string(), "--loops", &loops.to_string(), "--mounts", "2"],
+                )
                 .and_then(|()| record_local_cluster(&cluster, &recording, &load));
             let shutdown_result = cluster.run_dev_command(&["down"], &[]);
             let check_result = check_directory(&recording.output_directory, &options);

@@ -10,25 +10,28 @@ use crate::event::{Call, Operation, Workload};
 
 pub fn check_appends(history: &History, report: &mut Report) {
     for (path, operations) in history.group_operations(Workload::Appends, |operation| &operation.path) {
-        let Some(final_ids) = history.get_final_ids(path) else { return };
-        let written_ids: BTreeSet<_> = operations.iter().filter_map(|operation| operation.get_written_id()).collect();
-        let lengths_by_id: BTreeMap<u64, usize> = final_ids.iter().copied().zip(1..).collect();
-        let is_valid = lengths_by_id.len() == final_ids.len() && final_ids.iter().all(|id| written_ids.contains(id));
-        report.add_case(Check::AppendOrder, is_valid, || {
-            format!("{path} has a repeated or unsent record: {final_ids:?}")
-        });
-
-        // The record count of the file at the moment when each operation took effect.
-        let mut lengths_by_site: BTreeMap<&str, Vec<_>> = BTreeMap::new();
-        for operation in operations {
-            let length = match operation.get_written_id() {
-                Some(record_id) => check_append(operation, lengths_by_id.get(&record_id).copied(), report),
-                None => check_read(operation, final_ids, report),
-            };
-            lengths_by_site.entry(operation.get_site()).or_default().extend(length.map(|length| (length, operation)));
-        }
-        lengths_by_site.values().for_each(|lengths| check_site_order(history, lengths, report));
+        check_appended_file(history, path, &operations, report);
     }
+}
+
+/// `operations` are all writes and reads of `path`.
+pub fn check_appended_file(history: &History, path: &str, operations: &[&Operation], report: &mut Report) {
+    let Some(final_ids) = history.get_final_ids(path) else { return };
+    let written_ids: BTreeSet<_> = operations.iter().filter_map(|operation| operation.get_written_id()).collect();
+    let lengths_by_id: BTreeMap<u64, usize> = final_ids.iter().copied().zip(1..).collect();
+    let is_valid = lengths_by_id.len() == final_ids.len() && final_ids.iter().all(|id| written_ids.contains(id));
+    report.add_case(Check::AppendOrder, is_valid, || format!("{path} has a repeated or unsent record: {final_ids:?}"));
+
+    // The record count of the file at the moment when each operation took effect.
+    let mut lengths_by_site: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+    for &operation in operations {
+        let length = match operation.get_written_id() {
+            Some(record_id) => check_append(operation, lengths_by_id.get(&record_id).copied(), report),
+            None => check_read(operation, final_ids, report),
+        };
+        lengths_by_site.entry(operation.get_site()).or_default().extend(length.map(|length| (length, operation)));
+    }
+    lengths_by_site.values().for_each(|lengths| check_site_order(history, lengths, report));
 }
 
 /// `length` is the position of the appended record in the final content, counted from 1. It is returned unchanged.

@@ -79,6 +79,12 @@ fn check_error(operation: &Operation, report: &mut Report) {
         Workload::Races => matches!(errno, Errno::ENOENT | Errno::EEXIST),
         // The destination can have moved under the source.
         Workload::Moves => matches!(errno, Errno::ENOENT | Errno::EINVAL),
+        Workload::Revivals => match operation.call {
+            Call::Lookup | Call::Read | Call::Unlink => errno == Errno::ENOENT,
+            Call::RemoveDirectory => errno == Errno::ENOTEMPTY,
+            _ => false,
+        },
+        Workload::Directories => matches!(errno, Errno::ENOENT | Errno::EEXIST | Errno::ENOTEMPTY | Errno::EINVAL),
     };
     report.add_case(Check::DocumentedErrors, is_expected || operation.is_unavailable(), || {
         format!("{errno}: {operation:?}")

@@ -7,12 +7,14 @@
 mod appends;
 mod availability;
 mod causality;
+mod directories;
 mod flags;
 mod history;
 mod names;
 mod races;
 mod registers;
 mod report;
+mod revivals;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -43,6 +45,8 @@ pub fn check_history(history: &History) -> Report {
     names::check_exclusive_creates(history, &mut report);
     names::check_tokens(history, &mut report);
     races::check_races(history, &mut report);
+    revivals::check_revivals(history, &mut report);
+    directories::check_directories(history, &mut report);
     trees::check_trees(history, &mut report);
     availability::check_availability(history, &mut report);
     report

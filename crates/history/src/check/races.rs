@@ -60,7 +60,7 @@ fn select_survival_check(
 /// The name must be `PATH.conflict-SITE-ID`, where SITE wrote the entry's last record, and ID is an inode number in base
 /// 36: the entry's own if it lost a name clash, and its file's if it is a conflict copy. An ordinal may follow only if
 /// the name without it is taken. `entries` holds `path` and all of its suffixed names.
-fn is_valid_suffix(path: &str, entry: &Entry, entries: &[Entry], operations: &[&Operation]) -> bool {
+pub fn is_valid_suffix(path: &str, entry: &Entry, entries: &[Entry], operations: &[&Operation]) -> bool {
     let Some(suffix) = entry.path[path.len()..].strip_prefix(CONFLICT_MARKER) else { return false };
     let is_taken = |site, id| entries.iter().any(|other| other.path == format!("{path}{CONFLICT_MARKER}{site}-{id}"));
     let (site, id) = match suffix.split('-').collect::<Vec<_>>()[..] {

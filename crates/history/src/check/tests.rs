@@ -6,7 +6,7 @@ use super::*;
 use crate::content::Content;
 use crate::event::*;
 use crate::flag::Flag;
-use crate::layout::{MOVED_DIRECTORY_COUNT, get_moved_directory_name, get_token_path};
+use crate::layout::{ALL_SITES, MOVED_DIRECTORY_COUNT, get_moved_directory_name, get_race_root, get_token_path};
 
 const REGISTER: &str = "registers/austin-0.replace";
 const OTHER_REGISTER: &str = "registers/munich-0.replace";
@@ -340,6 +340,100 @@ fn detects_a_name_that_is_used_after_its_rename() {
         create_token_lookup("austin-1", 10, 0),
         create,
     );
+}
+
+const REVIVED_FILE: &str = "revivals/austin.1/log";
+
+/// Austin creates the file and appends at 20 and 40 ms. The file gets inode 101, which is `2t` in base 36.
+fn create_revival(unlink_start_ms: i64, final_files: &[(&str, &[u64])]) -> History {
+    let operations = [
+        create_write("austin-0", 0, REVIVED_FILE, 1),
+        create_operation("munich-0", unlink_start_ms, REVIVED_FILE, Call::Unlink, Outcome::Done),
+        create_write("austin-0", 20, REVIVED_FILE, 2),
+        create_write("austin-1", 40, REVIVED_FILE, 3),
+    ];
+    create_history(&operations, &[&[("revivals/austin.1", &[][..])], final_files].concat())
+}
+
+#[test]
+fn detects_writers_that_continue_in_two_files() {
+    let create = |(unlink_start_ms, id)| {
+        let copy_path = format!("{REVIVED_FILE}.conflict-austin-{id}");
+        create_revival(unlink_start_ms, &[(REVIVED_FILE, &[1, 3]), (&copy_path, &[1, 2])])
+    };
+    assert_detected(Check::OneRevivedFile, (30, "2t"), (10, "2t"), create);
+    assert_detected(Check::OneRevivedFile, (30, "2t"), (30, "2u"), create);
+}
+
+#[test]
+fn detects_lost_repeated_and_reordered_records_of_a_revived_file() {
+    for (check, invalid_ids) in [
+        (Check::OneRevivedFile, &[1, 2, 1, 3][..]),
+        (Check::EditSurvivesDelete, &[1, 3]),
+        (Check::DurableData, &[2, 3]),
+        (Check::AppendOrder, &[1, 3, 2]),
+    ] {
+        assert_detected(check, &[1, 2, 3][..], invalid_ids, |ids| create_revival(10, &[(REVIVED_FILE, ids)]));
+    }
+}
+
+/// Creates a race of simultaneous calls. Each is a relative path, a call and its error.
+fn create_directory_race(owner: &str, calls: &[(&str, Call, Option<Errno>)], final_paths: &str) -> History {
+    let root = get_race_root(owner, 1);
+    let create_call = |(path, call, errno): &(&str, Call, Option<Errno>)| {
+        let operation = create_operation("austin-0", 0, &format!("{root}{path}"), call.clone(), Outcome::Done);
+        errno.iter().copied().fold(operation, set_error)
+    };
+    let final_paths: Vec<_> = final_paths.split_whitespace().map(|path| format!("{root}{path}")).collect();
+    let final_files: Vec<_> = final_paths.iter().map(|path| (path.as_str(), &[][..])).collect();
+    create_history(&calls.iter().map(create_call).collect::<Vec<_>>(), &final_files)
+}
+
+#[test]
+fn detects_crossing_moves_that_both_succeed_at_one_site() {
+    for valid_errno in [Errno::EINVAL, Errno::EIO, Errno::ETIMEDOUT] {
+        assert_detected(Check::DirectoryOrder, Some(valid_errno), None, |errno| {
+            let calls = [("a", Call::Rename("b/d/a".into()), None), ("b", Call::Rename("a/c/b".into()), errno)];
+            create_directory_race("austin", &calls, "b b/d b/d/a b/d/a/c")
+        });
+    }
+}
+
+#[test]
+fn detects_two_winners_or_none_of_a_directory_call() {
+    for (path, call, errno, final_paths) in [
+        ("e", Call::MakeDirectory, Some(Errno::EEXIST), "a a/c b b/d e"),
+        ("a/c", Call::RemoveDirectory, Some(Errno::ENOENT), "a b b/d"),
+    ] {
+        for invalid_errors in [[None, None], [errno, errno], [Some(Errno::EIO), errno]] {
+            assert_detected(Check::DirectoryOrder, [errno, Some(Errno::ETIMEDOUT)], invalid_errors, |errors| {
+                create_directory_race("austin", &errors.map(|errno| (path, call.clone(), errno)), final_paths)
+            });
+        }
+    }
+}
+
+#[test]
+fn detects_directory_calls_against_their_real_time_order() {
+    assert_detected(Check::DirectoryOrder, 0, SECOND, |delay| {
+        let calls = [("a/c", Call::RemoveDirectory, None), ("a/c", Call::MakeDirectory, Some(Errno::EEXIST))];
+        let mut history = create_directory_race("austin", &calls, "a b b/d");
+        history.operations[1].start += delay;
+        history.operations[1].end += delay;
+        history
+    });
+}
+
+#[test]
+fn detects_a_create_in_a_removed_directory() {
+    let calls = [("a/c", Call::RemoveDirectory, None), ("a/c/unique.1", Call::Create, None)];
+    let revived_paths = "a a/c a/c/unique.1 b b/d";
+    assert_detected(Check::DirectoryOrder, ALL_SITES, "austin", |owner| {
+        create_directory_race(owner, &calls, revived_paths)
+    });
+    assert_detected(Check::CreateSurvivesRemoval, revived_paths, "a b b/d", |final_paths| {
+        create_directory_race(ALL_SITES, &calls, final_paths)
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Check, History, Report};
 use crate::content::Content;
 use crate::event::{Entry, Microseconds, Outcome, SECOND, Tree};
-use crate::layout::{MOVED_DIRECTORY_COUNT, parse_moved_directory_index};
+use crate::layout::{MOVED_DIRECTORY_COUNT, parse_moved_directory_index, split_path};
 
 const CONVERGENCE_LIMIT: Microseconds = 30 * SECOND;
 
@@ -48,7 +48,7 @@ fn validate_tree(tree: &Tree) -> Result<(), String> {
     for entry in &tree.entries {
         *name_counts.entry(entry.inode).or_default() += 1;
         if entry.content.is_none() && !entry.path.is_empty() {
-            *subdirectory_counts.entry(entry.path.rsplit_once('/').map_or("", |(parent, _)| parent)).or_default() += 1;
+            *subdirectory_counts.entry(split_path(&entry.path).0).or_default() += 1;
         }
     }
     for entry in &tree.entries {

@@ -15,7 +15,7 @@ use rand_pcg::Pcg64;
 
 use super::Mount;
 use crate::content::{decode_content, encode_record};
-use crate::event::{Call, Event, EventWriter, Microseconds, Operation, Outcome, Workload, get_time};
+use crate::event::{Call, Event, EventWriter, Microseconds, Operation, Outcome, Workload, get_site, get_time};
 use crate::layout::ROOT_DIRECTORY;
 
 /// Larger than any file of the workloads, so that one `read` returns a whole file.
@@ -111,6 +111,13 @@ impl<'a> Client<'a> {
         self.last_id
     }
 
+    /// Returns the client's index among the mounts of its site, in an order that rotates with `round`.
+    pub fn get_turn_index(&self, round: i64) -> usize {
+        let site_mounts = self.mount_names.iter().filter(|name| get_site(name) == get_site(self.mount_name));
+        let mount_index = site_mounts.clone().take_while(|name| *name != self.mount_name).count();
+        (mount_index + round as usize) % site_mounts.count()
+    }
+
     pub fn run_operation(
         &self,
         path: &str,
@@ -184,6 +191,17 @@ impl<'a> Client<'a> {
         self.run_single_call(path, Call::Create, "open", |path| File::create_new(path).map(drop))
     }
 
+    pub fn create_directory(&self, path: &str) -> Result<Operation> {
+        self.run_single_call(path, Call::Create, "mkdir", |path| fs::create_dir(path))
+    }
+
+    /// Returns `None` if the `open` fails.
+    pub fn open_handle(&self, path: &str, options: &OpenOptions) -> Result<Option<File>> {
+        let mut handle = None;
+        self.run_single_call(path, Call::Lookup, "open", |path| options.open(path).map(|file| handle = Some(file)))?;
+        Ok(handle)
+    }
+
     pub fn look_up_path(&self, path: &str) -> Result<Operation> {
         self.run_single_call(path, Call::Lookup, "lstat", |path| fs::symlink_metadata(path).map(drop))
     }
@@ -197,7 +215,7 @@ impl<'a> Client<'a> {
         self.run_single_call(path, Call::Unlink, "unlink", |path| fs::remove_file(path))
     }
 
-    fn run_single_call(
+    pub fn run_single_call(
         &self,
         path: &str,
         call: Call,

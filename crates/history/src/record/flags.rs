@@ -31,12 +31,10 @@ const SECOND_NAME_EXTENSION: &str = "second";
 /// The mounts of a site take turns. The writer of a round stops at its first failure.
 pub fn run_flag_write_step(client: &mut Client) -> Result<()> {
     let round = wait_for_next_period(FLAG_ROUND_PERIOD);
-    let site = get_site(client.mount_name);
-    let site_mounts: Vec<_> = client.mount_names.iter().filter(|name| get_site(name) == site).collect();
-    if site_mounts[round as usize % site_mounts.len()] != client.mount_name {
+    if client.get_turn_index(round) != 0 {
         return Ok(());
     }
-    let directory = get_flag_directory(site, round);
+    let directory = get_flag_directory(get_site(client.mount_name), round);
     let mut flags = Flag::DELAYED;
     flags.shuffle(&mut client.random);
     let run_mutation = |path: &str, call, function: &dyn Fn(&mut SystemCalls, &Path) -> Result<(), Outcome>| {

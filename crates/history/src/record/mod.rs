@@ -4,7 +4,9 @@
 //! and each `close` saves a file's edits, complete or not.
 
 mod client;
+mod directories;
 mod flags;
+mod revivals;
 mod walk;
 mod workloads;
 
@@ -59,7 +61,7 @@ impl FromStr for Mount {
 pub fn prepare_tree(mount_point: &Path, mount_names: &[String]) -> Result<()> {
     let root = mount_point.join(ROOT_DIRECTORY);
     fs::create_dir(&root).with_context(|| format!("cannot create {}", root.display()))?;
-    for directory in ["registers", "staging", "appends", "tokens/0", "tokens/1", "races"] {
+    for directory in ["registers", "staging", "appends", "tokens/0", "tokens/1", "races", "revivals", "directories"] {
         fs::create_dir_all(root.join(directory))?;
     }
     for index in 0..MOVED_DIRECTORY_COUNT {

@@ -1,20 +1,24 @@
 //! The workloads. Clients that race derive their paths from the wall clock, so they need no channel between them.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use anyhow::Result;
 use nix::errno::Errno;
-use rand::RngExt;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
 
 use super::client::{Client, READ_BUFFER_LENGTH, WriteMode};
+use super::directories::run_directory_step;
 use super::flags::{run_flag_read_step, run_flag_write_step};
+use super::revivals::run_revival_step;
 use super::walk::walk_tree;
 use crate::content::MINIMUM_BODY_LENGTH;
 use crate::event::{Event, MILLISECOND, Microseconds, SECOND, Tree, Workload, get_site, get_time, sleep_until};
 use crate::layout::*;
 
-pub const WORKLOADS: [Workload; 8] = [
+pub const WORKLOADS: [Workload; 10] = [
     Workload::Registers,
     Workload::Exclusive,
     Workload::Appends,
@@ -23,6 +27,8 @@ pub const WORKLOADS: [Workload; 8] = [
     Workload::Moves,
     Workload::FlagWrites,
     Workload::FlagReads,
+    Workload::Revivals,
+    Workload::Directories,
 ];
 
 const APPEND_FILE_PERIOD: Microseconds = 10 * SECOND;
@@ -42,6 +48,8 @@ pub fn run_workload(mut client: Client, interval: Microseconds, end: Microsecond
             Workload::Moves => run_move_step(&mut client)?,
             Workload::FlagWrites => run_flag_write_step(&mut client)?,
             Workload::FlagReads => run_flag_read_step(&mut client)?,
+            Workload::Revivals => run_revival_step(&mut client)?,
+            Workload::Directories => run_directory_step(&mut client)?,
         }
         sleep_until(get_time() + client.random.random_range(0..=2 * interval));
     }
@@ -53,6 +61,11 @@ pub fn wait_for_next_period(period: Microseconds) -> i64 {
     let number = get_time() / period + 1;
     sleep_until(number * period);
     number
+}
+
+/// Returns a generator that gives the same values to all clients that pass the same `round_key`.
+pub fn create_round_random(round_key: impl Hash) -> Pcg64 {
+    Pcg64::seed_from_u64(BuildHasherDefault::<DefaultHasher>::new().hash_one(round_key))
 }
 
 fn choose_mount<'a>(client: &mut Client<'a>) -> &'a str {

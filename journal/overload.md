@@ -37,6 +37,6 @@ about 200,000 operations/s while it takes 3,000 calls/s, and 60,000 while it tak
 
 ## Result
 
-`metadata --rate 25000 --duration 30 --shared-entries 10000 --directories 30000`, one run on tmpfs, on a 32-core machine that other work
-kept at a load above 100: the slowest site completed 10,600 operations/s, visibility p99 was 4.7 s, and no call failed.
-Runs of 15 s had 4.6 and 4.9 s.
+Three runs of `metadata --rate 30000 --duration 80 --shared-entries 10000 --directories 30000`, with five sites on an idle 32-core
+machine and its disk: the slowest site completed 16,000 to 17,200 operations/s, within 4% of the mean of all sites. Visibility p99
+was 3.9 to 4.4 s, and no call failed. The rate swings by about a quarter with a period of 10 to 20 s. No longer run was made.

@@ -105,13 +105,14 @@ impl NodeState {
         }
     }
 
-    /// Whether `header` is too large once it has `added_count` more entries. Only a live directory is split, because
-    /// the record of any other refers to its partitions.
-    pub fn needs_split(&self, header: &Header, added_count: i64) -> bool {
-        let is_too_large = header.get_entry_count().saturating_add_signed(added_count) > self.options.split_threshold;
-        is_too_large
+    /// Only a live directory is split, because the record of any other refers to its partitions.
+    pub fn needs_split(&self, header: &Header) -> bool {
+        header.state == DirectoryState::Live && self.is_too_large(header, 0)
+    }
+
+    fn is_too_large(&self, header: &Header, added_count: i64) -> bool {
+        header.get_entry_count().saturating_add_signed(added_count) > self.options.split_threshold
             && !header.is_split
-            && header.state == DirectoryState::Live
             && self.shards.get_partition_count() > 1
     }
 
@@ -121,8 +122,10 @@ impl NodeState {
 
     /// The write that asks for a split of `directory`, if `delta` makes that necessary.
     pub fn request_split(&self, directory: Inode, header: &Header, delta: &HeaderDelta) -> Option<Write> {
-        self.needs_split(header, delta.file_count + delta.subdirectory_count)
-            .then(|| Write::Put { key: RowKey::SplitRequest(directory).encode(), value: Bytes::new() })
+        // The merge that creates a directory can also fill it, while `header` is not live yet.
+        (header.state != DirectoryState::Revived
+            && self.is_too_large(header, delta.file_count + delta.subdirectory_count))
+        .then(|| Write::Put { key: RowKey::SplitRequest(directory).encode(), value: Bytes::new() })
     }
 
     /// Readies `record` for a transaction with `timestamp`.

@@ -37,7 +37,7 @@ pub(crate) async fn distribute_entries(
     step.lock(get_header_lock(directory), LockMode::Exclusive).await?;
     let mut header = Header::decode(directory, step.get_table().get(&header_key).as_deref());
     step.write(Write::Delete { key: RowKey::SplitRequest(directory).encode() });
-    if !state.needs_split(&header, 0) {
+    if !state.needs_split(&header) {
         return Ok(());
     }
     let mut partitions = vec![None; usize::from(shards.get_data_shard_count()) + 1];

@@ -227,6 +227,16 @@ fn a_reply_that_overtakes_a_lease_is_not_cached_while_it_is_held_back() {
         let file = writer.create_file(Inode::ROOT, b"done", 0o644, b"").await.unwrap().inode;
         writer.write_file(b"result", b"old").await.unwrap();
         warm_cache(&reader, "result").await;
+        // A renewal between the jump and the read would replace the overtaken lease, so the jump follows one.
+        let attributes = reader.lookup(Inode::ROOT, b"result").await.unwrap();
+        let mut previous_lease = LEASE_TIME;
+        while let lease = reader.get_attribute_lease(&attributes)
+            && lease <= previous_lease
+        {
+            assert!(!lease.is_zero());
+            previous_lease = lease;
+            reader.get_runtime().sleep(Duration::from_millis(1)).await;
+        }
         for node in fixture.cluster.list_nodes() {
             fixture.cluster.get_process(node).set_clock_offset(10_000_000_000);
         }

@@ -27,7 +27,7 @@ impl Slot {
         if self.entry.is_some() { Err(Error::AlreadyExists) } else { self.check_writable(user) }
     }
 
-    pub fn check_inode(&self, expected: Option<Inode>) -> Result<(), Error> {
+    fn check_inode(&self, expected: Option<Inode>) -> Result<(), Error> {
         let is_match = expected.is_none() || self.get_claim().map(|claim| claim.inode) == expected;
         if is_match { Ok(()) } else { Err(Error::StaleInode) }
     }
@@ -89,6 +89,18 @@ impl Mutation<'_, '_> {
         self.check_deletable(&slot, claim, is_directory)?;
         excerpt.transpose()?;
         Ok(describe_removal(&self.execute_call(&Call::RemoveEntry { location })?, claim.inode))
+    }
+
+    /// An absent name is reported as such, so that the caller need not repeat its lookup.
+    pub(super) fn remove_expected_directory(
+        &mut self,
+        location: Location,
+        expected: Option<Inode>,
+    ) -> CallResult<RemovedLink> {
+        let slot = self.look_up_slot(&location)?;
+        slot.get_claim().ok_or(Error::NotFound)?;
+        slot.check_inode(expected)?;
+        self.remove_entry(location, true)
     }
 
     pub(super) fn remove_unchanged_file(

@@ -132,10 +132,7 @@ impl Mutation<'_, '_> {
                 self.remove_unchanged_file(locate(parent, name), *expected).map(Some).map(Reply::Removed)
             }
             Call::RemoveDirectory { parent, name, expected } => {
-                if expected.is_some() {
-                    self.look_up_slot(&locate(parent, name))?.check_inode(*expected)?;
-                }
-                self.remove_entry(locate(parent, name), true).map(Some).map(Reply::Removed)
+                self.remove_expected_directory(locate(parent, name), *expected).map(Some).map(Reply::Removed)
             }
             Call::Link { inode, parent, name } => self.link_file(*inode, locate(parent, name)).map(Reply::Attributes),
             Call::Rename(rename) => self.rename_entry(rename).map(Reply::Removed),

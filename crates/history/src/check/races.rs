@@ -33,7 +33,11 @@ pub fn check_races(history: &History, report: &mut Report) {
             report.add_case(Check::DurableNames, entries.is_empty(), || format!("{entries:?} survived {unlink:?}"));
         }
         for entry in entries.iter().filter(|entry| entry.path != *path) {
-            let has_winner = entries[0].path == *path || path.ends_with(DELETE_SUFFIX);
+            // A write to a revived file makes its suffixed name a literal one, after which its conflict copies are named.
+            let suffixed_name = entry.path.rsplit_once(CONFLICT_MARKER).filter(|_| path.ends_with(DELETE_SUFFIX));
+            let path = suffixed_name.map_or(path.as_str(), |(name, _)| name);
+            let entries = history.find_final_entries(path).unwrap_or(entries);
+            let has_winner = entries[0].path == path || path.ends_with(DELETE_SUFFIX);
             let is_valid = has_winner && is_valid_suffix(path, entry, entries, &operations);
             report.add_case(Check::ConflictSuffixes, is_valid, || format!("{} among {entries:?}", entry.path));
         }

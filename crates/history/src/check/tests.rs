@@ -281,6 +281,19 @@ fn detects_a_wrong_suffix() {
 }
 
 #[test]
+fn detects_a_wrong_suffix_on_the_copy_of_a_suffixed_file() {
+    let (path, revived_path) = ("races/1.delete", "races/1.delete.conflict-austin-2t");
+    let create = |suffixes: &str| {
+        let edits =
+            [("austin-0", 1), ("austin-1", 2), ("munich-0", 3)].map(|(mount, id)| create_write(mount, 0, path, id));
+        create_history(&edits, &[(path, &[1]), (revived_path, &[2]), (&format!("{path}.conflict-{suffixes}"), &[3])])
+    };
+    for invalid in ["austin-2t.conflict-austin-2t", "austin-2t.conflict-munich-2s", "munich-2t.conflict-munich-2t"] {
+        assert_detected(Check::ConflictSuffixes, "austin-2t.conflict-munich-2t", invalid, create);
+    }
+}
+
+#[test]
 fn detects_a_lost_concurrent_version() {
     assert_detected(Check::ConcurrentVersionsKept, CONFLICT_COPY, "other", create_edit_race);
 }

@@ -82,10 +82,25 @@ time limits.
 | `43a957b` | 1 | **A live directory stayed empty on one mount**, so 5 of 15 final trees differed. `mkdir` returned `ESTALE` 6 times. 11 of 471 races had no valid order. |
 | `72f4361` | 3 | The same two defects: 3 trees, 1 `ESTALE`, 6 of 425 races |
 | `c7c023a` | 1 | Equal trees and no `ESTALE`. In 3 of 449 races, an open handle of that directory still failed with `ENOENT`. |
+| `29b8fa8` | 1 | No violation |
 
 The first defect needs no fault. One mount renames a directory onto an empty one, which another mount moves away at that
 instant. Both calls succeed, correctly, and the first kernel marks the directory that it had looked up as removed. `fsck`
 was clean throughout, so only a check through real mounts could find it.
+
+The *dense* runs below had no faults, three mounts per site, two event loops, and six copies of only the directory workload.
+
+| Commit | Run | Result |
+|---|---|---|
+| `29b8fa8` | Dense, 1,166 races | **`rmdir` returned `ESTALE`** twice, while other mounts removed, created and removed its name. |
+| `51b55e4` | Dense, 1,165 races | No violation |
+| `51b55e4` | Simulator seeds 0 to 99,999 | **Seeds 31542 and 50443 failed**: a shard had no reachable leader 30 s after the last repair. |
+| `51b55e4` | 400 s on 26 machines with three event loops, default round trips, 1% loss between sites and a write buffer of 1 MiB: 13 power losses of one node, 5 of all nodes, 4 partitions | `conflict-suffixes` reported two names of one file, described below, and no other check reported anything. Longest write with one node down 1.09 s. Slowest refusal 12.2 s. The last walks started after 15 s, and ended after up to 86 s. |
+
+Those two names had two suffixes each. The design's executable model gives the same names for that history, so the rule was
+wrong, and the same record passes its replacement. But the file showed a defect that no rule covered. **Two writers of one site
+continued in different files**: the first recreated the deleted file, a third site's edit then revived the original, and the
+second saved into that. Nothing was lost.
 
 ## Findings
 
@@ -111,4 +126,5 @@ Each of these reported a violation that was none.
 | One `read` returns the whole file | A read that had waited 20.7 s for data returned only its first page, which POSIX allows. | Read on after a page boundary. An early end of file is still a violation. |
 | Every system call returns within 15 s | The limit is promised for writes. Reads of data behind a partition waited up to 21.8 s. | `read` is exempt, and its times are reported. |
 | A move into a removed directory fails with `ENOENT` | If that directory was last under the source, `EINVAL` applies too, and POSIX does not rank errors. | Either error. The call must still fail. |
+| A name has one suffix | A write to a revived file pins its suffixed name, and its conflict copies are named after that. | A second suffix follows the rule for a conflict copy of the name before it. |
 | Any `fsck` violation means an invalid tree | `unreachable` is its documented answer for a site without a quorum. | That kind is no case. |

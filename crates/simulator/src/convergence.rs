@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials};
-use pandofs_server::SimulatedCluster;
+use pandofs_server::{SimulatedCluster, get_node_status};
 use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::SiteId;
 
@@ -18,6 +18,10 @@ pub async fn wait_for_convergence(cluster: &SimulatedCluster, sites: &[SiteId], 
     let router = &cluster.administrator;
     let get_remaining_time = || (heal_time + CONVERGENCE_TIMEOUT).saturating_sub(cluster.simulation.get_time());
     if let Err(error) = wait_for_replication(router, sites, sites, get_remaining_time()).await {
+        for node in cluster.list_nodes() {
+            let status = get_node_status(router, node, Duration::from_secs(1)).await;
+            tracing::info!("{node:?} has the replicas {:?}", status.map(|status| status.consensus.groups));
+        }
         panic!("no convergence within {CONVERGENCE_TIMEOUT:?} of the last repair: {error}");
     }
     let mut report = check_cluster(router).await;

@@ -18,7 +18,7 @@
 //!
 //! The answer of the rank's predecessor, which has durably stopped, replaces both others, and includes the end of its
 //! log. So a planned move survives the loss of a peer. That answer is valid only for the rank's first admission, which
-//! the map ensures by naming the one process that may use it.
+//! the map ensures by naming the one process that may use it. A later process may too, if it has that one's disk intact.
 
 use std::mem;
 
@@ -71,8 +71,13 @@ impl Group {
         }
     }
 
-    /// Restarts the admission, because this node's disk was detected as old, or its rank was reassigned.
+    /// For a disk that was detected as old.
     pub fn revoke_admission(&mut self) {
+        self.learner_session = None;
+        self.restart_admission();
+    }
+
+    pub(super) fn restart_admission(&mut self) {
         self.admission = Admission::default();
         self.raft.become_follower(self.raft.term, INVALID_ID);
         self.raft.msgs.clear();
@@ -158,7 +163,9 @@ impl Group {
     ) {
         let Some(ReplicaMove::Promoting { successor_session, .. }) = self.placement.replica_move else { return };
         let is_querying = matches!(self.admission, Admission::Querying { .. });
-        if !is_querying || !self.is_successor(self.raft.id) || successor_session != own_session {
+        // As for a voter, a stored state counts only once the peers could have reported the disk as old.
+        let has_learner_disk = self.is_started && self.learner_session == Some(successor_session);
+        if !is_querying || !self.is_successor(self.raft.id) || successor_session != own_session && !has_learner_disk {
             return;
         }
         self.start_catching_up(answer.term, answer.last, Default::default());
@@ -184,7 +191,7 @@ impl Group {
         if matches!(self.admission, Admission::CatchingUp { target, .. } if self.get_last_entry() >= target) {
             tracing::debug!("the replica of {} is a voter from index {}", self.shard, self.get_last_entry().index);
             probe!("consensus.voter_readmitted" if self.get_last_entry().index > 1);
-            self.admission = Admission::Voter;
+            (self.admission, self.learner_session) = (Admission::Voter, None);
             self.campaign_at_start();
         }
     }

@@ -36,6 +36,9 @@ impl Group {
     pub fn handle_message(&mut self, node_index: u16, own_session: u64, message: Message) {
         let is_valid = message.term < NUMBER_LIMIT && message.generation == self.placement.get_generation();
         let Some(from) = self.find_peer_id(node_index).filter(|_| is_valid) else { return };
+        if self.is_learner() {
+            self.learner_session = Some(own_session);
+        }
         let (term, log) = (message.term, &self.raft.raft_log);
         let (last_index, is_durable) = (log.last_index(), log.persisted == log.last_index());
         match message.body {

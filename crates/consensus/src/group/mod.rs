@@ -81,6 +81,8 @@ pub struct Group {
     /// Messages that are not part of Raft, with the Raft ids of their receivers.
     outbox: Vec<(u64, Message)>,
     admission: Admission,
+    /// See [`HardState::learner_session`].
+    learner_session: Option<u64>,
     /// False until both peers have had the opportunity to report that this node's disk is old.
     is_started: bool,
     has_seen_leader: bool,
@@ -170,6 +172,7 @@ impl Group {
             unsynced_appends: VecDeque::new(),
             outbox: Vec::new(),
             admission: if state.is_voter { Admission::Voter } else { Admission::default() },
+            learner_session: state.learner_session,
             is_started: false,
             has_seen_leader: false,
             is_campaigning: false,
@@ -277,7 +280,13 @@ impl Group {
 
     fn get_hard_state(&self) -> HardState {
         let raft = &self.raft;
-        HardState { term: raft.term, vote: raft.vote, commit_index: raft.raft_log.committed, is_voter: self.is_voter() }
+        HardState {
+            term: raft.term,
+            vote: raft.vote,
+            commit_index: raft.raft_log.committed,
+            is_voter: self.is_voter(),
+            learner_session: self.learner_session,
+        }
     }
 
     fn write_record(&mut self, change: LogChange, wal: &mut Wal) {

@@ -82,7 +82,7 @@ impl Group {
             self.raft.become_follower(self.raft.term, INVALID_ID);
         }
         if find_held_rank(&previous, own_index) != find_held_rank(&placement, own_index) {
-            self.revoke_admission();
+            self.restart_admission();
         }
         if previous.get_generation() != placement.get_generation() {
             self.is_started = false;

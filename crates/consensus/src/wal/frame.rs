@@ -62,6 +62,8 @@ pub struct HardState {
     /// A lower bound: a change of the commit index alone is not written.
     pub commit_index: u64,
     pub is_voter: bool,
+    /// The process that was the learner, until the replica is admitted or loses writes.
+    pub learner_session: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -144,6 +144,23 @@ fn a_promotion_survives_the_loss_of_the_leader() {
 }
 
 #[test]
+fn a_promotion_survives_a_restart_of_the_successor_and_the_loss_of_a_disk() {
+    Simulation::run(5, async |simulation| {
+        let mut cluster = start_cluster(simulation).await;
+        cluster.add_learner().await;
+        cluster.commit_command(0, 8).await;
+        simulation.sleep(from_millis(500)).await;
+        let session = cluster.get_status(3).sessions[0];
+        cluster.kill_node(3);
+        cluster.commit_placement(|placement| placement.promote_learner(session)).await;
+        cluster.wipe_node(1);
+        cluster.start_node(1);
+        cluster.start_node(3);
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
 fn a_wiped_successor_does_not_rely_on_its_predecessor() {
     Simulation::run(4, async |simulation| {
         let mut cluster = start_cluster(simulation).await;

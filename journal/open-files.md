@@ -31,6 +31,9 @@ Working through it exposed four more defects, each now under test except the las
 outcome. A lock on the old inode did not exclude one on the new. The file came back without what other mounts of the site had
 saved before the delete. The reply of the final `chmod` could make another writer's version the base of the first one's bytes.
 
+A history on separate machines then showed a third site's concurrent edit reviving the old inode between two local saves, which split
+the writers again. A commit now says when its handle was opened, so one from before the revival follows it, and a later one stays.
+
 ## Failures found through the mount
 
 - **Invalidating after every change of version lost a read.** A reader at the end of a file got 0 bytes after another

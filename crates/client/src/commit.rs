@@ -119,6 +119,7 @@ impl Client {
             base: state.get_base_version(),
             content: describe_content(state, &manifest, mark),
             rebase_on_remote: false,
+            opened_at: state.opened_at.get(),
             lock_holder: state.locks.get_registration(),
         });
         Ok(PendingCommit { call: PendingCall::new(self.credentials.clone(), call), revival: None, manifest, mark })

@@ -130,6 +130,7 @@ impl Client {
 impl File {
     fn new(client: Client, state: Rc<FileState>, access: AccessMask, truncate: bool) -> Result<Self, Error> {
         let file = Self { client, state, access, lock_owners: RefCell::default(), is_closed: false };
+        file.state.opened_at.set(file.client.get_router().clock.get_highest_timestamp());
         file.state.reader_count.update(|count| count + usize::from(file.is_readable()));
         if file.is_writable() {
             file.state.writer_count.update(|count| count + 1);

@@ -30,6 +30,8 @@ pub(crate) struct FileState {
     table: Rc<FileTable>,
     /// The inode under which the file was opened.
     pub opened_inode: Inode,
+    /// The client's highest timestamp after the last open.
+    pub opened_at: Cell<u64>,
     pub editor: FileEditor,
     /// The attributes of the base version, as last seen.
     base: Cell<Attributes>,
@@ -71,6 +73,7 @@ impl FileState {
         let state = Rc::new(Self {
             table: table.clone(),
             opened_inode: inode,
+            opened_at: Cell::new(0),
             editor,
             base: Cell::new(file.attributes),
             base_version: Cell::new(file.content.version),

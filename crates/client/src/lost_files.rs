@@ -163,7 +163,7 @@ impl Client {
                 break;
             }
         }
-        let commit = Commit { inode, base, content, rebase_on_remote: true, lock_holder: None };
+        let commit = Commit { inode, base, content, rebase_on_remote: true, opened_at: u64::MAX, lock_holder: None };
         let result = self.send_call(Call::Commit(commit)).await;
         if let Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })) = result {
             // The next round protects the chunks in that epoch.

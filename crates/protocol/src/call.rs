@@ -169,6 +169,8 @@ pub struct Commit {
     /// Whether the commit is stale if a version from another site has superseded `base`. If not, it becomes a
     /// concurrent version. It is always stale if a write at this site has replaced `base`.
     pub rebase_on_remote: bool,
+    /// The client's highest timestamp after it opened the file.
+    pub opened_at: u64,
     /// If set, the commit fails with [`Error::LocksLost`](crate::Error::LocksLost) unless this holder still has locks.
     pub lock_holder: Option<LockRegistration>,
 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_client::{Error, File, FileLock, Inode, LockOwner, LockRange, OpenOptions};
-use pandofs_transport::NodeId;
+use pandofs_transport::{NodeId, SiteId};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, read_whole_file, rename_path, run_test};
+use crate::sites::run_on_sites;
 
 const LOCK: FileLock =
     FileLock { owner: LockOwner::Flock(1), range: LockRange::WHOLE_FILE, is_exclusive: true, pid: 7 };
@@ -84,6 +85,28 @@ fn a_revival_keeps_what_another_writer_had_saved() {
             assert_eq!(files.iter().map(|(_, content)| content).collect::<Vec<_>>(), expected);
         });
     }
+}
+
+#[test]
+fn writers_stay_together_when_a_third_site_revives_the_old_inode() {
+    run_on_sites(3, async |sites| {
+        let fixture = Fixture { cluster: sites.cluster.clone() };
+        let ([first, second], third_site) = (open_writers(&fixture, b"0").await, SiteId(2));
+        let old_inode = first.get_known_attributes().inode;
+        fixture.cluster.wait_for_replication().await;
+        [AUSTIN, MUNICH].into_iter().for_each(|site| sites.simulation.cut_link(site, third_site));
+        fixture.create_client(third_site).write_file(b"log", b"remote").await.unwrap();
+        fixture.create_client(MUNICH).remove_file(Inode::ROOT, b"log").await.unwrap();
+        sites.simulation.sleep(Duration::from_secs(5)).await;
+        append_and_sync(&first, "1").await;
+        sites.simulation.heal_network();
+        fixture.cluster.wait_for_replication().await;
+        append_and_sync(&second, "2").await;
+        let late = fixture.create_client(AUSTIN).open_file(old_inode, OpenOptions::WRITE).await.unwrap();
+        append_and_sync(&late, "!").await;
+        let files = fixture.read_converged_files("").await;
+        assert_eq!(files.iter().map(|(_, content)| content).collect::<Vec<_>>(), ["012", "remote!"]);
+    });
 }
 
 #[test]

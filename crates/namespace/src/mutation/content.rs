@@ -13,6 +13,7 @@ use super::attributes::{append_file_update, take_file};
 use super::entries::Slot;
 use super::{CallResult, Mutation};
 use crate::permissions::resolve_time;
+use crate::revival::HandleTarget;
 
 impl Mutation<'_, '_> {
     pub(super) fn create_file(&mut self, create: &Create) -> CallResult<OpenFile> {
@@ -88,7 +89,8 @@ impl Mutation<'_, '_> {
         if let Some(registration) = commit.lock_holder {
             self.load_file_locks(registration.inode)?.check_holder(registration.holder)?;
         }
-        let target = self.lock_handle_target(commit.inode)?.ok_or(Error::StaleInode)?;
+        let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(commit.inode));
+        let target = HandleTarget::load_for_commit(commit, source)?.ok_or(Error::StaleInode)?;
         let (file, inode, site) = (&target.file, target.file.inode, self.service.store.site);
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());

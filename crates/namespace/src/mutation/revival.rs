@@ -35,7 +35,7 @@ impl Mutation<'_, '_> {
         self.append_content(&mut plan, inode, content)?;
         transfer_predecessors(&mut plan, inode, deleted.inode, last);
         self.apply_plan(&plan)?;
-        let value = encode(&Revival { inode, base: deleted.base });
+        let value = encode(&Revival { inode, base: deleted.base, timestamp: self.transaction.get_timestamp() });
         self.transaction.write(home, Write::Put { key: RowKey::Revival(deleted.inode).encode(), value });
         Ok(take_file(plan, inode).to_open_file(true))
     }

@@ -180,7 +180,14 @@ impl Session {
         call_for!(
             self,
             Commit,
-            Call::Commit(Commit { inode, base, content: create_content(text), rebase_on_remote, lock_holder: None })
+            Call::Commit(Commit {
+                inode,
+                base,
+                content: create_content(text),
+                rebase_on_remote,
+                opened_at: 0,
+                lock_holder: None
+            })
         )
     }
 

@@ -69,7 +69,8 @@ they are on another shard than their entries, and each took a lookup and a round
 
 The reader's event loop was saturated: 20% in BLAKE3, and about 25% in the kernel's copy of each reply. With both on other
 threads, three runs read 472, 879 and 1,024 MiB/s, against 556, 720 and 766. Notifications to the kernel can wait for such a
-read, so they now get only half of those threads. Writes were left alone: they are near a third of the disk's bandwidth.
+read, so they now get only half of those threads. Writes were left alone; they reach about 64% of what the disk
+allows for three replicas.
 
 ## Open
 

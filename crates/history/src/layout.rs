@@ -53,6 +53,11 @@ pub fn get_revival_path(site: &str, round: i64) -> String {
     format!("{}/log", get_revival_directory(site, round))
 }
 
+/// Returns the site that was passed to [`get_revival_path`].
+pub fn parse_revival_site(path: &str) -> Option<&str> {
+    Some(path.strip_prefix("revivals/")?.split_once('.')?.0)
+}
+
 pub fn get_register_path(mount: &str, suffix: &str) -> String {
     format!("registers/{mount}.{suffix}")
 }

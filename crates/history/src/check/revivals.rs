@@ -7,7 +7,7 @@ use super::history::get_entry_ids;
 use super::races::is_valid_suffix;
 use super::{Check, History, Report};
 use crate::event::{Call, Entry, Operation, Workload};
-use crate::layout::split_path;
+use crate::layout::{CONFLICT_MARKER, parse_revival_site, split_path};
 
 pub fn check_revivals(history: &History, report: &mut Report) {
     for (path, mut operations) in history.group_operations(Workload::Revivals, |operation| &operation.path) {
@@ -15,6 +15,8 @@ pub fn check_revivals(history: &History, report: &mut Report) {
         let unlink = operations.iter().copied().find(is_unlink);
         operations.retain(|operation| matches!(operation.call, Call::Write(_) | Call::Read));
         let writes = operations.iter().copied().filter(|operation| operation.is_effect_possible());
+        let is_local = |write: &Operation| Some(write.get_site()) == parse_revival_site(path);
+        let has_one_writing_site = writes.clone().all(is_local);
         let (mut kept_writes, deletable_writes): (Vec<_>, Vec<_>) = writes.partition(|write| {
             unlink.is_none_or(|unlink| unlink.is_acknowledged() && history.is_before(unlink.end, write.start))
         });
@@ -23,7 +25,7 @@ pub fn check_revivals(history: &History, report: &mut Report) {
             continue;
         }
         // The first write created the file. If the unlink saw no other, all handles had the version that it deleted.
-        let has_one_version = deletable_writes.len() <= 1;
+        let has_one_version = has_one_writing_site && deletable_writes.len() <= 1;
         if has_one_version {
             check_appended_file(history, path, &operations, report);
         }
@@ -34,6 +36,16 @@ pub fn check_revivals(history: &History, report: &mut Report) {
             report.add_case(Check::EditSurvivesDelete, is_kept, describe_evidence);
         }
         let is_one_file = match entries {
+            _ if !has_one_writing_site => {
+                let local_ids: Vec<_> = kept_writes
+                    .iter()
+                    .filter(|write| is_local(write))
+                    .filter_map(|write| write.get_written_id())
+                    .collect();
+                let versions =
+                    entries.iter().filter(|entry| get_entry_ids(entry).iter().any(|id| local_ids.contains(id)));
+                versions.map(get_file_inode).collect::<BTreeSet<_>>().len() <= 1
+            }
             [_directory, file, copies @ ..] if file.path == *path => copies.iter().all(|copy| {
                 !has_one_version
                     && copy.path.starts_with(path)
@@ -43,6 +55,12 @@ pub fn check_revivals(history: &History, report: &mut Report) {
         };
         report.add_case(Check::OneRevivedFile, is_one_file && entries.iter().all(has_unique_ids), describe_evidence);
     }
+}
+
+/// Returns the inode number of the file of which `entry` is a version. The last suffix of a name holds it.
+fn get_file_inode(entry: &Entry) -> u64 {
+    let suffix = split_path(&entry.path).1.rsplit_once(CONFLICT_MARKER);
+    suffix.and_then(|(_, suffix)| u64::from_str_radix(suffix.split('-').nth(1)?, 36).ok()).unwrap_or(entry.inode)
 }
 
 fn has_unique_ids(entry: &Entry) -> bool {

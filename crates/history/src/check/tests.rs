@@ -379,6 +379,16 @@ fn detects_writers_that_continue_in_two_files() {
 }
 
 #[test]
+fn detects_writers_that_the_edit_of_a_third_site_separates() {
+    assert_detected(Check::OneRevivedFile, "2t", "2u", |id| {
+        let copy_path = format!("{REVIVED_FILE}.conflict-austin-{id}");
+        let mut history = create_revival(10, &[(REVIVED_FILE, &[1, 2]), (&copy_path, &[1, 4, 3])]);
+        history.operations.push(create_write("sydney-0", 20, REVIVED_FILE, 4));
+        history
+    });
+}
+
+#[test]
 fn detects_lost_repeated_and_reordered_records_of_a_revived_file() {
     for (check, invalid_ids) in [
         (Check::OneRevivedFile, &[1, 2, 1, 3][..]),

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use super::client::{Client, WriteMode};
 use super::workloads::{create_round_random, wait_for_next_period};
 use crate::content::{MINIMUM_BODY_LENGTH, encode_record};
-use crate::event::{Call, MILLISECOND, Microseconds, Outcome, SECOND, get_site, sleep_until};
+use crate::event::{Call, MILLISECOND, Microseconds, Outcome, SECOND, get_site, get_time, sleep_until};
 use crate::layout::{get_revival_directory, get_revival_path};
 
 const ROUND_PERIOD: Microseconds = 2 * SECOND;
@@ -21,6 +21,10 @@ const APPEND_DELAYS_MS: [i64; 6] = [60, 100, 150, 250, 400, 600];
 const PURGE_DELAY: Microseconds = 10 * SECOND;
 const PURGE_ROUND_INTERVAL: i64 = 21;
 const APPEND_COUNT: usize = 3;
+/// In some rounds a third site appends too, up to this long after the unlink.
+const THIRD_SITE_JITTER: Microseconds = 200 * MILLISECOND;
+/// All holders but the first then wait this long, so that the third site's edit can arrive between their first appends.
+const THIRD_SITE_ARRIVAL_DELAY: Microseconds = 650 * MILLISECOND;
 
 pub fn run_revival_step(client: &mut Client) -> Result<()> {
     let round = wait_for_next_period(ROUND_PERIOD);
@@ -29,6 +33,10 @@ pub fn run_revival_step(client: &mut Client) -> Result<()> {
     let (has_early_append, removes_directory) = (round_random.random_bool(0.3), round_random.random_bool(0.4));
     let short_delay = APPEND_DELAYS_MS.choose(&mut round_random).expect("the list has a delay") * MILLISECOND;
     let append_delay = if round % PURGE_ROUND_INTERVAL == 0 { PURGE_DELAY } else { short_delay };
+
+    let third_site_path = select_remote_site(client, round + 1)
+        .filter(|_| round_random.random_bool(0.3))
+        .map(|remote_site| get_revival_path(remote_site, round));
 
     let site = get_site(client.mount_name);
     let path = get_revival_path(site, round);
@@ -47,6 +55,12 @@ pub fn run_revival_step(client: &mut Client) -> Result<()> {
             let directory = get_revival_directory(remote_site, round);
             client.run_single_call(&directory, Call::RemoveDirectory, "rmdir", |path| fs::remove_dir(path))?;
         }
+    }
+    if !is_first_mount && let Some(remote_path) = &third_site_path {
+        let mut remote_file = client.open_handle(remote_path, File::options().append(true))?;
+        sleep_until(get_time() + client.random.random_range(0..THIRD_SITE_JITTER));
+        append_record(client, remote_path, &mut remote_file)?;
+        sleep_until(round_start + UNLINK_OFFSET + THIRD_SITE_ARRIVAL_DELAY);
     }
     sleep_until(round_start + UNLINK_OFFSET + append_delay);
     for _ in 0..APPEND_COUNT {

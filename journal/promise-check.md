@@ -96,11 +96,17 @@ The *dense* runs below had no faults, three mounts per site, two event loops, an
 | `51b55e4` | Dense, 1,165 races | No violation |
 | `51b55e4` | Simulator seeds 0 to 99,999 | **Seeds 31542 and 50443 failed**: a shard had no reachable leader 30 s after the last repair. |
 | `51b55e4` | 400 s on 26 machines with three event loops, default round trips, 1% loss between sites and a write buffer of 1 MiB: 13 power losses of one node, 5 of all nodes, 4 partitions | `conflict-suffixes` reported two names of one file, described below, and no other check reported anything. Longest write with one node down 1.09 s. Slowest refusal 12.2 s. The last walks started after 15 s, and ended after up to 86 s. |
+| `51b55e4` | 30 minutes on the shared 32-core machine: 175 kills, 82 pauses, 89 wipes, 75 rollbacks, 82 losses of quorum, 677 pauses of mounts, 86 partitions and cuts | No safety violation, in 3,137 directory races and 1,567 revivals among others. **`failover-time` failed in 5 of 421 cases, with up to 3.9 s, and `lease-delay` in 4 of 333, with up to 4.3 s.** Slowest refusal 13.3 s. |
 
-Those two names had two suffixes each. The design's executable model gives the same names for that history, so the rule was
+All nine slow writes fell within the same 12 s, at all five sites. Sites without a node fault were as slow then, and
+`dev node pause` took 0.8 s instead of 22 ms. A stall of the machine is the likely cause, but that is not proven.
+
+The two names had two suffixes each. The design's executable model gives the same names for that history, so the rule was
 wrong, and the same record passes its replacement. But the file showed a defect that no rule covered. **Two writers of one site
 continued in different files**: the first recreated the deleted file, a third site's edit then revived the original, and the
-second saved into that. Nothing was lost.
+second saved into that. Nothing was lost. A third site now appends in some rounds of the revival workload. With random delays
+that found nothing in 209 revivals on `51b55e4`. With the second writer delayed by 650 ms it found 5 in 167, and on the fixed
+`89a422e` none in 205.
 
 ## Findings
 

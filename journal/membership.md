@@ -24,8 +24,10 @@ again, a committed entry could be lost. So the map names the one process, by its
 Two of 100,000 seeds left a shard without a leader, with its data intact, when a latent log corruption cost a node its disk while a
 successor was not yet admitted. In one, a power cut had restarted the successor, which could then no longer use the answer. A learner
 now stores its session, and keeps it until it is admitted or its disk is found to be old. That trusts the disk exactly as far as a voter's.
-In the other, the successor was declared dead and the old holder dropped, so the disk was the shard's second loss. That is beyond the
-promises, and beyond the simulator's documented faults, which it had exceeded by accident: it corrupted logs before it added the node.
+In the other, the successor was declared dead and the old holder dropped before the disk was lost. **That case is not fixed**: the
+returning successor and the wiped node each wait for the other's answer. Its seed now passes only because the timing has changed. The
+remedy is to keep the old holder until some successor is admitted. Excluding the corruption from such runs was tried, and reverted
+because it made the simulator less strict.
 
 A replica that is catching up now votes for a candidate that has reached its target, if both answers came from replicas that
 had lost nothing. Before, losing a second disk while the first replica caught up left a group without a leader.

@@ -187,8 +187,6 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::WipeDisks | Fault::RollBackDisks | Fault::CorruptChunks | Fault::CorruptLog
                 if self.list_nodes(site).count() > REPLICA_COUNT => {}
-            // The node can notice it at any later start, and then loses its disks.
-            Fault::CorruptLog if self.scenario.replacing_site == Some(site) => {}
             Fault::WipeDisks => cluster.wipe_and_restart_node(self.backups[&site].0),
             Fault::RollBackDisks => {
                 let (node, backup) = self.backups[&site].clone();

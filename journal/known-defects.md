@@ -79,6 +79,7 @@ refusal is itself logged, so without the reserve the call times out. The check n
 Seed 25268 fails at `89a422e`. One site adds a fourth node and drains the first. A file with one chunk is created at 12.44 s,
 after all faults are repaired and just before the drained node is removed. A new client then finds no node that holds the
 chunk. No disk was lost after the write. Whether the chunk was deleted, or is only looked for on the wrong nodes, is not known.
+Later commits inject one more fault in that seed, and pass it with the same product code.
 
 ## Left
 

@@ -108,6 +108,17 @@ second saved into that. Nothing was lost. A third site now appends in some round
 that found nothing in 209 revivals on `51b55e4`. With the second writer delayed by 650 ms it found 5 in 167, and on the fixed
 `89a422e` none in 205.
 
+| Run on `89a422e` | Result |
+|---|---|
+| 30 minutes: 175 kills, 75 pauses, 95 wipes, 92 rollbacks, 71 losses of quorum, 680 pauses of mounts, 89 partitions and cuts | No violation, in 3,242 directory races and 1,651 revivals among others. Longest write with one node down 1.38 s, and with a paused mount 0.54 s. Slowest refusal 13.2 s. |
+| 400 s on 26 machines, as above | No safety violation. **`refusal-time` failed in 5 of 318 cases, with 15.4 to 18.6 s.** Longest write with one node down 1.27 s. The last walks started after 15 s, and ended after up to 123 s. |
+| Simulator seeds 0 to 99,999 | **Seed 25268 failed**: a file could not be read, because no reachable node held one of its chunks. |
+| The same seeds, after a narrowing of the fault `CorruptLog` was reverted | No failure. A change of the faults can change what a seed does, so this does not explain seed 25268. |
+
+The five slow calls were on two of the ten mounts, during a power loss of 18 s. After the first timeout, those mounts refused
+calls on unrelated paths one per second, while calls relative to a handle still took 1 s each. They probably queued for the
+kernel's lookup of their common ancestor. That is not confirmed.
+
 ## Findings
 
 - **Two equal renames both succeeded**, in 36 of 220 races and without any fault. The likely cause is in the kernel: it

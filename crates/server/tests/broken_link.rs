@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use pandofs_client::{Client, Credentials, Inode};
+use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_sim::Simulation;
 use pandofs_transport::{Layout, NodeId, SiteId};
 
 const SITE: SiteId = SiteId(0);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Credentials, Error, FileKind, Inode, Rename};
+use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_sim::Simulation;
 use pandofs_transport::{Layout, NodeId, SiteId};
 
 const AUSTIN: SiteId = SiteId(0);

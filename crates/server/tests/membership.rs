@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Credentials, Inode, NamespaceError};
+use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster, get_node_status};
-use pandofs_sim::{Simulation, select_seeds};
 use pandofs_transport::{ChangeError, Layout, NodeId, NodeState, SiteId};
 
 const AUSTIN: SiteId = SiteId(0);

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::probe;
+use pandofs_runtime_sim::{Endpoint, LinkConditions, SimulatedDisk, Simulation};
 use pandofs_server::{NodeStorage, SimulatedCluster};
-use pandofs_sim::{Endpoint, LinkConditions, SimulatedDisk, Simulation};
 use pandofs_transport::{NodeId, REPLICA_COUNT, ShardId, SiteId};
 
 use crate::random::Random;

@@ -26,8 +26,8 @@ use std::time::Duration;
 pub use coverage::PROBES;
 use futures_util::future::{OptionFuture, join, join5};
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
+use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
-use pandofs_sim::Simulation;
 pub use summary::Summary;
 
 use crate::convergence::{wait_for_collection, wait_for_convergence};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 pub trait Random {
     fn generate_index(&self, length: usize) -> usize;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use pandofs_runtime_sim::{LinkConditions, Simulation};
 use pandofs_server::NodeOptions;
-use pandofs_sim::{LinkConditions, Simulation};
 use pandofs_transport::{Layout, SiteId};
 
 use crate::random::Random;

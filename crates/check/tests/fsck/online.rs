@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all, poll_immediate};
 use pandofs_check::{SplitDirectory, ViolationKind, check_cluster, check_site};
 use pandofs_client::{Client, ConflictKind, Error};
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 use pandofs_transport::{NodeId, ShardId};
 
 use crate::fixture::{AUSTIN, MUNICH, SPLIT_ENTRY_COUNT, create_conflicts, rename_path, start_cluster};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
 use pandofs_runtime::disk::Disk;
-use pandofs_sim::{Process, Simulation};
+use pandofs_runtime_sim::{Process, Simulation};
 use pandofs_transport::{ChunkNodes, Membership, NodeId, SiteMap};
 
 use crate::cluster::{Cluster, HOME, MIB, SITES, create_tiny_options, get_home_node};

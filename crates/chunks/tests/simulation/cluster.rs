@@ -12,7 +12,7 @@ use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, ChunkServer, ChunkSt
 use pandofs_engine::{Database, MemoryEngine};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
-use pandofs_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
 use pandofs_transport::{
     CallError, Handler, Layout, LoopAddress, Network, NodeId, Plane, Service, SharedNetwork, SiteId,
 };

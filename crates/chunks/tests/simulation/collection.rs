@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select};
 use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, Collector, FileEditor, Manifest, References};
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 use pandofs_transport::NodeId;
 
 use crate::cluster::{Cluster, HOME, MIB, SITES, create_tiny_options, get_home_node};

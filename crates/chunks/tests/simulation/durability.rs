@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor};
 use pandofs_runtime::disk::Disk;
-use pandofs_sim::{Process, Simulation};
+use pandofs_runtime_sim::{Process, Simulation};
 use pandofs_transport::{CallError, Service};
 
 use crate::cluster::{Cluster, HOME, MIB, create_tiny_options, get_home_node};

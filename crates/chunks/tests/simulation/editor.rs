@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor, MAX_FILE_BYTES, MAX_MANIFEST_BYTES};
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 use crate::cluster::{Cluster, HOME, MIB, create_tiny_options};
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor, Manifest};
-use pandofs_sim::{LinkConditions, Simulation};
+use pandofs_runtime_sim::{LinkConditions, Simulation};
 use pandofs_transport::{NodeId, SiteId};
 
 use crate::cluster::{Cluster, HOME, MIB, SITES, create_tiny_options};

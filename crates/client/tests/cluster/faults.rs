@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_client::{Error, Inode, OpenOptions};
+use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_sim::Simulation;
 use pandofs_transport::{Layout, NodeId, ShardId};
 
 use crate::fixture::{AUSTIN, Fixture, list_names, open_path, run_test};

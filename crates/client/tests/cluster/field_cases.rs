@@ -8,7 +8,7 @@ use pandofs_check::check_cluster;
 use pandofs_client::{
     AttributeChanges, Client, Error, FileTime, Inode, NameHash, NamespaceError, OpenOptions, Rename, TimeUpdate,
 };
-use pandofs_sim::LinkConditions;
+use pandofs_runtime_sim::LinkConditions;
 use pandofs_store::progress::get_site_progress;
 use pandofs_transport::{NodeId, SiteId};
 

@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_client::{Client, Credentials, File, Inode, OpenOptions, Rename};
+use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_sim::Simulation;
 use pandofs_transport::{Layout, SiteId};
 
 pub const AUSTIN: SiteId = SiteId(0);

@@ -8,7 +8,7 @@ use futures_util::future::{join, join_all};
 use pandofs_client::limits::MAX_LOCKS_PER_HOLDER;
 use pandofs_client::{Client, Credentials, Error, File, FileLock, LockOwner, LockRange, NamespaceError, OpenOptions};
 use pandofs_protocol::LOCK_LEASE;
-use pandofs_sim::Process;
+use pandofs_runtime_sim::Process;
 use pandofs_transport::{NodeId, ShardRouter};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, run_test};

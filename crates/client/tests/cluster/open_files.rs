@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_client::{AttributeChanges, Credentials, FileTime, Inode, OpenOptions, TimeUpdate};
-use pandofs_sim::LinkConditions;
+use pandofs_runtime_sim::LinkConditions;
 
 use crate::fixture::{AUSTIN, MUNICH, generate_content, list_names, open_path, read_whole_file, rename_path, run_test};
 

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Error, FileKind, Inode, NamespaceError};
 use pandofs_crdt::testing::{Command, mask_suffix_ids, parse_command};
+use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_sim::{Simulation, select_seeds};
 use pandofs_transport::{Layout, SiteId};
 
 use crate::fixture::{list_names, rename_path};

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use pandofs_engine::{Database, MemoryEngine};
-use pandofs_sim::{SimulatedDisk, Simulation};
+use pandofs_runtime_sim::{SimulatedDisk, Simulation};
 use pandofs_transport::{Layout, SiteId};
 
 use super::*;

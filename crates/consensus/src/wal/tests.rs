@@ -1,7 +1,7 @@
 //! Writes, trimming and recovery of the log on a simulated disk.
 
 use bytes::Bytes;
-use pandofs_sim::SimulatedDisk;
+use pandofs_runtime_sim::SimulatedDisk;
 
 use super::frame::{ALIGNMENT, HEADER_BYTES};
 use super::*;

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 use pandofs_transport::{Placement, ReplicaMove, ShardId, SiteMap};
 
 use crate::cluster::{Cluster, SHARD, create_tiny_options, from_millis, get_node_id};

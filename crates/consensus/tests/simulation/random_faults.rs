@@ -1,7 +1,7 @@
 //! Random faults and moves of replicas under load. `Machine` checks the invariants at every callback and barrier.
 
 use pandofs_consensus::ConsensusOptions;
-use pandofs_sim::{LinkConditions, Simulation, select_seeds};
+use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_transport::{Placement, ShardId};
 
 use crate::cluster::{Cluster, create_tiny_options, from_millis, get_node_id};

@@ -2,7 +2,7 @@
 
 use pandofs_consensus::{ConsensusError, ConsensusOptions};
 use pandofs_runtime::disk::Disk;
-use pandofs_sim::{LinkConditions, Simulation};
+use pandofs_runtime_sim::{LinkConditions, Simulation};
 
 use crate::cluster::{Cluster, SHARD, Storage, create_tiny_options, from_millis, get_node_id};
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use pandofs_consensus::{ConsensusOptions, NotLeader};
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 use pandofs_transport::{CallError, Service};
 
 use crate::cluster::{Cluster, SHARD, create_tiny_options, from_millis, get_node_id};

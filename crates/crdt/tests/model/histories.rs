@@ -6,7 +6,7 @@ use std::panic;
 use bytes::Bytes;
 use pandofs_crdt::*;
 use pandofs_runtime::HashSet;
-use pandofs_sim::select_seeds;
+use pandofs_runtime_sim::select_seeds;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;

@@ -1,7 +1,7 @@
 //! Conflict suffixes and name groups.
 
 use pandofs_crdt::*;
-use pandofs_sim::select_seeds;
+use pandofs_runtime_sim::select_seeds;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;

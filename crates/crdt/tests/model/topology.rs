@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pandofs_crdt::*;
-use pandofs_sim::select_seeds;
+use pandofs_runtime_sim::select_seeds;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;

@@ -7,8 +7,8 @@ use pandofs_protocol::{
     AccessMask, Call, CommitOutcome, Create, Error, FileKind, FileTime, Inode, NewContent, NewFile, Rename, Reply,
     Request, Response, TimeUpdate, XattrMode,
 };
+use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
-use pandofs_sim::Simulation;
 use pandofs_transport::ShardId;
 
 use crate::session::{Session, create_content, create_file_call, create_rename, to_bytes};

@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use pandofs_check::check_cluster;
 use pandofs_protocol::{AttributeChanges, ConflictKind, DirectoryEntry, Error, FileKind, FileTime, Inode, TimeUpdate};
+use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::SimulatedCluster;
-use pandofs_sim::{Simulation, select_seeds};
 use pandofs_transport::SiteId;
 
 use crate::collection::assert_collected;

@@ -14,8 +14,8 @@ use std::rc::Rc;
 
 use pandofs_crdt::testing::SITE_NAMES;
 use pandofs_namespace::NamespaceOptions;
+use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_sim::Simulation;
 use pandofs_transport::{Layout, SiteId};
 
 const DATA_SHARD_COUNT: u16 = 4;

@@ -9,7 +9,7 @@ use pandofs_engine::KeyRange;
 use pandofs_namespace::rows::RowKey;
 use pandofs_protocol::{Call, Error, Inode, Reply};
 use pandofs_runtime::codec::decode;
-use pandofs_sim::{LinkConditions, Simulation};
+use pandofs_runtime_sim::{LinkConditions, Simulation};
 use pandofs_store::SiteSnapshot;
 use pandofs_transport::ShardId;
 

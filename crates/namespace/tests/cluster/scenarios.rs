@@ -2,7 +2,7 @@
 
 use pandofs_crdt::testing::{Command, SITE_NAMES, Scenario, load_scenarios, mask_suffix_ids};
 use pandofs_protocol::{CommitOutcome, Inode};
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 use crate::session::Session;
 use crate::tree::{Node, Tree, read_common_tree, read_tree};

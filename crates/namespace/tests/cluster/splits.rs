@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_protocol::{DirectoryEntry, Error, Inode, ListDirectory};
+use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
-use pandofs_sim::Simulation;
 
 use crate::session::{Session, create_listing, to_text};
 use crate::tree::read_common_tree;

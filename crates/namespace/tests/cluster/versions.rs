@@ -2,7 +2,7 @@
 
 use pandofs_crdt::testing::mask_suffix_ids;
 use pandofs_protocol::{Call, CommitOutcome, ConflictKind, FileLocation, Inode, Reply, VersionId};
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 use crate::session::{Session, decode_content, to_bytes, to_text};
 use crate::tree::read_common_tree;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_sim::Process;
+use pandofs_runtime_sim::Process;
 use pandofs_transport::{ChangeError, MapChange, NodeAddresses, NodeId, SiteId, SiteLayout, SiteMap};
 
 use super::SimulatedCluster;

@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 
 use pandofs_client::{Client, Inode};
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
 use super::{Effect, FILE_MODE, create_top_directory, generate_line, write_line};

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use pandofs_client::{
     AttributeChanges, Client, DirectoryEntry, Error, FileKind, Inode, NamespaceError, Rename, TimeUpdate, XattrMode,
 };
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
 use super::{Effect, FILE_MODE, create_top_directory, generate_line, write_line};

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Error, Inode, Rename};
 use pandofs_runtime::probe;
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
 use super::{Effect, FILE_MODE, create_top_directory, generate_line, write_line};

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Error, Inode, OpenOptions, Rename};
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 use super::{Effect, FILE_MODE, create_top_directory, write_line};
 use crate::random::Random;

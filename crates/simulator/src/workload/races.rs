@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Error, Inode, OpenOptions};
 use pandofs_runtime::probe;
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
 use super::{Effect, FILE_MODE, create_top_directory};

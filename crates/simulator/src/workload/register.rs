@@ -11,8 +11,8 @@ use pandofs_client::{AttributeChanges, Client, Credentials, FileTime, Inode, Tim
 use pandofs_protocol::{Call, Reply, Request, Response, ShardMap};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::probe;
+use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
-use pandofs_sim::Simulation;
 use pandofs_transport::{Envelope, NodeId, RouteError, Service, ShardId, SiteId};
 
 use super::{Effect, FILE_MODE, create_top_directory};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_client::{Client, File, Inode, OpenOptions};
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
 use super::{Effect, FILE_MODE, create_top_directory, generate_line};

@@ -13,7 +13,7 @@ use std::time::Duration;
 use application::{Counter, Request};
 use cluster::Cluster;
 use futures_util::future::{join, join_all, join3};
-use pandofs_sim::{LinkConditions, Simulation, select_seeds};
+use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_store::RequestId;
 use pandofs_store::progress::{SyncError, get_site_progress, wait_for_replication};
 use pandofs_transport::{NodeId, RouteError, Service, ShardRouter, SiteId};

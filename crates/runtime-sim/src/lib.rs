@@ -6,7 +6,7 @@
 //! ```
 //! use std::{rc::Rc, time::Duration};
 //!
-//! use pandofs_sim::Simulation;
+//! use pandofs_runtime_sim::Simulation;
 //! use pandofs_transport::{NodeId, Request, Service, SiteId};
 //!
 //! Simulation::run(7, async |simulation| {

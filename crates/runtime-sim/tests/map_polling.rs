@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_sim::Simulation;
+use pandofs_runtime_sim::Simulation;
 use pandofs_transport::{CallError, Layout, Request, Service, SiteId};
 
 /// The distinct nodes, of 200, that a client asks in 15 polls. All of them refuse, or else are silent.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use pandofs_runtime::disk::Disk;
-use pandofs_sim::{SimulatedDisk, Simulation};
+use pandofs_runtime_sim::{SimulatedDisk, Simulation};
 
 fn read_file(disk: &dyn Disk, name: &str) -> Vec<u8> {
     let file = disk.open_file(name).unwrap();

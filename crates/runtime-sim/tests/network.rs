@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_sim::{LinkConditions, Process, Simulation};
+use pandofs_runtime_sim::{LinkConditions, Process, Simulation};
 use pandofs_transport::{CallError, NodeId, Request, Service, SiteId};
 
 const SECOND: Duration = Duration::from_secs(1);

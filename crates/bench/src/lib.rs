@@ -28,7 +28,7 @@ mod tree;
 
 use anyhow::Result;
 use pandofs_cluster::ClusterDirectory;
-use pandofs_host::{Identity, run_with_router};
+use pandofs_runtime_host::{Identity, run_with_router};
 
 pub use crate::deletes::{DeleteResults, LatencyComparison, ResourceSample};
 use crate::driver::Group;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use fuser::{Config, MountOption, Session, SessionACL};
 use futures_util::future::{Either, select};
 use pandofs_client::{Client, LeasePolicy};
-use pandofs_host::BusyPoller;
+use pandofs_runtime_host::BusyPoller;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
@@ -34,7 +34,7 @@ pub struct MountFlags {
 }
 
 /// Mounts the site of `client` at `mountpoint`, and serves it until it is unmounted or the process receives SIGTERM or
-/// SIGINT. It must run on an event loop of `pandofs_host`, such as that of `run_with_router`.
+/// SIGINT. It must run on an event loop of `pandofs_runtime_host`, such as that of `run_with_router`.
 ///
 /// Unless `flags` forbid it, this enables the cache of `client`, and lets the kernel cache too.
 ///

@@ -15,8 +15,8 @@ use std::fs::{self, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use pandofs_host::HostDisk;
 use pandofs_runtime::disk::Disk;
+use pandofs_runtime_host::HostDisk;
 use pandofs_transport::{Layout, Plane};
 use serde::{Deserialize, Serialize};
 

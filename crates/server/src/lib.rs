@@ -47,5 +47,5 @@ pub enum ServerError {
     Stopped(String),
     #[cfg(feature = "production")]
     #[error(transparent)]
-    Host(#[from] pandofs_host::HostError),
+    Host(#[from] pandofs_runtime_host::HostError),
 }

@@ -18,7 +18,7 @@ use futures_util::future::{Either, select};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pandofs_cluster::ClusterDirectory;
 use pandofs_dev::{DevCluster, UsageError};
-use pandofs_host::{Identity, run_on_runtime, run_with_router};
+use pandofs_runtime_host::{Identity, run_on_runtime, run_with_router};
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::SiteId;
 use serde::Serialize;

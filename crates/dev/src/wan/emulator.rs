@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use pandofs_host::GatewayPreamble;
+use pandofs_runtime_host::GatewayPreamble;
 use pandofs_transport::SiteId;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pandofs_host::GatewayPreamble;
+use pandofs_runtime_host::GatewayPreamble;
 use pandofs_transport::{NodeId, Plane, SiteId};
 use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

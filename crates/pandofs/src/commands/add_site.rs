@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use pandofs_host::{Identity, run_with_router};
+use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::{SiteImportError, import_added_site};
 use pandofs_store::import::ImportError;
 

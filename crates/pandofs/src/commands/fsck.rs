@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use pandofs_check::{ClusterReport, SiteReport, check_cluster};
-use pandofs_host::{Identity, run_with_router};
+use pandofs_runtime_host::{Identity, run_with_router};
 
 use super::add_site::describe_unimported_sites;
 use crate::arguments::ClusterArgument;

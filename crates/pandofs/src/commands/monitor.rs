@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use pandofs_dev::UsageError;
-use pandofs_host::{Identity, run_with_router};
 use pandofs_monitor::{Access, run_monitor};
+use pandofs_runtime_host::{Identity, run_with_router};
 
 use crate::arguments::ClusterArgument;
 

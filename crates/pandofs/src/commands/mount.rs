@@ -13,7 +13,7 @@ use pandofs_client::{Client, Credentials, Inode};
 use pandofs_cluster::ClusterDirectory;
 use pandofs_dev::{MountProcess, UsageError, remove_stale_mount};
 use pandofs_fuse::{MountFlags, serve_mount};
-use pandofs_host::{Identity, follow_revocations, run_with_router};
+use pandofs_runtime_host::{Identity, follow_revocations, run_with_router};
 use pandofs_transport::{Role, SiteId};
 
 use crate::arguments::ClusterArgument;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::future::join_all;
-use pandofs_host::{Identity, run_with_router};
+use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::{GroupStatus, NodeStatus, get_node_status};
 use pandofs_transport::{NodeId, Placement, ShardId, ShardRouter, SiteId, SiteMap};
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
 use pandofs_client::{LostFile, RecoveryError, recover_lost_files};
-use pandofs_host::{Identity, run_with_router};
+use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_store::progress::SyncError;
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites, retire_sites};
 

@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use pandofs_cluster::ClusterDirectory;
-use pandofs_host::{Identity, run_with_router};
+use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::get_node_status;
 use rustix::fs::{XattrFlags, lgetxattr, llistxattr, removexattr, setxattr};
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use nix::unistd::User;
 use pandofs_client::{Client, Conflict, ConflictKind, Credentials, FileKind, FileTime};
-use pandofs_host::{Identity, run_with_router};
+use pandofs_runtime_host::{Identity, run_with_router};
 use serde::Serialize;
 use time::OffsetDateTime;
 

@@ -4,8 +4,8 @@ mod text;
 
 use anyhow::Result;
 use clap::Args;
-use pandofs_host::{Identity, run_with_router};
 use pandofs_monitor::collect_report;
+use pandofs_runtime_host::{Identity, run_with_router};
 
 use crate::arguments::ClusterArgument;
 use crate::output::{print_json, print_line};

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_host::{HostNetwork, Identity, run_on_runtime};
+use pandofs_runtime_host::{HostNetwork, Identity, run_on_runtime};
 use pandofs_transport::{Network, NodeId, Service, SiteId};
 use support::TestCluster;
 use tokio::sync::oneshot;

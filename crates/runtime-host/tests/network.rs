@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join_all, select};
 use pandofs_cluster::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory};
-use pandofs_host::{GatewayPreamble, HostNetwork, Identity, LoopQueues, run_on_runtime};
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime_host::{GatewayPreamble, HostNetwork, Identity, LoopQueues, run_on_runtime};
 use pandofs_transport::{
     CallError, LoopAddress, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Request, Role, Service, SiteId,
 };

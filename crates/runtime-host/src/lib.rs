@@ -1,8 +1,8 @@
 //! The production runtime, disk and network.
 //!
 //! ```no_run
-//! # fn main() -> Result<(), pandofs_host::HostError> {
-//! use pandofs_host::{Identity, run_with_router};
+//! # fn main() -> Result<(), pandofs_runtime_host::HostError> {
+//! use pandofs_runtime_host::{Identity, run_with_router};
 //!
 //! let cluster = pandofs_cluster::ClusterDirectory::load("cluster".as_ref())?;
 //! let site_count = run_with_router(&cluster, Identity::Administrator, async |router| router.layout.sites.len())?;

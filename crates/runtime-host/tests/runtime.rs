@@ -2,7 +2,7 @@
 
 use std::io;
 
-use pandofs_host::{HostDisk, run_on_runtime};
+use pandofs_runtime_host::{HostDisk, run_on_runtime};
 
 #[test]
 #[should_panic(expected = "broken invariant")]

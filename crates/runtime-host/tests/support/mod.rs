@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use pandofs_cluster::{ClusterConfig, ClusterDirectory, NodeConfig, SiteConfig};
-use pandofs_host::HostNetwork;
+use pandofs_runtime_host::HostNetwork;
 use pandofs_transport::{Network, NodeId, Request, Service};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;

@@ -58,7 +58,7 @@ pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<
 
 fn list_fsck_problems(cluster: &ClusterDirectory) -> Result<Vec<String>> {
     let fsck =
-        run_with_router(cluster, Identity::Administrator, async |router| pandofs_check::check_cluster(&router).await)?;
+        run_with_router(cluster, Identity::Administrator, async |router| pandofs_fsck::check_cluster(&router).await)?;
     let mut problems: Vec<_> = fsck.list_problems().map(|problem| format!("fsck: {problem}")).collect();
     if fsck.is_clean() && !fsck.are_digests_equal() {
         problems.push("fsck: the tree digests of the sites differ after the final sync".into());

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join, join_all};
-use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Inode};
+use pandofs_fsck::check_cluster;
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster, SiteImportError, import_added_site};
 use pandofs_store::progress::{SyncError, wait_for_replication};

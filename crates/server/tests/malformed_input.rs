@@ -197,7 +197,7 @@ fn mutated_requests_leave_the_cluster_running_and_consistent() {
             create_client(cluster).write_file(b"after", b"content").await.unwrap();
             // Mutated manifests refer to chunks that do not exist, so only the metadata can converge.
             plain.runtime.sleep(TIMEOUT).await;
-            let report = pandofs_check::check_cluster(&cluster.administrator).await;
+            let report = pandofs_fsck::check_cluster(&cluster.administrator).await;
             assert!(report.is_clean() && report.are_digests_equal(), "seed {seed}: {report:?}");
         });
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials};
+use pandofs_fsck::check_cluster;
 use pandofs_server::{SimulatedCluster, get_node_status};
 use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::SiteId;

@@ -6,8 +6,8 @@
 //! the replayed states to the real ones.
 
 use bytes::Bytes;
-use pandofs_check::SiteChecker;
 use pandofs_crdt::{Entry, FileRecord, Inode, Location};
+use pandofs_fsck::SiteChecker;
 use pandofs_namespace::rows::{RowKey, combine_deltas};
 use pandofs_runtime::codec::decode;
 use pandofs_runtime::{HashMap, HashSet};

@@ -92,6 +92,6 @@ fn the_log_of_discarded_moves_is_bounded() {
             sites.cluster.wait_for_replication().await;
         }
         assert_eq!(describe_conflicts(sites.get_client(P), Inode::ROOT).await.len(), SLOT_COUNT);
-        assert!(pandofs_check::check_cluster(&sites.cluster.administrator).await.is_clean());
+        assert!(pandofs_fsck::check_cluster(&sites.cluster.administrator).await.is_clean());
     });
 }

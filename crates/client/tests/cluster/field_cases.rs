@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use pandofs_check::check_cluster;
 use pandofs_client::{
     AttributeChanges, Client, Error, FileTime, Inode, NameHash, NamespaceError, OpenOptions, Rename, TimeUpdate,
 };
+use pandofs_fsck::check_cluster;
 use pandofs_runtime_sim::LinkConditions;
 use pandofs_store::progress::get_site_progress;
 use pandofs_transport::{NodeId, SiteId};

@@ -66,7 +66,7 @@ fn locks_conflict_by_range_mode_and_family() {
         fixture.cluster.wait_for_replication().await;
         let remote = open_path(&fixture.create_client(MUNICH), "f", OpenOptions::READ_WRITE).await;
         remote.try_lock(EXCLUSIVE).await.unwrap();
-        let report = pandofs_check::check_cluster(&fixture.cluster.administrator).await;
+        let report = pandofs_fsck::check_cluster(&fixture.cluster.administrator).await;
         assert!(report.is_clean() && report.are_digests_equal());
     });
 }

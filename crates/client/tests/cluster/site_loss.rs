@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
-use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Error, Inode, LostFile, NamespaceError, RecoveryError, recover_lost_files};
+use pandofs_fsck::check_cluster;
 use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster, import_added_site};

@@ -2,9 +2,9 @@
 
 use std::rc::Rc;
 
-use pandofs_check::check_cluster;
 use pandofs_client::{Client, Credentials, Error, FileKind, Inode, NamespaceError};
 use pandofs_crdt::testing::{Command, mask_suffix_ids, parse_command};
+use pandofs_fsck::check_cluster;
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{Layout, SiteId};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use pandofs_check::check_cluster;
+use pandofs_fsck::check_cluster;
 use pandofs_protocol::{AttributeChanges, ConflictKind, DirectoryEntry, Error, FileKind, FileTime, Inode, TimeUpdate};
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::SimulatedCluster;

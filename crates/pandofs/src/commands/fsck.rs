@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use pandofs_check::{ClusterReport, SiteReport, check_cluster};
+use pandofs_fsck::{ClusterReport, SiteReport, check_cluster};
 use pandofs_runtime_host::{Identity, run_with_router};
 
 use super::add_site::describe_unimported_sites;

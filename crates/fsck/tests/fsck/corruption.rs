@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use pandofs_check::ViolationKind::{self, *};
 use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode};
+use pandofs_fsck::ViolationKind::{self, *};
 use pandofs_namespace::rows::{Counts, Header, RowKey};
 use pandofs_runtime::codec::decode;
 use pandofs_transport::ShardId;

@@ -6,8 +6,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, poll_immediate};
-use pandofs_check::{SplitDirectory, ViolationKind, check_cluster, check_site};
 use pandofs_client::{Client, ConflictKind, Error};
+use pandofs_fsck::{SplitDirectory, ViolationKind, check_cluster, check_site};
 use pandofs_runtime_sim::Simulation;
 use pandofs_transport::{NodeId, ShardId};
 

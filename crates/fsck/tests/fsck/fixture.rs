@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use pandofs_check::{SiteChecker, SiteReport};
 use pandofs_client::{Client, Credentials, Inode, Rename};
 use pandofs_crdt::{Entry, Location};
 use pandofs_engine::KeyRange;
+use pandofs_fsck::{SiteChecker, SiteReport};
 use pandofs_namespace::rows::RowKey;
 use pandofs_protocol::ShardMap;
 use pandofs_runtime::codec::{decode, encode};

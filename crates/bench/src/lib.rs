@@ -27,7 +27,7 @@ mod setup;
 mod tree;
 
 use anyhow::Result;
-use pandofs_cluster::ClusterDirectory;
+use pandofs_cluster_config::ClusterDirectory;
 use pandofs_runtime_host::{Identity, run_with_router};
 
 pub use crate::deletes::{DeleteResults, LatencyComparison, ResourceSample};

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use pandofs_cluster::{ClusterDirectory, NodeConfig, SiteConfig};
+use pandofs_cluster_config::{ClusterDirectory, NodeConfig, SiteConfig};
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::import_added_site;
 use pandofs_store::import::list_unimported_sites;

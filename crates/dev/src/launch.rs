@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use pandofs_cluster::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory, NodeConfig, SiteConfig};
+use pandofs_cluster_config::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory, NodeConfig, SiteConfig};
 use pandofs_transport::{NodeId, Plane, SiteId};
 
 use crate::UsageError;

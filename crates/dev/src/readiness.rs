@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use pandofs_cluster::ClusterDirectory;
+use pandofs_cluster_config::ClusterDirectory;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::{NodeStatus, get_node_status};
 use pandofs_store::progress::get_site_progress;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_cluster::DEFAULT_DATA_SHARD_COUNT;
+use pandofs_cluster_config::DEFAULT_DATA_SHARD_COUNT;
 use pandofs_transport::{Layout, NodeId, Plane, SiteId, SiteLayout};
 use serde::{Deserialize, Serialize};
 

@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use pandofs_cluster::ClusterError;
+use pandofs_cluster_config::ClusterError;
 use pandofs_dev::UsageError;
 
 use crate::commands::Command;

@@ -12,7 +12,7 @@
 use std::io;
 use std::sync::Arc;
 
-use pandofs_cluster::{ClusterDirectory, Revocations, get_certificate_name};
+use pandofs_cluster_config::{ClusterDirectory, Revocations, get_certificate_name};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{Layout, LoopAddress, Role};
 use rustls::client::{Resumption, verify_server_name};

@@ -4,7 +4,7 @@
 //! # fn main() -> Result<(), pandofs_runtime_host::HostError> {
 //! use pandofs_runtime_host::{Identity, run_with_router};
 //!
-//! let cluster = pandofs_cluster::ClusterDirectory::load("cluster".as_ref())?;
+//! let cluster = pandofs_cluster_config::ClusterDirectory::load("cluster".as_ref())?;
 //! let site_count = run_with_router(&cluster, Identity::Administrator, async |router| router.layout.sites.len())?;
 //! # Ok(())
 //! # }
@@ -40,7 +40,7 @@ pub use disk::HostDisk;
 pub use gateway::GatewayPreamble;
 pub use loopback::LoopQueues;
 pub use network::{HostNetwork, Identity};
-use pandofs_cluster::{ClusterDirectory, ClusterError};
+use pandofs_cluster_config::{ClusterDirectory, ClusterError};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::ShardRouter;
 pub use revocation::{exchange_revocations, follow_revocations, serve_revocations};

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_cluster::{ClusterConfig, ClusterDirectory};
+use pandofs_cluster_config::{ClusterConfig, ClusterDirectory};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
 use pandofs_transport::{
     CallError, Handler, LoopAddress, MAX_MESSAGE_BYTES, MapCache, Network, NodeId, Plane, Role, Service, SiteId,

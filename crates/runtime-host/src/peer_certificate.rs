@@ -4,7 +4,7 @@ use std::io;
 use std::pin::pin;
 
 use futures_util::future::select;
-use pandofs_cluster::{Certificate, RevocationList, Revocations};
+use pandofs_cluster_config::{Certificate, RevocationList, Revocations};
 use rustls::CommonState;
 
 use crate::frame::create_protocol_error;

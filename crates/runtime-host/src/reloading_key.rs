@@ -5,7 +5,7 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::UNIX_EPOCH;
 
-use pandofs_cluster::{Certificate, CredentialFiles, Credentials};
+use pandofs_cluster_config::{Certificate, CredentialFiles, Credentials};
 use rustls::SignatureScheme;
 use rustls::client::ResolvesClientCert;
 use rustls::crypto::CryptoProvider;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use pandofs_cluster::{ClusterDirectory, RevocationList};
+use pandofs_cluster_config::{ClusterDirectory, RevocationList};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{CallError, NodeId, REPLICA_COUNT, Request, Service, SharedNetwork};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, select};
-use pandofs_cluster::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory};
+use pandofs_cluster_config::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime_host::{GatewayPreamble, HostNetwork, Identity, LoopQueues, run_on_runtime};
 use pandofs_transport::{

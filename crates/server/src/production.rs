@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use pandofs_cluster::{ClusterConfig, ClusterDirectory};
+use pandofs_cluster_config::{ClusterConfig, ClusterDirectory};
 use pandofs_lsm::LsmEngine;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime_host::{HostDisk, HostError, HostNetwork, LoopQueues, run_on_runtime, serve_revocations};

@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{Either, select};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use pandofs_cluster::ClusterDirectory;
+use pandofs_cluster_config::ClusterDirectory;
 use pandofs_dev::{DevCluster, UsageError};
 use pandofs_runtime_host::{Identity, run_on_runtime, run_with_router};
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};

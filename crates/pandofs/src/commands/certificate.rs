@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use pandofs_cluster::{Authority, Certificate, CertificateState, ClusterError, DEFAULT_VALIDITY_DAYS};
+use pandofs_cluster_config::{Authority, Certificate, CertificateState, ClusterError, DEFAULT_VALIDITY_DAYS};
 use pandofs_transport::Role;
 use serde::Serialize;
 use time::OffsetDateTime;

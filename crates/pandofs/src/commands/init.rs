@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use pandofs_cluster::ClusterDirectory;
+use pandofs_cluster_config::ClusterDirectory;
 
 use crate::output::print_line;
 

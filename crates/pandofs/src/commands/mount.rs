@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use nix::unistd::{Pid, setpgid};
 use pandofs_client::{Client, Credentials, Inode};
-use pandofs_cluster::ClusterDirectory;
+use pandofs_cluster_config::ClusterDirectory;
 use pandofs_dev::{MountProcess, UsageError, remove_stale_mount};
 use pandofs_fuse::{MountFlags, serve_mount};
 use pandofs_runtime_host::{Identity, follow_revocations, run_with_router};

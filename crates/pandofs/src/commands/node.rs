@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use pandofs_cluster::{ClusterDirectory, NodeConfig};
+use pandofs_cluster_config::{ClusterDirectory, NodeConfig};
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_transport::{MapChange, NodeId, ShardRouter, SiteMap};
 

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
-use pandofs_cluster::{Authority, CertificateState, ClusterDirectory, RevocationList, Serial};
+use pandofs_cluster_config::{Authority, CertificateState, ClusterDirectory, RevocationList, Serial};
 use pandofs_dev::UsageError;
 use pandofs_runtime_host::{Identity, exchange_revocations, run_with_router};
 use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use pandofs_cluster::ClusterDirectory;
+use pandofs_cluster_config::ClusterDirectory;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::get_node_status;
 use pandofs_transport::{NodeId, ShardRouter, SiteId};

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use pandofs_cluster::ClusterDirectory;
+use pandofs_cluster_config::ClusterDirectory;
 
 use crate::harness::{TestCluster, assert_same_tree, create_shell, generate_bytes, read_tree, wait_until};
 

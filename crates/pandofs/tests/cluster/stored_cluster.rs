@@ -7,7 +7,7 @@ use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use pandofs_cluster::ClusterDirectory;
+use pandofs_cluster_config::ClusterDirectory;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::get_node_status;
 use rustix::fs::{XattrFlags, lgetxattr, llistxattr, removexattr, setxattr};

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use pandofs_cluster::{ClusterConfig, ClusterDirectory, NodeConfig, SiteConfig};
+use pandofs_cluster_config::{ClusterConfig, ClusterDirectory, NodeConfig, SiteConfig};
 use pandofs_runtime_host::HostNetwork;
 use pandofs_transport::{Network, NodeId, Request, Service};
 use tempfile::TempDir;

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use pandofs_cluster::{
+use pandofs_cluster_config::{
     Authority, ClusterConfig, ClusterDirectory, ClusterError, DEFAULT_DATA_SHARD_COUNT, RevocationList,
 };
 use pandofs_transport::{Layout, Role};

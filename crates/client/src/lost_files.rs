@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::{ChunkEpochs, Manifest};
 use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, RetainedVersion, VersionId};
-use pandofs_store::Vector;
+use pandofs_store::VersionVector;
 use pandofs_store::progress::{SitePosition, SyncError, get_site_position, wait_for_merges, wait_for_replication};
 use pandofs_store::retirement::{Retirement, SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
@@ -83,7 +83,7 @@ async fn check_positions(
     router: &Rc<ShardRouter>,
     survivors: &[SiteId],
     retirements: &[Retirement],
-    get_vector: fn(&SitePosition) -> &Vector,
+    get_vector: fn(&SitePosition) -> &VersionVector,
 ) -> Result<(), SyncError> {
     for &site in survivors {
         let position = get_site_position(router, site, SITE_QUERY_TIMEOUT).await?;

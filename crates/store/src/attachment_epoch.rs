@@ -18,7 +18,7 @@ use crate::log::decode_items;
 use crate::rows::{ATTACHMENT_EPOCH_KEY, MERGE_STATE_KEY, MergeState, Series, decode_stored, load_or_default};
 use crate::{
     Attachment, Interrupt, LockId, LockMode, RequestId, Row, SiteSnapshot, SnapshotError, Store, StoreError,
-    Transaction, Vector, Write,
+    Transaction, VersionVector, Write,
 };
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -96,7 +96,7 @@ impl Store {
 
 /// The operations of other sites that a snapshot holds in its logs, but not yet in its rows.
 pub struct UnmergedOperations {
-    merged: Vector,
+    merged: VersionVector,
     ranges: Vec<KeyRange>,
 }
 

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::Vector;
+use crate::VersionVector;
 use crate::job::CallCounts;
 
 /// A backlog limits calls from this age until it is gone and merges have time to spare.
@@ -23,7 +23,7 @@ const LONG_ROUND: Duration = Duration::from_millis(120);
 
 struct Merge {
     ended_at: Duration,
-    mergeable: Vector,
+    mergeable: VersionVector,
     call_counts: CallCounts,
 }
 
@@ -50,9 +50,9 @@ impl Backlog {
     pub fn record_merge(
         &mut self,
         now: Duration,
-        cut: &Vector,
-        limits: &Vector,
-        mergeable: Vector,
+        cut: &VersionVector,
+        limits: &VersionVector,
+        mergeable: VersionVector,
         call_counts: CallCounts,
     ) {
         self.merges.push_back(Merge { ended_at: now, mergeable, call_counts });
@@ -106,7 +106,7 @@ mod tests {
 
     #[test]
     fn a_limit_outlasts_the_backlog_only_while_merges_are_long_and_large() {
-        let create_vector = |timestamp| Vector::from_iter([(SiteId(1), timestamp)]);
+        let create_vector = |timestamp| VersionVector::from_iter([(SiteId(1), timestamp)]);
         for (milliseconds, call_count, is_limited) in [(250, 200, true), (250, 100, false), (50, 50, false)] {
             let (mut backlog, mut now) = (Backlog::default(), Duration::ZERO);
             let merges = [(250, 250, 50); 20].into_iter().chain([(milliseconds, call_count, 100); 100]);
@@ -121,7 +121,7 @@ mod tests {
 
     #[test]
     fn operations_that_lack_a_dependency_limit_nothing() {
-        let create_vector = |timestamp| Vector::from_iter([(SiteId(1), timestamp)]);
+        let create_vector = |timestamp| VersionVector::from_iter([(SiteId(1), timestamp)]);
         for (cut, is_limited) in [(50, true), (49, false)] {
             let (mut backlog, cut, limits) = (Backlog::default(), create_vector(cut), create_vector(50));
             for now in [Duration::ZERO, TARGET_AGE] {

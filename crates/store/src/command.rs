@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::import::ImportRequest;
-use crate::{LeaseWriter, Vector, WriteBatch};
+use crate::{LeaseWriter, VersionVector, WriteBatch};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TransactionId {
@@ -70,7 +70,7 @@ pub(crate) enum Command {
     DeleteSessions(Vec<(Bytes, u64)>),
     /// Deletes the log rows and commit decisions up to these timestamps. Each one in `logs` is that of a row, or 0.
     Trim {
-        logs: Vector,
+        logs: VersionVector,
         decisions: u64,
     },
     Import(ImportRequest),

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 /// One timestamp per origin. An absent origin has timestamp 0.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Vector(Vec<u64>);
+pub struct VersionVector(Vec<u64>);
 
-impl Vector {
+impl VersionVector {
     pub fn get(&self, origin: SiteId) -> u64 {
         self.0.get(origin.to_index()).copied().unwrap_or(0)
     }
@@ -38,13 +38,13 @@ impl Vector {
     }
 }
 
-impl PartialEq for Vector {
+impl PartialEq for VersionVector {
     fn eq(&self, other: &Self) -> bool {
         self.covers(other) && other.covers(self)
     }
 }
 
-impl FromIterator<(SiteId, u64)> for Vector {
+impl FromIterator<(SiteId, u64)> for VersionVector {
     fn from_iter<I: IntoIterator<Item = (SiteId, u64)>>(pairs: I) -> Self {
         let mut vector = Self::default();
         pairs.into_iter().for_each(|(origin, timestamp)| vector.set(origin, timestamp));
@@ -56,11 +56,11 @@ impl FromIterator<(SiteId, u64)> for Vector {
 pub(crate) struct MergeRecord {
     pub origin: SiteId,
     pub timestamp: u64,
-    pub dependencies: Vector,
+    pub dependencies: VersionVector,
 }
 
 /// The greatest causally closed vector within `limits`. `records` are the merge records that are not yet merged.
-pub(crate) fn choose_cut(local_site: SiteId, limits: Vector, records: &[MergeRecord]) -> Vector {
+pub(crate) fn choose_cut(local_site: SiteId, limits: VersionVector, records: &[MergeRecord]) -> VersionVector {
     let mut cut = limits;
     loop {
         let mut is_closed = true;
@@ -83,19 +83,19 @@ mod tests {
     use super::*;
 
     fn create_record(origin: u16, timestamp: u64, dependencies: [u64; 4]) -> MergeRecord {
-        MergeRecord { origin: SiteId(origin), timestamp, dependencies: Vector(dependencies.to_vec()) }
+        MergeRecord { origin: SiteId(origin), timestamp, dependencies: VersionVector(dependencies.to_vec()) }
     }
 
     #[test]
     fn missing_dependency_lowers_the_cut_transitively() {
         let records = [create_record(1, 60, [0, 0, 50, 0]), create_record(2, 40, [0, 0, 0, 30])];
-        let cut = choose_cut(SiteId(0), Vector(vec![0, 100, 100, 29]), &records);
-        assert_eq!(cut, Vector(vec![0, 59, 39, 29]));
+        let cut = choose_cut(SiteId(0), VersionVector(vec![0, 100, 100, 29]), &records);
+        assert_eq!(cut, VersionVector(vec![0, 59, 39, 29]));
     }
 
     #[test]
     fn dependencies_on_the_local_site_are_always_met() {
-        let limits = Vector(vec![0, 100, 10, 0]);
+        let limits = VersionVector(vec![0, 100, 10, 0]);
         assert_eq!(choose_cut(SiteId(0), limits.clone(), &[create_record(1, 60, [55, 0, 10, 0])]), limits);
     }
 }

@@ -14,7 +14,7 @@ use crate::progress::SitePosition;
 use crate::retirement::Retirements;
 use crate::stability::Announcement;
 use crate::stream::PeerRequest;
-use crate::{Store, StoreError, Vector};
+use crate::{Store, StoreError, VersionVector};
 
 const ACTIVE_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -51,7 +51,7 @@ impl Gossip {
     }
 
     /// For each origin, the timestamp up to which every other site has merged it and holds its data.
-    pub fn compute_stable(&self, retirements: &Retirements) -> Vector {
+    pub fn compute_stable(&self, retirements: &Retirements) -> VersionVector {
         let compute = |origin| {
             let others =
                 self.iterate().filter(|&(site, _)| site != origin && retirements.get_final_cut(site).is_none());
@@ -180,7 +180,8 @@ mod tests {
     fn the_relay_of_a_silent_origin_is_the_site_that_has_merged_most() {
         let (site, origin) = (SiteId(0), SiteId(3));
         let create_report = |(received, merged)| {
-            let [received, merged] = [received, merged].map(|timestamp| Vector::from_iter([(origin, timestamp)]));
+            let [received, merged] =
+                [received, merged].map(|timestamp| VersionVector::from_iter([(origin, timestamp)]));
             let position = SitePosition { received, merged, silent_sites: vec![origin], ..SitePosition::default() };
             SiteReport { position, ..SiteReport::default() }
         };

@@ -20,7 +20,7 @@ use crate::leader::Leader;
 use crate::transaction_table::Token;
 
 use crate::time_slice::TimeSlice;
-use crate::{JobKind, JobWorker, LockId, LockMode, Store, StoreError, Vector, Write, WriteBatch};
+use crate::{JobKind, JobWorker, LockId, LockMode, Store, StoreError, VersionVector, Write, WriteBatch};
 
 const CALLS_PER_CLOCK_READ: u32 = 16;
 /// A step gets one more thread at each of these multiples of [`crate::StoreOptions::min_offloaded_bytes`]. An event loop has
@@ -219,8 +219,8 @@ pub(crate) struct JobDescription {
     pub epoch: Epoch,
     pub kind: JobKind,
     /// The cut is the operations in `(after, through]`.
-    pub after: Vector,
-    pub through: Vector,
+    pub after: VersionVector,
+    pub through: VersionVector,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -55,7 +55,7 @@ mod write;
 
 pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, SupersededAttachment};
 pub use attachment_epoch::{ShardEpoch, UnmergedOperations};
-pub use cut::Vector;
+pub use cut::VersionVector;
 pub use job::{JobAborted, JobStep, RemoteOperations};
 pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
 pub use lock::{LockId, LockMode};

@@ -10,7 +10,7 @@ use pandofs_runtime::codec::encode;
 use pandofs_transport::SiteId;
 
 use crate::rows::Series;
-use crate::{Attachment, SupersededAttachment, Vector};
+use crate::{Attachment, SupersededAttachment, VersionVector};
 
 const OPERATIONS: u8 = 0;
 const OPERATIONS_WITH_ATTACHMENT: u8 = 1;
@@ -51,7 +51,7 @@ impl Item {
         }
     }
 
-    pub fn encode_merge_record(timestamp: u64, merged: &Vector) -> Bytes {
+    pub fn encode_merge_record(timestamp: u64, merged: &VersionVector) -> Bytes {
         let mut buffer = Vec::new();
         Self { timestamp, is_merge_record: true, payload: encode(merged), attachment: None }.encode(&mut buffer);
         buffer.into()

@@ -12,7 +12,7 @@ use crate::job::{Epoch, StepReply, StepRequest};
 use crate::leader::Leader;
 
 use crate::retirement::Retirements;
-use crate::{StableTimestamps, Store, StoreError, Vector};
+use crate::{StableTimestamps, Store, StoreError, VersionVector};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Directive {
@@ -23,21 +23,21 @@ pub(crate) struct Directive {
     pub published: u64,
     /// The least watermark of all shards.
     pub site_watermark: u64,
-    pub merged: Vector,
-    pub complete: Vector,
+    pub merged: VersionVector,
+    pub complete: VersionVector,
     /// No site needs the logs up to here.
-    pub stable: Vector,
+    pub stable: VersionVector,
     pub collectable: StableTimestamps,
     pub retirements: Retirements,
     /// Set if this site is retired or has lost history.
     pub is_refused: bool,
     pub should_trim: bool,
     /// Indexed by site.
-    pub peer_merged: Vec<Vector>,
+    pub peer_merged: Vec<VersionVector>,
     /// Pairs of an origin and a site to which this site relays it.
     pub relays: Vec<(SiteId, SiteId)>,
     /// `merged`, or the end of the cut that is being merged.
-    pub cut_start: Vector,
+    pub cut_start: VersionVector,
     /// The most bytes of one origin's log that one shard contributes to a cut.
     pub cut_bytes: usize,
     /// The most local transactions per second, indexed by shard. Empty if there is no limit.
@@ -51,12 +51,12 @@ pub(crate) struct ShardReport {
     pub needs_maintenance: bool,
     pub demand: Demand,
     pub restored_sites: Vec<SiteId>,
-    pub received: Vector,
-    pub complete: Vector,
+    pub received: VersionVector,
+    pub complete: VersionVector,
     /// How far the next cut may go.
-    pub limits: Vector,
+    pub limits: VersionVector,
     /// How far it could go without `cut_bytes`.
-    pub mergeable: Vector,
+    pub mergeable: VersionVector,
     /// The first operation of each origin within `limits` after `cut_start`.
     pub first_operations: Vec<(SiteId, u64)>,
 }

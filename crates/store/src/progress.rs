@@ -12,7 +12,7 @@ use crate::leader::Leader;
 use crate::log::read_segment;
 use crate::retirement::Retirements;
 use crate::rows::{Series, Volume, decode_stored, get_volume_interval};
-use crate::{Store, StoreError, Vector};
+use crate::{Store, StoreError, VersionVector};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -21,11 +21,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SitePosition {
     /// All shards hold the operations of each origin up to these timestamps.
-    pub received: Vector,
+    pub received: VersionVector,
     /// The operations up to these timestamps are durable and visible.
-    pub merged: Vector,
+    pub merged: VersionVector,
     /// At most `merged`. The site also holds all file data up to these timestamps.
-    pub complete: Vector,
+    pub complete: VersionVector,
     /// The sites from which no message has arrived directly for some seconds.
     pub silent_sites: Vec<SiteId>,
     /// The sites whose acknowledgement garbage collection has awaited for some seconds.
@@ -173,7 +173,7 @@ async fn wait_for_positions(
     origins: &[SiteId],
     targets: &[SiteId],
     timeout: Duration,
-    select_vector: fn(SitePosition) -> Vector,
+    select_vector: fn(SitePosition) -> VersionVector,
 ) -> Result<(), SyncError> {
     let deadline = router.runtime.get_monotonic_time().saturating_add(timeout);
     let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time());

@@ -19,7 +19,7 @@ use crate::rows::{
 };
 use crate::session::delete_sessions;
 use crate::transaction::scan_prefix;
-use crate::{Application, SupersededAttachment, Vector, Write, WriteBatch};
+use crate::{Application, SupersededAttachment, VersionVector, Write, WriteBatch};
 
 /// Receives the id, timestamp and writes of each transaction that is applied.
 pub(crate) type CommitObserver<'a> = &'a mut dyn FnMut(TransactionId, u64, &WriteBatch);
@@ -222,7 +222,7 @@ impl Replica {
 
     /// The command that deletes log rows and decisions up to these timestamps, if any are due. While a log has later rows,
     /// some of its newest due ones are left for a later command.
-    pub fn create_trim(&self, logs: &Vector, decisions: u64) -> Option<Command> {
+    pub fn create_trim(&self, logs: &VersionVector, decisions: u64) -> Option<Command> {
         let ShardState { last_items, last_trimmed_items, trimmed_logs, trimmed_decisions, .. } = &self.state;
         let find_row = |(origin, through)| {
             let last_item = if origin == self.site { self.marks.published } else { last_items.get(origin) };
@@ -237,7 +237,7 @@ impl Replica {
         is_due.then(|| Command::Trim { logs: rows.into_iter().collect(), decisions })
     }
 
-    fn trim_rows(&mut self, logs: &Vector, decisions: u64) {
+    fn trim_rows(&mut self, logs: &VersionVector, decisions: u64) {
         for (origin, last) in logs.iterate().filter(|&(_, last)| last > 0) {
             self.table.discard_range(Series::Log(origin).get_range(0, last + 1));
             self.state.last_trimmed_items.raise(origin, last);

@@ -22,7 +22,7 @@ use pandofs_transport::SiteId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Vector;
+use crate::VersionVector;
 use crate::command::TransactionId;
 use crate::import::ImportState;
 use crate::retirement::Retirements;
@@ -52,16 +52,16 @@ pub(crate) struct ShardState {
     pub ceiling: u64,
     pub counter_limit: u64,
     /// The log holds every item of each origin up to this timestamp, unless it was trimmed.
-    pub received: Vector,
+    pub received: VersionVector,
     /// The last item of each origin that was received, and the last that was trimmed.
-    pub last_items: Vector,
-    pub last_trimmed_items: Vector,
+    pub last_items: VersionVector,
+    pub last_trimmed_items: VersionVector,
     /// No log row below these timestamps remains.
-    pub trimmed_logs: Vector,
+    pub trimmed_logs: VersionVector,
     pub trimmed_decisions: u64,
     pub import: ImportState,
     /// The vector of the imported snapshot. The payload of a log item below it is the key of a copied row.
-    pub imported: Vector,
+    pub imported: VersionVector,
     /// No lease ends at a greater timestamp. 0 if all leases have ended.
     pub lease_ceiling: u64,
 }
@@ -94,14 +94,14 @@ pub(crate) struct Marks {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct MergeState {
-    pub merged: Vector,
+    pub merged: VersionVector,
     /// At most `merged`. The site holds all attachments up to these timestamps.
-    pub complete: Vector,
+    pub complete: VersionVector,
     pub retirements: Retirements,
     /// The number of sites that this one has known, or 0 at first.
     pub site_count: u16,
     /// For each site that was added later, a timestamp below all its operations.
-    pub added_at: Vector,
+    pub added_at: VersionVector,
     /// If this site was added: the peer that it was copied from, and the timestamp of the snapshot.
     pub import_source: Option<(SiteId, u64)>,
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
-use crate::Vector;
+use crate::VersionVector;
 
 /// The longest grace period that [`StableTimestamps::get_unchanged_before`] supports.
 pub const MAX_GENERATION_COUNT: usize = 6;
@@ -20,7 +20,7 @@ const BLOCKED_GENERATION_TIME: Duration = Duration::from_secs(5);
 /// What a site has merged, and a bound on what it wrote before that.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Announcement {
-    pub merged: Vector,
+    pub merged: VersionVector,
     /// The site's transactions after `published` see this horizon or a later one.
     pub horizon: u64,
     pub published: u64,
@@ -54,7 +54,7 @@ struct Peer {
 pub(crate) struct LocalProgress<'a> {
     pub site: SiteId,
     pub announcement: &'a Announcement,
-    pub merged: &'a Vector,
+    pub merged: &'a VersionVector,
     /// Every local transaction and merge up to here is applied, and is covered by `merged`.
     pub watermark: u64,
     /// The timestamp of the last merge that applied operations, or a later one that the watermark will reach.
@@ -64,7 +64,7 @@ pub(crate) struct LocalProgress<'a> {
 #[derive(Default)]
 pub(crate) struct Generations {
     peers: Vec<Peer>,
-    capture: Option<Vector>,
+    capture: Option<VersionVector>,
     started_at: Duration,
     /// The next capture must cover what was written before the previous generation ended.
     least_watermark: u64,

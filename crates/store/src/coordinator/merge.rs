@@ -11,13 +11,13 @@ use crate::job::CallCounts;
 use crate::pacing::has_priority;
 use crate::poll::ShardReport;
 use crate::rows::MergeState;
-use crate::{JobKind, StoreError, Vector};
+use crate::{JobKind, StoreError, VersionVector};
 
 impl Coordinator {
     /// Merges as much as `reports` allow.
     pub(super) async fn merge_cut(&mut self, reports: &[ShardReport]) {
         let peers = self.store.list_peer_sites();
-        let find_minimum = |get_vector: fn(&ShardReport) -> &Vector| -> Vector {
+        let find_minimum = |get_vector: fn(&ShardReport) -> &VersionVector| -> VersionVector {
             let find = |origin| reports.iter().map(|report| get_vector(report).get(origin)).min().unwrap_or(0);
             peers.clone().map(|origin| (origin, find(origin))).collect()
         };
@@ -26,7 +26,7 @@ impl Coordinator {
         let cut = choose_cut(self.store.site, limits.clone(), &self.read_merge_records(&limits));
         let (start, cut_bytes) = (self.get_time(), self.directive.cut_bytes);
         if self.directive.merged.covers(&cut) {
-            self.backlog.record_merge(start, &cut, &limits, Vector::default(), CallCounts::default());
+            self.backlog.record_merge(start, &cut, &limits, VersionVector::default(), CallCounts::default());
         } else {
             let result = self.run_merge(reports, &cut, !limits.covers(&mergeable)).await;
             let local_call_count = reports.iter().map(|report| report.demand.arrival_count).sum();
@@ -58,7 +58,7 @@ impl Coordinator {
     async fn run_merge(
         &mut self,
         reports: &[ShardReport],
-        cut: &Vector,
+        cut: &VersionVector,
         is_partial: bool,
     ) -> Result<CallCounts, StoreError> {
         let has_operations =
@@ -78,7 +78,7 @@ impl Coordinator {
         result
     }
 
-    fn read_merge_records(&self, limits: &Vector) -> Vec<MergeRecord> {
+    fn read_merge_records(&self, limits: &VersionVector) -> Vec<MergeRecord> {
         let mut records = Vec::new();
         for (origin, limit) in limits.iterate() {
             let mut unmerged = self.leader.streams.get_log(origin).unmerged.borrow_mut();

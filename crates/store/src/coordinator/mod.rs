@@ -22,7 +22,7 @@ use crate::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
 use crate::progress::SitePosition;
 use crate::rows::MergeState;
 use crate::stability::{Announcement, Generations, LocalProgress};
-use crate::{Store, Vector};
+use crate::{Store, VersionVector};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(700);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -138,7 +138,7 @@ impl Coordinator {
 
     /// One report per shard, or `None` if a shard did not answer. With the cut of a running merge, the reports describe what
     /// follows that cut. Otherwise the poll aborts any job that is not prepared.
-    async fn poll_shards(&mut self, running_cut: Option<&Vector>) -> Option<Vec<ShardReport>> {
+    async fn poll_shards(&mut self, running_cut: Option<&VersionVector>) -> Option<Vec<ShardReport>> {
         self.update_directive();
         let now = self.get_time();
         self.directive.epoch.1 += u64::from(running_cut.is_none());

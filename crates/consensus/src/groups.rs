@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use pandofs_engine::Table;
+use pandofs_storage::Table;
 use pandofs_transport::{NodeState, SiteMap};
 
 use crate::group::{Event, Group, GroupLog};

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use pandofs_engine::Database;
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::probe;
+use pandofs_storage::Database;
 use pandofs_transport::{LoopAddress, ShardId, ShardRouter, SiteMap};
 
 use crate::group::{DiskState, Event, Group, GroupLog, load_applied_entry};

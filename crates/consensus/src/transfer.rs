@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use pandofs_engine::{ScanLimit, TableSnapshot};
+use pandofs_storage::{ScanLimit, TableSnapshot};
 use pandofs_transport::{LoopAddress, NodeId, Service, ShardId, ShardRouter, SiteId};
 
 use crate::ConsensusOptions;

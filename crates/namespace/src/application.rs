@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, Manifest};
 use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode, NameGroup, Topology};
-use pandofs_engine::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
+use pandofs_storage::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_store::{
     Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, PendingValues, StableTimestamps, Store, Write,
     WriteBatch,

@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_chunks::{ChunkClient, ChunkError, Collector, Manifest, NodePoll, References};
-use pandofs_engine::KeyRange;
 use pandofs_runtime::probe;
+use pandofs_storage::KeyRange;
 use pandofs_store::{ShardEpoch, SiteSnapshot, SnapshotError, Store, StoreError, UnmergedOperations};
 use pandofs_transport::ShardId;
 

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{FileKind, FileRecord, Inode, Location, Ownership, Version};
-use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_protocol::{Attributes, Content, FileLocation, OpenFile, VersionId};
+use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{Interrupt, LockId, LockMode, ReadView, Row, Transaction};
 use pandofs_transport::{ShardId, SiteId};
 

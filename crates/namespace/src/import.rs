@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_engine::Table;
+use pandofs_storage::Table;
 use pandofs_store::Attachment;
 
 use crate::file::load_record;

@@ -6,9 +6,9 @@
 
 use bytes::Bytes;
 use pandofs_crdt::{Entry, Inode};
-use pandofs_engine::ScanLimit;
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::probe;
+use pandofs_storage::ScanLimit;
 use pandofs_store::{JobAborted, JobStep, LockMode, Write};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions, ChunkServer};
 use pandofs_consensus::{Consensus, ConsensusOptions};
-use pandofs_engine::{Database, Engine};
 use pandofs_namespace::NamespaceOptions;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
+use pandofs_storage::{Database, Engine};
 use pandofs_store::{Store, StoreOptions};
 use pandofs_transport::{Layout, LoopAddress, ShardId, ShardRouter, SharedNetwork};
 

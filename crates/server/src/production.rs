@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use pandofs_cluster_config::{ClusterConfig, ClusterDirectory};
-use pandofs_lsm::LsmEngine;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime_host::{HostDisk, HostError, HostNetwork, LoopQueues, run_on_runtime, serve_revocations};
+use pandofs_storage::LsmEngine;
 use pandofs_transport::{LoopAddress, NodeId, Plane, Role};
 use tokio::sync::{Barrier, SetOnce};
 

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_engine::KeyRange;
 use pandofs_namespace::rows::RowKey;
 use pandofs_runtime::probe::set_observer;
 use pandofs_runtime::{HashMap, probe};
 use pandofs_server::SimulatedCluster;
+use pandofs_storage::KeyRange;
 use pandofs_store::{AppliedCommit, FIRST_RESERVED_TAG, SiteSnapshot, SnapshotError, Write};
 use pandofs_transport::{ShardId, SiteId};
 use tokio::sync::oneshot;

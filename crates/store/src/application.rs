@@ -1,8 +1,8 @@
 //! What the store needs from the layer that gives rows and operations their meaning.
 
 use bytes::Bytes;
-use pandofs_engine::{DeltaCombiner, Table};
 use pandofs_runtime::LocalBoxFuture;
+use pandofs_storage::{DeltaCombiner, Table};
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 

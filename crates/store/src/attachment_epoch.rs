@@ -8,8 +8,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use pandofs_engine::{KeyRange, Table};
 use pandofs_runtime::codec::encode;
+use pandofs_storage::{KeyRange, Table};
 use pandofs_transport::{Service, ShardId};
 use serde::{Deserialize, Serialize};
 

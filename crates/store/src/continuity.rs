@@ -11,7 +11,7 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pandofs_engine::Table;
+use pandofs_storage::Table;
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 

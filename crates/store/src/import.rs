@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
-use pandofs_engine::{KeyRange, ScanLimit};
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_storage::{KeyRange, ScanLimit};
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 

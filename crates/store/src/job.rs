@@ -9,8 +9,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_engine::Table;
 use pandofs_runtime::HybridClock;
+use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;

@@ -15,9 +15,9 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{AbortHandle, abortable};
 use pandofs_consensus::{Consensus, MAX_COMMAND_BYTES};
-use pandofs_engine::Table;
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HybridClock, SharedRuntime, probe};
+use pandofs_storage::Table;
 use pandofs_transport::ShardId;
 use tokio::sync::{Notify, oneshot};
 

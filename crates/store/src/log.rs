@@ -5,8 +5,8 @@
 //! length-prefixed (4) payload. With an attachment, its size (8) and length-prefixed (4) descriptor follow.
 
 use bytes::{Buf, BufMut, Bytes};
-use pandofs_engine::{ScanLimit, Table};
 use pandofs_runtime::codec::encode;
+use pandofs_storage::{ScanLimit, Table};
 use pandofs_transport::SiteId;
 
 use crate::rows::Series;

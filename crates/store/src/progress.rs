@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use pandofs_engine::ScanLimit;
+use pandofs_storage::ScanLimit;
 use pandofs_transport::{Layout, RouteError, Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 

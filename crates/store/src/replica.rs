@@ -5,9 +5,9 @@
 //! the entry is applied, both the intent row and the decision row exist; a new leader that finds both logs it again.
 
 use bytes::Bytes;
-use pandofs_engine::Table;
 use pandofs_runtime::codec::{encode, encode_into};
 use pandofs_runtime::{HashMap, HashSet, probe};
+use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
 use serde::Serialize;
 

@@ -16,8 +16,8 @@
 
 use std::ops::Deref;
 
-use pandofs_engine::{KeyRange, Table};
 use pandofs_runtime::codec::decode;
+use pandofs_storage::{KeyRange, Table};
 use pandofs_transport::SiteId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -11,8 +11,8 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use pandofs_engine::{ScanLimit, Table};
 use pandofs_runtime::codec::encode;
+use pandofs_storage::{ScanLimit, Table};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 

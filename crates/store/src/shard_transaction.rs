@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use pandofs_engine::Table;
+use pandofs_storage::Table;
 use pandofs_transport::ShardId;
 
 use crate::command::{Effects, TransactionId};

@@ -9,8 +9,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use pandofs_engine::{KeyRange, ScanLimit, TableSnapshot};
 use pandofs_runtime::probe;
+use pandofs_storage::{KeyRange, ScanLimit, TableSnapshot};
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 

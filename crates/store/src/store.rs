@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{FutureExt, TryFutureExt};
 use pandofs_consensus::{Consensus, NotLeader, StateMachine};
-use pandofs_engine::Database;
+use pandofs_storage::Database;
 use pandofs_transport::{RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, register_shard_service};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

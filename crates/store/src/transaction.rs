@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_runtime::HashMap;
+use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;

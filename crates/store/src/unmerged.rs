@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use pandofs_engine::Table;
+use pandofs_storage::Table;
 use pandofs_transport::SiteId;
 
 use crate::log::{Item, read_segment};

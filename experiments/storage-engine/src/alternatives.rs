@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_engine::{Change, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
+use pandofs_storage::{Change, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 use pandofs_transport::ShardId;
 use rocksdb::{DB, ReadOptions, WriteBatch, WriteOptions};
 
@@ -47,7 +47,7 @@ impl EngineReader for MemtableEngine {
 
 impl Engine for MemtableEngine {
     /// This engine does not store them, because the workloads discard no range.
-    fn get_discarded_ranges(&self, _: ShardId) -> pandofs_engine::DiscardedRanges {
+    fn get_discarded_ranges(&self, _: ShardId) -> pandofs_storage::DiscardedRanges {
         Default::default()
     }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pandofs_engine::{KeyRange, ScanLimit, Table};
+use pandofs_storage::{KeyRange, ScanLimit, Table};
 
 use crate::layered::LayeredRows;
 use crate::{Rows, SHARD_COUNT, build_bytes, compute_hash, read_cpu_seconds};

@@ -7,7 +7,7 @@ use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pandofs_engine::{Database, Engine, Table};
+use pandofs_storage::{Database, Engine, Table};
 use pandofs_runtime::{LocalBoxFuture, Runtime};
 use pandofs_transport::ShardId;
 

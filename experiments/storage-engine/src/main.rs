@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use alternatives::MemtableEngine;
 use bytes::Bytes;
 use layered::LayeredRows;
-use pandofs_lsm::LsmEngine;
+use pandofs_storage::LsmEngine;
 use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions};
 use pandofs_transport::ShardId;
 

@@ -24,9 +24,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_engine::{Database, KeyRange, ScanLimit, Table};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_storage::{Database, KeyRange, ScanLimit, Table};
 use pandofs_transport::{NodeId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

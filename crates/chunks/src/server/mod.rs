@@ -21,9 +21,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_engine::Database;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
+use pandofs_storage::Database;
 use pandofs_transport::{CallError, Layout, NodeId, Service, SharedNetwork};
 
 use self::announcement::Announcer;

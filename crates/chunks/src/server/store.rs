@@ -10,9 +10,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pandofs_engine::Database;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::{Disk, DiskUsage};
+use pandofs_storage::Database;
 use pandofs_transport::{Membership, NodeId};
 use tokio::sync::{Mutex, Notify, Semaphore};
 

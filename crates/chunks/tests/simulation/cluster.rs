@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, ChunkServer, ChunkStatus, Manifest};
-use pandofs_engine::{Database, MemoryEngine};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_storage::{Database, MemoryEngine};
 use pandofs_transport::{
     CallError, Handler, Layout, LoopAddress, Network, NodeId, Plane, Service, SharedNetwork, SiteId,
 };

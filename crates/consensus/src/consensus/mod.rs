@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_engine::Database;
 use pandofs_runtime::disk::Disk;
+use pandofs_storage::Database;
 use pandofs_transport::{LoopAddress, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
 use tokio::sync::Notify;
 

@@ -3,8 +3,8 @@
 //! The row with the key `FF FF` holds a version byte and a [`TableState`]. It is written just before each checkpoint, so
 //! applying an entry costs no write of its own.
 
-use pandofs_engine::{KeyRange, Table};
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_storage::{KeyRange, Table};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use pandofs_engine::{Database, MemoryEngine};
 use pandofs_runtime_sim::{SimulatedDisk, Simulation};
+use pandofs_storage::{Database, MemoryEngine};
 use pandofs_transport::{Layout, SiteId};
 
 use super::*;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pandofs_consensus::{Consensus, ConsensusError, ConsensusOptions, ConsensusStatus, GroupStatus};
-use pandofs_engine::{Database, MemoryEngine};
 use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_storage::{Database, MemoryEngine};
 use pandofs_transport::{Layout, Membership, NodeId, Placement, REPLICA_COUNT, ShardId, SiteId, SiteMap};
 
 use crate::machine::{History, Machine};

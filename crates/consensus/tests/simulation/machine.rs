@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_consensus::{Consensus, StateMachine};
-use pandofs_engine::{Database, KeyRange, ScanLimit};
+use pandofs_storage::{Database, KeyRange, ScanLimit};
 use pandofs_transport::ShardId;
 
 const COUNT_KEY: &[u8] = b"\x01count";

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_crdt::Inode;
-use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::probe;
+use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{Store, StoreError, Write, WriteBatch};
 use pandofs_transport::ShardId;
 

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Operation, PinTarget, Timestamp, Version};
-use pandofs_engine::{ScanLimit, Table};
 use pandofs_protocol::RetainedVersion;
 use pandofs_runtime::codec::encode;
+use pandofs_storage::{ScanLimit, Table};
 use pandofs_store::{JobAborted, JobStep, Row, Write};
 use pandofs_transport::{ShardId, SiteId};
 

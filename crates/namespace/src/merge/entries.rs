@@ -4,9 +4,9 @@ use std::mem;
 
 use bytes::Bytes;
 use pandofs_crdt::{ClaimChange, EntryChange, Inode, NameGroup, sort_claim_changes, update_group};
-use pandofs_engine::Table;
 use pandofs_protocol::NameHash;
 use pandofs_runtime::HashMap;
+use pandofs_storage::Table;
 use pandofs_store::{JobAborted, JobStep, LockId, LockMode, WriteBatch};
 use pandofs_transport::ShardId;
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pandofs_crdt::{ClaimChange, Entry, EntrySource, Location, Name, NameGroup};
-use pandofs_engine::{KeyRange, ScanLimit, Table};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::{HashMap, HashSet, probe};
+use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{Write, WriteBatch};
 
 use super::NotPrefetched;

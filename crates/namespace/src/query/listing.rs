@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pandofs_crdt::FileKind;
-use pandofs_engine::{ScanLimit, TableSnapshot};
 use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
 use pandofs_protocol::{AccessMask, DirectoryEntry, DirectoryPage, Error, Inode, ListDirectory, ListingId, NameHash};
 use pandofs_runtime::probe;
+use pandofs_storage::{ScanLimit, TableSnapshot};
 use pandofs_store::{SnapshotId, StoreError};
 use pandofs_transport::ShardId;
 

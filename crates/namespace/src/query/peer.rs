@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
-use pandofs_engine::{KeyRange, ScanLimit, TableSnapshot};
 use pandofs_protocol::{Call, Credentials, Inode, ListDirectory, Reply, Request, Response};
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_storage::{KeyRange, ScanLimit, TableSnapshot};
 use pandofs_store::{Row, SnapshotId, StoreError};
 use pandofs_transport::{Service, ShardId};
 use serde::de::DeserializeOwned;

@@ -175,7 +175,7 @@ pub(crate) fn read_entry_hash(key: &[u8]) -> NameHash {
 }
 
 pub(crate) mod ranges {
-    use pandofs_engine::KeyRange;
+    use pandofs_storage::KeyRange;
 
     use super::*;
 

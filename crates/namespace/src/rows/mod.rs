@@ -90,7 +90,7 @@ impl Counts {
     }
 }
 
-/// The [`pandofs_engine::DeltaCombiner`] of the namespace.
+/// The [`pandofs_storage::DeltaCombiner`] of the namespace.
 pub fn combine_deltas(key: &[u8], value: Option<&[u8]>, deltas: &[&[u8]]) -> Option<Bytes> {
     match RowKey::decode(key) {
         Some(RowKey::Header(directory)) => {

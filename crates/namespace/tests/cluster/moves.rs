@@ -5,11 +5,11 @@ use std::time::Duration;
 use futures_util::future::{LocalBoxFuture, join, join_all};
 use futures_util::{FutureExt, TryFutureExt};
 use pandofs_crdt::DirectoryRecord;
-use pandofs_engine::KeyRange;
 use pandofs_namespace::rows::RowKey;
 use pandofs_protocol::{Call, Error, Inode, Reply};
 use pandofs_runtime::codec::decode;
 use pandofs_runtime_sim::{LinkConditions, Simulation};
+use pandofs_storage::KeyRange;
 use pandofs_store::SiteSnapshot;
 use pandofs_transport::ShardId;
 

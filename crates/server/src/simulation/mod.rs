@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
 use pandofs_consensus::ConsensusError;
-use pandofs_engine::MemoryEngine;
 use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_storage::MemoryEngine;
 use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::{Layout, LoopAddress, NodeId, NodeState, ShardId, ShardRouter, SiteId};
 

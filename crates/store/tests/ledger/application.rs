@@ -4,9 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_engine::{DeltaCombiner, Table};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
+use pandofs_storage::{DeltaCombiner, Table};
 use pandofs_store::{
     Application, Attachment, AttachmentUnavailable, Interrupt, JobAborted, JobKind, JobStep, JobWorker, LockId,
     LockMode, RequestId, Store, Transaction, Write, WriteBatch,

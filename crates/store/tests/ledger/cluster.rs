@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pandofs_consensus::{Consensus, ConsensusOptions};
-use pandofs_engine::{Database, KeyRange, MemoryEngine};
 use pandofs_runtime::codec::decode;
 use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_storage::{Database, KeyRange, MemoryEngine};
 use pandofs_store::{MAX_GENERATION_COUNT, SiteSnapshot, SnapshotError, Store, StoreOptions};
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId};
 

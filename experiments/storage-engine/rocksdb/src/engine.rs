@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use pandofs_engine::{Change, Engine, EngineReader, TableChanges};
+use pandofs_storage::{Change, Engine, EngineReader, TableChanges};
 use rocksdb::{DB, IngestExternalFileOptions, IteratorMode, Options, ReadOptions, SstFileWriter, properties};
 
 use crate::RocksDbOptions;
@@ -102,7 +102,7 @@ impl RocksDbEngine {
 
 impl Engine for RocksDbEngine {
     /// This engine does not store them, because the workloads discard no range.
-    fn get_discarded_ranges(&self, _: ShardId) -> pandofs_engine::DiscardedRanges {
+    fn get_discarded_ranges(&self, _: ShardId) -> pandofs_storage::DiscardedRanges {
         Default::default()
     }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_engine::{EngineReader, KeyRange, RowVisitor};
+use pandofs_storage::{EngineReader, KeyRange, RowVisitor};
 use pandofs_transport::ShardId;
 use rocksdb::{DB, ReadOptions, Snapshot};
 

@@ -7,9 +7,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pandofs_engine::testing::{TestRuntime, check_against_model};
-use pandofs_engine::{Database, Engine, EngineReader, KeyRange, ScanLimit};
-use pandofs_lsm::LsmEngine;
+use pandofs_storage::LsmEngine;
+use pandofs_storage::testing::{TestRuntime, check_against_model};
+use pandofs_storage::{Database, Engine, EngineReader, KeyRange, ScanLimit};
 use pandofs_transport::ShardId;
 use tempfile::tempdir;
 

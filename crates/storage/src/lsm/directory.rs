@@ -16,15 +16,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, mem};
 
-use pandofs_engine::DiscardedRanges;
+use crate::DiscardedRanges;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::checksum::{append_checksum, create_corruption_error, verify_checksum};
-use crate::run::Run;
-use crate::run_writer::NewRun;
-use crate::tables::{Family, Tables};
+use crate::lsm::checksum::{append_checksum, create_corruption_error, verify_checksum};
+use crate::lsm::run::Run;
+use crate::lsm::run_writer::NewRun;
+use crate::lsm::tables::{Family, Tables};
 
 const VERSION: u32 = 1;
 const LOCK_NAME: &str = "lock";

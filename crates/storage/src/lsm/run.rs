@@ -13,16 +13,16 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Mutex, OnceLock};
 
+use crate::{KeyHead, KeyRange};
 use bytes::Bytes;
-use pandofs_engine::{KeyHead, KeyRange};
 use pandofs_runtime::codec::decode;
 use serde::{Deserialize, Serialize};
 
-use crate::block::{EncodedRow, count_shared_bytes};
-use crate::checksum::{create_corruption_error, verify_checksum};
-use crate::compression::unpack_block;
-use crate::directory::{RunId, SpareFiles};
-use crate::filter::Filter;
+use crate::lsm::block::{EncodedRow, count_shared_bytes};
+use crate::lsm::checksum::{create_corruption_error, verify_checksum};
+use crate::lsm::compression::unpack_block;
+use crate::lsm::directory::{RunId, SpareFiles};
+use crate::lsm::filter::Filter;
 
 const FOOTER_BYTES: u64 = 8;
 

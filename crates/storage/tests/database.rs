@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use pandofs_engine::testing::{TestRuntime, check_against_model};
-use pandofs_engine::{
+use pandofs_storage::testing::{TestRuntime, check_against_model};
+use pandofs_storage::{
     Database, DiscardedRanges, Engine, EngineReader, KeyRange, MemoryEngine, RowVisitor, ScanLimit, Table, TableChanges,
 };
 use pandofs_transport::ShardId;

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use pandofs_engine::DiscardedRanges;
+use crate::DiscardedRanges;
 
-use crate::run::{Run, TagStatistics};
-use crate::run_writer::RunOptions;
+use crate::lsm::run::{Run, TagStatistics};
+use crate::lsm::run_writer::RunOptions;
 
 /// The inputs of a merge are together at least this many times as large as the largest one. So a row is rewritten about
 /// once each time that its table grows by this factor.

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use crate::checksum::{append_checksum, verify_checksum};
+use crate::lsm::checksum::{append_checksum, verify_checksum};
 
 const PLAIN: u8 = 0;
 const LZ4: u8 = 1;

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use crate::{DiscardedRanges, EngineReader, KeyHead, KeyRange, RowVisitor};
 use bytes::Bytes;
-use pandofs_engine::{DiscardedRanges, EngineReader, KeyHead, KeyRange, RowVisitor};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::cursor::visit_rows;
-use crate::filter::PrefixHash;
-use crate::run::Run;
+use crate::lsm::cursor::visit_rows;
+use crate::lsm::filter::PrefixHash;
+use crate::lsm::run::Run;
 
 /// The rows of one table whose keys have the same first four bits. Each family has its own runs, so the garbage of one
 /// kind of row is removed without rewriting the other kinds.

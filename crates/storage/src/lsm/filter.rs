@@ -1,6 +1,6 @@
 //! A split-block Bloom filter of key prefixes, as in Apache Parquet: a test reads 32 adjacent bytes.
 //!
-//! It holds [`pandofs_engine::KeyHead::get_prefix`] and not whole keys, so that it also answers scans of a name group.
+//! It holds [`crate::KeyHead::get_prefix`] and not whole keys, so that it also answers scans of a name group.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

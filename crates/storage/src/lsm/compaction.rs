@@ -8,14 +8,14 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use pandofs_engine::KeyRange;
+use crate::KeyRange;
 
-use crate::cursor::visit_rows;
-use crate::directory::{Directory, RunId, lock};
-use crate::policy::{Selection, select_inputs};
-use crate::run::Run;
-use crate::run_writer::{NewRun, RunOptions, RunWriter};
-use crate::tables::Family;
+use crate::lsm::cursor::visit_rows;
+use crate::lsm::directory::{Directory, RunId, lock};
+use crate::lsm::policy::{Selection, select_inputs};
+use crate::lsm::run::Run;
+use crate::lsm::run_writer::{NewRun, RunOptions, RunWriter};
+use crate::lsm::tables::Family;
 
 /// With two, small merges continue during a large one.
 const MAX_WORKER_COUNT: usize = 2;

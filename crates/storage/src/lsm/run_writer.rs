@@ -2,15 +2,15 @@
 
 use std::io::{self, Write};
 
-use pandofs_engine::{Change, KeyHead};
+use crate::{Change, KeyHead};
 use pandofs_runtime::codec::encode;
 
-use crate::block::{StoredRow, append_row};
-use crate::checksum::append_checksum;
-use crate::compression::{append_block, compress_value};
-use crate::directory::{Directory, FileGuard};
-use crate::filter::{Filter, PrefixHash};
-use crate::run::{BlockIndex, Run, Summary, TagStatistics};
+use crate::lsm::block::{StoredRow, append_row};
+use crate::lsm::checksum::append_checksum;
+use crate::lsm::compression::{append_block, compress_value};
+use crate::lsm::directory::{Directory, FileGuard};
+use crate::lsm::filter::{Filter, PrefixHash};
+use crate::lsm::run::{BlockIndex, Run, Summary, TagStatistics};
 
 /// A point read copies, verifies and decompresses one block, and each block costs about 40 bytes of memory.
 const BLOCK_BYTES: usize = 2048;
@@ -157,10 +157,10 @@ mod tests {
     use std::ops::ControlFlow;
     use std::os::unix::fs::FileExt;
 
-    use pandofs_engine::KeyRange;
+    use crate::KeyRange;
 
     use super::*;
-    use crate::cursor::visit_rows;
+    use crate::lsm::cursor::visit_rows;
 
     #[test]
     fn every_corrupt_byte_of_a_compressed_run_is_detected() {

@@ -4,11 +4,11 @@ use std::cmp::Ordering;
 use std::io;
 use std::ops::{ControlFlow, Range};
 
-use pandofs_engine::{KeyHead, KeyRange};
+use crate::{KeyHead, KeyRange};
 
-use crate::block::{EncodedRow, StoredRow};
-use crate::compression::unpack_block;
-use crate::run::Run;
+use crate::lsm::block::{EncodedRow, StoredRow};
+use crate::lsm::compression::unpack_block;
+use crate::lsm::run::Run;
 
 /// Each read of a cursor is twice as long as its previous one, up to this size or one block.
 const MAX_READ_BYTES: u64 = 256 << 10;

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use pandofs_engine::testing::TestRuntime;
-use pandofs_engine::{Database, KeyRange, ScanLimit};
-use pandofs_lsm::LsmEngine;
+use pandofs_storage::LsmEngine;
+use pandofs_storage::testing::TestRuntime;
+use pandofs_storage::{Database, KeyRange, ScanLimit};
 use pandofs_transport::ShardId;
 
 const SHARDS: [ShardId; 2] = [ShardId(1), ShardId(2)];

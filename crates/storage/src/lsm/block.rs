@@ -7,9 +7,9 @@ use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 
-use pandofs_engine::Change;
+use crate::Change;
 
-use crate::compression::decompress_value;
+use crate::lsm::compression::decompress_value;
 
 const DELETION_FLAG: usize = 1;
 const NEW_FLAG: usize = 2;

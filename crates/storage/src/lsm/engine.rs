@@ -4,15 +4,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{io, iter};
 
+use crate::{DiscardedRanges, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 use bytes::Bytes;
-use pandofs_engine::{DiscardedRanges, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 use pandofs_transport::ShardId;
 
-use crate::block::StoredRow;
-use crate::compaction::Compactor;
-use crate::directory::Directory;
-use crate::run_writer::{NewRun, RunOptions, RunWriter};
-use crate::tables::{Family, Tables};
+use crate::lsm::block::StoredRow;
+use crate::lsm::compaction::Compactor;
+use crate::lsm::directory::Directory;
+use crate::lsm::run_writer::{NewRun, RunOptions, RunWriter};
+use crate::lsm::tables::{Family, Tables};
 
 /// The tables of one node, in one directory.
 pub struct LsmEngine {

@@ -9,7 +9,8 @@
 //! | `log-N/`, `metadata-N/` | Those of each further loop |
 //! | `chunks/`, `chunk-index/` | The segments and the engine of the data plane |
 //!
-//! The identity is durable before any subdirectory is created.
+//! The identity is durable before any subdirectory is created. The format version of an older directory is raised before
+//! anything else is written, so that the older release refuses it from then on.
 
 use std::fs::{self, TryLockError};
 use std::io;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ServerError;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const LOCK_FILE_NAME: &str = "lock";
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 const TEMPORARY_FILE_NAME: &str = "identity.toml.new";
@@ -65,7 +66,7 @@ impl DataDirectory {
 
         let identity_path = path.join(IDENTITY_FILE_NAME);
         match fs::read_to_string(&identity_path) {
-            Ok(text) if check_identity(&text, identity).map_err(refuse)? == identity.layout => {}
+            Ok(text) if check_identity(&text, identity).map_err(refuse)? => {}
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(attach_path(&identity_path)(cause)),
             Err(_) if directory.has_data() => return Err(refuse(format!("it has data but no {IDENTITY_FILE_NAME}"))),
             _ => write_identity(&*disk, identity).map_err(attach_path(&identity_path))?,
@@ -105,12 +106,15 @@ fn write_identity(disk: &dyn Disk, identity: &NodeIdentity) -> io::Result<()> {
     disk.sync_directory()
 }
 
-/// Returns the stored layout, which can lack added sites. The error is the reason for which the directory cannot be used.
-fn check_identity(text: &str, expected: &NodeIdentity) -> Result<Layout, String> {
+/// Returns whether `text` is current: it can have an older version, or lack added sites. The error is the reason for which
+/// the directory cannot be used.
+fn check_identity(text: &str, expected: &NodeIdentity) -> Result<bool, String> {
     let format_error = |error: toml::de::Error| format!("{IDENTITY_FILE_NAME} is invalid: {}", error.message());
     let IdentityFile::<toml::Table> { format_version, identity } = toml::from_str(text).map_err(format_error)?;
-    if format_version != FORMAT_VERSION {
-        return Err(format!("it has format version {format_version}, but this program reads only {FORMAT_VERSION}"));
+    if !(1..=FORMAT_VERSION).contains(&format_version) {
+        return Err(format!(
+            "it has format version {format_version}, but this program reads only 1 to {FORMAT_VERSION}"
+        ));
     }
     let stored: NodeIdentity = identity.try_into().map_err(format_error)?;
     if stored.cluster_id != expected.cluster_id {
@@ -122,7 +126,7 @@ fn check_identity(text: &str, expected: &NodeIdentity) -> Result<Layout, String>
             "the sites, nodes, data_shard_count or event_loop_count of the cluster file differ from those in {IDENTITY_FILE_NAME}"
         ))
     } else {
-        Ok(stored.layout)
+        Ok(format_version == FORMAT_VERSION && stored.layout == expected.layout)
     }
 }
 
@@ -163,6 +167,16 @@ mod tests {
     }
 
     #[test]
+    fn older_format_version_is_raised() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join(IDENTITY_FILE_NAME);
+        let stored = IdentityFile { format_version: 1, identity: create_identity() };
+        fs::write(&path, toml::to_string(&stored).unwrap()).unwrap();
+        DataDirectory::open(root.path(), &create_identity()).unwrap();
+        assert!(fs::read_to_string(&path).unwrap().starts_with("format_version = 2\n"));
+    }
+
+    #[test]
     fn foreign_directories_are_refused() {
         let root = tempfile::tempdir().unwrap();
         let (path, identity) = (root.path(), create_identity());
@@ -174,8 +188,8 @@ mod tests {
         let layout = Layout { event_loop_count: 2, ..create_identity().layout };
         assert_refused(path, &NodeIdentity { layout, ..create_identity() }, "differ");
 
-        fs::write(path.join(IDENTITY_FILE_NAME), "format_version = 2").unwrap();
-        assert_refused(path, &identity, "format version 2");
+        fs::write(path.join(IDENTITY_FILE_NAME), "format_version = 3").unwrap();
+        assert_refused(path, &identity, "format version 3");
         fs::remove_file(path.join(IDENTITY_FILE_NAME)).unwrap();
         fs::create_dir(path.join("log")).unwrap();
         assert_refused(path, &identity, "no identity.toml");

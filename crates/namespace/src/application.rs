@@ -6,21 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_chunks::{ChunkClient, Manifest};
 use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode, NameGroup, Topology};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 use pandofs_storage::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_store::{
-    Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, PendingValues, StableTimestamps, Store, Write,
-    WriteBatch,
+    Application, Attachment, JobKind, JobWorker, PendingValues, StableTimestamps, Store, Write, WriteBatch,
 };
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::collection::directory_index::DirectoryIndex;
 use crate::collection::files::purge_files;
 use crate::collection::leases::Leases;
-use crate::collection::retention::list_replacements;
 use crate::import;
 use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
@@ -41,7 +38,7 @@ pub(crate) struct NodeState {
     pub leases: RefCell<Leases>,
     pub latencies: Rc<RefCell<CallLatencies>>,
     /// Weak, because the store owns the application.
-    store: Weak<Store>,
+    pub store: Weak<Store>,
     options: NamespaceOptions,
     /// Indexed by shard.
     replicas: Vec<RefCell<ReplicaState>>,
@@ -155,7 +152,7 @@ impl NodeState {
     }
 
     pub fn get_complete_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
-        self.store.upgrade().map_or(0, |store| store.get_complete_timestamp(shard, origin))
+        self.store.upgrade().map_or(0, |store| store.attachments.get_complete_timestamp(shard, origin))
     }
 
     pub fn get_monotonic_time(&self) -> Duration {
@@ -223,7 +220,6 @@ fn shorten_group(group: NameGroup) -> u16 {
 
 pub(crate) struct NamespaceApplication {
     pub state: Rc<NodeState>,
-    pub chunks: Rc<ChunkClient>,
 }
 
 impl Application for NamespaceApplication {
@@ -288,37 +284,5 @@ impl Application for NamespaceApplication {
 
     fn list_attachments(&self, key: &[u8], value: &[u8]) -> Vec<Attachment> {
         import::list_attachments(key, value)
-    }
-
-    fn list_row_replacements(&self, table: &Table, key: &[u8]) -> Option<Vec<Bytes>> {
-        import::list_row_replacements(table, key)
-    }
-
-    fn was_attachment_complete(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> bool {
-        let range = ranges::get_incomplete_range(origin, timestamp, timestamp);
-        self.state.get_table(shard).scan(&range, ScanLimit::with_row_count(1)).is_empty()
-    }
-
-    fn list_replacements(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> Option<Vec<Bytes>> {
-        let is_origin_retired = self.state.store.upgrade()?.is_retired(shard, origin);
-        list_replacements(&self.state.get_table(shard), origin, timestamp, is_origin_retired)
-    }
-
-    fn is_attachment_lost(&self, descriptor: Bytes, sites: Vec<SiteId>) -> LocalBoxFuture<'static, bool> {
-        let (chunks, manifest) = (self.chunks.clone(), Manifest::decode(descriptor));
-        Box::pin(async move { async { chunks.is_content_absent(&manifest?, &sites).await }.await == Ok(true) })
-    }
-
-    fn fetch_attachment(
-        &self,
-        origin: SiteId,
-        descriptor: Bytes,
-    ) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>> {
-        let chunks = self.chunks.clone();
-        chunks.raise_epoch(self.state.store.upgrade().map_or(0, |store| store.get_attachment_epoch()));
-        Box::pin(async move {
-            let manifest = Manifest::decode(descriptor).map_err(|_| AttachmentUnavailable)?;
-            chunks.ensure_content_local(&manifest, origin).await.map_err(|_| AttachmentUnavailable)
-        })
     }
 }

@@ -58,15 +58,15 @@ impl ContentCollector {
         if !poll.has_chunks() {
             return Ok(());
         }
-        let shards = store.raise_attachment_epochs(0).await?;
+        let shards = store.attachments.raise_epochs(0).await?;
         if self.collected_state.as_ref().is_some_and(|state| (&state.0, &state.1) == (&poll, &shards)) {
             return Ok(());
         }
         // The topology shard is raised first, so that it bounds every epoch in use.
         let epoch = shards[ShardId::TOPOLOGY.to_index()].epoch + 1;
-        store.raise_attachment_epoch(ShardId::TOPOLOGY, epoch).await?;
+        store.attachments.raise_epoch(ShardId::TOPOLOGY, epoch).await?;
         self.collector.announce_epoch(&mut poll, epoch).await;
-        let shards = store.raise_attachment_epochs(epoch).await?;
+        let shards = store.attachments.raise_epochs(epoch).await?;
 
         let snapshot = SiteSnapshot::create(&store.router, store.site).await?;
         let result = async {

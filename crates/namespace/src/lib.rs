@@ -9,11 +9,12 @@
 //! | What each replica keeps in memory | `application` |
 //! | Requests | `service`, `permissions`, `xattrs`, `file`, `file_locks` |
 //! | Calls that read, and calls that write | `query`, `mutation` |
-//! | Freeing the chunks that no row refers to | `content_collector` |
+//! | Fetching chunks, and freeing those that no row refers to | `attachment`, `content_collector` |
 //! | Site-wide jobs | `merge`, `maintenance`, `split`, `collection` |
 //! | Starting an added site | `import` |
 
 mod application;
+mod attachment;
 mod collection;
 mod content_collector;
 mod file;
@@ -42,6 +43,7 @@ use pandofs_chunks::ChunkClient;
 use pandofs_store::Store;
 
 use crate::application::{NamespaceApplication, NodeState};
+use crate::attachment::FileData;
 use crate::content_collector::ContentCollector;
 pub use crate::latency::{CallLatencies, LatencyHistogram};
 use crate::service::NamespaceService;
@@ -65,7 +67,10 @@ impl Default for NamespaceOptions {
 pub fn start(store: &Rc<Store>, chunks: Rc<ChunkClient>, options: NamespaceOptions) -> Rc<RefCell<CallLatencies>> {
     ContentCollector::start(store.clone(), &chunks, options.content_collection_interval);
     let state = Rc::new(NodeState::new(store, options));
-    store.start(Rc::new(NamespaceApplication { state: state.clone(), chunks }));
+    store.start(
+        Rc::new(NamespaceApplication { state: state.clone() }),
+        Rc::new(FileData { state: state.clone(), chunks }),
+    );
     let latencies = state.latencies.clone();
     NamespaceService::register(store.clone(), state);
     latencies

@@ -3,31 +3,10 @@
 use bytes::Bytes;
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_storage::{DeltaCombiner, Table};
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::{JobAborted, JobStep, PendingValues, WriteBatch};
-
-/// Bulk data that a published operation refers to, and that each receiving site must fetch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attachment {
-    pub descriptor: Bytes,
-    /// Counts toward the reported lag until the receiver holds the data.
-    pub byte_count: u64,
-    /// An earlier attachment of the same site and shard. No site needs it after this one, so it leaves the lag.
-    pub superseded: Option<SupersededAttachment>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SupersededAttachment {
-    /// That of the transaction that published it.
-    pub timestamp: u64,
-    pub byte_count: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("no reachable site holds the attachment")]
-pub struct AttachmentUnavailable;
+use crate::{Attachment, JobAborted, JobStep, PendingValues, WriteBatch};
 
 /// A job is a site-wide transaction that the topology leader runs in steps. A site runs one job at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,35 +60,5 @@ pub trait Application {
     /// The data that a row needs. An added site fetches it for the rows that it has copied from a peer.
     fn list_attachments(&self, _key: &[u8], _value: &[u8]) -> Vec<Attachment> {
         Vec::new()
-    }
-
-    /// Called when an attachment of the copied row `key` is unavailable. Returns the descriptors that the subject of the
-    /// row needs now, according to `table`. With `None` the store keeps waiting for the attachment.
-    fn list_row_replacements(&self, _table: &Table, _key: &[u8]) -> Option<Vec<Bytes>> {
-        None
-    }
-
-    /// Makes the data behind `descriptor` durable at this site. The store repeats the call until it succeeds.
-    fn fetch_attachment(
-        &self,
-        origin: SiteId,
-        descriptor: Bytes,
-    ) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>>;
-
-    /// Whether it is certain that none of `sites` holds the data behind `descriptor`.
-    fn is_attachment_lost(&self, _descriptor: Bytes, _sites: Vec<SiteId>) -> LocalBoxFuture<'static, bool> {
-        Box::pin(std::future::ready(false))
-    }
-
-    /// Whether the site has ever held the attachment of the operation of `origin` at `timestamp`, which is merged into
-    /// `shard`, or its replacements.
-    fn was_attachment_complete(&self, _shard: ShardId, _origin: SiteId, _timestamp: u64) -> bool {
-        false
-    }
-
-    /// Called when the attachment of the operation of `origin` at `timestamp` is unavailable. If the operation is merged
-    /// into `shard`, returns the descriptors that the site needs instead: none if its data was purged since.
-    fn list_replacements(&self, _shard: ShardId, _origin: SiteId, _timestamp: u64) -> Option<Vec<Bytes>> {
-        None
     }
 }

@@ -7,7 +7,7 @@
 //! | What each replica applies | `command`, `rows`, `replica` |
 //! | What a shard's leader adds | `leader`, `transaction_table`, `lock`, `pending`, `participant`, `read`, `snapshot`, `lease` |
 //! | Local transactions | `transaction`, `execution`, `session`, `commit` |
-//! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `attachment_epoch`, `gossip` |
+//! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `gossip` |
 //! | Site-wide merges | `poll`, `unmerged`, `cut`, `coordinator`, `job`, `pacing`, `time_slice` |
 //! | Overload | `backlog`, `admission` |
 //! | Lag, garbage collection, lost and added sites | [`progress`], `stability`, [`retirement`], [`import`] |
@@ -15,7 +15,6 @@
 mod admission;
 mod application;
 mod attachment;
-mod attachment_epoch;
 mod backlog;
 mod command;
 mod commit;
@@ -30,7 +29,6 @@ mod leader;
 mod lease;
 mod lock;
 mod log;
-mod lost_attachment;
 mod pacing;
 mod participant;
 mod pending;
@@ -53,8 +51,11 @@ mod transaction_table;
 mod unmerged;
 mod write;
 
-pub use application::{Application, Attachment, AttachmentUnavailable, JobKind, JobWorker, SupersededAttachment};
-pub use attachment_epoch::{ShardEpoch, UnmergedOperations};
+pub use application::{Application, JobKind, JobWorker};
+pub use attachment::{
+    Attachment, AttachmentData, AttachmentUnavailable, Attachments, ShardEpoch, SupersededAttachment,
+    UnmergedOperations,
+};
 pub use cut::VersionVector;
 pub use job::{JobAborted, JobStep, RemoteOperations};
 pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Application;
 use crate::StableTimestamps;
+use crate::attachment::{AttachmentData, Attachments};
 use crate::command::TransactionId;
 use crate::gossip::Gossip;
 use crate::leader::Leader;
@@ -117,6 +118,7 @@ impl From<RouteError> for StoreError {
 pub struct Store {
     pub router: Rc<ShardRouter>,
     pub site: SiteId,
+    pub attachments: Attachments,
     pub(crate) options: StoreOptions,
     pub(crate) consensus: Rc<Consensus>,
     pub(crate) gossip: RefCell<Gossip>,
@@ -144,6 +146,7 @@ impl Store {
         let create_replica = |shard| RefCell::new(Replica::new(site, shard, database.get_table(shard)));
         Rc::new_cyclic(|this| Self {
             site,
+            attachments: Attachments::new(this.clone()),
             options,
             consensus,
             gossip: RefCell::default(),
@@ -160,8 +163,9 @@ impl Store {
     }
 
     /// Starts consensus and serves other nodes. Call it once.
-    pub fn start(self: &Rc<Self>, application: Rc<dyn Application>) {
+    pub fn start(self: &Rc<Self>, application: Rc<dyn Application>, attachment_data: Rc<dyn AttachmentData>) {
         assert!(self.application.set(application).is_ok(), "the store was started twice");
+        self.attachments.start(attachment_data);
         self.register_service(Service::Transaction, |store, leader, request| async move {
             store.serve_participant(&leader, request).await
         });
@@ -176,7 +180,7 @@ impl Store {
             Ok(store.serve_snapshot(leader.shard, request).await)
         });
         self.register_service(Service::AttachmentEpoch, |store, leader, epoch| async move {
-            store.serve_attachment_epoch(leader, epoch).await
+            store.attachments.serve_epoch(leader, epoch).await
         });
         self.register_service(Service::Retirement, |store, _, request| {
             std::future::ready(store.request_retirement(request))
@@ -202,6 +206,10 @@ impl Store {
     /// What may be collected on `shard`. It allows nothing unless this node leads the shard.
     pub fn get_stable_timestamps(&self, shard: ShardId) -> StableTimestamps {
         self.get_leader(shard).map(|leader| leader.streams.directive.borrow().collectable).unwrap_or_default()
+    }
+
+    pub fn is_leading(&self, shard: ShardId) -> bool {
+        self.get_leader(shard).is_ok()
     }
 
     /// The monotonic time since which this node has led `shard`, if it does.

@@ -139,7 +139,7 @@ impl Streams {
 impl Store {
     pub(crate) fn start_streams(&self, leader: &Rc<Leader>) {
         for peer in self.list_peer_sites() {
-            leader.spawn(self.get_handle().fetch_attachments(leader.clone(), peer));
+            self.attachments.start_fetching(leader, peer);
             for origin in self.router.layout.list_sites().filter(|&origin| origin != peer) {
                 leader.spawn(self.get_handle().send_log(leader.clone(), origin, peer));
             }

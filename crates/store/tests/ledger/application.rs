@@ -8,8 +8,8 @@ use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_storage::{DeltaCombiner, Table};
 use pandofs_store::{
-    Application, Attachment, AttachmentUnavailable, Interrupt, JobAborted, JobKind, JobStep, JobWorker, LockId,
-    LockMode, RequestId, Store, Transaction, Write, WriteBatch,
+    Application, Attachment, AttachmentData, AttachmentUnavailable, Interrupt, JobAborted, JobKind, JobStep, JobWorker,
+    LockId, LockMode, RequestId, Store, Transaction, Write, WriteBatch,
 };
 use pandofs_transport::{Service, ShardId, ShardRequest, SiteId, register_shard_service};
 use serde::{Deserialize, Serialize};
@@ -112,7 +112,8 @@ async fn serve_request(store: &Store, shard: ShardId, request: Request) -> Resul
 }
 
 pub fn start_ledger(store: Rc<Store>) {
-    store.start(Rc::new(Ledger { runtime: store.router.runtime.clone() }));
+    let ledger = Rc::new(Ledger { runtime: store.router.runtime.clone() });
+    store.start(ledger.clone(), ledger);
     register_shard_service(&store.router.clone(), Service::Namespace, move |ShardRequest { shard, body, .. }| {
         let store = store.clone();
         async move { serve_request(&store, shard, body).await.map_err(|error| error.to_route_error()) }
@@ -145,7 +146,9 @@ impl Application for Ledger {
     fn list_attachments(&self, _: &[u8], _: &[u8]) -> Vec<Attachment> {
         vec![Attachment { descriptor: Bytes::new(), byte_count: 1000, superseded: None }]
     }
+}
 
+impl AttachmentData for Ledger {
     fn fetch_attachment(&self, _: SiteId, _: Bytes) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>> {
         let delay = self.runtime.sleep_with_jitter(Duration::from_millis(400));
         let is_available = !self.runtime.generate_random().is_multiple_of(50);

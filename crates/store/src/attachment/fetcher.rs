@@ -3,7 +3,6 @@
 //! Data that was overwritten before it was shipped can be gone at its origin. An unavailable attachment therefore counts
 //! as complete once the site holds the data that has replaced it.
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::rc::Rc;
@@ -13,8 +12,9 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::{Either, select, try_join_all};
 use futures_util::stream::FuturesOrdered;
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_transport::SiteId;
 
+use super::AttachmentData;
 use crate::Store;
 use crate::leader::Leader;
 use crate::log::{Item, read_segment};
@@ -34,41 +34,23 @@ struct Fetch {
     row_key: Option<Bytes>,
 }
 
-#[derive(Default)]
-pub(crate) struct AttachmentProgress {
-    /// The site holds the attachments of this shard's log up to here.
-    pub complete: Cell<u64>,
-    /// When the log reached each of its recent positions.
-    arrivals: RefCell<VecDeque<(Duration, u64)>>,
+pub(super) struct Fetcher {
+    pub store: Rc<Store>,
+    pub data: Rc<dyn AttachmentData>,
+    pub leader: Rc<Leader>,
+    pub origin: SiteId,
 }
 
-impl AttachmentProgress {
-    pub fn raise_complete(&self, timestamp: u64) {
-        self.complete.set(self.complete.get().max(timestamp));
-    }
-
-    /// The position up to which the log, which has reached `available`, has its attachments or is older than `delay`.
-    pub fn find_mergeable(&self, available: u64, now: Duration, delay: Duration) -> u64 {
-        let mut arrivals = self.arrivals.borrow_mut();
-        if arrivals.back().is_none_or(|&(_, position)| position < available) {
-            arrivals.push_back((now, available));
-        }
-        let overdue_count = arrivals.partition_point(|&(time, _)| time + delay <= now);
-        arrivals.drain(..overdue_count.saturating_sub(1));
-        let overdue = if overdue_count > 0 { arrivals[0].1 } else { 0 };
-        overdue.max(self.complete.get()).min(available)
-    }
-}
-
-impl Store {
-    pub(crate) async fn fetch_attachments(self: Rc<Self>, leader: Rc<Leader>, origin: SiteId) {
+impl Fetcher {
+    pub async fn run(self) {
+        let (leader, origin) = (&self.leader, self.origin);
         let log = leader.streams.get_log(origin);
         // The first poll tells how far earlier leaders got.
         while leader.streams.directive.borrow().epoch == (0, 0) {
             log.changed.notified().await;
         }
         let mut scanned = log.attachments.complete.get();
-        let imported = self.get_replica(leader.shard).borrow().state.imported.get(origin);
+        let imported = self.store.get_replica(leader.shard).borrow().state.imported.get(origin);
         let create_fetch = |item: Item| {
             let row_key = (item.timestamp <= imported).then_some(item.payload);
             Some(Fetch { timestamp: item.timestamp, descriptor: item.attachment?.descriptor, row_key })
@@ -85,7 +67,7 @@ impl Store {
                 leader.runtime.yield_now().await;
             }
             for fetch in pending.iter().take(MAX_FETCHES_IN_FLIGHT).skip(fetches.len()) {
-                fetches.push_back(self.fetch_attachment(&leader, origin, fetch.clone()));
+                fetches.push_back(self.fetch_attachment(fetch.clone()));
             }
             if fetches.is_empty() {
                 log.changed.notified().await;
@@ -96,20 +78,21 @@ impl Store {
         }
     }
 
-    async fn fetch_attachment(&self, leader: &Leader, origin: SiteId, fetch: Fetch) {
+    async fn fetch_attachment(&self, fetch: Fetch) {
+        let (leader, origin) = (&self.leader, self.origin);
         let Fetch { timestamp, descriptor, row_key } = fetch;
         let is_needed =
             || leader.streams.directive.borrow().retirements.get_final_cut(origin).is_none_or(|cut| timestamp <= cut);
         let list_replacements = || match &row_key {
-            Some(key) => self.get_application().list_row_replacements(&leader.table, key),
-            None => self.get_application().list_replacements(leader.shard, origin, timestamp),
+            Some(key) => self.data.list_row_replacements(&leader.table, key),
+            None => self.data.list_replacements(leader.shard, origin, timestamp),
         };
         let mut attempt_count = 0u32;
-        while is_needed() && self.get_application().fetch_attachment(origin, descriptor.clone()).await.is_err() {
+        while is_needed() && self.data.fetch_attachment(origin, descriptor.clone()).await.is_err() {
             attempt_count += 1;
             if attempt_count.is_multiple_of(ATTEMPTS_PER_LOSS_CHECK)
                 && Duration::from_nanos(leader.runtime.get_wall_time().saturating_sub(timestamp)) >= MIN_LOSS_AGE
-                && self.confirm_attachment_loss(leader, origin, list_replacements).await
+                && self.confirm_loss(list_replacements).await
             {
                 return tracing::error!(
                     "no site holds the file data that site {} wrote at timestamp {timestamp}",
@@ -117,7 +100,7 @@ impl Store {
                 );
             }
             if let Some(replacements) = list_replacements().filter(|replacements| !replacements.contains(&descriptor)) {
-                let fetch = |replacement| self.get_application().fetch_attachment(origin, replacement);
+                let fetch = |replacement| self.data.fetch_attachment(origin, replacement);
                 if try_join_all(replacements.into_iter().map(fetch)).await.is_ok() {
                     return;
                 }
@@ -125,22 +108,12 @@ impl Store {
             // An earlier leader had fetched the data, and the site has freed it since.
             if row_key.is_none()
                 && confirm_merge(leader, origin, timestamp).await
-                && self.get_application().was_attachment_complete(leader.shard, origin, timestamp)
+                && self.data.was_attachment_complete(leader.shard, origin, timestamp)
             {
                 return;
             }
-            self.router.runtime.sleep(RETRY_DELAY).await;
+            leader.runtime.sleep(RETRY_DELAY).await;
         }
-    }
-
-    /// The site holds the attachments that `origin` published on `shard` up to the result, or their replacements. The
-    /// result is 0 unless this node leads the shard, and while an import has not fetched the data of its rows.
-    pub fn get_complete_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
-        let Ok(leader) = self.get_leader(shard) else { return 0 };
-        let get_complete = |origin| leader.streams.get_log(origin).attachments.complete.get();
-        let imported = &self.get_replica(shard).borrow().state.imported;
-        let is_importing = self.list_peer_sites().any(|peer| get_complete(peer) < imported.get(peer));
-        if is_importing { 0 } else { get_complete(origin) }
     }
 }
 

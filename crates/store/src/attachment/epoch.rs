@@ -13,6 +13,7 @@ use pandofs_storage::{KeyRange, Table};
 use pandofs_transport::{Service, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::Attachments;
 use crate::leader::Leader;
 use crate::log::decode_items;
 use crate::rows::{ATTACHMENT_EPOCH_KEY, MERGE_STATE_KEY, MergeState, Series, decode_stored, load_or_default};
@@ -46,38 +47,31 @@ impl Transaction<'_> {
     }
 }
 
-impl Store {
+impl Attachments {
     /// The highest epoch that this node has applied. Data that is fetched for an item of its logs must be protected in
     /// it: the snapshots of later epochs hold the item.
-    pub fn get_attachment_epoch(&self) -> u64 {
-        let shards = self.router.layout.list_shards();
-        shards.map(|shard| load_epoch(&self.get_replica(shard).borrow().table)).max().unwrap_or(0)
-    }
-
-    pub fn is_leading(&self, shard: ShardId) -> bool {
-        self.get_leader(shard).is_ok()
+    pub fn get_epoch(&self) -> u64 {
+        let store = self.get_store();
+        let shards = store.router.layout.list_shards();
+        shards.map(|shard| load_epoch(&store.get_replica(shard).borrow().table)).max().unwrap_or(0)
     }
 
     /// Raises all shards of this site to at least `epoch`, and returns their states. Epoch 0 only reads them.
-    pub async fn raise_attachment_epochs(&self, epoch: u64) -> Result<Vec<ShardEpoch>, StoreError> {
-        try_join_all(self.router.layout.list_shards().map(|shard| self.raise_attachment_epoch(shard, epoch))).await
+    pub async fn raise_epochs(&self, epoch: u64) -> Result<Vec<ShardEpoch>, StoreError> {
+        try_join_all(self.get_store().router.layout.list_shards().map(|shard| self.raise_epoch(shard, epoch))).await
     }
 
-    pub async fn raise_attachment_epoch(&self, shard: ShardId, epoch: u64) -> Result<ShardEpoch, StoreError> {
-        let (router, service) = (&self.router, Service::AttachmentEpoch);
-        Ok(router.call_with_retries(self.site, shard, service, &epoch, ATTEMPT_TIMEOUT, CALL_TIMEOUT).await?)
+    pub async fn raise_epoch(&self, shard: ShardId, epoch: u64) -> Result<ShardEpoch, StoreError> {
+        let (store, service) = (self.get_store(), Service::AttachmentEpoch);
+        Ok(store.router.call_with_retries(store.site, shard, service, &epoch, ATTEMPT_TIMEOUT, CALL_TIMEOUT).await?)
     }
 
-    pub(crate) async fn serve_attachment_epoch(
-        &self,
-        leader: Rc<Leader>,
-        epoch: u64,
-    ) -> Result<ShardEpoch, StoreError> {
-        let shard = leader.shard;
+    pub(crate) async fn serve_epoch(&self, leader: Rc<Leader>, epoch: u64) -> Result<ShardEpoch, StoreError> {
+        let (store, shard) = (self.get_store(), leader.shard);
         leader.confirm_leadership().await?;
         if load_epoch(&leader.table) < epoch {
-            let id = self.generate_id();
-            let started_at = self.router.clock.generate_timestamp();
+            let id = store.generate_id();
+            let started_at = store.router.clock.generate_timestamp();
             let request =
                 RequestId { client: id.process, slot: shard.0.into(), sequence: id.sequence, shard, started_at };
             let raise_epoch = |transaction: &mut Transaction| {
@@ -85,11 +79,11 @@ impl Store {
                 transaction.write(shard, Write::Put { key: ATTACHMENT_EPOCH_KEY.into(), value });
                 Ok(())
             };
-            self.run_transaction(shard, request, raise_epoch).await?;
+            store.run_transaction(shard, request, raise_epoch).await?;
         }
         Ok(ShardEpoch {
             epoch: load_epoch(&leader.table),
-            last_change: self.get_replica(shard).borrow().marks.committed,
+            last_change: store.get_replica(shard).borrow().marks.committed,
         })
     }
 }

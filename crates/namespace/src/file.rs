@@ -149,6 +149,7 @@ impl File {
             link_count: self.get_link_count(),
             size: version.content.size,
             allocated_bytes,
+            representative: None,
             device: self.record.device_number,
             atime: self.record.attributes.atime.value,
             mtime: version.mtime.value,

@@ -76,7 +76,10 @@ impl AccessMask {
 /// The result of `stat`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
+    /// What calls refer to. For a union of directories it is any member, and can differ between sites.
     pub inode: Inode,
+    /// For a union of directories, the oldest member.
+    pub representative: Option<Inode>,
     pub kind: FileKind,
     /// Permission, set-id and sticky bits, without the file type.
     pub mode: u16,
@@ -98,6 +101,11 @@ pub struct Attributes {
 }
 
 impl Attributes {
+    /// `st_ino`, which is equal at all sites. That of a directory can change when it is united or separated.
+    pub fn get_inode_number(&self) -> u64 {
+        self.representative.unwrap_or(self.inode).0
+    }
+
     pub fn get_ownership(&self) -> Ownership {
         Ownership { uid: self.uid, gid: self.gid, mode: self.mode.into() }
     }

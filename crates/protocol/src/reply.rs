@@ -136,7 +136,16 @@ pub struct DirectoryEntry {
     /// `hash + 1` is the cursor that resumes after this entry.
     pub hash: NameHash,
     pub inode: Inode,
+    /// As in [`Attributes`].
+    pub representative: Option<Inode>,
     pub kind: FileKind,
+}
+
+impl DirectoryEntry {
+    /// `d_ino`. See [`Attributes::get_inode_number`].
+    pub fn get_inode_number(&self) -> u64 {
+        self.representative.unwrap_or(self.inode).0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -211,6 +211,7 @@ fn convert_stat(stat: FileStat) -> Attributes {
         link_count: u32::try_from(stat.st_nlink).unwrap_or(u32::MAX),
         size: stat.st_size as u64,
         allocated_bytes: 0,
+        representative: None,
         device: 0,
         atime: FileTime::default(),
         mtime: FileTime::default(),

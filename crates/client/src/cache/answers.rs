@@ -7,7 +7,7 @@ use pandofs_protocol::{Call, DirectoryPage, Entry, ListDirectory, OpenFile, Owne
 use pandofs_transport::ShardId;
 
 use super::Cache;
-use super::values::{Target, Value};
+use super::values::{ListedTarget, Target, Value};
 use crate::{AccessMask, Attributes, Credentials, DirectoryEntry, FileKind, Inode, NameHash, NamespaceError};
 
 impl Cache {
@@ -107,10 +107,8 @@ impl Cache {
 }
 
 fn list_entries(value: &Value) -> Option<Vec<DirectoryEntry>> {
-    let entries = value.get_inode_value()?.entries.as_ref()?.iter();
-    Some(
-        entries
-            .map(|((hash, name), &(inode, kind))| DirectoryEntry { name: name.clone(), hash: *hash, inode, kind })
-            .collect(),
-    )
+    let create_entry = |((hash, name), &((inode, kind), representative)): (&(NameHash, Bytes), &ListedTarget)| {
+        DirectoryEntry { name: name.clone(), hash: *hash, inode, representative, kind }
+    };
+    Some(value.get_inode_value()?.entries.as_ref()?.iter().map(create_entry).collect())
 }

@@ -167,6 +167,10 @@ impl<'a> Mutation<'a> {
         self.set_entry(*source_parent, source_name, None);
         self.set_entry(*target_parent, target_name, Some(moved));
         self.update_inode(moved.0, |value| value.attributes = None);
+        // A listing also has the representative of a union, which the reply lacks.
+        if moved.1 == FileKind::Directory {
+            self.update_inode(*target_parent, |value| value.entries = None);
+        }
         Some(())
     }
 
@@ -179,7 +183,7 @@ impl<'a> Mutation<'a> {
             value.entries.take_if(|entries| {
                 let position = (NameHash::compute(name), name.clone());
                 match target {
-                    Some(target) => entries.insert(position, target),
+                    Some(target) => entries.insert(position, (target, None)),
                     None => entries.remove(&position),
                 };
                 entries.len() > MAX_PAGE_ENTRIES as usize

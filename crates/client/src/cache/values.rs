@@ -16,8 +16,10 @@ const VALUE_BYTES: usize = 2 * size_of::<(CacheKey, Value)>();
 const ENTRY_BYTES: usize = 160;
 
 pub(super) type Target = (Inode, FileKind);
+/// With the representative of a union.
+pub(super) type ListedTarget = (Target, Option<Inode>);
 /// All entries of a directory.
-pub(super) type Entries = BTreeMap<(NameHash, Bytes), Target>;
+pub(super) type Entries = BTreeMap<(NameHash, Bytes), ListedTarget>;
 
 pub(super) enum Value {
     Access {
@@ -129,8 +131,10 @@ impl Values {
                 self.update_inode(key, |value| value.set_attributes(attributes, content));
             }
             (LeasedValue::Listing { .. }, Some(Reply::Page(page))) => {
-                let entries =
-                    page.entries.iter().map(|entry| ((entry.hash, entry.name.clone()), (entry.inode, entry.kind)));
+                let entries = page
+                    .entries
+                    .iter()
+                    .map(|entry| ((entry.hash, entry.name.clone()), ((entry.inode, entry.kind), entry.representative)));
                 self.update_inode(key, |value| value.entries = Some(entries.collect()));
             }
             (LeasedValue::Listing { .. }, _) => {}

@@ -183,7 +183,7 @@ fn scan_page(snapshot: &TableSnapshot, request: &ListDirectory) -> DirectoryPage
             }
             let entry = decode_entry_row(row);
             let (inode, kind) = (entry.claim.inode, entry.claim.kind);
-            entries.push(DirectoryEntry { name: entry.name, hash, inode, kind });
+            entries.push(DirectoryEntry { name: entry.name, hash, inode, representative: None, kind });
         }
         match rows.get(row_count - 1) {
             Some((last_key, _)) => range = range.start_after(last_key),

@@ -81,6 +81,7 @@ impl Header {
         let link_count = if self.is_visible() { 2 + self.subdirectory_count } else { 0 };
         Attributes {
             inode,
+            representative: None,
             kind: FileKind::Directory,
             mode: mode as u16,
             uid,

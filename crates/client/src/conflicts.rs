@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pandofs_protocol::{self as protocol, Call};
-use pandofs_runtime::HashSet;
+use pandofs_runtime::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::error::expect_reply;
@@ -33,14 +33,17 @@ pub struct Conflict {
 impl Client {
     /// The conflicts of `directory` and below it, and of the objects that were meant to be there, sorted by path.
     pub async fn list_conflicts(&self, directory: Inode) -> Result<Vec<Conflict>, Error> {
-        let (mut conflicts, mut next_cursor) = (Vec::new(), Some(Bytes::new()));
+        let (mut listed, mut next_cursor) = (Vec::new(), Some(Bytes::new()));
         while let Some(cursor) = next_cursor {
             let page = expect_reply!(self.send_call(Call::ListConflicts { directory, cursor }).await?, Conflicts)?;
-            for batch in page.conflicts.chunks(MAX_CONCURRENT_LOOKUPS) {
-                let completed = try_join_all(batch.iter().map(|conflict| self.complete_conflict(conflict))).await?;
-                conflicts.extend(completed.into_iter().flatten());
-            }
+            listed.extend(page.conflicts);
             next_cursor = page.next_cursor;
+        }
+        apply_generated_names(&mut listed);
+        let mut conflicts = Vec::new();
+        for batch in listed.chunks(MAX_CONCURRENT_LOOKUPS) {
+            let completed = try_join_all(batch.iter().map(|conflict| self.complete_conflict(conflict))).await?;
+            conflicts.extend(completed.into_iter().flatten());
         }
         conflicts.sort_by_key(|each| (each.path.clone(), each.kind, Reverse(each.time)));
         // Of the moves of one object that one site lost, only the last is of interest.
@@ -53,7 +56,9 @@ impl Client {
     async fn complete_conflict(&self, conflict: &protocol::Conflict) -> Result<Option<Conflict>, Error> {
         let protocol::Conflict { kind, path, inode, parent, timestamp, intended_path, .. } = conflict.clone();
         let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-        let attributes = match self.lookup(parent, name).await {
+        let result =
+            if inode == Inode::ROOT { self.get_attributes(inode).await } else { self.lookup(parent, name).await };
+        let attributes = match result {
             Ok(attributes) if attributes.inode == inode => attributes,
             Err(error) if !error.is_not_found() && error != NamespaceError::AccessDenied.into() => return Err(error),
             _ => return Ok(None),
@@ -70,5 +75,16 @@ impl Client {
             site_name: site.map(|site| site.name.clone()),
             time: timestamp.map_or(attributes.ctime, |timestamp| FileTime::from_nanoseconds(timestamp.time)),
         }))
+    }
+}
+
+/// Gives the access race of a file that also lost a name clash the visible path of that file.
+fn apply_generated_names(conflicts: &mut [protocol::Conflict]) {
+    let clashes = conflicts.iter().filter(|each| each.kind == ConflictKind::NameClash);
+    let paths = HashMap::from_iter(clashes.map(|each| ((each.inode, each.intended_path.clone()), each.path.clone())));
+    for race in conflicts.iter_mut().filter(|each| each.kind == ConflictKind::AccessRace) {
+        if let Some(path) = paths.get(&(race.inode, Some(race.path.clone()))) {
+            race.path = path.clone();
+        }
     }
 }

@@ -1,9 +1,9 @@
-//! Last-writer-wins attributes. Every update commutes with every other, in any order, and is idempotent.
+//! Attributes. All but the ownership are last-writer-wins. Every update commutes with every other, in any order, and is idempotent.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Timestamp;
+use crate::{AccessRegister, AssignmentId, Ownership, Timestamp};
 
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
@@ -31,23 +31,27 @@ pub struct Stamp {
     pub wall_time: FileTime,
 }
 
-/// One register, so that a merge never grants a combination of access rights that nobody chose.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Ownership {
-    pub uid: u32,
-    pub gid: u32,
-    /// The permission, set-id and sticky bits.
-    pub mode: u32,
-}
-
 /// The priority of a register's value, lowest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Priority {
+pub(crate) enum Priority {
     #[default]
     Initial,
     /// Taken by a conflict copy from its file. A pin writes it, so it must lose to every call on the copy.
     Inherited(Timestamp),
     Assigned(Timestamp),
+}
+
+impl Priority {
+    pub fn get_timestamp(self) -> Option<Timestamp> {
+        match self {
+            Self::Initial => None,
+            Self::Inherited(timestamp) | Self::Assigned(timestamp) => Some(timestamp),
+        }
+    }
+
+    pub fn to_inherited(self) -> Self {
+        self.get_timestamp().map_or(Self::Initial, Self::Inherited)
+    }
 }
 
 /// A last-writer-wins register.
@@ -75,28 +79,68 @@ impl<T: Clone + Ord> Register<T> {
     }
 
     pub(crate) fn to_inherited(&self) -> Self {
-        let priority = match self.priority {
-            Priority::Assigned(timestamp) => Priority::Inherited(timestamp),
-            priority => priority,
-        };
-        Self { priority, value: self.value.clone() }
+        Self { priority: self.priority.to_inherited(), value: self.value.clone() }
     }
 }
 
 /// The attributes that a call sets. Every update also sets the ctime.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredUpdate", into = "StoredUpdate")]
 pub struct AttributeUpdate {
     pub ownership: Option<Ownership>,
+    /// The assignments that `ownership` supersedes, from [`Self::observe_ownership`]. `None` for a new directory.
+    pub observed_ownership: Option<Vec<AssignmentId>>,
     pub atime: Option<FileTime>,
     pub mtime: Option<FileTime>,
     /// Names and values. `None` removes the extended attribute.
     pub xattrs: Vec<(Bytes, Option<Bytes>)>,
 }
 
+impl AttributeUpdate {
+    /// Makes the update supersede the `current` ownership, if it assigns one.
+    pub fn observe_ownership(mut self, current: &AccessRegister) -> Self {
+        self.observed_ownership = self.ownership.map(|_| current.list_current_ids());
+        self
+    }
+}
+
+/// The first two variants are the encoding of an `Option`, which data directory version 1 stores.
+#[derive(Serialize, Deserialize)]
+enum StoredOwnership {
+    Unchanged,
+    Assigned(Ownership),
+    Superseding(Ownership, Vec<AssignmentId>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredUpdate(StoredOwnership, Option<FileTime>, Option<FileTime>, Vec<(Bytes, Option<Bytes>)>);
+
+impl From<StoredUpdate> for AttributeUpdate {
+    fn from(StoredUpdate(ownership, atime, mtime, xattrs): StoredUpdate) -> Self {
+        let (ownership, observed_ownership) = match ownership {
+            StoredOwnership::Unchanged => (None, None),
+            StoredOwnership::Assigned(value) => (Some(value), None),
+            StoredOwnership::Superseding(value, observed) => (Some(value), Some(observed)),
+        };
+        Self { ownership, observed_ownership, atime, mtime, xattrs }
+    }
+}
+
+impl From<AttributeUpdate> for StoredUpdate {
+    fn from(AttributeUpdate { ownership, observed_ownership, atime, mtime, xattrs }: AttributeUpdate) -> Self {
+        let ownership = match (ownership, observed_ownership) {
+            (None, _) => StoredOwnership::Unchanged,
+            (Some(value), None) => StoredOwnership::Assigned(value),
+            (Some(value), Some(observed)) => StoredOwnership::Superseding(value, observed),
+        };
+        Self(ownership, atime, mtime, xattrs)
+    }
+}
+
 /// The attributes common to files and directories. A file's size and mtime belong to its version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
-    pub ownership: Register<Ownership>,
+    pub ownership: AccessRegister,
     pub atime: Register<FileTime>,
     pub ctime: Register<FileTime>,
     /// Sorted by name. A removed attribute remains as `None`, to win against older assignments.
@@ -106,7 +150,7 @@ pub struct Attributes {
 impl Attributes {
     pub fn new(ownership: Ownership, created_at: FileTime) -> Self {
         let time = Register::new(created_at);
-        Self { ownership: Register::new(ownership), atime: time.clone(), ctime: time, xattrs: Vec::new() }
+        Self { ownership: AccessRegister::new(ownership), atime: time.clone(), ctime: time, xattrs: Vec::new() }
     }
 
     pub fn get_xattr(&self, name: &[u8]) -> Option<&Bytes> {
@@ -145,7 +189,7 @@ impl Attributes {
     pub(crate) fn apply_update(&mut self, stamp: Stamp, update: &AttributeUpdate) {
         self.update_ctime(stamp);
         if let Some(ownership) = update.ownership {
-            self.ownership.assign(stamp.timestamp, ownership);
+            self.ownership.assign(stamp.timestamp, ownership, update.observed_ownership.as_deref());
         }
         if let Some(atime) = update.atime {
             self.atime.assign(stamp.timestamp, atime);

@@ -11,6 +11,7 @@
 //! [`Topology::evaluate_records`], and passes them to [`update_entries`]. A local call goes through [`plan_call`],
 //! which runs the same steps and adds the pins that keep the call free of side effects.
 
+mod access;
 mod attributes;
 mod claim;
 mod directory;
@@ -25,7 +26,8 @@ mod planner;
 pub mod testing;
 mod topology;
 
-pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime, Ownership, Register, Stamp};
+pub use access::{AccessRegister, AssignmentId, Ownership};
+pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime, Register, Stamp};
 pub use claim::{Claim, ClaimChange, FileKind, diff_claims};
 pub use directory::{DirectoryChange, DirectoryRecord, DirectoryState, Placement, PlacementTimestamp};
 pub use discarded::DiscardedMove;

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pandofs_crdt::{
-    DirectoryRecord, DirectoryState, Entry as StoredEntry, FileKind, FileRecord, Inode, Location, Version,
+    AccessRegister, DirectoryRecord, DirectoryState, Entry as StoredEntry, FileKind, FileRecord, Inode, Location,
+    Version,
 };
-use pandofs_namespace::rows::{Header, LoggedMove, RowKey};
+use pandofs_namespace::rows::{AccessRace, Header, LoggedMove, RowKey};
 use pandofs_protocol::ShardMap;
 use pandofs_protocol::limits::validate_name;
 use pandofs_runtime::codec::{DecodeError, decode, encode};
@@ -16,7 +17,7 @@ use crate::compare::compare_entries;
 use crate::derived::{check_derived_state, list_split_directories};
 use crate::digest::{compute_file_fingerprint, compute_tree_digest};
 use crate::report::{Violations, report};
-use crate::resolve::{Claim, assign_names, resolve_directories, resolve_file};
+use crate::resolve::{Claim, assign_names, resolve_access, resolve_directories, resolve_file};
 use crate::structure::check_structure;
 use crate::tables::{Entry, File, Pair, Tables, hash_claim};
 
@@ -136,7 +137,10 @@ impl SiteChecker {
                 if header.state != DirectoryState::Live {
                     tables.index_rows.expected.insert((shard, RowKey::Inactive(inode).encode().into(), Vec::new()));
                 }
-                tables.headers.entry(inode).or_default().push((shard, header));
+                if shard == self.shards.get_home_shard(inode) {
+                    self.add_access(shard, inode, &header.attributes.common.ownership, None);
+                }
+                self.tables.headers.entry(inode).or_default().push((shard, header));
             }
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
             RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),
@@ -149,7 +153,7 @@ impl SiteChecker {
             RowKey::Revival(_) => {
                 tables.index_rows.stored.insert((shard, key.to_vec(), Vec::new()));
             }
-            RowKey::Alias(_) | RowKey::Conflict { .. } | RowKey::Inactive(_) => {
+            RowKey::Alias(_) | RowKey::AccessRace(_) | RowKey::Conflict { .. } | RowKey::Inactive(_) => {
                 tables.index_rows.stored.insert((shard, key.to_vec(), value.to_vec()));
             }
         }
@@ -186,6 +190,9 @@ impl SiteChecker {
         if is_tombstone != visible_files.is_empty() {
             report!(self.violations, MisplacedRow, "the key and the record of file {inode} disagree on its deletion");
         }
+        if let Some(file) = visible_files.first() {
+            self.add_access(shard, inode, &record.attributes.ownership, Some(file.location));
+        }
         for file in visible_files {
             if file.inode != inode {
                 let alias = (shard, RowKey::Alias(file.inode).encode().into(), encode(&inode).into());
@@ -193,6 +200,21 @@ impl SiteChecker {
             }
             let fingerprint = compute_file_fingerprint(record, file.version);
             self.tables.files.push(File { inode: file.inode, link_count: file.link_count, fingerprint });
+        }
+    }
+
+    /// Checks the ownership that calls use, and expects an `AccessRace` row if its assignments differ.
+    fn add_access(&mut self, shard: ShardId, inode: Inode, register: &AccessRegister, location: Option<&Location>) {
+        let Some((expected, overridden_at)) = resolve_access(register) else {
+            return report!(self.violations, CorruptRow, "inode {inode} has no owner");
+        };
+        let actual = register.get_value();
+        if actual != expected {
+            report!(self.violations, WrongDerivedState, "inode {inode} has {actual:?}, expected {expected:?}");
+        }
+        if let Some(overridden_at) = overridden_at {
+            let value = encode(&AccessRace { overridden_at, location: location.cloned() });
+            self.tables.index_rows.expected.insert((shard, RowKey::AccessRace(inode).encode().into(), value.into()));
         }
     }
 

@@ -72,12 +72,12 @@ fn check_partitions(
     for (shard, _) in headers.iter().filter(|(shard, _)| !partition_shards.contains(shard)) {
         report!(violations, MisplacedRow, "directory {directory} has a header on {shard}, which is no partition");
     }
-    let newest_ownership = headers.iter().map(|(_, header)| &header.attributes.common.ownership).max();
+    let first_ownership = headers.first().map(|(_, header)| &header.attributes.common.ownership);
     for (index, (&shard, &file_count)) in partition_shards.iter().zip(&file_counts).enumerate() {
         let is_valid = headers.iter().any(|(header_shard, header)| {
             (*header_shard, header.state, header.is_split, header.file_count) == (shard, state, is_split, file_count)
                 && (index == 0 || header.subdirectory_count == 0)
-                && Some(&header.attributes.common.ownership) == newest_ownership
+                && Some(&header.attributes.common.ownership) == first_ownership
         });
         if !is_valid {
             let header = headers.iter().find(|(header_shard, _)| *header_shard == shard).map(|(_, header)| header);

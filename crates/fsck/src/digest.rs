@@ -19,14 +19,14 @@ fn compute_fingerprint(value: &impl Serialize) -> Fingerprint {
 }
 
 pub fn compute_file_fingerprint(record: &FileRecord, version: &Version) -> Fingerprint {
-    let ownership = record.attributes.ownership.value;
+    let ownership = record.attributes.ownership.get_value();
     compute_fingerprint(&(record.kind, record.device_number, ownership, version.mtime.value, &version.content))
 }
 
-/// Each attribute of a directory is the newest value in any of its partitions.
+/// All partitions of a directory have its ownership. Its mtime is the newest in any of them.
 fn compute_directory_fingerprint(tables: &Tables, directory: Inode) -> Fingerprint {
     let partitions = tables.get_headers(directory).iter().map(|(_, header)| &header.attributes);
-    let ownership = partitions.clone().map(|each| &each.common.ownership).max().map(|register| register.value);
+    let ownership = partitions.clone().map(|each| each.common.ownership.get_value()).max();
     let mtime = partitions.map(|each| &each.mtime).max().map(|register| register.value);
     compute_fingerprint(&(ownership, mtime, tables.get_subdirectory_count(directory)))
 }

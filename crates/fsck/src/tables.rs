@@ -24,7 +24,7 @@ pub struct Tables {
     pub directories: HashMap<Inode, DirectoryRecord>,
     pub headers: HashMap<Inode, Vec<(ShardId, Header)>>,
     pub split_markers: HashMap<Inode, Vec<ShardId>>,
-    /// The conflict, alias and inactive rows.
+    /// The conflict, access race, alias and inactive rows.
     pub index_rows: Pair<BTreeSet<RawRow>>,
     pub counts: HashMap<ShardId, Pair<Counts>>,
 }

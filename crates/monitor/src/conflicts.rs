@@ -13,12 +13,13 @@ use crate::escape_path;
 
 const MAX_RECENT_COUNT: usize = 20;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(60);
-const KINDS: [(ConflictKind, &str); 5] = [
+const KINDS: [(ConflictKind, &str); 6] = [
     (ConflictKind::NameClash, "name_clash"),
     (ConflictKind::ConcurrentWrite, "concurrent_write"),
     (ConflictKind::Revived, "revived"),
     (ConflictKind::MoveUndone, "move_undone"),
     (ConflictKind::RenameLost, "rename_lost"),
+    (ConflictKind::AccessRace, "access_race"),
 ];
 
 #[derive(Debug, Serialize)]

@@ -120,7 +120,7 @@ impl File {
     }
 
     pub fn get_ownership(&self) -> Ownership {
-        self.record.attributes.ownership.value
+        self.record.attributes.ownership.get_value()
     }
 
     pub fn get_link_count(&self) -> u32 {

@@ -108,7 +108,7 @@ impl User {
             ownership: is_ownership_assigned.then(|| self.change_ownership(current, kind, changes)).transpose()?,
             atime: changes.atime.map(|update| resolve_time(update, now)).transpose()?,
             mtime: changes.mtime.map(|update| resolve_time(update, now)).transpose()?,
-            xattrs: Vec::new(),
+            ..AttributeUpdate::default()
         })
     }
 

@@ -4,7 +4,7 @@ use pandofs_crdt::{DirectoryRecord, DirectoryState, Entry, FileRecord, Inode, Ve
 use pandofs_runtime::codec::{InlineValue, encode_inline};
 use pandofs_store::Write;
 
-use crate::rows::{Counts, HeaderDelta, InlineKey, RowKey};
+use crate::rows::{AccessRace, Counts, Header, HeaderDelta, InlineKey, RowKey};
 
 /// What the rows of a file record depend on, other than its claims and the value of its own row.
 pub(crate) struct FileSummary {
@@ -15,6 +15,7 @@ pub(crate) struct FileSummary {
     /// The versions that have rows of their own, sorted by timestamp.
     other_versions: Vec<Version>,
     predecessors: Box<[Inode]>,
+    access_race: Option<AccessRace>,
 }
 
 impl FileSummary {
@@ -24,7 +25,11 @@ impl FileSummary {
         let head = record.get_head_version().map(|head| head.timestamp);
         let other_versions = record.versions.iter().filter(|each| Some(each.timestamp) != head).cloned().collect();
         let predecessors = record.predecessors.clone();
-        Self { deleted_at: record.is_deleted().then_some(record.changed_at), copies, other_versions, predecessors }
+        let access_race = record.attributes.ownership.find_overridden_assignment().and_then(|overridden_at| {
+            Some(AccessRace { overridden_at, location: Some(record.list_visible_links().first()?.location.clone()) })
+        });
+        let deleted_at = record.is_deleted().then_some(record.changed_at);
+        Self { deleted_at, copies, other_versions, predecessors, access_race }
     }
 
     fn is_deleted(&self) -> bool {
@@ -95,6 +100,8 @@ pub(crate) fn write_file(
         }
     }
     deleted.extend(after.is_deleted().then_some(inode));
+    let old_race = before.as_ref().and_then(|before| before.access_race.as_ref());
+    write_access_race(inode, old_race, after.access_race.as_ref(), write);
     let (old_copies, old_versions) = before.map(|before| (before.copies, before.other_versions)).unwrap_or_default();
     write_versions(inode, &old_versions, &after.other_versions, write);
     let mut changed_copies = Vec::new();
@@ -136,6 +143,36 @@ fn write_versions(inode: Inode, before: &[Version], after: &[Version], write: &m
     for version in after.iter().filter(|version| !find(before, version).is_ok_and(|index| before[index] == **version)) {
         write(Write::Put { key: &encode_key(version), value: &encode_inline(version) });
     }
+}
+
+fn write_access_race(
+    inode: Inode,
+    before: Option<&AccessRace>,
+    after: Option<&AccessRace>,
+    write: &mut impl FnMut(Write<&[u8]>),
+) {
+    let encode_key = || RowKey::AccessRace(inode).encode_inline();
+    match after {
+        _ if before == after => {}
+        Some(race) => write(Write::Put { key: &encode_key(), value: &encode_inline(race) }),
+        None => write(Write::Delete { key: &encode_key() }),
+    }
+}
+
+/// Updates the `AccessRace` row of `directory` for a `delta` to its home `header`.
+pub(crate) fn write_directory_access_race(
+    directory: Inode,
+    header: &Header,
+    delta: &HeaderDelta,
+    write: &mut impl FnMut(Write<&[u8]>),
+) {
+    let Some(assignments) = delta.get_ownership() else { return };
+    let mut after = header.attributes.common.ownership.clone();
+    after.merge(assignments);
+    let [before, after] = [&header.attributes.common.ownership, &after].map(|each| {
+        each.find_overridden_assignment().map(|overridden_at| AccessRace { overridden_at, location: None })
+    });
+    write_access_race(directory, before.as_ref(), after.as_ref(), write);
 }
 
 /// Replaces the entry at one location, and its conflict row. Returns the change of the partition's file count.

@@ -32,7 +32,7 @@ fn parse_namespace(name: &[u8]) -> Result<XattrNamespace, Error> {
 
 pub(crate) fn get_xattr(user: &User, kind: FileKind, attributes: &Attributes, name: &[u8]) -> Result<Bytes, Error> {
     match parse_namespace(name)? {
-        XattrNamespace::User => user.check_access(attributes.ownership.value, kind, AccessMask::READ)?,
+        XattrNamespace::User => user.check_access(attributes.ownership.get_value(), kind, AccessMask::READ)?,
         XattrNamespace::Trusted if !user.is_root() => return Err(Error::NoXattr),
         XattrNamespace::Trusted | XattrNamespace::Security => {}
     }
@@ -51,7 +51,7 @@ pub(crate) fn authorize_xattr_change(
     attributes: &Attributes,
     (name, value, mode): (&Bytes, Option<&Bytes>, XattrMode),
 ) -> Result<AttributeUpdate, Error> {
-    let ownership = attributes.ownership.value;
+    let ownership = attributes.ownership.get_value();
     let is_permitted = match (parse_namespace(name)?, kind) {
         (XattrNamespace::User, FileKind::Regular) => true,
         (XattrNamespace::User, FileKind::Directory) => !user.is_restricted_in(ownership),

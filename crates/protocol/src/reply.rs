@@ -162,16 +162,17 @@ pub enum ConflictKind {
     Revived,
     MoveUndone,
     RenameLost,
+    AccessRace,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Conflict {
     pub kind: ConflictKind,
-    /// Relative to the root, without a leading slash.
+    /// Relative to the root, without a leading slash. For an access race of a file, it ends with the literal name.
     pub path: Bytes,
     pub inode: Inode,
     pub parent: Inode,
-    /// The timestamp of the placement or version that lost. `None` for a revived object.
+    /// The timestamp of the placement, version or ownership that lost. `None` for a revived object.
     pub timestamp: Option<VersionId>,
     /// The path that the object would have without the conflict, if it differs and the user may see it.
     pub intended_path: Option<Bytes>,

@@ -44,6 +44,7 @@ pub enum Call {
     },
     SetDirectoryAttributes {
         inode: Inode,
+        /// The planner reads no attributes of a directory, so the caller applies [`AttributeUpdate::observe_ownership`].
         update: AttributeUpdate,
     },
     LinkFile {

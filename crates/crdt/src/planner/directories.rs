@@ -35,7 +35,8 @@ impl<V: View> Draft<'_, '_, V> {
     pub fn make_directory(&mut self, inode: Inode, location: &Location, ownership: Ownership) -> PlanResult<(), V> {
         self.place_directory(inode, location, [Some(location.parent), None])?;
         let time = Some(self.context.wall_time);
-        let update = AttributeUpdate { ownership: Some(ownership), atime: time, mtime: time, xattrs: Vec::new() };
+        let update =
+            AttributeUpdate { ownership: Some(ownership), atime: time, mtime: time, ..AttributeUpdate::default() };
         self.emit_operation(inode, NO_PARENTS, Change::DirectoryAttributes(update))
     }
 

@@ -30,12 +30,10 @@ impl<V: View> Draft<'_, '_, V> {
     }
 
     pub fn set_file_attributes(&mut self, inode: Inode, update: &AttributeUpdate) -> PlanResult<(), V> {
-        let version = self.load_file(inode)?.get_head_version().ok_or(PlanError::Inconsistent(inode))?.timestamp;
-        self.emit_operation(
-            inode,
-            NO_PARENTS,
-            Change::File(FileChange::SetAttributes { update: update.clone(), version }),
-        )
+        let record = self.load_file(inode)?;
+        let version = record.get_head_version().ok_or(PlanError::Inconsistent(inode))?.timestamp;
+        let update = update.clone().observe_ownership(&record.attributes.ownership);
+        self.emit_operation(inode, NO_PARENTS, Change::File(FileChange::SetAttributes { update, version }))
     }
 
     pub fn link_file(&mut self, inode: Inode, target: &Location) -> PlanResult<(), V> {

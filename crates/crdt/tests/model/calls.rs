@@ -172,7 +172,9 @@ fn pin_of_a_conflict_copy_loses_to_its_chmod() {
     run_remove(&mut sites[1], "f");
     synchronize_sites(&mut sites);
     assert!(
-        sites.iter().all(|site| site.files[&get_inode(site, "f.conflict-p")].attributes.ownership.value.mode == 0o600)
+        sites
+            .iter()
+            .all(|site| site.files[&get_inode(site, "f.conflict-p")].attributes.ownership.get_value().mode == 0o600)
     );
 }
 

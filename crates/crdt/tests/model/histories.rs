@@ -92,6 +92,7 @@ impl History<'_> {
             atime: self.rng.random_bool(0.5).then_some(time),
             mtime: self.rng.random_bool(0.5).then_some(time),
             xattrs: vec![xattr],
+            observed_ownership: None,
         }
     }
 
@@ -122,7 +123,10 @@ impl History<'_> {
                 Some(site.build_write(inode, Some(*self.opened.get(&(index, inode))?.choose(&mut self.rng)?), &text))
             }
             Action::SetAttributes => Some(match source?.claim {
-                Claim { inode, kind: FileKind::Directory, .. } => Call::SetDirectoryAttributes { inode, update },
+                Claim { inode, kind: FileKind::Directory, .. } => {
+                    let update = update.observe_ownership(&site.directory_attributes[&inode].common.ownership);
+                    Call::SetDirectoryAttributes { inode, update }
+                }
                 Claim { inode, .. } => Call::SetFileAttributes { inode, update },
             }),
             Action::Link => replaced.is_none().then_some(Call::LinkFile { inode: source?.claim.inode, target }),

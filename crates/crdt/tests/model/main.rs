@@ -1,5 +1,6 @@
 //! Tests of the merge rules on in-memory sites, against a naive resolver.
 
+mod access;
 mod calls;
 mod histories;
 mod names;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pandofs_crdt::{FileRecord, Inode, Link, LinkId, Tombstone, Version};
+use pandofs_crdt::{FileRecord, Inode, Link, LinkId, Location, Tombstone, Version};
 use pandofs_runtime::HashSet;
 
 use super::Claim;
@@ -13,6 +13,8 @@ pub struct VisibleFile<'a> {
     pub inode: Inode,
     pub link_count: u32,
     pub version: &'a Version,
+    /// The literal name of the first link.
+    pub location: &'a Location,
 }
 
 /// Adds one claim per link and one per losing version. Returns nothing for a deleted file.
@@ -33,7 +35,8 @@ pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<C
     for link in links.values() {
         claims.push(Claim::new((inode, link.link_id), kind, &link.location, link.timestamp, is_revived, None));
     }
-    let mut files = vec![VisibleFile { inode, link_count: links.len() as u32, version: head }];
+    let location = &first_link.location;
+    let mut files = vec![VisibleFile { inode, link_count: links.len() as u32, version: head, location }];
     for version in losers {
         let Some(copy) = version.copy_inode else { continue };
         claims.push(Claim::new(
@@ -44,7 +47,7 @@ pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<C
             false,
             Some(inode),
         ));
-        files.push(VisibleFile { inode: copy, link_count: 1, version });
+        files.push(VisibleFile { inode: copy, link_count: 1, version, location });
     }
     files
 }

@@ -1,9 +1,11 @@
 //! A second implementation of the merge rules, which computes the whole tree from the records in one pass.
 
+mod access;
 mod directories;
 mod files;
 mod names;
 
+pub use access::resolve_access;
 pub use directories::resolve_directories;
 pub use files::resolve_file;
 pub use names::assign_names;

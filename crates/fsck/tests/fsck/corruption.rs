@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode};
+use pandofs_crdt::{AccessRegister, DirectoryRecord, DirectoryState, FileRecord, Inode, Ownership};
 use pandofs_fsck::ViolationKind::{self, *};
 use pandofs_namespace::rows::{Counts, Header, RowKey};
 use pandofs_runtime::codec::decode;
@@ -104,7 +104,7 @@ fn an_entry_on_the_wrong_shard_is_found() {
 
 #[test]
 fn wrong_derived_state_is_found() {
-    let corruptions: [fn(&mut SiteRows); 8] = [
+    let corruptions: [fn(&mut SiteRows); 9] = [
         |rows| rows.edit_row(RowKey::Header(rows.find_inode("big")), |header: &mut Header| header.file_count += 1),
         |rows| rows.edit_row(RowKey::Header(rows.find_inode("big")), |header: &mut Header| header.is_split = false),
         |rows| {
@@ -117,6 +117,7 @@ fn wrong_derived_state_is_found() {
         },
         |rows| rows.edit_row(RowKey::Counts, |counts: &mut Counts| counts.tombstone_count += 1),
         |rows| rows.remove_row(|key| matches!(key, RowKey::Split(_))),
+        |rows| rows.remove_row(|key| matches!(key, RowKey::AccessRace(_))),
         |rows| rows.remove_row(|key| matches!(key, RowKey::Alias(_))),
         |rows| rows.remove_row(|key| matches!(key, RowKey::Conflict { .. })),
     ];
@@ -147,13 +148,22 @@ fn every_missing_or_truncated_row_is_found() {
 
 #[test]
 fn the_digest_covers_what_sites_must_agree_on() {
+    fn edit_ownership(register: &mut AccessRegister, edit: fn(&mut Ownership)) {
+        let mut ownership = register.get_value();
+        edit(&mut ownership);
+        *register = AccessRegister::new(ownership);
+    }
     fn edit_file(rows: &mut SiteRows, name: &str, edit: fn(&mut FileRecord)) {
         rows.edit_row(RowKey::File(rows.find_inode(name)), edit);
     }
     let changes: [fn(&mut SiteRows); 11] = [
         |_| {},
-        |rows| edit_file(rows, "plain", |record| record.attributes.ownership.value.mode = 0o600),
-        |rows| edit_file(rows, "plain", |record| record.attributes.ownership.value.uid = 7),
+        |rows| {
+            edit_file(rows, "plain", |record| {
+                edit_ownership(&mut record.attributes.ownership, |each| each.mode = 0o600)
+            })
+        },
+        |rows| edit_file(rows, "plain", |record| edit_ownership(&mut record.attributes.ownership, |each| each.uid = 7)),
         |rows| edit_file(rows, "plain", |record| record.versions[0].mtime.value.nanoseconds ^= 1),
         |rows| edit_file(rows, "plain", |record| record.versions[0].content.size += 1),
         |rows| edit_file(rows, "symlink", |record| record.versions[0].content.data = "other".into()),
@@ -164,7 +174,9 @@ fn the_digest_covers_what_sites_must_agree_on() {
         },
         |rows| {
             let key = RowKey::Header(rows.find_inode("empty"));
-            rows.edit_row(key, |header: &mut Header| header.attributes.common.ownership.value.gid = 7);
+            rows.edit_row(key, |header: &mut Header| {
+                edit_ownership(&mut header.attributes.common.ownership, |each| each.gid = 7)
+            });
         },
         |rows| {
             let (_, entry) = rows.remove_entry("plain");

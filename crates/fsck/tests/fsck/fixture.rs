@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use pandofs_client::{Client, Credentials, Inode, Rename};
+use pandofs_client::{AttributeChanges, Client, Credentials, Inode, Rename};
 use pandofs_crdt::{Entry, Location};
 use pandofs_fsck::{SiteChecker, SiteReport};
 use pandofs_namespace::rows::RowKey;
@@ -41,7 +41,8 @@ pub async fn rename_path(client: &Client, source: &str, target: &str) -> Result<
     client.rename_entry(rename).await
 }
 
-/// Leaves a split directory, a hard link, a symlink, name clashes, a conflict copy, revivals and an undone move.
+/// Leaves a split directory, a hard link, a symlink, name clashes, a conflict copy, revivals, access races and
+/// an undone move.
 pub async fn create_conflicts(cluster: &SimulatedCluster, [austin, munich]: &[Client; 2]) {
     for path in ["outer/inner", "left", "right", "removed", "empty"] {
         austin.create_directories(path.as_bytes(), 0o755).await.unwrap();
@@ -65,6 +66,11 @@ pub async fn create_conflicts(cluster: &SimulatedCluster, [austin, munich]: &[Cl
             client.write_file(path.as_bytes(), content).await.unwrap();
         }
         client.create_directories(b"directory-clash", 0o755).await.unwrap();
+    }
+    for (client, mode) in [(austin, 0o700), (munich, 0o711)] {
+        for inode in [big, linked.inode] {
+            client.set_attributes(inode, AttributeChanges { mode: Some(mode), ..Default::default() }).await.unwrap();
+        }
     }
     rename_path(austin, "left", "right/left").await.unwrap();
     rename_path(munich, "right", "left/right").await.unwrap();

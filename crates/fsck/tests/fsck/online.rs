@@ -25,7 +25,7 @@ fn a_tree_with_every_kind_of_conflict_is_valid_and_equal_at_both_sites() {
 
         create_conflicts(&cluster, &clients).await;
         let conflicts = clients[0].list_conflicts(pandofs_client::Inode::ROOT).await.unwrap();
-        assert_eq!(conflicts.iter().map(|conflict| conflict.kind).collect::<BTreeSet<ConflictKind>>().len(), 4);
+        assert_eq!(conflicts.iter().map(|conflict| conflict.kind).collect::<BTreeSet<ConflictKind>>().len(), 5);
         let report = check_cluster(&cluster.administrator).await;
         assert!(report.is_clean() && report.are_digests_equal(), "{report:#?}");
         let split = SplitDirectory { path: b"outer/big".into(), entry_count: SPLIT_ENTRY_COUNT, shard_count: 4 };

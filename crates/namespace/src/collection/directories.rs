@@ -95,6 +95,7 @@ pub(crate) async fn delete_partitions(
         if state.shards.list_partition_shards(directory, is_split).any(|partition| partition == shard) {
             step.write(Write::Delete { key: RowKey::Header(directory).encode() });
             step.write(Write::Delete { key: RowKey::Inactive(directory).encode() });
+            step.write(Write::Delete { key: RowKey::AccessRace(directory).encode() });
         }
         if is_split {
             step.write(Write::Delete { key: RowKey::Split(directory).encode() });

@@ -16,7 +16,7 @@ use super::message::{Outbox, decode_messages};
 use crate::application::NodeState;
 use crate::locks::{get_group_lock, get_header_lock};
 use crate::rows::{Header, HeaderDelta, RowKey};
-use crate::writes::{write_entry, write_header};
+use crate::writes::{write_directory_access_race, write_entry, write_header};
 
 /// A merge checks the size of a directory about this many times while it grows to the size at which it is split.
 const SIZE_CHECK_COUNT: u64 = 64;
@@ -225,6 +225,11 @@ async fn write_headers(
         step.yield_if_due().await?;
         if needs_report {
             outbox.add_report(directory, read_header(step, directory).file_count as i64 + delta.file_count > 0);
+        }
+        if delta.get_ownership().is_some() && shard == state.shards.get_home_shard(directory) {
+            write_directory_access_race(directory, &read_header(step, directory), &delta, &mut |write| {
+                step.write(write)
+            });
         }
         delta.set_xattr_horizon(|| state.get_stable_timestamps(shard).horizon);
         let is_inactive = delta.state.is_some() && state.is_inactive(shard, directory);

@@ -9,6 +9,7 @@ use pandofs_protocol::{Attributes, Error, is_directory_inode};
 use super::{CallResult, Mutation};
 use crate::file::File;
 use crate::rows::HeaderDelta;
+use crate::writes::write_directory_access_race;
 
 impl Mutation<'_, '_> {
     /// Applies the update that `authorize` derives from the current attributes.
@@ -19,7 +20,8 @@ impl Mutation<'_, '_> {
     ) -> CallResult<Attributes> {
         if !is_directory_inode(inode) {
             let file = self.lock_file(inode)?;
-            let update = authorize(file.record.kind, &file.record.attributes)?;
+            let update = authorize(file.record.kind, &file.record.attributes)?
+                .observe_ownership(&file.record.attributes.ownership);
             let plan = match file.record.is_deleted() {
                 true => self.plan_deleted_file_update(file, update),
                 false => self.create_plan(&Call::SetFileAttributes { inode, update })?,
@@ -32,9 +34,14 @@ impl Mutation<'_, '_> {
         if !header.is_visible() {
             return Err(Error::StaleInode.into());
         }
-        let update = authorize(FileKind::Directory, &header.attributes.common)?;
+        let current = &header.attributes.common;
+        let update = authorize(FileKind::Directory, current)?.observe_ownership(&current.ownership);
         let plan = self.execute_call(&Call::SetDirectoryAttributes { inode, update })?;
-        list_own_deltas(&plan, inode).for_each(|delta| header.apply_delta(&delta));
+        let home = self.state.shards.get_home_shard(inode);
+        for delta in list_own_deltas(&plan, inode) {
+            write_directory_access_race(inode, &header, &delta, &mut |write| self.transaction.write(home, write));
+            header.apply_delta(&delta);
+        }
         Ok(header.to_attributes(inode))
     }
 

@@ -141,7 +141,7 @@ impl Mutation<'_, '_> {
             Call::SetAttributes { inode, changes } => {
                 let (user, now) = (self.user, self.now);
                 self.update_attributes(*inode, |kind, current| {
-                    user.authorize_changes(current.ownership.value, kind, changes, now)
+                    user.authorize_changes(current.ownership.get_value(), kind, changes, now)
                 })
                 .map(Reply::Attributes)
             }

@@ -1,6 +1,6 @@
 //! The list of conflicts, served by the topology leader.
 //!
-//! It comes from the `Conflict` rows, the popped placements in the topology, and the logs of discarded moves, so its
+//! It comes from the `Conflict` and `AccessRace` rows, the popped placements in the topology, and the logs of discarded moves, so its
 //! cost is in proportion to the site's conflicts and not to the tree. The result is not one snapshot.
 //!
 //! A user gets only the paths whose last name they could find by listing its parent.
@@ -22,7 +22,7 @@ use super::QueryResult;
 use super::directory_paths::PathResolver;
 use super::peer::{PeerRequest, RowPage};
 use crate::permissions::User;
-use crate::rows::{Header, LoggedMove, RowKey, decode_entry_row, decode_stored, ranges};
+use crate::rows::{AccessRace, Header, LoggedMove, RowKey, decode_entry_row, decode_stored, ranges};
 use crate::service::NamespaceService;
 
 /// A page ends with the scan that reaches this number of rows.
@@ -100,10 +100,26 @@ impl PathResolver<'_> {
         moves.filter(|each| each.is_popped).filter_map(|each| self.describe_move(&each, None))
     }
 
-    fn describe_row(&self, row: &Row, now: u64, candidates: &mut Vec<Candidate>) {
-        let Some(RowKey::LoggedMove { .. }) = RowKey::decode(&row.0) else {
-            return candidates.extend(self.describe_entry(&decode_entry_row(row)));
+    /// `None` for a deleted directory. The root counts as its own child, with an empty name.
+    fn describe_access_race(&self, inode: Inode, race: AccessRace) -> Option<Candidate> {
+        let location = match race.location {
+            Some(location) => location,
+            None if inode == Inode::ROOT => Location::new(inode, Bytes::new()),
+            None => self.topology.get_claim(inode).and(self.get_location(inode))?,
         };
+        let mut candidate = self.create_candidate(ConflictKind::AccessRace, inode, &location)?;
+        candidate.conflict.timestamp = Some(race.overridden_at);
+        Some(candidate)
+    }
+
+    fn describe_row(&self, row: &Row, now: u64, candidates: &mut Vec<Candidate>) {
+        match RowKey::decode(&row.0) {
+            Some(RowKey::LoggedMove { .. }) => {}
+            Some(RowKey::AccessRace(inode)) => {
+                return candidates.extend(self.describe_access_race(inode, decode_stored(&row.1)));
+            }
+            _ => return candidates.extend(self.describe_entry(&decode_entry_row(row))),
+        }
         let LoggedMove { expires_at, discarded } = decode_stored(&row.1);
         let is_still_popped =
             discarded.is_popped && self.topology.list_discarded_moves(discarded.inode).contains(&discarded);
@@ -146,7 +162,8 @@ impl NamespaceService {
     fn list_sources(&self) -> impl Iterator<Item = (ShardId, KeyRange)> {
         let shards = self.store.router.layout.list_shards();
         let conflicts = shards.clone().skip(1).map(|shard| (shard, ranges::get_all_conflicts_range()));
-        conflicts.chain(shards.map(|shard| (shard, ranges::get_move_log_range())))
+        let access_races = shards.clone().skip(1).map(|shard| (shard, ranges::get_access_race_range()));
+        conflicts.chain(access_races).chain(shards.map(|shard| (shard, ranges::get_move_log_range())))
     }
 
     async fn read_conflict_rows(&self, mut cursor: Cursor) -> Result<(Vec<Row>, Option<Cursor>), StoreError> {

@@ -35,7 +35,7 @@ impl PointReader<'_, '_> {
             }
             Call::CheckAccess { inode, mask } => {
                 let (kind, attributes) = self.read_stored_attributes(*inode)?;
-                user.check_access(attributes.ownership.value, kind, *mask)?;
+                user.check_access(attributes.ownership.get_value(), kind, *mask)?;
                 Reply::Done
             }
             Call::Open { inode, mask, is_open } => {

@@ -1,6 +1,6 @@
 //! The header of a directory partition, and the deltas that change it.
 
-use pandofs_crdt::{Change, DirectoryAttributes, DirectoryState, Inode, Operation, Ownership, Register, Stamp};
+use pandofs_crdt::{AccessRegister, Change, DirectoryAttributes, DirectoryState, Inode, Operation, Ownership, Stamp};
 use pandofs_protocol::{Attributes, FileKind};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ impl Header {
         let mut header = Self::default();
         if directory == Inode::ROOT {
             header.state = DirectoryState::Live;
-            header.attributes.common.ownership = Register::new(ROOT_OWNERSHIP);
+            header.attributes.common.ownership = AccessRegister::new(ROOT_OWNERSHIP);
         }
         header
     }
@@ -52,7 +52,7 @@ impl Header {
     }
 
     pub(crate) fn get_ownership(&self) -> Ownership {
-        self.attributes.common.ownership.value
+        self.attributes.common.ownership.get_value()
     }
 
     pub(crate) fn apply_delta(&mut self, delta: &HeaderDelta) {
@@ -160,12 +160,12 @@ impl HeaderDelta {
         }
     }
 
-    fn get_ownership(&self) -> Option<&Register<Ownership>> {
-        Some(&self.attributes.as_ref()?.common.ownership).filter(|ownership| **ownership != Register::default())
+    pub fn get_ownership(&self) -> Option<&AccessRegister> {
+        Some(&self.attributes.as_ref()?.common.ownership).filter(|ownership| **ownership != AccessRegister::default())
     }
 }
 
-fn copy_ownership(ownership: &Register<Ownership>) -> DirectoryAttributes {
+fn copy_ownership(ownership: &AccessRegister) -> DirectoryAttributes {
     let mut attributes = DirectoryAttributes::default();
     attributes.common.ownership = ownership.clone();
     attributes

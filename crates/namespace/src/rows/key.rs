@@ -24,7 +24,8 @@ const MOVE_COUNT: u8 = 15;
 /// The engine compacts tags with different first four bits separately, so deleted entries soon cease to slow down listings.
 const PARTITION: u8 = 16;
 const REVIVAL: u8 = 17;
-const LAST_TAG: u8 = REVIVAL;
+const ACCESS_RACE: u8 = 24;
+const LAST_TAG: u8 = ACCESS_RACE;
 
 const HEADER: u8 = 0;
 const ENTRY: u8 = 1;
@@ -57,6 +58,7 @@ pub enum RowKey {
     LoggedMoveCount,
     Inactive(Inode),
     Revival(Inode),
+    AccessRace(Inode),
 }
 
 impl RowKey {
@@ -94,6 +96,7 @@ impl RowKey {
             Self::LoggedMoveCount => join_fields([&[MOVE_COUNT]]),
             Self::Inactive(inode) => encode_prefix(&[INACTIVE], *inode, &[]),
             Self::Revival(inode) => encode_prefix(&[REVIVAL], *inode, &[]),
+            Self::AccessRace(inode) => encode_prefix(&[ACCESS_RACE], *inode, &[]),
             Self::Counts => join_fields([&[COUNTS]]),
         }
     }
@@ -126,6 +129,7 @@ impl RowKey {
             (SPLIT, []) => Some(Self::Split(inode)),
             (INACTIVE, []) => Some(Self::Inactive(inode)),
             (REVIVAL, []) => Some(Self::Revival(inode)),
+            (ACCESS_RACE, []) => Some(Self::AccessRace(inode)),
             (DIRECTORY, []) => Some(Self::Directory(inode)),
             (SPLIT_REQUEST, []) => Some(Self::SplitRequest(inode)),
             (VERSION, rest) => Some(Self::Version { inode, timestamp: decode_timestamp(rest)? }),
@@ -204,6 +208,10 @@ pub(crate) mod ranges {
         KeyRange::with_prefix([CONFLICT])
     }
 
+    pub fn get_access_race_range() -> KeyRange {
+        KeyRange::with_prefix([ACCESS_RACE])
+    }
+
     pub fn get_move_log_range() -> KeyRange {
         KeyRange::with_prefix([MOVE_LOG])
     }
@@ -276,6 +284,7 @@ mod tests {
             RowKey::SplitRequest(inode),
             RowKey::Inactive(inode),
             RowKey::Revival(inode),
+            RowKey::AccessRace(inode),
             RowKey::LoggedMove { slot: 3 },
             RowKey::LoggedMoveCount,
             RowKey::Version { inode, timestamp },

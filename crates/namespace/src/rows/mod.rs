@@ -23,6 +23,7 @@
 //! | `LoggedMove` | `0E` slot | [`LoggedMove`] (see `merge::move_log`) | the moved record's |
 //! | `LoggedMoveCount` | `0F` | the number of moves ever logged | every shard |
 //! | `Revival` | `11` inode of a deleted file | its new inode, and the base version of that | the home of both |
+//! | `AccessRace` | `18` inode whose concurrent ownerships differ | [`AccessRace`] | the inode's home |
 //! | `Inactive` | `04` directory whose header is not live | empty | each partition of the directory |
 //!
 //! `File`, `Tombstone`, `Version`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
@@ -42,7 +43,7 @@ pub use key::ranges::list_manifest_ranges;
 pub(crate) use key::{InlineKey, ranges, read_entry_hash};
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{
-    DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Version,
+    DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Timestamp, Version,
 };
 use pandofs_protocol::RetainedVersion;
 use pandofs_runtime::codec::{decode, encode};
@@ -60,6 +61,15 @@ pub struct LoggedMove {
 impl LoggedMove {
     /// The capacity of a shard's log.
     pub const SLOT_COUNT: u64 = 16_384;
+}
+
+/// Lists an inode whose concurrent changes of owner, group or mode differ. A deleted file has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessRace {
+    /// The newest of those changes that does not have its full effect.
+    pub overridden_at: Timestamp,
+    /// The literal name of a file's first link. `None` for a directory.
+    pub location: Option<Location>,
 }
 
 /// The number of file records on a data shard, or of directory records on the topology shard. Also its own delta.

@@ -1,5 +1,6 @@
 //! The namespace on a simulated cluster with the real store and consensus, driven through the wire protocol.
 
+mod access_races;
 mod calls;
 mod collection;
 mod histories;

@@ -52,7 +52,13 @@ async fn check_counts(session: &Session, tree: &Tree) {
     files().for_each(|node| assert_eq!(node.attributes.link_count, name_counts[&node.attributes.inode], "{node:?}"));
     let mut copies = BTreeSet::new();
     for conflict in session.list_conflicts().await {
-        assert_eq!(tree[&to_text(&conflict.path)].attributes.inode, conflict.inode);
+        let path = to_text(&conflict.path);
+        // The path of an access race lacks the suffix of a file that also lost a name clash.
+        let is_match = |(other, node): (&String, &Node)| {
+            node.attributes.inode == conflict.inode
+                && (*other == path || conflict.kind == ConflictKind::AccessRace && other.starts_with(&path))
+        };
+        assert!(tree.iter().any(is_match), "{conflict:?}");
         copies.extend((conflict.kind == ConflictKind::ConcurrentWrite).then_some(conflict.inode));
     }
     let statistics = session.get_statistics().await;

@@ -150,3 +150,24 @@ fn a_user_lists_and_resolves_conflicts() {
         "munich\n"
     );
 }
+
+#[test]
+fn a_user_lists_and_resolves_access_races() {
+    let cluster = TestCluster::start("--sites 2 --wan none --shards 2");
+    let (user, mounts) = (User::new(&cluster), cluster.list_mounts());
+    user.run_script(&mounts[0], "touch key old; mkdir d");
+    cluster.sync_sites();
+    cluster.run_command("dev partition DIR munich");
+    user.run_script(&mounts[0], "chmod 600 key old; chmod 700 d; mv old clash");
+    user.run_script(&mounts[1], "chgrp $(id -g) key old d; touch clash");
+    cluster.run_command("dev heal DIR");
+    cluster.sync_sites();
+
+    let count_races = "pandofs conflicts list | grep -c 'Access race: munich' || true";
+    let script = format!("stat -c %a key clash.conflict-* d; {count_races}");
+    assert_eq!(user.run_script(&mounts[1], &script), "600\n600\n700\n3\n");
+    user.assert_failure(&mounts[1], "conflicts resolve key --keep other", 2, "has an access race");
+    user.run_script(&mounts[1], "pandofs conflicts resolve key --keep this; chmod 640 clash.*; chmod 750 d");
+    cluster.assert_converged();
+    assert_eq!(user.run_script(&mounts[0], &script), "600\n640\n750\n0\n");
+}

@@ -25,6 +25,7 @@ Kinds:
   revived           One site deleted this while another wrote to it or inside it
   move_undone       A move of this directory would have formed a cycle, and had no effect
   rename_lost       Two sites moved or renamed this, and the older call had no effect
+  access_race       Two sites changed the owner, group or mode of this, and it has only the permissions that both allow
 
 Examples:
   pandofs conflicts list /mnt/pandofs/project --user asha
@@ -48,6 +49,7 @@ pub struct ListCommand {
 
 const RESOLUTION_HINT: &str = "
 For a path with a conflict suffix, run `pandofs conflicts resolve PATH --keep this|other|both` on a mount.
+For an access race, run `chmod` or `chown`, or confirm the result with `pandofs conflicts resolve PATH --keep this`.
 Other entries need no action.";
 
 /// In paths, bytes that are not UTF-8 become U+FFFD.
@@ -161,6 +163,10 @@ fn describe_conflict(conflict: &Conflict) -> String {
         ConflictKind::RenameLost => {
             format!("Rename lost: {site} moved this {noun} to {intended}, but another site moved it here later.")
         }
+        ConflictKind::AccessRace => format!(
+            "Access race: {site} and another site changed the owner, group or mode of this {noun}. It has the newer \
+             owner and group, and the permissions that both allow."
+        ),
     }
 }
 

@@ -1,9 +1,10 @@
 //! `pandofs conflicts resolve`.
 //!
-//! Resolution is ordinary renames and unlinks through the mount, so nodes check the user's permissions and other sites
+//! Resolution is ordinary renames, unlinks and `chmod`s through the mount, so nodes check the user's permissions and other sites
 //! merge it like any change. Every intermediate state holds all content, and an interrupted run can be repeated.
 
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -19,7 +20,7 @@ use crate::mounted_path::{LocalConflict, MountedPath, to_path};
 /// Stands for the site in a new suffix if the conflict is no longer listed.
 const UNKNOWN_SITE_NAME: &str = "merged";
 
-/// Resolve a name clash or a concurrent write
+/// Resolve a name clash, a concurrent write or an access race
 ///
 /// Only `--keep this` and `--keep other` discard content, and never a directory that has entries.
 #[derive(Args)]
@@ -30,7 +31,7 @@ Examples:
   pandofs conflicts resolve results.conflict-sydney-9z --merge
   pandofs conflicts resolve .git/objects --merge --all")]
 pub struct ResolveCommand {
-    /// A path on a mount whose name has a conflict suffix
+    /// A path on a mount whose name has a conflict suffix, or with `--keep this`, that has an access race
     path: PathBuf,
     /// Which of the two competing objects to keep
     #[arg(long, group = "action")]
@@ -48,7 +49,7 @@ pub struct ResolveCommand {
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Choice {
-    /// PATH takes the plain name, and what held that name is deleted
+    /// PATH takes the plain name, and what held that name is deleted. Without a suffix, it keeps its owner and mode
     This,
     /// PATH is deleted
     Other,
@@ -70,7 +71,14 @@ impl ResolveCommand {
             UsageError("--as needs --keep both".into())
         );
         let mounted = MountedPath::open(&self.path)?;
-        let mut losers = Vec::from_iter(mounted.list_conflicts()?.into_iter().filter_map(Loser::from_conflict));
+        let conflicts = mounted.list_conflicts()?;
+        let is_own_race =
+            |each: &LocalConflict| each.conflict.kind == ConflictKind::AccessRace && each.local_path == mounted.path;
+        let has_suffix = mounted.path.file_name().and_then(|name| remove_conflict_suffix(name.as_bytes())).is_some();
+        if !self.all && !has_suffix && conflicts.iter().any(is_own_race) {
+            return confirm_access(&mounted.path, self.keep);
+        }
+        let mut losers = Vec::from_iter(conflicts.into_iter().filter_map(Loser::from_conflict));
         if self.all {
             losers.retain(|loser| loser.path.starts_with(&mounted.path));
         } else {
@@ -82,6 +90,22 @@ impl ResolveCommand {
             None => merge_losers(losers),
         }
     }
+}
+
+/// Any assignment supersedes the concurrent ones, also if it changes nothing.
+fn confirm_access(path: &Path, choice: Option<Choice>) -> Result<()> {
+    ensure!(
+        choice == Some(Choice::This),
+        UsageError(format!("PATH {path:?} has an access race; use `--keep this`, or run `chmod` or `chown`"))
+    );
+    let metadata = path.symlink_metadata()?;
+    // `chown` clears set-id bits, and a symbolic link has no mode to set.
+    let result = match metadata.is_symlink() {
+        true => lchown(path, Some(metadata.uid()), Some(metadata.gid())),
+        false => fs::set_permissions(path, metadata.permissions()),
+    };
+    result.with_context(|| format!("cannot confirm the owner and mode of {path:?}"))?;
+    report_action("kept", path, None)
 }
 
 fn merge_losers(mut losers: Vec<Loser>) -> Result<()> {

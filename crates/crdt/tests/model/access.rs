@@ -1,0 +1,131 @@
+//! Concurrent changes of owner, group and mode.
+
+use pandofs_crdt::*;
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime_sim::select_seeds;
+use pandofs_transport::SiteId;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
+
+use crate::scenarios::{get_inode, resolve_path, run_script};
+use crate::site::{OWNERSHIP, Site, Transaction, create_sites, deliver_batch, synchronize_sites};
+
+fn get_register(site: &Site, inode: Inode) -> &AccessRegister {
+    match site.files.get(&inode) {
+        Some(record) => &record.attributes.ownership,
+        None => &site.directory_attributes[&inode].common.ownership,
+    }
+}
+
+fn assign_ownership(site: &mut Site, inode: Inode, ownership: Ownership) {
+    let update = AttributeUpdate { ownership: Some(ownership), ..AttributeUpdate::default() };
+    let call = match site.topology.get_record(inode) {
+        Some(_) => Call::SetDirectoryAttributes { inode, update: update.observe_ownership(get_register(site, inode)) },
+        None => Call::SetFileAttributes { inode, update },
+    };
+    site.run_call(&call);
+}
+
+fn get_assigned_ownership(transaction: &Transaction) -> Option<Ownership> {
+    transaction.operations.iter().find_map(|operation| match &operation.change {
+        Change::File(FileChange::Create { ownership, .. }) => Some(*ownership),
+        Change::File(FileChange::SetAttributes { update, .. }) | Change::DirectoryAttributes(update) => {
+            update.ownership
+        }
+        _ => None,
+    })
+}
+
+/// The ownership at `site` and whether it is a conflict, from the version vectors of the transactions alone.
+fn resolve_ownership(sites: &[Site], site: &Site) -> (Ownership, bool) {
+    let merged = sites.iter().flat_map(|origin| &origin.log).filter(|each| each.time <= site.merged[each.origin]);
+    let merged = Vec::from_iter(merged);
+    let is_current = |each: &&&Transaction| merged.iter().all(|other| other.dependencies[each.origin] < each.time);
+    let mut current = Vec::from_iter(merged.iter().filter(is_current));
+    current.sort_by_key(|each| (each.time, each.origin));
+    let values = Vec::from_iter(current.iter().map(|each| get_assigned_ownership(each).unwrap()));
+    let permissions = values.iter().fold(0o6777, |bits, each| bits & each.mode);
+    let sticky_bit = values.iter().fold(0, |bit, each| bit | each.mode & 0o1000);
+    let expected = Ownership { mode: permissions | sticky_bit, ..values[values.len() - 1] };
+    (expected, values.iter().any(|each| *each != values[0]))
+}
+
+#[test]
+fn ownership_is_the_strictest_combination_of_the_concurrent_assignments() {
+    let mut race_count = 0;
+    for seed in select_seeds(0..200) {
+        let (mut rng, mut sites) = (Pcg64::seed_from_u64(seed), create_sites(2 + seed as usize / 2 % 4));
+        let location = Location::new(Inode::ROOT, "x");
+        let call = if seed % 2 == 0 { sites[0].build_mkdir(location) } else { sites[0].build_create(location, "") };
+        sites[0].run_call(&call);
+        synchronize_sites(&mut sites);
+        let inode = get_inode(&sites[0], "x");
+        for _ in 0..40 {
+            let [index, origin] = [(); 2].map(|()| rng.random_range(0..sites.len()));
+            if rng.random_bool(0.6) {
+                deliver_batch(&mut sites, index, &[origin], rng.random_range(1..4));
+            } else {
+                let (uid, gid) = (rng.random_range(0..2), rng.random_range(0..2));
+                let mode = [0o600, 0o644, 0o6755, 0o4775, 0o1777][rng.random_range(0..5)];
+                assign_ownership(&mut sites[index], inode, Ownership { uid, gid, mode });
+            }
+            let register = get_register(&sites[index], inode);
+            let actual = (register.get_value(), register.find_overridden_assignment().is_some());
+            assert_eq!(actual, resolve_ownership(&sites, &sites[index]), "seed {seed}");
+            race_count += usize::from(actual.1);
+        }
+        synchronize_sites(&mut sites);
+        assert!(sites.iter().all(|site| get_register(site, inode) == get_register(&sites[0], inode)), "seed {seed}");
+    }
+    assert!(race_count > 0);
+}
+
+#[test]
+fn concurrent_pins_of_a_conflict_copy_keep_the_restriction_that_one_observed() {
+    let mut sites = run_script(&["p: create f zero", "merge", "p: write f one", "q: write f two"]);
+    let (file, copy) = (get_inode(&sites[0], "f"), get_inode(&sites[0], "f.conflict-p"));
+    assign_ownership(&mut sites[0], file, Ownership { mode: 0o600, ..OWNERSHIP });
+    assign_ownership(&mut sites[1], file, Ownership { gid: 7, ..OWNERSHIP });
+    for site in &mut sites[..2] {
+        site.run_call(&Call::RemoveEntry { location: resolve_path(site, "f") });
+    }
+    synchronize_sites(&mut sites);
+    assert!(sites.iter().all(|site| get_register(site, copy).get_value() == Ownership { uid: 1, gid: 7, mode: 0o600 }));
+}
+
+#[test]
+fn combined_registers_count_as_concurrent() {
+    let mut sites = run_script(&["p: mkdir a", "q: mkdir b"]);
+    let inodes = ["a", "b"].map(|path| get_inode(&sites[0], path));
+    assign_ownership(&mut sites[0], inodes[0], Ownership { mode: 0o700, ..OWNERSHIP });
+    assign_ownership(&mut sites[0], inodes[1], Ownership { uid: 2, gid: 3, mode: 0o1755 });
+    let value = AccessRegister::combine_values(inodes.map(|inode| get_register(&sites[0], inode)));
+    assert_eq!(value, Ownership { uid: 2, gid: 3, mode: 0o1700 });
+}
+
+fn create_stamp(time: u64, origin: u16) -> Stamp {
+    Stamp { timestamp: Timestamp { time, origin: SiteId(origin), sequence: 0 }, ..Stamp::default() }
+}
+
+/// Version 1 encodes an update as its ownership (tag, uid, gid, mode), atime, mtime and extended attributes.
+#[test]
+fn updates_of_version_1_stay_last_writer_wins_in_any_order() {
+    let [older, newer] = [0o4, 0o6].map(|mode| decode::<AttributeUpdate>(&[1, 1, 1, mode, 0, 0, 0]).unwrap());
+    let mut upgraded = DirectoryAttributes::default();
+    upgraded.apply_update(create_stamp(2, 0), &newer);
+    assert_eq!(encode(&upgraded.common.ownership)[..], [2, 2, 0, 0, 1, 1, 0o6]);
+
+    let update = AttributeUpdate { ownership: Some(Ownership { mode: 0o7, ..OWNERSHIP }), ..Default::default() };
+    let update = update.observe_ownership(&upgraded.common.ownership);
+    assert_eq!(encode(&update)[..], [2, 1, 1, 0o7, 1, 2, 2, 0, 0, 0, 0, 0, 0]);
+    upgraded.apply_update(create_stamp(3, 0), &update);
+    upgraded.apply_update(create_stamp(1, 1), &older);
+    let expected = [3, 2, 2, 2, 0, 0, 0, 0, 2, 3, 0, 0, 1, 1, 1, 1, 0o7];
+    assert_eq!(encode(&upgraded.common.ownership)[..], expected);
+
+    let mut other = DirectoryAttributes::default();
+    for (stamp, update) in [(create_stamp(1, 1), older), (create_stamp(2, 0), newer), (create_stamp(3, 0), update)] {
+        other.apply_update(stamp, &update);
+    }
+    assert_eq!(other.common.ownership, decode(&expected).unwrap());
+}

@@ -46,7 +46,9 @@ impl From<NotLeader> for RouteError {
 pub enum ConsensusError {
     #[error("log I/O failed: {0}")]
     Io(#[from] io::Error),
-    #[error("the log is damaged: {0}; empty this node's data directory to rebuild it from its peers")]
+    #[error(
+        "the log is damaged: {0}; remove this node's `log` and `metadata` directories to rebuild them from its peers"
+    )]
     Damaged(String),
     #[error("{name} has format version {version}, but this program supports only version {supported_version}")]
     UnsupportedVersion { name: String, version: u32, supported_version: u32 },

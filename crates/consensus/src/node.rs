@@ -127,8 +127,11 @@ impl Node {
         for (shard, state) in recovered {
             let placement = *this.map.get_placement(shard);
             match placement.find_rank(node.index) {
+                Some(rank) if state.0.is_damaged() => {
+                    this.groups.push(Group::recover_without_table(shard, placement, rank, state, &mut this.wal));
+                }
                 Some(rank) => this.groups.push(Group::recover(shard, placement, rank, state, &mut this.wal)?),
-                None if state.1.index > 0 => this.clear_table(&state.0),
+                None if state.1.index > 0 || state.0.is_damaged() => this.clear_table(&state.0),
                 None => {}
             }
         }

@@ -7,6 +7,7 @@
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::future::Future;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -23,6 +24,14 @@ type TaskId = u64;
 type Action = Box<dyn FnOnce()>;
 /// The due time, then the order of scheduling.
 type EventKey = (Duration, u64);
+
+/// The payload with which [`request_restart`] unwinds.
+struct RestartRequest;
+
+/// Ends the running process at once, like `execve`, and calls its [restart handler](crate::Process::set_restart_handler).
+pub fn request_restart() {
+    resume_unwind(Box::new(RestartRequest));
+}
 
 enum ProcessState {
     Running,
@@ -64,6 +73,7 @@ pub(crate) struct Executor {
     tasks: RefCell<HashMap<TaskId, Task>>,
     run_queue: Arc<Mutex<VecDeque<TaskId>>>,
     events: RefCell<BTreeMap<EventKey, Event>>,
+    pub restart_handlers: RefCell<HashMap<ProcessId, Action>>,
 }
 
 impl Executor {
@@ -77,6 +87,7 @@ impl Executor {
             tasks: RefCell::default(),
             run_queue: Arc::default(),
             events: RefCell::default(),
+            restart_handlers: RefCell::default(),
         }
     }
 
@@ -113,6 +124,7 @@ impl Executor {
 
     pub fn kill_process(&self, process: ProcessId) {
         let _state = std::mem::replace(&mut self.processes.borrow_mut()[process], ProcessState::Killed);
+        let _handler = self.restart_handlers.borrow_mut().remove(&process);
         let mut tasks: Vec<_> = self.tasks.borrow_mut().extract_if(|_, task| task.process == process).collect();
         tasks.sort_by_key(|&(id, _)| id);
     }
@@ -182,7 +194,20 @@ impl Executor {
             return deferred_actions.push(action);
         }
         if self.is_alive(process) {
-            action();
+            self.run_in_process(process, action);
+        }
+    }
+
+    /// `None` if `code` has requested a restart.
+    pub fn run_in_process<T>(&self, process: ProcessId, code: impl FnOnce() -> T) -> Option<T> {
+        match catch_unwind(AssertUnwindSafe(code)) {
+            Ok(output) => Some(output),
+            Err(payload) if payload.is::<RestartRequest>() => {
+                let handler = self.restart_handlers.borrow_mut().remove(&process);
+                handler.into_iter().for_each(|handler| handler());
+                None
+            }
+            Err(payload) => resume_unwind(payload),
         }
     }
 
@@ -196,7 +221,8 @@ impl Executor {
         self.record_trace(id);
         task.waker.is_queued.store(false, Ordering::Relaxed);
         let waker = Waker::from(task.waker.clone());
-        if task.future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() && self.is_alive(task.process) {
+        let poll = self.run_in_process(task.process, || task.future.as_mut().poll(&mut Context::from_waker(&waker)));
+        if poll == Some(Poll::Pending) && self.is_alive(task.process) {
             self.tasks.borrow_mut().insert(id, task);
         }
     }

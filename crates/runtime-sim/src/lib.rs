@@ -31,6 +31,7 @@ mod seeds;
 mod simulation;
 
 pub use disk::SimulatedDisk;
+pub use executor::request_restart;
 pub use links::{Endpoint, LinkConditions};
 pub use process::Process;
 pub use seeds::select_seeds;

@@ -91,9 +91,17 @@ impl Process {
     /// before `disks` start to fail, and then [`SimulatedDisk::lose_power`] applies.
     pub fn kill_with_power_loss(&self, disks: &[&SimulatedDisk]) {
         disks.iter().for_each(|disk| disk.schedule_power_loss());
-        self.0.blocking_jobs.take().into_values().for_each(|job| job());
+        self.set_restart_handler(|| {});
+        for job in self.0.blocking_jobs.take().into_values() {
+            self.0.world.executor.run_in_process(self.0.id, job);
+        }
         self.kill();
         disks.iter().for_each(|disk| disk.lose_power());
+    }
+
+    /// `handler` runs when this process has called [`request_restart`](crate::request_restart). It must kill the process.
+    pub fn set_restart_handler(&self, handler: impl FnOnce() + 'static) {
+        self.0.world.executor.restart_handlers.borrow_mut().insert(self.0.id, Box::new(handler));
     }
 
     /// Defers the tasks, incoming messages and blocking jobs of the process. Its clocks keep running.

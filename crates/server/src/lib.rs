@@ -10,6 +10,7 @@ mod data_directory;
 mod planes;
 #[cfg(feature = "production")]
 mod production;
+mod scrub;
 #[cfg(feature = "production")]
 mod shutdown;
 #[cfg(feature = "simulation")]

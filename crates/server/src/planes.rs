@@ -8,12 +8,13 @@ use pandofs_consensus::{Consensus, ConsensusOptions};
 use pandofs_namespace::NamespaceOptions;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
-use pandofs_storage::{Database, Engine};
+use pandofs_storage::{Database, LsmEngine};
 use pandofs_store::{Store, StoreOptions};
-use pandofs_transport::{Layout, LoopAddress, ShardId, ShardRouter, SharedNetwork};
+use pandofs_transport::{Layout, LoopAddress, Plane, ShardId, ShardRouter, SharedNetwork};
 
 use crate::ServerError;
 use crate::balancer::{BalancerOptions, start_balancer};
+use crate::scrub::{ScrubbedTables, run_scrub};
 use crate::status::StatusService;
 
 /// The outside world of one event loop. Loops may share `runtime`, and those of different planes also `network`.
@@ -23,7 +24,7 @@ pub struct LoopResources {
     pub runtime: SharedRuntime,
     pub network: SharedNetwork,
     pub disk: Arc<dyn Disk>,
-    pub engine: Arc<dyn Engine>,
+    pub engine: Arc<LsmEngine>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -34,10 +35,18 @@ pub struct NodeOptions {
     pub namespace: NamespaceOptions,
 }
 
+/// The tables in the engine of one event loop.
+pub(crate) fn list_tables(layout: &Layout, plane: Plane, loop_index: u8) -> Vec<ShardId> {
+    match plane {
+        Plane::Metadata => layout.list_shards().filter(|&shard| layout.get_loop_index(shard) == loop_index).collect(),
+        Plane::Data => vec![ShardId::TOPOLOGY],
+    }
+}
+
 /// Recovers the shards of one event loop and serves them for as long as the runtime runs.
 pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Result<Rc<Consensus>, ServerError> {
     let LoopResources { address, layout, runtime, network, disk, engine } = resources;
-    let database = Database::new(runtime.clone(), engine);
+    let database = Database::new(runtime.clone(), engine.clone());
     let site = address.node.site;
     let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());
     let consensus = Consensus::open(router.clone(), address, disk.clone(), database.clone(), options.consensus)?;
@@ -48,6 +57,8 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
     if address.loop_index == router.layout.get_loop_index(ShardId::TOPOLOGY) {
         start_balancer(router.clone(), site, consensus.clone(), options.balancer);
     }
+    let tables = ScrubbedTables::Replicas { router: router.clone(), node: address.node };
+    router.runtime.spawn(run_scrub(router.runtime.clone(), engine, tables));
     StatusService { router, address, consensus: consensus.clone(), chunks, disk, latencies }.register_handler();
     Ok(consensus)
 }
@@ -55,6 +66,7 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
 /// Recovers the chunks of the node and serves them for as long as the runtime runs.
 pub async fn start_data_plane(resources: LoopResources) -> Result<Rc<ChunkServer>, ServerError> {
     let LoopResources { address, layout, runtime, network, disk, engine } = resources;
-    let database = Database::new(runtime.clone(), engine);
+    let database = Database::new(runtime.clone(), engine.clone());
+    runtime.spawn(run_scrub(runtime.clone(), engine, ScrubbedTables::ChunkIndex));
     ChunkServer::start(runtime, network, layout, address.node, disk, database).await.map_err(ServerError::DataPlane)
 }

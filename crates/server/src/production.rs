@@ -3,22 +3,25 @@
 //! Everything acknowledged is durable, so the process can be killed at any time. SIGTERM only spares the site an election.
 
 use std::future::pending;
+use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
+use std::process::Command;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{env, thread};
 
 use futures_util::future::{Either, select};
 use pandofs_cluster_config::{ClusterConfig, ClusterDirectory};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime_host::{HostDisk, HostError, HostNetwork, LoopQueues, run_on_runtime, serve_revocations};
-use pandofs_storage::LsmEngine;
+use pandofs_storage::{LsmEngine, LsmOptions};
 use pandofs_transport::{LoopAddress, NodeId, Plane, Role};
 use tokio::sync::{Barrier, SetOnce};
 
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
+use crate::planes::list_tables;
 use crate::shutdown::shut_down_on_sigterm;
 use crate::{LoopResources, NodeOptions, ServerError, start_data_plane, start_metadata_loop};
 
@@ -95,9 +98,10 @@ impl NodeHost<'_> {
         queues: LoopQueues,
     ) -> Result<LoopResources, ServerError> {
         let [disk_path, engine_path] = self.directory.get_loop_paths(plane, queues.loop_index);
-        // `HostDisk::open` makes the engine's directory durable.
+        let shards = list_tables(self.cluster.get_layout(), plane, queues.loop_index);
+        let options = LsmOptions { shards, uses_compaction_threads: true, restart_process };
         let engine = HostDisk::open(&engine_path)
-            .and_then(|_| LsmEngine::open(&engine_path))
+            .and_then(|disk| LsmEngine::open(disk, &options))
             .map_err(attach_path(&engine_path))?;
         Ok(LoopResources {
             address: LoopAddress { node: self.node, loop_index: queues.loop_index },
@@ -133,6 +137,13 @@ impl NodeHost<'_> {
             Either::Right((result, _)) => result,
         }
     }
+}
+
+/// Runs the program again under the same process id, so no supervisor is needed. Returns only if that fails.
+fn restart_process() {
+    tracing::error!("the node restarts to rebuild a damaged table");
+    let error = env::current_exe().map(|program| Command::new(program).args(env::args_os().skip(1)).exec());
+    tracing::error!("cannot restart the node: {}", error.unwrap_or_else(|error| error));
 }
 
 /// The event loops divide the node's limits on memory and log size between them.

@@ -140,10 +140,10 @@ fn one_full_disk_fails_no_call() {
     run_under_load(3, 3, async |cluster| {
         let storage = cluster.get_storage(get_node(0));
         storage.metadata[0].disk.set_capacity(0);
-        storage.metadata[0].engine.set_full(true);
+        storage.metadata[0].engine_disk.set_capacity(0);
         cluster.simulation.sleep(10 * SECOND).await;
         storage.metadata[0].disk.set_capacity(u64::MAX);
-        storage.metadata[0].engine.set_full(false);
+        storage.metadata[0].engine_disk.set_capacity(u64::MAX);
         cluster.simulation.sleep(3 * SECOND).await;
         assert!(!get_node_status(&cluster.administrator, get_node(0), SECOND).await.unwrap().consensus.is_disk_full);
         cluster.kill_node(get_node(1));

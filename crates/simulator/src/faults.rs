@@ -53,9 +53,10 @@ enum Fault {
     RollBackDisks,
     CorruptChunks,
     CorruptLog,
+    CorruptTables,
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 21] = [
+const FAULT_WEIGHTS: [(Fault, usize); 22] = [
     (Fault::CrashNode, 2),
     (Fault::CutNodePower, 3),
     (Fault::CutSitePower, 2),
@@ -77,6 +78,7 @@ const FAULT_WEIGHTS: [(Fault, usize); 21] = [
     (Fault::RollBackDisks, 1),
     (Fault::CorruptChunks, 2),
     (Fault::CorruptLog, 1),
+    (Fault::CorruptTables, 2),
 ];
 
 /// A node may refuse to start from a corrupted log. Its disks are then replaced, as the runbook says.
@@ -185,7 +187,11 @@ impl<'a> FaultInjector<'a> {
                 let usage = disk.get_usage().expect("a simulated disk reports its usage");
                 disk.set_capacity(usage.total_bytes - usage.available_bytes);
             }
-            Fault::WipeDisks | Fault::RollBackDisks | Fault::CorruptChunks | Fault::CorruptLog
+            Fault::WipeDisks
+            | Fault::RollBackDisks
+            | Fault::CorruptChunks
+            | Fault::CorruptLog
+            | Fault::CorruptTables
                 if self.list_nodes(site).count() > REPLICA_COUNT => {}
             Fault::WipeDisks => cluster.wipe_and_restart_node(self.backups[&site].0),
             Fault::RollBackDisks => {
@@ -195,6 +201,10 @@ impl<'a> FaultInjector<'a> {
             Fault::CorruptChunks => {
                 let disk = cluster.get_storage(self.backups[&site].0).chunks.disk;
                 (0..simulation.choose(&[1, 4, 16])).for_each(|_| corrupt_random_byte(simulation, &disk));
+            }
+            Fault::CorruptTables => {
+                let NodeStorage { metadata, chunks } = cluster.get_storage(self.backups[&site].0);
+                corrupt_random_byte(simulation, &simulation.choose(&[metadata, vec![chunks]].concat()).engine_disk);
             }
             Fault::CorruptLog => {
                 let corrupt_log = |storage: NodeStorage| {

@@ -28,6 +28,11 @@ pub trait Engine: EngineReader {
     /// A reader that later checkpoints do not affect.
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader>;
 
+    /// Whether the table of `shard` could not be read. It is then empty, and its next change must be to clear it.
+    fn is_damaged(&self, _shard: ShardId) -> bool {
+        false
+    }
+
     /// The [`TableChanges::get_discarded_ranges`] of the last checkpoint of `shard`.
     fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges;
 

@@ -39,7 +39,7 @@ pub use database::Database;
 pub use discarded::DiscardedRanges;
 pub use engine::{Change, Engine, EngineReader, RowVisitor, TableChanges};
 pub use key::KeyHead;
-pub use lsm::LsmEngine;
+pub use lsm::{LsmEngine, LsmOptions, ScrubCursor, ScrubStep};
 pub use memory::MemoryEngine;
 pub use range::KeyRange;
 pub use scan::ScanLimit;

@@ -1,4 +1,4 @@
-//! The engine for simulation and tests.
+//! The engine for tests of single layers.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -72,6 +72,11 @@ impl Table {
         Self { shard, context, layers: Rc::new(RefCell::new(layers)) }
     }
 
+    /// See [`Engine::is_damaged`]. It holds until the checkpoint after [`Table::clear`].
+    pub fn is_damaged(&self) -> bool {
+        self.context.engine.is_damaged(self.shard)
+    }
+
     /// Must precede the first [`Table::add_delta`].
     pub fn set_delta_combiner(&self, combiner: DeltaCombiner) {
         self.layers.borrow_mut().combiner = Some(combiner);

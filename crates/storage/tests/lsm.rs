@@ -1,17 +1,20 @@
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::ErrorKind;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pandofs_storage::LsmEngine;
+use pandofs_runtime_host::HostDisk;
 use pandofs_storage::testing::{TestRuntime, check_against_model};
-use pandofs_storage::{Database, Engine, EngineReader, KeyRange, ScanLimit};
+use pandofs_storage::{Database, Engine, EngineReader, KeyRange, LsmEngine, LsmOptions, ScanLimit};
 use pandofs_transport::ShardId;
 use tempfile::tempdir;
+
+fn open_engine(directory: &Path) -> std::io::Result<LsmEngine> {
+    LsmEngine::open(HostDisk::open(directory)?, &LsmOptions::default())
+}
 
 fn list_run_files(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -32,7 +35,7 @@ fn wait_for_run_bytes(directory: &Path, max_byte_count: u64) {
 fn database_matches_model_across_restarts() {
     check_against_model(24, || {
         let directory = tempdir().unwrap();
-        move || Arc::new(LsmEngine::open(directory.path()).unwrap())
+        move || Arc::new(open_engine(directory.path()).unwrap())
     });
 }
 
@@ -40,7 +43,7 @@ fn database_matches_model_across_restarts() {
 fn checkpoint_is_retried_after_write_error() {
     let directory = tempdir().unwrap();
     let runtime = TestRuntime::new();
-    let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    let database = Database::new(runtime.clone(), Arc::new(open_engine(directory.path()).unwrap()));
     database.get_table(ShardId(1)).put("key", "value");
 
     let staging_path = directory.path().join("manifest.new");
@@ -51,7 +54,7 @@ fn checkpoint_is_retried_after_write_error() {
     runtime.run_to_completion(database.write_checkpoint()).unwrap();
     drop(database);
 
-    assert_eq!(LsmEngine::open(directory.path()).unwrap().get(ShardId(1), b"key").unwrap().unwrap(), "value");
+    assert_eq!(open_engine(directory.path()).unwrap().get(ShardId(1), b"key").unwrap().unwrap(), "value");
 }
 
 /// Checkpoints the rows with the indexes below `row_count`, and then the deletion of `deleted_indexes`.
@@ -67,7 +70,7 @@ fn write_and_delete_rows(database: &Rc<Database>, runtime: &TestRuntime, row_cou
 #[test]
 fn scan_reports_tombstones_that_are_too_few_for_a_compaction() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
-    let engine = Arc::new(LsmEngine::open(directory.path()).unwrap());
+    let engine = Arc::new(open_engine(directory.path()).unwrap());
     write_and_delete_rows(&Database::new(runtime.clone(), engine.clone()), &runtime, 100, &Vec::from_iter(3..100));
     let mut counts = [0; 2];
     let count_row = &mut |_: &[u8], value: Option<&[u8]>| {
@@ -81,7 +84,7 @@ fn scan_reports_tombstones_that_are_too_few_for_a_compaction() {
 #[test]
 fn merges_preserve_rows_with_long_common_prefixes() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
-    let open_database = || Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    let open_database = || Database::new(runtime.clone(), Arc::new(open_engine(directory.path()).unwrap()));
     let build_key = |index: u64| [&[index as u8 % 2; 20][..], &index.to_be_bytes()].concat();
     let (mut database, mut expected, mut random) = (open_database(), BTreeMap::new(), 1u64);
     for round in 0..60u8 {
@@ -115,34 +118,9 @@ fn merges_preserve_rows_with_long_common_prefixes() {
 }
 
 #[test]
-fn every_corrupt_byte_is_detected() {
-    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
-    let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
-    write_and_delete_rows(&database, &runtime, 3, &[]);
-    drop(database);
-    for path in [list_run_files(directory.path()).remove(0), directory.path().join("manifest")] {
-        let original = fs::read(&path).unwrap();
-        for index in 0..original.len() {
-            let mut bytes = original.clone();
-            bytes[index] ^= 0x10;
-            fs::write(&path, bytes).unwrap();
-            let errors = match LsmEngine::open(directory.path()) {
-                Ok(engine) => vec![
-                    engine.get(ShardId(1), &[0; 4]).unwrap_err(),
-                    engine.scan(ShardId(1), &KeyRange::all(), &mut |_, _| ControlFlow::Continue(())).unwrap_err(),
-                ],
-                Err(error) => vec![error],
-            };
-            assert!(errors.iter().all(|error| error.kind() == ErrorKind::InvalidData), "{errors:?}");
-        }
-        fs::write(&path, original).unwrap();
-    }
-}
-
-#[test]
 fn deleted_rows_leave_the_disk_without_further_writes() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
-    let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    let database = Database::new(runtime.clone(), Arc::new(open_engine(directory.path()).unwrap()));
     write_and_delete_rows(&database, &runtime, 50_000, &Vec::from_iter(1..50_000));
     wait_for_run_bytes(directory.path(), 8 << 10);
     assert_eq!(database.get_table(ShardId(1)).scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 1);
@@ -151,7 +129,7 @@ fn deleted_rows_leave_the_disk_without_further_writes() {
 #[test]
 fn overwritten_and_discarded_rows_leave_the_disk_without_further_writes() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
-    let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    let database = Database::new(runtime.clone(), Arc::new(open_engine(directory.path()).unwrap()));
     let table = database.get_table(ShardId(1));
     for round in 0..3 {
         (0..10_000u32).for_each(|index| table.put(index.to_be_bytes(), [round; 100]));
@@ -167,7 +145,7 @@ fn overwritten_and_discarded_rows_leave_the_disk_without_further_writes() {
 #[test]
 fn deleted_rows_are_removed_in_spite_of_a_much_larger_family() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
-    let engine = Arc::new(LsmEngine::open(directory.path()).unwrap());
+    let engine = Arc::new(open_engine(directory.path()).unwrap());
     let database = Database::new(runtime.clone(), engine.clone());
     database.get_table(ShardId(1)).put([0x10], vec![0; 2 << 20]);
     write_and_delete_rows(&database, &runtime, 10_000, &Vec::from_iter(0..10_000));
@@ -178,7 +156,7 @@ fn deleted_rows_are_removed_in_spite_of_a_much_larger_family() {
 #[test]
 fn file_of_a_replaced_run_is_reused_only_after_its_last_snapshot() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
-    let engine = Arc::new(LsmEngine::open(directory.path()).unwrap());
+    let engine = Arc::new(open_engine(directory.path()).unwrap());
     let (database, mut snapshots) = (Database::new(runtime.clone(), engine.clone()), Vec::new());
     for round in 0..30 {
         database.get_table(ShardId(1)).clear();
@@ -195,7 +173,7 @@ fn file_of_a_replaced_run_is_reused_only_after_its_last_snapshot() {
 #[test]
 fn large_merges_compress_their_rows() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
-    let open_database = || Database::new(runtime.clone(), Arc::new(LsmEngine::open(directory.path()).unwrap()));
+    let open_database = || Database::new(runtime.clone(), Arc::new(open_engine(directory.path()).unwrap()));
     let build_value = |index: u32| index.to_be_bytes().repeat(index as usize % 1000);
     let database = open_database();
     for _ in 0..3 {
@@ -214,19 +192,9 @@ fn large_merges_compress_their_rows() {
 fn open_rejects_unsupported_format() {
     let version = 2u32.to_le_bytes();
     let manifest = [version, crc32fast::hash(&version).to_le_bytes()].concat();
-    for (name, expected_message) in [("manifest", "format version 2"), ("0.run", "cannot read the file manifest")] {
-        let directory = tempdir().unwrap();
-        fs::write(directory.path().join(name), &manifest).unwrap();
-        let error = LsmEngine::open(directory.path()).err().unwrap();
-        assert!(error.to_string().contains(expected_message), "{error}");
-        assert!(directory.path().join(name).exists());
-    }
-}
-
-#[test]
-fn open_rejects_database_in_use() {
     let directory = tempdir().unwrap();
-    let _engine = LsmEngine::open(directory.path()).unwrap();
-    let error = LsmEngine::open(directory.path()).err().unwrap();
-    assert!(error.to_string().contains("lock"), "{error}");
+    fs::write(directory.path().join("manifest"), &manifest).unwrap();
+    let error = open_engine(directory.path()).err().unwrap();
+    assert!(error.to_string().contains("format version 2"), "{error}");
+    assert_eq!(fs::read(directory.path().join("manifest")).unwrap(), manifest);
 }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use pandofs_storage::LsmEngine;
+use pandofs_runtime_host::HostDisk;
 use pandofs_storage::testing::TestRuntime;
-use pandofs_storage::{Database, KeyRange, ScanLimit};
+use pandofs_storage::{Database, KeyRange, LsmEngine, LsmOptions, ScanLimit};
 use pandofs_transport::ShardId;
 
 const SHARDS: [ShardId; 2] = [ShardId(1), ShardId(2)];
@@ -31,7 +31,7 @@ struct Writer {
 
 impl Writer {
     fn open(directory: &Path) -> Self {
-        let engine = LsmEngine::open(directory).unwrap();
+        let engine = LsmEngine::open(HostDisk::open(directory).unwrap(), &LsmOptions::default()).unwrap();
         let runtime = TestRuntime::new();
         Self { database: Database::new(runtime.clone(), Arc::new(engine)), runtime, queue_value_bytes: 1 << 20 }
     }

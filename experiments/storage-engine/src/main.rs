@@ -17,7 +17,8 @@ use std::time::{Duration, Instant};
 use alternatives::MemtableEngine;
 use bytes::Bytes;
 use layered::LayeredRows;
-use pandofs_storage::LsmEngine;
+use pandofs_runtime_host::HostDisk;
+use pandofs_storage::{LsmEngine, LsmOptions};
 use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions};
 use pandofs_transport::ShardId;
 
@@ -113,7 +114,7 @@ fn main() {
     let run = |rows: &dyn Rows| run_workload(rows, live_file_count.parse().unwrap(), file_count.parse().unwrap());
     let directory = Path::new(directory);
     let rows = match design.as_str() {
-        "lsm" => LayeredRows::new(Arc::new(LsmEngine::open(directory).unwrap())),
+        "lsm" => LayeredRows::new(Arc::new(LsmEngine::open(HostDisk::open(directory).unwrap(), &LsmOptions::default()).unwrap())),
         "ingest" => LayeredRows::new(Arc::new(RocksDbEngine::open(directory, &RocksDbOptions::default()).unwrap())),
         "batch" => LayeredRows::new(Arc::new(MemtableEngine::open(directory))),
         "direct" => {

@@ -125,6 +125,10 @@ pub struct Index {
 impl Index {
     pub fn open(database: Rc<Database>) -> io::Result<Self> {
         let table = database.get_table(ShardId::TOPOLOGY);
+        if table.is_damaged() {
+            tracing::warn!("the chunk index is damaged, so it is rebuilt from the segments");
+            table.clear();
+        }
         match table.get(&VERSION_KEY).as_deref() {
             None => table.put(VERSION_KEY, [FORMAT_VERSION]),
             Some([FORMAT_VERSION]) => {}

@@ -5,6 +5,7 @@
 //!
 //! | Phase | Table | After a crash |
 //! |---|---|---|
+//! | Damaged: the table is unreadable, and no leader has offered its rows yet | Unchanged | The same |
 //! | Discarding: the removal of the log is being written | Unchanged | The old table, with or without the log |
 //! | Receiving | Cleared, then filled, and marked as partial | The old table or an empty one, without a log |
 //! | Finishing: waits for a checkpoint | Complete | The same, or the new table |
@@ -26,9 +27,18 @@ pub struct Install {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
+    Damaged { discard_position: Option<u64> },
     Discarding { position: u64 },
     Receiving { page_count: u64 },
     Finishing,
+}
+
+impl Install {
+    /// For a damaged table, whose log is discarded at `discard_position`.
+    pub(super) fn await_leader(discard_position: u64) -> Self {
+        let phase = Phase::Damaged { discard_position: Some(discard_position) };
+        Self { transfer_id: 0, applied: EntryId::default(), phase }
+    }
 }
 
 impl Group {
@@ -107,6 +117,9 @@ impl Group {
     }
 
     pub(super) fn continue_install(&mut self, durable_position: u64) {
+        if let Some(Install { phase: Phase::Damaged { discard_position }, .. }) = &mut self.install {
+            discard_position.take_if(|position| *position <= durable_position);
+        }
         if let Some(Install { phase, .. }) = &mut self.install
             && matches!(*phase, Phase::Discarding { position } if position <= durable_position)
         {
@@ -132,7 +145,10 @@ impl Group {
 
     /// Prepares for a leader that sends its log from the start. Returns false if that is not possible yet.
     pub(super) fn abort_install(&mut self) -> bool {
-        if self.install.take_if(|install| matches!(install.phase, Phase::Receiving { .. })).is_some() {
+        let has_no_log = |install: &mut Install| {
+            matches!(install.phase, Phase::Receiving { .. } | Phase::Damaged { discard_position: None })
+        };
+        if self.install.take_if(has_no_log).is_some() {
             self.table.clear();
             self.needs_load = true;
         }

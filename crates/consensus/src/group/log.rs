@@ -84,6 +84,10 @@ impl GroupLog {
         self.runs.is_empty()
     }
 
+    pub fn find_last_entry(&self) -> Option<EntryId> {
+        self.find_run(self.last_index).map(|run| EntryId { term: run.term, index: self.last_index })
+    }
+
     fn get_first_cached_index(&self) -> u64 {
         self.last_index + 1 - self.cache.len() as u64
     }

@@ -6,6 +6,7 @@
 
 mod admission;
 mod barrier;
+mod damage;
 mod followers;
 mod input;
 mod install;

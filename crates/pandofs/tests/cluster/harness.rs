@@ -32,7 +32,9 @@ pub fn run_pandofs(directory: &Path, command_line: &str) -> Output {
         Some(suffix) => format!("{}{suffix}", directory.display()),
         None => word.to_string(),
     };
-    let mut command = Command::new(env!("CARGO_BIN_EXE_pandofs"));
+    // The variable selects another build, such as the release that is to write a fixture.
+    let program = std::env::var_os("PANDOFS_TEST_PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_pandofs").into());
+    let mut command = Command::new(program);
     command.args(command_line.split_whitespace().map(expand_word)).env_remove("PANDOFS_CLUSTER").output().unwrap()
 }
 

@@ -6,6 +6,7 @@ mod added_site;
 mod benchmarks;
 mod certificates;
 mod commands;
+mod damaged_tables;
 mod disk_space;
 mod faults;
 mod field_cases;

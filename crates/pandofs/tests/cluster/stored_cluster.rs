@@ -1,18 +1,23 @@
 //! Every later version must open the cluster that a release has stored in `tests/fixtures`.
 //!
 //! An archive is the directory of a stopped local cluster, with keys that protect nothing else, and `expected.txt`. Its
-//! older changes are in checkpoints. Its last ones are only in the logs of austin, and have not reached munich.
+//! older changes are in checkpoints. Its last ones are only in the logs of austin, and have not reached munich. In a
+//! `backlog` archive, munich has received changes that it has not merged.
 
 use std::fmt::Write;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, thread};
 
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::get_node_status;
+use pandofs_transport::{ShardId, SiteId, SiteMap};
 use rustix::fs::{XattrFlags, lgetxattr, llistxattr, removexattr, setxattr};
 
-use crate::harness::{TIMEOUT, TestCluster, TreeEntry, generate_bytes, read_tree, run_script, wait_until};
+use crate::harness::{
+    TIMEOUT, TestCluster, TreeEntry, assert_outcome, generate_bytes, read_tree, run_script, wait_until,
+};
 
 const EXPECTED_FILE_NAME: &str = "expected.txt";
 const MAX_ARCHIVE_BYTES: u64 = 1_000_000;
@@ -84,12 +89,64 @@ fn the_stored_clusters_of_all_releases_open() {
 #[test]
 #[ignore = "scripts/generate-fixture runs it"]
 fn generate_fixture() {
-    let archive = get_fixture_directory().join(format!("cluster-{}.tar.xz", env!("CARGO_PKG_VERSION")));
-    fs::create_dir_all(get_fixture_directory()).unwrap();
-    write_archive(&archive);
+    create_fixture("cluster", write_archive);
+}
+
+#[test]
+#[ignore = "scripts/generate-fixture runs it"]
+fn generate_fixture_with_backlog() {
+    create_fixture("backlog", write_backlog_archive);
+}
+
+fn create_fixture(name: &str, write: fn(&Path)) {
+    let version = assert_outcome(Path::new(""), "--version", 0, "");
+    let archive = get_fixture_directory().join(format!("{name}-{}.tar.xz", version.split_whitespace().nth(1).unwrap()));
+    write(&archive);
     let byte_count = archive.metadata().unwrap().len();
     assert!(byte_count < MAX_ARCHIVE_BYTES, "the archive has {byte_count} bytes");
     assert_archive_opens(&archive);
+}
+
+fn pack_cluster(directory: &Path, archive: &Path) {
+    // The window of xz spans all replicas, so that each is stored about once.
+    let options = "--create --sparse --sort=name --owner=0 --group=0 --numeric-owner -I 'xz -9'";
+    let names = format!("cluster.toml dev.json certificates data {EXPECTED_FILE_NAME}");
+    run_script(directory, &format!("tar {options} --file {archive:?} {names}"));
+}
+
+/// The topology shard of munich has no quorum, while its data shards receive the changes of austin.
+fn write_backlog_archive(archive: &Path) {
+    let cluster = TestCluster::start("--sites 2 --nodes 6 --shards 2 --wan none");
+    let (directory, mounts) = (cluster.get_directory(), cluster.list_mounts());
+    run_script(&mounts[0], "mkdir a b deleted; echo 0 > edited; echo 0 > deleted/file; echo 0 > private");
+    cluster.sync_sites();
+    cluster.run_command("dev partition DIR munich");
+    let clashes = "mkdir twin; echo $SITE > twin/$SITE; echo $SITE > edited; echo $SITE > clash";
+    run_script(&mounts[1], &format!("SITE=munich; {clashes}; mv b a/; echo munich > deleted/file"));
+    run_script(&mounts[0], &format!("SITE=austin; {clashes}; mv a b/; rm -r deleted; chmod 600 private"));
+    write_objects(&mounts[0]);
+    wait_until("the directory is split", || has_split_directory(&cluster));
+    run_script(&mounts[0].join("split"), &format!("seq 200 {SPLIT_ENTRY_COUNT} | xargs rm"));
+    for node in list_topology_replicas(&directory).take(2) {
+        cluster.run_command(&format!("dev node kill DIR {node}"));
+    }
+    cluster.run_command("dev heal DIR");
+    thread::sleep(Duration::from_secs(10));
+    cluster.run_command("dev down DIR");
+
+    // The expected tree is what this release makes of the same directory.
+    run_script(&directory, "mkdir ../stopped; cp -a cluster.toml dev.json certificates data ../stopped");
+    cluster.run_command("dev up DIR");
+    cluster.sync_sites();
+    let stopped = directory.with_file_name("stopped");
+    fs::write(stopped.join(EXPECTED_FILE_NAME), describe_site(&cluster, 0)).unwrap();
+    pack_cluster(&stopped, archive);
+}
+
+fn list_topology_replicas(directory: &Path) -> impl Iterator<Item = String> {
+    let layout = ClusterDirectory::load(directory).unwrap().get_layout().clone();
+    let voters = SiteMap::create_initial(&layout, SiteId(1)).get_placement(ShardId::TOPOLOGY).list_voters();
+    voters.into_iter().map(|index| format!("munich-{index}"))
 }
 
 fn write_archive(archive: &Path) {
@@ -121,10 +178,7 @@ fn write_archive(archive: &Path) {
     }
     fs::write(directory.join(EXPECTED_FILE_NAME), expected).unwrap();
     cluster.run_command("dev down DIR");
-    // The window of xz spans all replicas, so that each is stored about once.
-    let options = "--create --sparse --sort=name --owner=0 --group=0 --numeric-owner -I 'xz -9'";
-    let names = format!("cluster.toml dev.json certificates data {EXPECTED_FILE_NAME}");
-    run_script(&directory, &format!("tar {options} --file {archive:?} {names}"));
+    pack_cluster(&directory, archive);
 }
 
 /// Everything is writable by all users, because any user may run the test.

@@ -35,15 +35,16 @@ impl SimulatedCluster {
         let (mut layout, site) = ((*self.layout).clone(), SiteId(self.layout.sites.len() as u16));
         layout.sites.push(SiteLayout { is_added: true, ..SiteLayout::create_uniform(name, node_count) });
         let layout = Rc::new(layout);
-        let cluster = Self {
+        let cluster = Rc::new_cyclic(|this| Self {
             simulation: self.simulation.clone(),
             administrator: self.simulation.start_administrator().create_router(layout.clone()),
             layout,
             options: self.options.clone(),
             nodes: self.nodes.clone(),
-        };
+            this: this.clone(),
+        });
         cluster.layout.list_nodes(site).for_each(|node| cluster.wipe_and_restart_node(node));
-        Rc::new(cluster)
+        cluster
     }
 
     /// Starts to move everything off `node`. It is refused unless three other nodes are active.

@@ -4,17 +4,18 @@ mod membership;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
 use pandofs_consensus::ConsensusError;
-use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
-use pandofs_storage::MemoryEngine;
+use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation, request_restart};
+use pandofs_storage::{LsmEngine, LsmOptions};
 use pandofs_store::progress::wait_for_replication;
-use pandofs_transport::{Layout, LoopAddress, NodeId, NodeState, ShardId, ShardRouter, SiteId};
+use pandofs_transport::{Layout, LoopAddress, NodeId, NodeState, Plane, ShardId, ShardRouter, SiteId};
 
+use crate::planes::list_tables;
 use crate::{
     LoopResources, NodeOptions, NodeStatus, ServerError, get_node_status, start_data_plane, start_metadata_loop,
 };
@@ -27,12 +28,12 @@ const REPLICATION_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone)]
 pub struct LoopStorage {
     pub disk: SimulatedDisk,
-    pub engine: Arc<MemoryEngine>,
+    pub engine_disk: SimulatedDisk,
 }
 
 impl LoopStorage {
     fn create_empty(simulation: &Simulation) -> Self {
-        Self { disk: simulation.create_disk(), engine: Arc::default() }
+        Self { disk: simulation.create_disk(), engine_disk: simulation.create_disk() }
     }
 }
 
@@ -51,15 +52,15 @@ impl NodeStorage {
 
     /// An independent backup of the current contents.
     pub fn create_copy(&self) -> Self {
-        let copy_storage = |LoopStorage { disk, engine }: &LoopStorage| LoopStorage {
+        let copy_storage = |LoopStorage { disk, engine_disk }: &LoopStorage| LoopStorage {
             disk: disk.create_copy(),
-            engine: Arc::new(engine.create_copy()),
+            engine_disk: engine_disk.create_copy(),
         };
         Self { metadata: self.metadata.iter().map(copy_storage).collect(), chunks: copy_storage(&self.chunks) }
     }
 
     pub fn list_disks(&self) -> Vec<&SimulatedDisk> {
-        self.metadata.iter().chain([&self.chunks]).map(|storage| &storage.disk).collect()
+        self.metadata.iter().chain([&self.chunks]).flat_map(|storage| [&storage.disk, &storage.engine_disk]).collect()
     }
 
     pub fn has_corrupted_log(&self) -> bool {
@@ -76,6 +77,7 @@ pub struct SimulatedCluster {
     pub administrator: Rc<ShardRouter>,
     options: NodeOptions,
     nodes: RefCell<BTreeMap<NodeId, (Process, NodeStorage)>>,
+    this: Weak<Self>,
 }
 
 impl SimulatedCluster {
@@ -83,13 +85,14 @@ impl SimulatedCluster {
     pub async fn start(simulation: &Simulation, layout: Layout, options: NodeOptions) -> Rc<Self> {
         let layout = Rc::new(layout);
         let administrator = simulation.start_administrator().create_router(layout.clone());
+        let (simulation, nodes) = (simulation.clone(), RefCell::default());
         let cluster =
-            Self { simulation: simulation.clone(), layout, administrator, options, nodes: RefCell::default() };
+            Rc::new_cyclic(|this| Self { simulation, layout, administrator, options, nodes, this: this.clone() });
         let nodes = cluster.layout.list_sites().flat_map(|site| cluster.layout.list_nodes(site));
         nodes.for_each(|node| cluster.wipe_and_restart_node(node));
         cluster.wait_for_voters().await;
         cluster.wait_for_leaders().await;
-        Rc::new(cluster)
+        cluster
     }
 
     /// The nodes that have been started and are not removed.
@@ -143,23 +146,31 @@ impl SimulatedCluster {
     pub fn restart_node_with_storage(&self, node: NodeId, storage: NodeStorage) {
         let process = self.simulation.start_node(node);
         self.load_cluster_file(&process);
-        let create_resources = |(loop_index, storage): (u8, &LoopStorage)| LoopResources {
-            address: LoopAddress { node, loop_index },
-            layout: self.layout.clone(),
-            runtime: process.get_runtime(),
-            network: process.get_loop_network(loop_index),
-            disk: storage.disk.to_shared(),
-            engine: storage.engine.clone(),
+        let cluster = self.this.clone();
+        process
+            .set_restart_handler(move || cluster.upgrade().into_iter().for_each(|cluster| cluster.restart_node(node)));
+        let (layout, own_process) = (self.layout.clone(), process.clone());
+        let open_resources = move |plane, loop_index, storage: &LoopStorage| {
+            let shards = list_tables(&layout, plane, loop_index);
+            let options = LsmOptions { shards, uses_compaction_threads: false, restart_process: request_restart };
+            let engine = LsmEngine::open(storage.engine_disk.to_shared(), &options);
+            Ok::<_, ServerError>(LoopResources {
+                address: LoopAddress { node, loop_index },
+                layout: layout.clone(),
+                runtime: own_process.get_runtime(),
+                network: own_process.get_loop_network(loop_index),
+                disk: storage.disk.to_shared(),
+                engine: Arc::new(engine.map_err(|cause| ServerError::Io { path: "engine".into(), cause })?),
+            })
         };
-        let data_resources = create_resources((0, &storage.chunks));
-        let metadata_resources = Vec::from_iter((0..).zip(&storage.metadata).map(create_resources));
-        let (options, own_process) = (self.options.clone(), process.clone());
+        let (options, own_process, own_storage) = (self.options.clone(), process.clone(), storage.clone());
         let is_log_corrupted = storage.has_corrupted_log();
         process.get_runtime().spawn(async move {
             let result = async {
-                let _chunk_server = start_data_plane(data_resources).await?;
-                let loops =
-                    metadata_resources.into_iter().map(|resources| start_metadata_loop(resources, options.clone()));
+                let _chunk_server = start_data_plane(open_resources(Plane::Data, 0, &own_storage.chunks)?).await?;
+                let loops = (0..).zip(&own_storage.metadata).map(|(loop_index, storage)| {
+                    start_metadata_loop(open_resources(Plane::Metadata, loop_index, storage)?, options.clone())
+                });
                 let loops = loops.collect::<Result<Vec<_>, _>>()?;
                 Ok(select_all(loops.iter().map(|consensus| Box::pin(consensus.wait_for_failure()))).await.0)
             };
@@ -224,7 +235,10 @@ impl SimulatedCluster {
 }
 
 fn is_storage_full(error: &ServerError) -> bool {
-    let (ServerError::DataPlane(cause) | ServerError::Consensus(ConsensusError::Io(cause))) = error else {
+    let (ServerError::Io { cause, .. }
+    | ServerError::DataPlane(cause)
+    | ServerError::Consensus(ConsensusError::Io(cause))) = error
+    else {
         return false;
     };
     cause.kind() == std::io::ErrorKind::StorageFull

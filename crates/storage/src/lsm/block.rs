@@ -8,7 +8,6 @@ use std::io;
 use std::ops::Range;
 
 use crate::Change;
-
 use crate::lsm::compression::decompress_value;
 
 const DELETION_FLAG: usize = 1;

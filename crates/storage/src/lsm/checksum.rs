@@ -19,3 +19,10 @@ pub(crate) fn verify_checksum(unit: &[u8]) -> Option<&[u8]> {
 pub(crate) fn create_corruption_error(subject: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{subject} is corrupt"))
 }
+
+/// Whether `error`, from a read, means that the stored bytes are wrong or lost.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    // File systems report a bad sector as `EIO`, and a failed checksum of their own as `EBADMSG` or `EUCLEAN`.
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+        || matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN))
+}

@@ -9,7 +9,6 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crate::KeyRange;
-
 use crate::lsm::cursor::visit_rows;
 use crate::lsm::directory::{Directory, RunId, lock};
 use crate::lsm::policy::{Selection, select_inputs};
@@ -48,11 +47,13 @@ pub(crate) struct Compactor {
     schedule: Mutex<Schedule>,
     merge_ended: Condvar,
     is_stopped: AtomicBool,
+    uses_threads: bool,
 }
 
 impl Compactor {
-    pub fn new(directory: Arc<Directory>) -> Arc<Self> {
-        Arc::new(Self { directory, schedule: Mutex::default(), merge_ended: Condvar::new(), is_stopped: false.into() })
+    pub fn new(directory: Arc<Directory>, uses_threads: bool) -> Arc<Self> {
+        let (schedule, merge_ended) = (Mutex::default(), Condvar::new());
+        Arc::new(Self { directory, schedule, merge_ended, is_stopped: false.into(), uses_threads })
     }
 
     /// Starts a worker if a merge is due and the limit allows it.
@@ -60,6 +61,10 @@ impl Compactor {
         let mut schedule = lock(&self.schedule);
         if schedule.worker_count == MAX_WORKER_COUNT || self.select_merges(&schedule).is_empty() {
             return;
+        } else if !self.uses_threads {
+            schedule.worker_count += 1;
+            drop(schedule);
+            return self.run_worker();
         }
         let compactor = self.clone();
         match thread::Builder::new().name("compaction".into()).spawn(move || compactor.run_worker()) {
@@ -144,15 +149,18 @@ impl Compactor {
     }
 
     fn write_output(&self, merge: &Merge) -> io::Result<Option<NewRun>> {
-        let mut writer = RunWriter::create(&self.directory, merge.options)?;
+        let (mut writer, mut write_result) = (RunWriter::create(&self.directory, merge.options)?, Ok(()));
         for range in &merge.ranges {
-            let _ = visit_rows(merge.inputs.iter().map(Arc::as_ref), range, |row| {
-                if self.is_stopped.load(Ordering::Relaxed) {
-                    return Err(io::ErrorKind::Interrupted.into());
-                }
-                writer.add_row(row).map(ControlFlow::Continue)
-            })?;
+            let read_result = visit_rows(merge.inputs.iter().map(Arc::as_ref), range, |row| {
+                let is_stopped = self.is_stopped.load(Ordering::Relaxed);
+                write_result = if is_stopped { Err(io::ErrorKind::Interrupted.into()) } else { writer.add_row(row) };
+                Ok(if write_result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            });
+            if read_result.map_err(|error| self.directory.handle_read_error(merge.family.shard, error))?.is_break() {
+                break;
+            }
         }
+        write_result?;
         writer.finish()
     }
 }

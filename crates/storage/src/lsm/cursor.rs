@@ -4,11 +4,10 @@ use std::cmp::Ordering;
 use std::io;
 use std::ops::{ControlFlow, Range};
 
-use crate::{KeyHead, KeyRange};
-
 use crate::lsm::block::{EncodedRow, StoredRow};
 use crate::lsm::compression::unpack_block;
 use crate::lsm::run::Run;
+use crate::{KeyHead, KeyRange};
 
 /// Each read of a cursor is twice as long as its previous one, up to this size or one block.
 const MAX_READ_BYTES: u64 = 256 << 10;

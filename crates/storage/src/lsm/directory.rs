@@ -2,49 +2,56 @@
 //!
 //! | File | Content |
 //! |---|---|
-//! | `lock` | empty; locked while the database is open |
 //! | `manifest` | the format version as a little-endian `u32`, the encoded [`Manifest`], checksum |
 //! | `N.run` | see `run`; or empty, as a spare |
+//! | `N.damaged` | empty; the table of shard `N` could not be read |
 //!
 //! A run file is durable before a manifest refers to it, and is emptied only after a durable manifest has ceased to.
+//!
+//! A damaged table reads as empty. Its runs stay on the disk until a checkpoint clears it, which its owner does only once
+//! it has a source for the rows.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::{fmt, mem};
+use std::{fmt, io, mem};
 
-use crate::DiscardedRanges;
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::disk::{Disk, File};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::lsm::checksum::{append_checksum, create_corruption_error, verify_checksum};
+use crate::DiscardedRanges;
+use crate::lsm::checksum::{append_checksum, create_corruption_error, is_damage, verify_checksum};
+use crate::lsm::engine::LsmOptions;
 use crate::lsm::run::Run;
 use crate::lsm::run_writer::NewRun;
 use crate::lsm::tables::{Family, Tables};
 
 const VERSION: u32 = 1;
+/// An empty file of release 0.1.0.
 const LOCK_NAME: &str = "lock";
 const MANIFEST_NAME: &str = "manifest";
 const STAGING_NAME: &str = "manifest.new";
 
 /// The stored form of [`Tables`].
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Manifest {
     run_ids: BTreeMap<Family, Vec<RunId>>,
     discarded: BTreeMap<ShardId, DiscardedRanges>,
 }
 
 /// It displays as the name of the file.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RunId(u64);
 
 impl RunId {
     fn parse(file_name: &str) -> Option<Self> {
         file_name.strip_suffix(".run")?.parse().ok().map(Self)
+    }
+
+    pub fn get_next(self) -> Self {
+        Self(self.0 + 1)
     }
 }
 
@@ -54,15 +61,19 @@ impl fmt::Display for RunId {
     }
 }
 
+fn get_marker_name(shard: ShardId) -> String {
+    format!("{}.damaged", shard.0)
+}
+
 /// Deletes an unfinished file when it is dropped, so that a failed write does not keep a full disk full.
 pub(crate) struct FileGuard {
     pub id: RunId,
-    path: Option<PathBuf>,
+    disk: Option<Arc<dyn Disk>>,
 }
 
 impl Drop for FileGuard {
     fn drop(&mut self) {
-        self.path.iter().for_each(|path| remove_file(path));
+        self.disk.iter().for_each(|disk| remove_file(&**disk, &self.id.to_string()));
     }
 }
 
@@ -73,22 +84,18 @@ pub(crate) struct SpareFiles(Arc<Mutex<Vec<RunId>>>);
 
 impl SpareFiles {
     /// A failure only wastes space until the next start.
-    pub fn add_file(&self, id: RunId, file: &File) {
-        match file.set_len(0) {
+    pub fn add_file(&self, id: RunId, file: &dyn File) {
+        match file.set_length(0) {
             Ok(()) => lock(&self.0).push(id),
             Err(error) => tracing::warn!("cannot truncate {id}: {error}"),
         }
     }
 }
 
-fn open_run_file(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).open(path)
-}
-
-/// A failure only wastes space until the next start.
-fn remove_file(path: &Path) {
-    if let Err(error) = fs::remove_file(path) {
-        tracing::warn!("cannot delete {}: {error}", path.display());
+/// A failure only causes waste at the next start.
+fn remove_file(disk: &dyn Disk, name: &str) {
+    if let Err(error) = disk.remove_file(name) {
+        tracing::warn!("cannot delete {name}: {error}");
     }
 }
 
@@ -97,8 +104,8 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 pub(crate) struct Directory {
-    path: PathBuf,
-    _lock_file: File,
+    disk: Arc<dyn Disk>,
+    restart_process: fn(),
     next_run_id: AtomicU64,
     spare_files: SpareFiles,
     tables: Mutex<Arc<Tables>>,
@@ -107,68 +114,88 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    /// Creates the directory and an empty database if needed, and deletes what a crash has left.
-    pub fn open(path: &Path) -> io::Result<Self> {
-        fs::create_dir_all(path)?;
-        let lock_file = File::create(path.join(LOCK_NAME))?;
-        lock_file.try_lock().map_err(|error| io::Error::other(format!("cannot lock it: {error}")))?;
-        let names = fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-        let names = names.collect::<io::Result<Vec<_>>>()?;
+    /// Creates an empty database if `disk` has none, and deletes what a crash has left.
+    pub fn open(disk: Arc<dyn Disk>, options: &LsmOptions) -> io::Result<Self> {
+        let names = BTreeSet::from_iter(disk.list_files()?);
         let mut run_ids: BTreeSet<_> = names.iter().filter_map(|name| RunId::parse(name)).collect();
         let directory = Self {
-            path: path.into(),
-            _lock_file: lock_file,
+            disk,
+            restart_process: options.restart_process,
             next_run_id: AtomicU64::new(run_ids.last().map_or(0, |id| id.0 + 1)),
             spare_files: SpareFiles::default(),
             tables: Mutex::default(),
             commit_lock: Mutex::default(),
         };
         if names.iter().all(|name| [LOCK_NAME, STAGING_NAME].contains(&name.as_str())) {
-            File::open(path.join(".."))?.sync_all()?;
-            directory.commit(Vec::new(), |_, _| {})?;
+            directory.replace_manifest(&Tables::default())?;
         }
-        let tables = directory.load_tables()?;
+        let manifest = match directory.load_manifest() {
+            Err(error) if is_damage(&error) => {
+                options.shards.iter().try_for_each(|&shard| directory.mark_damaged(shard, &error))?;
+                directory.replace_manifest(&Tables::default())?;
+                Manifest::default()
+            }
+            result => result?,
+        };
+        manifest.run_ids.values().flatten().for_each(|id| _ = run_ids.remove(id));
+        let tables = directory.load_tables(manifest, &options.shards)?;
         // The previous process may have been killed between renaming the manifest and making that durable.
-        directory.sync_entries()?;
-        tables.iter_runs().for_each(|run| _ = run_ids.remove(&run.id));
-        run_ids.into_iter().for_each(|id| remove_file(&directory.get_run_path(id)));
+        directory.disk.sync_directory()?;
+        run_ids.into_iter().for_each(|id| remove_file(&*directory.disk, &id.to_string()));
         *lock(&directory.tables) = Arc::new(tables);
         Ok(directory)
     }
 
-    fn load_tables(&self) -> io::Result<Tables> {
-        let name_error = |name: &dyn fmt::Display, error: io::Error| {
-            io::Error::new(error.kind(), format!("cannot read the file {name}: {error}"))
-        };
-        let bytes = fs::read(self.path.join(MANIFEST_NAME)).map_err(|error| name_error(&MANIFEST_NAME, error))?;
-        let load_run = |id| {
-            let file = open_run_file(&self.get_run_path(id)).map_err(|error| name_error(&id, error))?;
-            Run::load(id, file).map(Arc::new)
-        };
-        let load_family =
-            |(family, ids): (_, Vec<_>)| Ok((family, ids.into_iter().map(load_run).collect::<io::Result<_>>()?));
-        let Manifest { run_ids, discarded } = decode_manifest(&bytes)?;
-        Ok(Tables { runs: run_ids.into_iter().map(load_family).collect::<io::Result<_>>()?, discarded })
+    /// A missing file is created empty, and so is corrupt.
+    fn load_manifest(&self) -> io::Result<Manifest> {
+        let file = self.disk.open_file(MANIFEST_NAME)?;
+        let mut bytes = vec![0; file.get_length()? as usize];
+        file.read_at(&mut bytes, 0)?;
+        decode_manifest(&bytes)
     }
 
-    fn get_run_path(&self, id: RunId) -> PathBuf {
-        self.path.join(id.to_string())
+    fn load_tables(&self, Manifest { run_ids, discarded }: Manifest, shards: &[ShardId]) -> io::Result<Tables> {
+        let mut tables = Tables { discarded, ..Tables::default() };
+        for (&family, ids) in &run_ids {
+            let load_run = |&id: &RunId| Run::load(id, self.disk.open_file(&id.to_string())?).map(Arc::new);
+            match ids.iter().map(load_run).collect() {
+                Err(error) if is_damage(&error) => self.mark_damaged(family.shard, &error)?,
+                runs => _ = tables.runs.insert(family, runs?),
+            }
+        }
+        let names = BTreeSet::from_iter(self.disk.list_files()?);
+        let shards = shards.iter().copied().chain(run_ids.keys().map(|family| family.shard));
+        for shard in shards.filter(|&shard| names.contains(&get_marker_name(shard))) {
+            let families = run_ids.iter().filter(|(family, _)| family.shard == shard);
+            tables.clear_table(shard);
+            tables.damaged.insert(shard, families.map(|(&family, ids)| (family, ids.clone())).collect());
+        }
+        Ok(tables)
     }
 
-    fn sync_entries(&self) -> io::Result<()> {
-        File::open(&self.path)?.sync_all()
+    fn mark_damaged(&self, shard: ShardId, cause: &io::Error) -> io::Result<()> {
+        tracing::error!("table {} is damaged, and will be rebuilt: {cause}", shard.0);
+        self.disk.open_file(&get_marker_name(shard))?;
+        self.disk.sync_directory()
+    }
+
+    /// If `error` is damage to the table of `shard`, records that durably and restarts the process. Otherwise, or if either
+    /// fails, it returns `error`.
+    pub fn handle_read_error(&self, shard: ShardId, error: io::Error) -> io::Error {
+        if is_damage(&error) && self.mark_damaged(shard, &error).is_ok() {
+            (self.restart_process)();
+        }
+        error
     }
 
     pub fn get_tables(&self) -> Arc<Tables> {
         lock(&self.tables).clone()
     }
 
-    pub fn create_run_file(&self) -> io::Result<(File, FileGuard)> {
+    pub fn create_run_file(&self) -> io::Result<(Arc<dyn File>, FileGuard)> {
         let spare_id = lock(&self.spare_files.0).pop();
         let id = spare_id.unwrap_or_else(|| RunId(self.next_run_id.fetch_add(1, Ordering::Relaxed)));
-        let path = self.get_run_path(id);
-        let file = if spare_id.is_some() { open_run_file(&path) } else { File::create_new(&path) }?;
-        Ok((file, FileGuard { id, path: Some(path) }))
+        Ok((self.disk.open_file(&id.to_string())?, FileGuard { id, disk: Some(self.disk.clone()) }))
     }
 
     /// Atomically and durably applies `edit`, which receives the runs of `new_runs` in the same order. After an error,
@@ -187,30 +214,38 @@ impl Directory {
         tables.runs.retain(|_, runs| !runs.is_empty());
         self.replace_manifest(&tables)?;
         let live_ids: BTreeSet<_> = tables.iter_runs().map(|run| run.id).collect();
-        guards.iter_mut().flatten().filter(|guard| live_ids.contains(&guard.id)).for_each(|guard| guard.path = None);
-        self.sync_entries()?;
-        let previous = mem::replace(&mut *lock(&self.tables), Arc::new(tables));
+        guards.iter_mut().flatten().filter(|guard| live_ids.contains(&guard.id)).for_each(|guard| guard.disk = None);
+        self.disk.sync_directory()?;
+        let tables = Arc::new(tables);
+        let previous = mem::replace(&mut *lock(&self.tables), tables.clone());
         drop(commit_guard);
         previous
             .iter_runs()
             .filter(|run| !live_ids.contains(&run.id))
             .for_each(|run| _ = run.recycler.set(self.spare_files.clone()));
+        for (&shard, families) in previous.damaged.iter().filter(|(shard, _)| !tables.damaged.contains_key(shard)) {
+            families.values().flatten().for_each(|id| remove_file(&*self.disk, &id.to_string()));
+            // If this is lost, the table is rebuilt once more.
+            remove_file(&*self.disk, &get_marker_name(shard));
+            let _ = self.disk.sync_directory();
+        }
         Ok(())
     }
 
     fn replace_manifest(&self, tables: &Tables) -> io::Result<()> {
-        let staging_path = self.path.join(STAGING_NAME);
-        let mut file = File::create(&staging_path)?;
-        file.write_all(&encode_manifest(tables))?;
+        let file = self.disk.open_file(STAGING_NAME)?;
+        file.set_length(0)?;
+        file.write_at(&encode_manifest(tables), 0)?;
         file.sync_data()?;
-        self.sync_entries()?;
-        fs::rename(staging_path, self.path.join(MANIFEST_NAME))
+        self.disk.sync_directory()?;
+        self.disk.rename_file(STAGING_NAME, MANIFEST_NAME)
     }
 }
 
 fn encode_manifest(tables: &Tables) -> Vec<u8> {
     let list_ids = |runs: &[Arc<Run>]| runs.iter().map(|run| run.id).collect();
-    let run_ids = tables.runs.iter().map(|(&family, runs)| (family, list_ids(runs))).collect();
+    let run_ids = tables.runs.iter().map(|(&family, runs)| (family, list_ids(runs)));
+    let run_ids = run_ids.chain(tables.damaged.values().flat_map(BTreeMap::clone)).collect();
     let manifest = Manifest { run_ids, discarded: tables.discarded.clone() };
     let mut bytes = [&VERSION.to_le_bytes()[..], &encode(&manifest)].concat();
     append_checksum(&mut bytes, 0);
@@ -223,8 +258,8 @@ fn decode_manifest(bytes: &[u8]) -> io::Result<Manifest> {
     match u32::from_le_bytes(*version) {
         VERSION => decode(body).map_err(|_| corrupt()),
         version => Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("it has format version {version}, but this release supports only version {VERSION}"),
+            io::ErrorKind::Unsupported,
+            format!("the manifest has format version {version}, but this release supports only version {VERSION}"),
         )),
     }
 }

@@ -1,11 +1,10 @@
 //! Opening a database and writing checkpoints.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::{io, iter};
 
-use crate::{DiscardedRanges, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 use bytes::Bytes;
+use pandofs_runtime::disk::Disk;
 use pandofs_transport::ShardId;
 
 use crate::lsm::block::StoredRow;
@@ -13,20 +12,36 @@ use crate::lsm::compaction::Compactor;
 use crate::lsm::directory::Directory;
 use crate::lsm::run_writer::{NewRun, RunOptions, RunWriter};
 use crate::lsm::tables::{Family, Tables};
+use crate::{DiscardedRanges, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 
-/// The tables of one node, in one directory.
+#[derive(Clone)]
+pub struct LsmOptions {
+    /// The tables that count as damaged if the manifest is.
+    pub shards: Vec<ShardId>,
+    /// If unset, each checkpoint runs the merges that are due before it returns, which is deterministic.
+    pub uses_compaction_threads: bool,
+    /// Called from a read that has found a table damaged, once that is recorded. The readers of a table cannot handle
+    /// errors, so it should not return. The next process finds the table [damaged](Engine::is_damaged).
+    pub restart_process: fn(),
+}
+
+impl Default for LsmOptions {
+    fn default() -> Self {
+        Self { shards: Vec::new(), uses_compaction_threads: true, restart_process: || {} }
+    }
+}
+
+/// The tables of one event loop, in one directory.
 pub struct LsmEngine {
-    directory: Arc<Directory>,
+    pub(super) directory: Arc<Directory>,
     compactor: Arc<Compactor>,
 }
 
 impl LsmEngine {
-    /// Opens the database in `path`, and creates both if needed. It blocks, and fails if the database is in use.
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let directory = Arc::new(Directory::open(path).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot open the database in {}: {error}", path.display()))
-        })?);
-        let compactor = Compactor::new(directory.clone());
+    /// Opens or creates the database on `disk`, which nothing else may use. It blocks.
+    pub fn open(disk: Arc<dyn Disk>, options: &LsmOptions) -> io::Result<Self> {
+        let directory = Arc::new(Directory::open(disk, options)?);
+        let compactor = Compactor::new(directory.clone(), options.uses_compaction_threads);
         compactor.start_worker();
         Ok(Self { directory, compactor })
     }
@@ -53,17 +68,37 @@ impl Drop for LsmEngine {
 
 impl EngineReader for LsmEngine {
     fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
-        self.directory.get_tables().get(shard, key)
+        self.directory.get_tables().get(shard, key).map_err(|error| self.directory.handle_read_error(shard, error))
     }
 
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
-        self.directory.get_tables().scan(shard, range, visitor)
+        let result = self.directory.get_tables().scan(shard, range, visitor);
+        result.map_err(|error| self.directory.handle_read_error(shard, error))
+    }
+}
+
+struct Snapshot {
+    directory: Arc<Directory>,
+    tables: Arc<Tables>,
+}
+
+impl EngineReader for Snapshot {
+    fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.tables.get(shard, key).map_err(|error| self.directory.handle_read_error(shard, error))
+    }
+
+    fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
+        self.tables.scan(shard, range, visitor).map_err(|error| self.directory.handle_read_error(shard, error))
     }
 }
 
 impl Engine for LsmEngine {
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
-        Box::new(Tables::clone(&self.directory.get_tables()))
+        Box::new(Snapshot { directory: self.directory.clone(), tables: self.directory.get_tables() })
+    }
+
+    fn is_damaged(&self, shard: ShardId) -> bool {
+        self.directory.get_tables().damaged.contains_key(&shard)
     }
 
     fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges {
@@ -77,8 +112,12 @@ impl Engine for LsmEngine {
         self.directory.commit(new_runs, |tables, new_runs| {
             for table in changed_tables {
                 if table.is_cleared() {
-                    tables.runs.retain(|family, _| family.shard != table.get_shard());
+                    tables.clear_table(table.get_shard());
                 }
+                assert!(
+                    !tables.damaged.contains_key(&table.get_shard()),
+                    "a damaged table is cleared before any write"
+                );
                 tables.discarded.insert(table.get_shard(), table.get_discarded_ranges().clone());
             }
             for (family, new_run) in families.into_iter().zip(new_runs) {

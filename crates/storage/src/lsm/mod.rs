@@ -18,6 +18,8 @@ mod filter;
 mod policy;
 mod run;
 mod run_writer;
+mod scrub;
 mod tables;
 
-pub use engine::LsmEngine;
+pub use engine::{LsmEngine, LsmOptions};
+pub use scrub::{ScrubCursor, ScrubStep};

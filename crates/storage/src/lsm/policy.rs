@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::DiscardedRanges;
-
 use crate::lsm::run::{Run, TagStatistics};
 use crate::lsm::run_writer::RunOptions;
 

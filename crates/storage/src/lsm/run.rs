@@ -7,15 +7,13 @@
 //! | Footer | the offset of the summary, as a little-endian `u64` |
 
 use std::cmp::Ordering;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
-use crate::{KeyHead, KeyRange};
 use bytes::Bytes;
 use pandofs_runtime::codec::decode;
+use pandofs_runtime::disk::File;
 use serde::{Deserialize, Serialize};
 
 use crate::lsm::block::{EncodedRow, count_shared_bytes};
@@ -23,6 +21,7 @@ use crate::lsm::checksum::{create_corruption_error, verify_checksum};
 use crate::lsm::compression::unpack_block;
 use crate::lsm::directory::{RunId, SpareFiles};
 use crate::lsm::filter::Filter;
+use crate::{KeyHead, KeyRange};
 
 const FOOTER_BYTES: u64 = 8;
 
@@ -104,7 +103,7 @@ pub(crate) struct Summary {
 
 pub(crate) struct Run {
     pub id: RunId,
-    pub file: File,
+    pub file: Arc<dyn File>,
     pub summary: Summary,
     /// Set once no durable manifest refers to this run.
     pub recycler: OnceLock<SpareFiles>,
@@ -115,27 +114,40 @@ pub(crate) struct Run {
 impl Drop for Run {
     fn drop(&mut self) {
         if let Some(recycler) = self.recycler.get() {
-            recycler.add_file(self.id, &self.file);
+            recycler.add_file(self.id, &*self.file);
         }
     }
 }
 
 impl Run {
-    pub fn new(id: RunId, file: File, summary: Summary) -> Self {
+    pub fn new(id: RunId, file: Arc<dyn File>, summary: Summary) -> Self {
         Self { id, file, summary, recycler: OnceLock::new(), last_block: Mutex::default() }
     }
 
-    pub fn load(id: RunId, file: File) -> io::Result<Self> {
-        let corrupt = || create_corruption_error(format_args!("the summary of {id}"));
-        let end = file.metadata()?.len().checked_sub(FOOTER_BYTES).ok_or_else(corrupt)?;
-        let mut footer = [0; FOOTER_BYTES as usize];
-        file.read_exact_at(&mut footer, end)?;
-        let start = u64::from_le_bytes(footer);
-        let mut bytes = vec![0; end.checked_sub(start).ok_or_else(corrupt)? as usize];
-        file.read_exact_at(&mut bytes, start)?;
-        let mut summary: Summary = verify_checksum(&bytes).and_then(|bytes| decode(bytes).ok()).ok_or_else(corrupt)?;
+    pub fn load(id: RunId, file: Arc<dyn File>) -> io::Result<Self> {
+        let mut summary = read_summary(id, &*file)?;
         summary.index.shrink_to_fit();
         Ok(Self::new(id, file, summary))
+    }
+
+    /// Reads about `byte_count` bytes from the device and verifies them, starting at the block `start`. Returns the next
+    /// block, or `None` once the summary is verified too.
+    pub fn verify_blocks(&self, start: usize, byte_count: u64) -> io::Result<Option<usize>> {
+        let index = &self.summary.index;
+        let (start_offset, block_count) =
+            (index.get_offset(start.min(index.get_block_count())), index.get_block_count());
+        let end = (start..block_count).find(|&end| index.get_offset(end) - start_offset >= byte_count);
+        let length = index.get_offset(end.unwrap_or(block_count)) - start_offset;
+        let bytes = if length > 0 { self.file.read_uncached_at(length as usize, start_offset)? } else { Bytes::new() };
+        for block_index in start..end.unwrap_or(block_count) {
+            let [start, end] =
+                [block_index, block_index + 1].map(|each| (index.get_offset(each) - start_offset) as usize);
+            verify_checksum(&bytes[start..end]).ok_or_else(|| self.create_block_error(block_index))?;
+        }
+        if end.is_none() {
+            read_summary(self.id, &*self.file)?;
+        }
+        Ok(end)
     }
 
     /// The size of all blocks before their compression.
@@ -156,7 +168,7 @@ impl Run {
     pub fn read_blocks(&self, blocks: Range<usize>, buffer: &mut Vec<u8>) -> io::Result<()> {
         let [start, end] = [blocks.start, blocks.end].map(|index| self.summary.index.get_offset(index));
         buffer.resize((end - start) as usize, 0);
-        self.file.read_exact_at(buffer, start)
+        self.file.read_at(buffer, start)
     }
 
     fn read_rows(&self, block_index: usize) -> io::Result<Vec<u8>> {
@@ -186,6 +198,17 @@ impl Run {
         };
         Ok(Some(row.to_stored_row(key, rows).unpack_value()?.map(|value| value.into_owned().into())))
     }
+}
+
+fn read_summary(id: RunId, file: &dyn File) -> io::Result<Summary> {
+    let corrupt = || create_corruption_error(format_args!("the summary of {id}"));
+    let end = file.get_length()?.checked_sub(FOOTER_BYTES).ok_or_else(corrupt)?;
+    let mut footer = [0; FOOTER_BYTES as usize];
+    file.read_at(&mut footer, end)?;
+    let start = u64::from_le_bytes(footer);
+    let mut bytes = vec![0; end.checked_sub(start).ok_or_else(corrupt)? as usize];
+    file.read_at(&mut bytes, start)?;
+    verify_checksum(&bytes).and_then(|bytes| decode(bytes).ok()).ok_or_else(corrupt)
 }
 
 /// The row with `key`, if any. It restores no key. `None` if the block is malformed or ends below `key`.

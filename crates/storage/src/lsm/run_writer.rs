@@ -1,9 +1,10 @@
 //! Writes the file of a run.
 
-use std::io::{self, Write};
+use std::io;
+use std::sync::Arc;
 
-use crate::{Change, KeyHead};
 use pandofs_runtime::codec::encode;
+use pandofs_runtime::disk::File;
 
 use crate::lsm::block::{StoredRow, append_row};
 use crate::lsm::checksum::append_checksum;
@@ -11,6 +12,7 @@ use crate::lsm::compression::{append_block, compress_value};
 use crate::lsm::directory::{Directory, FileGuard};
 use crate::lsm::filter::{Filter, PrefixHash};
 use crate::lsm::run::{BlockIndex, Run, Summary, TagStatistics};
+use crate::{Change, KeyHead};
 
 /// A point read copies, verifies and decompresses one block, and each block costs about 40 bytes of memory.
 const BLOCK_BYTES: usize = 2048;
@@ -32,7 +34,7 @@ pub(crate) struct RunOptions {
 }
 
 pub(crate) struct RunWriter {
-    file: std::fs::File,
+    file: Arc<dyn File>,
     guard: FileGuard,
     options: RunOptions,
     /// The bytes from `buffer_offset` on.
@@ -124,7 +126,7 @@ impl RunWriter {
         let end_offset = self.buffer_offset + self.buffer.len() as u64;
         self.index.add_block(&self.last_key, end_offset);
         if self.buffer.len() >= WRITE_BYTES {
-            self.file.write_all(&self.buffer)?;
+            self.file.write_at(&self.buffer, self.buffer_offset)?;
             self.buffer.clear();
             self.buffer_offset = end_offset;
         }
@@ -147,7 +149,7 @@ impl RunWriter {
         self.buffer.extend_from_slice(&encode(&summary));
         append_checksum(&mut self.buffer, summary_start);
         self.buffer.extend_from_slice(&(self.buffer_offset + summary_start as u64).to_le_bytes());
-        self.file.write_all(&self.buffer)?;
+        self.file.write_at(&self.buffer, self.buffer_offset)?;
         Ok(Some(NewRun { run: Run::new(self.guard.id, self.file, summary), guard: self.guard }))
     }
 }
@@ -155,18 +157,18 @@ impl RunWriter {
 #[cfg(test)]
 mod tests {
     use std::ops::ControlFlow;
-    use std::os::unix::fs::FileExt;
 
-    use crate::KeyRange;
+    use pandofs_runtime_sim::SimulatedDisk;
 
     use super::*;
     use crate::lsm::cursor::visit_rows;
+    use crate::{KeyRange, LsmOptions};
 
     #[test]
     fn every_corrupt_byte_of_a_compressed_run_is_detected() {
-        let path = tempfile::tempdir().unwrap();
+        let directory = Directory::open(SimulatedDisk::new(0).to_shared(), &LsmOptions::default()).unwrap();
         let options = RunOptions { is_oldest: true, is_compressed: true };
-        let mut writer = RunWriter::create(&Directory::open(path.path()).unwrap(), options).unwrap();
+        let mut writer = RunWriter::create(&directory, options).unwrap();
         let values = [100, BLOCK_BYTES, BLOCK_BYTES + 1, 0, 50 * BLOCK_BYTES].map(|length| vec![7; length]);
         for (index, value) in (0..).zip(&values) {
             let change = Change { key: &[index], value: Some(value), is_new: true };
@@ -174,9 +176,9 @@ mod tests {
         }
         let Run { id, ref file, .. } = writer.finish().unwrap().unwrap().run;
         let read_values = || {
-            let get_value = |index| Ok(Run::load(id, file.try_clone()?)?.get(&[index])?.unwrap().unwrap().to_vec());
+            let get_value = |index| Ok(Run::load(id, file.clone())?.get(&[index])?.unwrap().unwrap().to_vec());
             let mut scanned = Vec::new();
-            let scan = Run::load(id, file.try_clone().unwrap()).and_then(|run| {
+            let scan = Run::load(id, file.clone()).and_then(|run| {
                 visit_rows([&run].into_iter(), &KeyRange::all(), |row| {
                     scanned.push(row.unpack_value()?.unwrap().into_owned());
                     Ok(ControlFlow::Continue(()))
@@ -185,14 +187,16 @@ mod tests {
             [(0..values.len() as u8).map(get_value).collect::<io::Result<Vec<_>>>(), scan.map(|_| scanned)]
         };
         assert!(read_values().into_iter().all(|result| result.unwrap() == values));
-        let file_bytes = file.metadata().unwrap().len();
+        let file_bytes = file.get_length().unwrap();
         assert!(file_bytes < 500, "the run has {file_bytes} bytes");
         for offset in 0..file_bytes {
             let mut original = [0];
-            file.read_exact_at(&mut original, offset).unwrap();
-            file.write_all_at(&[original[0] ^ 1], offset).unwrap();
+            file.read_at(&mut original, offset).unwrap();
+            file.write_at(&[original[0] ^ 1], offset).unwrap();
             assert!(read_values().into_iter().all(|result| result.unwrap_err().kind() == io::ErrorKind::InvalidData));
-            file.write_all_at(&original, offset).unwrap();
+            let verify_run = |run: Run| run.verify_blocks(0, u64::MAX);
+            assert!(Run::load(id, file.clone()).and_then(verify_run).is_err());
+            file.write_at(&original, offset).unwrap();
         }
     }
 }

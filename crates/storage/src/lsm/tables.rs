@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use crate::{DiscardedRanges, EngineReader, KeyHead, KeyRange, RowVisitor};
 use bytes::Bytes;
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::lsm::cursor::visit_rows;
+use crate::lsm::directory::RunId;
 use crate::lsm::filter::PrefixHash;
 use crate::lsm::run::Run;
+use crate::{DiscardedRanges, EngineReader, KeyHead, KeyRange, RowVisitor};
 
 /// The rows of one table whose keys have the same first four bits. Each family has its own runs, so the garbage of one
 /// kind of row is removed without rewriting the other kinds.
@@ -33,6 +34,8 @@ pub(crate) struct Tables {
     /// Newest first. A replaced run stays readable while it is referenced.
     pub runs: BTreeMap<Family, Vec<Arc<Run>>>,
     pub discarded: BTreeMap<ShardId, DiscardedRanges>,
+    /// The unreadable runs of each damaged table.
+    pub damaged: BTreeMap<ShardId, BTreeMap<Family, Vec<RunId>>>,
 }
 
 impl Tables {
@@ -42,6 +45,12 @@ impl Tables {
 
     pub fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges {
         self.discarded.get(&shard).cloned().unwrap_or_default()
+    }
+
+    pub fn clear_table(&mut self, shard: ShardId) {
+        self.runs.retain(|family, _| family.shard != shard);
+        self.discarded.remove(&shard);
+        self.damaged.remove(&shard);
     }
 
     pub fn iter_runs(&self) -> impl Iterator<Item = &Arc<Run>> {

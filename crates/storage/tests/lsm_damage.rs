@@ -1,0 +1,99 @@
+use std::iter;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use pandofs_runtime::disk::Disk;
+use pandofs_runtime_sim::SimulatedDisk;
+use pandofs_storage::testing::TestRuntime;
+use pandofs_storage::{Database, Engine, EngineReader, KeyRange, LsmEngine, LsmOptions, ScrubCursor};
+use pandofs_transport::ShardId;
+
+const DAMAGED: ShardId = ShardId(1);
+const INTACT: ShardId = ShardId(2);
+
+fn open_engine(disk: &SimulatedDisk) -> Arc<LsmEngine> {
+    let options = LsmOptions { shards: vec![DAMAGED, INTACT], uses_compaction_threads: false, ..LsmOptions::default() };
+    Arc::new(LsmEngine::open(disk.to_shared(), &options).unwrap())
+}
+
+fn write_rows(engine: Arc<LsmEngine>, shard: ShardId, row_count: u32) {
+    let runtime = TestRuntime::new();
+    let database = Database::new(runtime.clone(), engine);
+    database.get_table(shard).clear();
+    (0..row_count).for_each(|index| database.get_table(shard).put(index.to_be_bytes(), "value"));
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+}
+
+/// `0.run` belongs to [`DAMAGED`].
+fn create_disk(row_count: u32) -> SimulatedDisk {
+    let disk = SimulatedDisk::new(0);
+    [DAMAGED, INTACT].into_iter().for_each(|shard| write_rows(open_engine(&disk), shard, row_count));
+    disk
+}
+
+fn iter_corrupted_copies(original: &SimulatedDisk, name: &str) -> impl Iterator<Item = SimulatedDisk> {
+    (0..original.open_file(name).unwrap().get_length().unwrap()).map(move |offset| {
+        let disk = original.create_copy();
+        disk.corrupt_byte(name, offset).unwrap();
+        disk
+    })
+}
+
+#[test]
+fn every_corrupt_byte_of_a_run_loses_only_its_table() {
+    for disk in iter_corrupted_copies(&create_disk(3), "0.run") {
+        let engine = open_engine(&disk);
+        if !engine.is_damaged(DAMAGED) {
+            engine.get(DAMAGED, &[0; 4]).unwrap_err();
+            engine
+                .create_snapshot()
+                .scan(DAMAGED, &KeyRange::all(), &mut |_, _| ControlFlow::Continue(()))
+                .unwrap_err();
+        }
+        disk.lose_power();
+        write_rows(open_engine(&disk), INTACT, 4);
+        let engine = open_engine(&disk);
+        assert!(engine.is_damaged(DAMAGED) && !engine.is_damaged(INTACT));
+        assert_eq!(engine.get(DAMAGED, &[0; 4]).unwrap(), None);
+        assert!(engine.get(INTACT, &[0; 4]).unwrap().is_some());
+        assert!(disk.open_file("0.run").unwrap().get_length().unwrap() > 0, "the damaged run is kept");
+
+        write_rows(engine, DAMAGED, 1);
+        disk.lose_power();
+        let engine = open_engine(&disk);
+        assert!(!engine.is_damaged(DAMAGED) && engine.get(DAMAGED, &[0; 4]).unwrap().is_some());
+        assert_eq!(disk.list_files().unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn corrupt_or_missing_manifest_damages_every_table() {
+    let (original, without_manifest) = (create_disk(3), create_disk(3));
+    without_manifest.remove_file("manifest").unwrap();
+    for disk in iter_corrupted_copies(&original, "manifest").chain([without_manifest]) {
+        for _ in 0..2 {
+            let engine = open_engine(&disk);
+            assert!(engine.is_damaged(DAMAGED) && engine.is_damaged(INTACT));
+            disk.lose_power();
+        }
+    }
+}
+
+#[test]
+fn scrub_finds_every_corrupt_block_of_an_open_engine() {
+    let disk = create_disk(3000);
+    let engine = open_engine(&disk);
+    let list_failures = || {
+        let steps = iter::successors(engine.scrub_blocks(ScrubCursor::default(), 5000), |step| {
+            engine.scrub_blocks(step.next, 5000)
+        });
+        Vec::from_iter(steps.filter_map(|step| Some(step.failure?.0)))
+    };
+    let length = disk.open_file("0.run").unwrap().get_length().unwrap();
+    for offset in (0..length).step_by(199).chain([length - 1]) {
+        assert_eq!(list_failures(), []);
+        disk.corrupt_byte("0.run", offset).unwrap();
+        assert_eq!(list_failures(), [DAMAGED], "offset {offset}");
+        disk.corrupt_byte("0.run", offset).unwrap();
+    }
+}

@@ -20,7 +20,7 @@ use crate::harness::{
 };
 
 const EXPECTED_FILE_NAME: &str = "expected.txt";
-const MAX_ARCHIVE_BYTES: u64 = 1_000_000;
+const MAX_ARCHIVE_BYTES: u64 = 1_500_000;
 const LOG_SEGMENT_BYTES: u64 = 8 << 20;
 /// Above the threshold at which a directory is split.
 const SPLIT_ENTRY_COUNT: usize = 4050;

@@ -16,7 +16,7 @@ const MAX_CONCURRENT_LOOKUPS: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict {
     pub kind: ConflictKind,
-    /// Relative to the root, without a leading slash.
+    /// Relative to the root, without a leading slash. A path of more than 4,095 bytes is `.../PARENT/NAME`.
     pub path: Bytes,
     pub inode: Inode,
     pub file_kind: FileKind,
@@ -48,7 +48,7 @@ impl Client {
         conflicts.sort_by_key(|each| (each.path.clone(), each.kind, Reverse(each.time)));
         // Of the moves of one object that one site lost, only the last is of interest.
         let mut seen = HashSet::default();
-        conflicts.retain(|each| seen.insert((each.path.clone(), each.kind, each.site_name.clone())));
+        conflicts.retain(|each| seen.insert((each.path.clone(), each.inode, each.kind, each.site_name.clone())));
         Ok(conflicts)
     }
 

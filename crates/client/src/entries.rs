@@ -47,7 +47,7 @@ impl Client {
         match known {
             Some(known) if known.move_count == self.shared.move_count.get() => Ok(known.parent),
             _ if directory == Inode::ROOT => Ok(Inode::ROOT),
-            _ => Ok(self.get_path(directory).await?.iter().nth_back(1).map_or(Inode::ROOT, |parent| parent.inode)),
+            _ => expect_reply!(self.send_call(Call::GetParent { directory }).await?, Parent),
         }
     }
 

@@ -115,3 +115,8 @@ pub fn mask_suffix_ids(path: &str) -> String {
     }
     masked
 }
+
+thread_local! {
+    /// The number of times that any topology of this thread has accessed a directory.
+    pub static NODE_READ_COUNT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}

@@ -1,9 +1,11 @@
 //! The store's view of the namespace, and the state that a node mirrors in memory from the rows of its replicas.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{iter, mem};
 
 use bytes::Bytes;
 use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode, NameGroup, Topology};
@@ -11,7 +13,7 @@ use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 use pandofs_storage::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_store::{
-    Application, Attachment, JobKind, JobWorker, PendingValues, StableTimestamps, Store, Write, WriteBatch,
+    Application, Attachment, JobKind, JobWorker, PendingValues, Row, StableTimestamps, Store, Write, WriteBatch,
 };
 use pandofs_transport::{ShardId, SiteId};
 
@@ -177,16 +179,6 @@ impl NodeState {
             _ = if value.is_some() { directories.insert(directory) } else { directories.remove(&directory) };
         };
         match RowKey::decode(key) {
-            Some(RowKey::Directory(inode)) => {
-                let record: Option<DirectoryRecord> = value.map(decode_stored);
-                let mut topology = self.topology.borrow_mut();
-                self.directory_index.borrow_mut().replace_record(
-                    inode,
-                    topology.get_record(inode).as_ref(),
-                    record.as_ref(),
-                );
-                topology.set_record(inode, record.as_ref());
-            }
             Some(RowKey::Split(directory)) => update_set(Arc::make_mut(&mut replica.split_directories), directory),
             Some(RowKey::SplitRequest(directory)) => update_set(&mut replica.split_candidates, directory),
             Some(RowKey::Inactive(directory)) => update_set(&mut replica.inactive_directories, directory),
@@ -204,13 +196,55 @@ impl NodeState {
         }
     }
 
-    fn mirror_range(&self, shard: ShardId, table: &Table, mut range: KeyRange) {
-        loop {
-            let rows = table.scan(&range, LOAD_PAGE);
-            let Some((last_key, _)) = rows.last() else { return };
-            range = range.start_after(last_key);
-            rows.iter().for_each(|(key, value)| self.mirror_row(shard, key, Some(value)));
+    fn mirror_range(&self, shard: ShardId, table: &Table, range: KeyRange) {
+        scan_range(table, range).for_each(|(key, value)| self.mirror_row(shard, &key, Some(&value)));
+    }
+
+    /// Sets the `Directory` rows among `writes` as one batch, so that their common ancestors are visited once.
+    fn mirror_directory_writes(&self, writes: &WriteBatch) {
+        let (mut topology, mut index) = (self.topology.borrow_mut(), self.directory_index.borrow_mut());
+        let mut records: BTreeMap<Inode, Option<DirectoryRecord>> = BTreeMap::new();
+        for write in writes.iter() {
+            let Some(RowKey::Directory(inode)) = RowKey::decode(write.get_key()) else { continue };
+            let record = records.entry(inode).or_insert_with(|| topology.get_record(inode));
+            let before = mem::replace(record, get_written_value(&write).map(decode_stored));
+            index.replace_record(inode, before.as_ref(), record.as_ref());
         }
+        topology.load_records(records);
+    }
+
+    fn load_directories(&self, table: &Table) {
+        let (mut topology, mut index) = (self.topology.borrow_mut(), self.directory_index.borrow_mut());
+        (*topology, *index) = Default::default();
+        topology.load_records(scan_range(table, ranges::get_directory_range()).map(|(key, value)| {
+            let Some(RowKey::Directory(inode)) = RowKey::decode(&key) else {
+                panic!("the key {key:?} is not that of a `Directory` row");
+            };
+            let record: DirectoryRecord = decode_stored(&value);
+            index.replace_record(inode, None, Some(&record));
+            (inode, Some(record))
+        }));
+        index.finish_loading();
+    }
+}
+
+/// The rows of `range`, read one page at a time.
+fn scan_range(table: &Table, range: KeyRange) -> impl Iterator<Item = Row> {
+    let mut rest = Some(range);
+    let scan_page = move || {
+        let range = rest.take()?;
+        let rows = table.scan(&range, LOAD_PAGE);
+        rest = Some(range.start_after(&rows.last()?.0));
+        Some(rows)
+    };
+    iter::from_fn(scan_page).flatten()
+}
+
+/// `None` for a deletion. Mirrored rows take no deltas.
+fn get_written_value<'a>(write: &Write<&'a [u8]>) -> Option<&'a [u8]> {
+    match write {
+        Write::Insert { value, .. } | Write::Put { value, .. } => Some(value),
+        Write::Delete { .. } | Write::Delta { .. } => None,
     }
 }
 
@@ -237,22 +271,16 @@ impl Application for NamespaceApplication {
         self.state.mirror_range(shard, table, ranges::get_inactive_range());
         self.state.mirror_range(shard, table, ranges::get_all_conflicts_range());
         if shard == ShardId::TOPOLOGY {
-            self.state.topology.take();
-            self.state.directory_index.take();
-            self.state.mirror_range(shard, table, ranges::get_directory_range());
-            self.state.directory_index.borrow_mut().finish_loading();
+            self.state.load_directories(table);
         }
     }
 
     fn observe_writes(&self, shard: ShardId, writes: &WriteBatch) {
         for write in writes.iter().filter(|write| RowKey::is_mirrored(write.get_key())) {
-            match write {
-                Write::Insert { key, value } | Write::Put { key, value } => {
-                    self.state.mirror_row(shard, key, Some(value))
-                }
-                Write::Delete { key } => self.state.mirror_row(shard, key, None),
-                Write::Delta { .. } => {}
-            }
+            self.state.mirror_row(shard, write.get_key(), get_written_value(&write));
+        }
+        if shard == ShardId::TOPOLOGY {
+            self.state.mirror_directory_writes(writes);
         }
     }
 

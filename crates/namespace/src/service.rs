@@ -126,6 +126,7 @@ impl NamespaceService {
             }
             Call::ListDirectory(ListDirectory { directory, .. })
             | Call::GetPath { directory }
+            | Call::GetParent { directory }
             | Call::ListConflicts { directory, .. } => {
                 validate_directory(directory)?;
             }

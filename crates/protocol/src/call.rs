@@ -83,6 +83,8 @@ pub enum Call {
     /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path. A name is
     /// empty unless the user may search every directory above it.
     GetPath { directory: Inode },
+    /// Returns [`Reply::Parent`](crate::Reply::Parent), at a cost that does not depend on the depth. The root is its own.
+    GetParent { directory: Inode },
     /// `Conflicts`: those in the subtree of `directory` that the user may see. The first cursor is empty.
     ListConflicts { directory: Inode, cursor: Bytes },
     /// `Location`. Unless the file is deleted already, its record is not purged for [`crate::limits::HANDLE_LEASE_TIME`],
@@ -233,7 +235,7 @@ impl Call {
             false => shards.get_home_shard(parent),
         };
         match self {
-            Self::GetPath { .. } | Self::ListConflicts { .. } => ShardId::TOPOLOGY,
+            Self::GetPath { .. } | Self::GetParent { .. } | Self::ListConflicts { .. } => ShardId::TOPOLOGY,
             Self::Lookup { parent, name, .. }
             | Self::Create(Create { parent, name, .. })
             | Self::Unlink { parent, name }

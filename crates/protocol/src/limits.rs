@@ -7,6 +7,8 @@ pub const MAX_SYMLINK_BYTES: usize = 4095;
 /// The depth at which a directory can be created or placed, which is the most that `PATH_MAX` can name. Moving an
 /// ancestor can take a directory deeper.
 pub const MAX_DIRECTORY_DEPTH: usize = 2048;
+/// No system call accepts a longer path. In the list of conflicts, it is shortened to `.../PARENT/NAME`.
+pub const MAX_LISTED_PATH_BYTES: usize = 4095;
 pub const MAX_LINK_COUNT: u32 = 1024;
 pub const MAX_FILE_BYTES: u64 = pandofs_chunks::MAX_FILE_BYTES;
 pub const MAX_GROUP_COUNT: usize = 65_536;

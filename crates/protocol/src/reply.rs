@@ -49,6 +49,7 @@ pub enum Reply {
         is_root_trusted: bool,
     },
     Peer(Bytes),
+    Parent(Inode),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,24 +5,24 @@
 
 mod nodes;
 mod pop_log;
+mod stable;
 mod update;
 
+use std::borrow::Borrow;
+use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::iter;
 
 use pandofs_runtime::{HashMap, codec};
 use serde::{Deserialize, Serialize};
 
-use self::nodes::{Node, NodeMap};
+use self::nodes::NodeMap;
 use self::pop_log::PopLog;
+use self::stable::StableResolution;
 use self::update::Update;
 use crate::{
     Claim, ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, FileKind, Inode, LinkId, Location, Placement,
     Timestamp,
 };
-
-/// A walk of more steps than this is treated as if it could be on a cycle.
-const MAX_DIRECT_WALK: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateChange {
@@ -60,6 +60,7 @@ pub struct Topology {
     /// The number of popped placements of each directory that has any.
     pop_counts: HashMap<Inode, usize>,
     pop_log: PopLog,
+    stable_resolution: RefCell<StableResolution>,
 }
 
 impl Topology {
@@ -73,13 +74,19 @@ impl Topology {
         let live_record = DirectoryRecord { tokens: vec![Timestamp::default()], ..DirectoryRecord::default() };
         let records = parents.map(|parent| (parent, Some(&live_record))).chain([(inode, record)]);
         let mut excerpt = Self::default();
-        Update::new(&mut excerpt, false).apply_records(records);
+        excerpt.load_records(records);
         excerpt
     }
 
-    /// Sets or removes one record without computing the effects: for loading, in any order, and for committed rows.
+    /// Sets or removes `records` without computing the effects: for loading, in any order, and for committed rows. One
+    /// call visits each ancestor once.
+    pub fn load_records(&mut self, records: impl IntoIterator<Item = (Inode, Option<impl Borrow<DirectoryRecord>>)>) {
+        Update::new(self, false).apply_records(records);
+    }
+
+    /// Like [`load_records`](Self::load_records), for one record.
     pub fn set_record(&mut self, inode: Inode, record: Option<&DirectoryRecord>) {
-        Update::new(self, false).apply_records([(inode, record)]);
+        self.load_records([(inode, record)]);
     }
 
     /// Sets a batch of records and returns its effects.
@@ -114,7 +121,7 @@ impl Topology {
         let previous: Vec<_> = records.iter().map(|(inode, _)| (*inode, self.get_record(*inode))).collect();
         let changes = self.set_records(records);
         let result = inspect(self, changes);
-        Update::new(self, false).apply_records(previous.iter().map(|(inode, record)| (*inode, record.as_ref())));
+        self.load_records(previous);
         result
     }
 
@@ -198,39 +205,6 @@ impl Topology {
     /// Includes deleted directories, and while loading, the missing parents of visible ones.
     pub fn get_directory_count(&self) -> usize {
         self.nodes.get_node_count()
-    }
-
-    /// Drops from `record` the placements of `inode` that can never be effective again. The tree does not change.
-    ///
-    /// This site must have merged every placement below `horizon`, and no site may add or retract one. Every later
-    /// resolution pops at most those of them that a resolution of only these placements pops. The current resolution
-    /// gives no such bound, because a late move can change it.
-    pub fn prune_placements(&self, inode: Inode, record: &mut DirectoryRecord, horizon: u64) {
-        let is_stable = |placement: &Placement| placement.timestamp.base.time < horizon;
-        let get_stable_parent =
-            |inode: &Inode| Some(self.get_record(*inode)?.placements.into_iter().rfind(is_stable)?.location.parent);
-        // If the stable placements lead to the root, none of them is popped.
-        let effective = if iter::successors(Some(inode), get_stable_parent).nth(MAX_DIRECT_WALK).is_none() {
-            record.placements.iter().rfind(|placement| is_stable(placement)).cloned()
-        } else {
-            self.resolve_stable_placement(inode, horizon)
-        };
-        if let Some(effective) = effective {
-            record.placements.retain(|placement| placement.timestamp >= effective.timestamp);
-        }
-    }
-
-    /// The placement that `inode` has if only the placements below `horizon` exist.
-    fn resolve_stable_placement(&self, inode: Inode, horizon: u64) -> Option<Placement> {
-        let mut prefix = Self::default();
-        while let Some(top) = prefix.list_ancestors(inode).last()
-            && !prefix.nodes.get(top).is_some_and(Node::has_record)
-            && let Some(mut ancestor) = self.get_record(top)
-        {
-            ancestor.placements.retain(|placement| placement.timestamp.base.time < horizon);
-            prefix.set_record(top, Some(&ancestor));
-        }
-        prefix.get_placement(inode)
     }
 
     pub(crate) fn get_pop_count(&self, inode: Inode) -> usize {

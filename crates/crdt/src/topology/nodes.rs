@@ -76,6 +76,11 @@ fn get_table_index(inode: Inode) -> usize {
     (inode.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - TABLE_COUNT.ilog2())) as usize
 }
 
+fn count_node_read() {
+    #[cfg(feature = "testing")]
+    crate::testing::NODE_READ_COUNT.with(|count| count.update(|count| count + 1));
+}
+
 fn hash_inode(inode: Inode) -> u64 {
     FxBuildHasher.hash_one(inode)
 }
@@ -108,6 +113,7 @@ impl Table {
 
 impl NodeMap {
     pub fn get(&self, inode: Inode) -> Option<&Node> {
+        count_node_read();
         let table = &self.tables[get_table_index(inode)];
         table.find_index(inode).map(|index| &table.entries[index].1)
     }
@@ -119,6 +125,7 @@ impl NodeMap {
     }
 
     fn find_parent(&self, child: &Node) -> Option<(Inode, Option<&Node>)> {
+        count_node_read();
         let parent = child.get_parent().filter(|&parent| parent != Inode::ROOT)?;
         let table = &self.tables[get_table_index(parent)];
         let hinted = table.entries.get(usize::from(child.parent_index_hint.get())).filter(|entry| entry.0 == parent);
@@ -136,6 +143,7 @@ impl NodeMap {
     }
 
     pub fn get_or_insert(&mut self, inode: Inode) -> &mut Node {
+        count_node_read();
         let table = &mut self.tables[get_table_index(inode)];
         let index = table.find_index(inode).unwrap_or_else(|| table.push_node(inode));
         &mut table.entries[index].1

@@ -3,6 +3,9 @@
 //! A pop is valid while every member of its cycle has the placements and the pop count that it had then. Undoing a pop
 //! therefore also undoes the pops in which the popped directory took part afterwards. The remaining pops are a valid
 //! prefix of a resolution, and the order of pops does not affect the result, so popping can resume from there.
+//!
+//! Consecutive pops that each leave a cycle through the popped directory are logged and undone as one, so the members of a
+//! long cycle are stored once.
 
 use pandofs_runtime::HashMap;
 
@@ -16,7 +19,7 @@ pub(super) struct Member {
 }
 
 struct Pop {
-    popped: Member,
+    popped: Vec<Member>,
     members: Vec<Member>,
 }
 
@@ -35,7 +38,7 @@ impl PopLog {
         self.memberships.contains_key(&inode)
     }
 
-    pub fn record_pop(&mut self, popped: Member, members: Vec<Member>) {
+    pub fn record_pop(&mut self, popped: Vec<Member>, members: Vec<Member>) {
         self.next_id += 1;
         for member in &members {
             self.memberships.entry(member.inode).or_default().push((self.next_id, member.pop_count));
@@ -43,7 +46,7 @@ impl PopLog {
         self.pops.insert(self.next_id, Pop { popped, members });
     }
 
-    /// Removes the pops that depend on the placements of `inode`, and returns the popped member of each.
+    /// Removes the pops that depend on the placements of `inode`, and returns their popped members.
     pub fn undo_pops(&mut self, inode: Inode) -> Vec<Member> {
         let mut undone = Vec::new();
         let mut pending: Vec<PopId> = self.list_pops(inode, 0).collect();
@@ -56,8 +59,8 @@ impl PopLog {
                     self.memberships.remove(&member.inode);
                 }
             }
-            pending.extend(self.list_pops(popped.inode, popped.pop_count + 1));
-            undone.push(popped);
+            pending.extend(popped.iter().flat_map(|popped| self.list_pops(popped.inode, popped.pop_count + 1)));
+            undone.extend(popped);
         }
         undone
     }

@@ -2,22 +2,24 @@
 //!
 //! 1. Store the records, and undo the pops that depend on changed placements.
 //! 2. Walk up from each directory whose parent changed. While the walk finds a cycle, pop its newest placement.
-//! 3. Count the changed directories in their new parents.
+//! 3. Count the changed directories in their new parents, and then remove them from the counts of their old ones.
 //!
-//! The parent graph can have cycles until phase 2 ends. A directory is therefore *detached* from its parent's count
-//! before it changes, and visibility propagates only along attached edges, which always form a forest.
+//! The parent graph can have cycles until phase 2 ends. A directory is therefore *detached* from its parent before it
+//! changes, and visibility propagates only in phase 3, along attached edges. Because counts rise before they fall, it stops
+//! at the first ancestor whose visibility does not change.
 
-use std::collections::BTreeMap;
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::num::NonZeroU64;
 
 use pandofs_runtime::codec;
-use pandofs_runtime::{HashSet, probe};
+use pandofs_runtime::{HashMap, HashSet, probe};
 
 use super::nodes::Liveness;
 use super::pop_log::Member;
 use super::{StateChange, Topology, TopologyChanges};
-use crate::{Claim, ClaimChange, DirectoryRecord, DirectoryState, Inode, Placement};
+use crate::{Claim, ClaimChange, DirectoryRecord, DirectoryState, Inode, Placement, PlacementTimestamp};
 
 /// With this many walks left, it pays to record where earlier ones went.
 const MIN_SHARED_WALK_COUNT: usize = 3;
@@ -27,6 +29,8 @@ pub(super) struct Update<'a> {
     /// The state and claim that each affected directory had before the update, if the effects are requested.
     snapshots: Option<BTreeMap<Inode, (DirectoryState, Option<Claim>)>>,
     detached: Vec<Inode>,
+    /// The parent that still counts each detached directory that was visible.
+    former_parents: Vec<Inode>,
     /// Every cycle contains one of these directories.
     reparented: Vec<Inode>,
     /// In a large batch: the directories whose walk has reached the root. No pop changes those.
@@ -36,6 +40,30 @@ pub(super) struct Update<'a> {
     parents: Vec<Inode>,
 }
 
+/// A cycle while its placements are popped.
+#[derive(Default)]
+struct Cycle {
+    /// The timestamp of each member's placement.
+    timestamps: HashMap<Inode, Option<PlacementTimestamp>>,
+    by_age: BTreeSet<(Option<PlacementTimestamp>, Inode)>,
+    /// Each directory that has been a member, with its pop count when it first was.
+    participants: BTreeMap<Inode, usize>,
+}
+
+impl Cycle {
+    fn add_member(&mut self, topology: &Topology, inode: Inode) {
+        let timestamp = topology.get_placement(inode).map(|placement| placement.timestamp);
+        self.timestamps.insert(inode, timestamp);
+        self.by_age.insert((timestamp, inode));
+        self.participants.entry(inode).or_insert_with(|| topology.get_pop_count(inode));
+    }
+
+    fn remove_member(&mut self, inode: Inode) {
+        let timestamp = self.timestamps.remove(&inode).expect("the directory is on the cycle");
+        self.by_age.remove(&(timestamp, inode));
+    }
+}
+
 impl<'a> Update<'a> {
     pub fn new(topology: &'a mut Topology, reports_effects: bool) -> Self {
         let snapshots = reports_effects.then(BTreeMap::new);
@@ -43,6 +71,7 @@ impl<'a> Update<'a> {
             topology,
             snapshots,
             detached: Vec::new(),
+            former_parents: Vec::new(),
             reparented: Vec::new(),
             acyclic: HashSet::default(),
             ancestors: Vec::new(),
@@ -50,23 +79,25 @@ impl<'a> Update<'a> {
         }
     }
 
-    pub fn apply_records<'r>(
+    pub fn apply_records(
         mut self,
-        records: impl IntoIterator<Item = (Inode, Option<&'r DirectoryRecord>)>,
+        records: impl IntoIterator<Item = (Inode, Option<impl Borrow<DirectoryRecord>>)>,
     ) -> TopologyChanges {
         for (inode, record) in records {
-            self.store_record(inode, record);
+            self.store_record(inode, record.as_ref().map(Borrow::borrow));
         }
         while let Some(start) = self.reparented.pop() {
-            while let Some(member) = self.find_cycle_member(start) {
-                self.pop_cycle(member);
-            }
-            if self.reparented.len() >= MIN_SHARED_WALK_COUNT {
-                self.topology.list_ancestors(start).find(|&inode| !self.acyclic.insert(inode));
+            if let Some(member) = self.find_cycle_member(start, |_| true) {
+                self.break_cycle(member);
+            } else if self.reparented.len() >= MIN_SHARED_WALK_COUNT {
+                self.topology.list_ancestors(start).skip(1).find(|&inode| !self.acyclic.insert(inode));
             }
         }
         while let Some(inode) = self.detached.pop() {
             self.attach_node(inode);
+        }
+        while let Some(parent) = self.former_parents.pop() {
+            self.add_visible_children(parent, -1);
         }
         self.collect_effects()
     }
@@ -114,14 +145,15 @@ impl<'a> Update<'a> {
         }
     }
 
-    /// A member of the cycle that the walk up from `start` enters, if any. Brent's algorithm needs no memory.
-    fn find_cycle_member(&mut self, start: Inode) -> Option<Inode> {
+    /// A member of the cycle that the walk up from `start` enters, if any. Brent's algorithm needs no memory. The walk ends
+    /// at an ancestor for which `visit` returns false.
+    fn find_cycle_member(&mut self, start: Inode, mut visit: impl FnMut(Inode) -> bool) -> Option<Inode> {
         let mut checkpoint = start;
         for (inode, step_count) in self.topology.list_ancestors(start).skip(1).zip(1u64..) {
             if self.snapshots.is_some() {
                 self.ancestors.push(inode);
             }
-            if self.acyclic.contains(&inode) {
+            if self.acyclic.contains(&inode) || !visit(inode) {
                 break;
             }
             if inode == checkpoint {
@@ -134,18 +166,33 @@ impl<'a> Update<'a> {
         None
     }
 
+    /// Pops the newest placement of the cycle of `start`, for as long as the popped directory leads back into that cycle.
     /// A `mkdir` is older than every placement inside its directory, so a directory's last placement is never popped.
-    fn pop_cycle(&mut self, start: Inode) {
-        let topology = &*self.topology;
-        let others = topology.list_ancestors(start).skip(1).take_while(|inode| *inode != start);
-        let create_member = |inode| Member { inode, pop_count: topology.get_pop_count(inode) };
-        let members: Vec<_> = iter::once(start).chain(others).map(create_member).collect();
-        let get_age = |inode| (topology.get_placement(inode).map(|placement| placement.timestamp), inode);
-        let newest = *members.iter().max_by_key(|member| get_age(member.inode)).expect("a cycle has a member");
-        probe!("crdt.cycle_popped");
+    fn break_cycle(&mut self, start: Inode) {
+        let mut cycle = Cycle::default();
+        let others = self.topology.list_ancestors(start).skip(1).take_while(|inode| *inode != start);
+        iter::once(start).chain(others).for_each(|inode| cycle.add_member(self.topology, inode));
+        loop {
+            probe!("crdt.cycle_popped");
+            let &(_, newest) = cycle.by_age.last().expect("a cycle has a member");
+            let former_parent = self.topology.get_parent(newest).expect("a member of a cycle has a parent");
+            self.set_pop_count(newest, self.topology.get_pop_count(newest) + 1);
+            let mut path = Vec::new();
+            self.find_cycle_member(newest, |inode| {
+                path.push(inode);
+                !cycle.timestamps.contains_key(&inode)
+            });
+            let Some(junction) = path.pop().filter(|inode| cycle.timestamps.contains_key(inode)) else { break };
+            let bypassed = self.topology.list_ancestors(former_parent).take_while(|inode| *inode != junction);
+            bypassed.chain([newest]).for_each(|inode| cycle.remove_member(inode));
+            path.into_iter().chain([newest]).for_each(|inode| cycle.add_member(self.topology, inode));
+        }
+        let members =
+            Vec::from_iter(cycle.participants.into_iter().map(|(inode, pop_count)| Member { inode, pop_count }));
         members.iter().for_each(|member| self.take_snapshot(member.inode));
-        self.topology.pop_log.record_pop(newest, members);
-        self.set_pop_count(newest.inode, newest.pop_count + 1);
+        let is_popped = |member: &Member| self.topology.get_pop_count(member.inode) > member.pop_count;
+        let popped = members.iter().copied().filter(is_popped).collect();
+        self.topology.pop_log.record_pop(popped, members);
     }
 
     fn detach_node(&mut self, inode: Inode) {
@@ -153,9 +200,7 @@ impl<'a> Update<'a> {
         self.detached.push(inode);
         if let Some(node) = self.topology.nodes.get_mut(inode).filter(|node| node.is_attached) {
             node.is_attached = false;
-            if let Some(parent) = node.get_parent().filter(|_| node.is_visible()) {
-                self.add_visible_children(parent, -1);
-            }
+            self.former_parents.extend(node.get_parent().filter(|_| node.is_visible()));
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod calls;
+mod depth;
 mod histories;
 mod names;
 mod oracle;

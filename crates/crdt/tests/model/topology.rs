@@ -12,7 +12,7 @@ use crate::oracle::{list_visible_directories, resolve_placements};
 
 type Records = BTreeMap<Inode, DirectoryRecord>;
 
-fn add_placement(record: &mut DirectoryRecord, parent: u64, time: u64) {
+pub fn add_placement(record: &mut DirectoryRecord, parent: u64, time: u64) {
     let timestamp = PlacementTimestamp { base: Timestamp { time, ..Timestamp::default() }, pin: None };
     record.placements.retain(|placement| placement.timestamp != timestamp);
     let placement = Some(Placement { timestamp, location: Location::new(Inode(parent), time.to_string()) });

@@ -121,13 +121,14 @@ async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft)
     let reports =
         messages.iter().flat_map(|(sender, message)| message.reports.iter().map(move |each| (*sender, *each)));
     step.lock_all(reports.clone().map(|(_, (inode, _))| (get_directory_lock(inode), LockMode::Exclusive))).await?;
+    let is_absent = |inode: &Inode| draft.records.binary_search_by_key(inode, |&(inode, _)| inode).is_err();
+    let absent = HashSet::from_iter(reports.clone().map(|(_, (inode, _))| inode).filter(is_absent));
+    draft.records.extend(absent.into_iter().map(|inode| (inode, load_record(state, inode))));
+    draft.records.sort_by_key(|&(inode, _)| inode);
     let mut has_changed = false;
     for (sender, (directory, has_files)) in reports {
         step.yield_if_due().await?;
-        let index = draft.records.binary_search_by_key(&directory, |&(inode, _)| inode).unwrap_or_else(|index| {
-            draft.records.insert(index, (directory, load_record(state, directory)));
-            index
-        });
+        let index = draft.records.binary_search_by_key(&directory, |&(inode, _)| inode).expect("the record is loaded");
         let record = &mut draft.records[index].1;
         let index = state.shards.list_partition_shards(directory, true).position(|shard| shard == sender);
         let bit = 1 << index.expect("a report comes from a partition");

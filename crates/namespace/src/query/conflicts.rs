@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use pandofs_crdt::{DiscardedMove, Entry, FileKind, Location, Ownership};
+use pandofs_crdt::{DiscardedMove, Entry, FileKind, Location, Ownership, Timestamp};
 use pandofs_protocol::{AccessMask, Conflict, ConflictKind, ConflictPage, Error, Inode, is_directory_inode};
 use pandofs_runtime::HashMap;
 use pandofs_runtime::codec::{decode, encode};
@@ -19,6 +19,7 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::QueryResult;
+use super::ancestry::Ancestry;
 use super::directory_paths::PathResolver;
 use super::peer::{PeerRequest, RowPage};
 use crate::permissions::User;
@@ -38,66 +39,69 @@ struct Cursor {
 
 /// A conflict whose permissions have not been checked.
 struct Candidate {
-    conflict: Conflict,
-    /// From the parent up to the root.
-    ancestors: Vec<Inode>,
-    destination_ancestors: Vec<Inode>,
+    kind: ConflictKind,
+    inode: Inode,
+    location: Location,
+    /// Where the object would be without the conflict.
+    destination: Option<Location>,
+    timestamp: Option<Timestamp>,
+    expires_at: Option<u64>,
 }
 
 impl Candidate {
-    /// Whether the object is in the subtree of `directory`, or was meant to be there or in its place.
-    fn is_in_subtree(&self, directory: Inode, directory_path: Option<&Bytes>) -> bool {
-        self.conflict.inode == directory
-            || directory_path.is_some() && self.conflict.intended_path.as_ref() == directory_path
-            || self.ancestors.iter().chain(&self.destination_ancestors).any(|&each| each == directory)
+    fn new(kind: ConflictKind, inode: Inode, location: Location) -> Self {
+        Self { kind, inode, location, destination: None, timestamp: None, expires_at: None }
+    }
+
+    fn list_parents(&self) -> impl Iterator<Item = Inode> {
+        [&self.location].into_iter().chain(&self.destination).map(|location| location.parent)
+    }
+
+    fn into_conflict(self, ancestry: &Ancestry) -> Conflict {
+        let Self { kind, inode, location, destination, timestamp, expires_at } = self;
+        let intended_path = destination.map(|destination| ancestry.format_path(&destination));
+        let (path, parent) = (ancestry.format_path(&location), location.parent);
+        Conflict { kind, path, inode, parent, timestamp, intended_path, expires_at }
     }
 }
 
+fn describe_entry(entry: &Entry) -> impl Iterator<Item = Candidate> + use<> {
+    let claim = &entry.claim;
+    let kind = if claim.copy_of.is_some() { ConflictKind::ConcurrentWrite } else { ConflictKind::NameClash };
+    let renamed = entry.has_generated_name().then(|| Candidate {
+        destination: Some(claim.location.clone()),
+        timestamp: Some(claim.timestamp),
+        ..Candidate::new(kind, claim.inode, entry.get_location())
+    });
+    let revived = claim.is_revived.then(|| Candidate::new(ConflictKind::Revived, claim.inode, entry.get_location()));
+    renamed.into_iter().chain(revived)
+}
+
 impl PathResolver<'_> {
-    fn list_ancestors(&self, location: &Location) -> Vec<Inode> {
-        self.topology.list_ancestors(location.parent).chain([Inode::ROOT]).collect()
-    }
-
-    fn create_candidate(&self, kind: ConflictKind, inode: Inode, location: &Location) -> Option<Candidate> {
-        let (path, parent) = (self.format_path(location)?, location.parent);
-        let conflict = Conflict { kind, path, inode, parent, timestamp: None, intended_path: None, expires_at: None };
-        Some(Candidate { conflict, ancestors: self.list_ancestors(location), destination_ancestors: Vec::new() })
-    }
-
-    fn describe_entry(&self, entry: &Entry) -> impl Iterator<Item = Candidate> + use<> {
-        let (claim, location) = (&entry.claim, entry.get_location());
-        let kind = if claim.copy_of.is_some() { ConflictKind::ConcurrentWrite } else { ConflictKind::NameClash };
-        let renamed = self.create_candidate(kind, claim.inode, &location).filter(|_| entry.has_generated_name());
-        let renamed = renamed.map(|mut candidate| {
-            candidate.conflict.timestamp = Some(claim.timestamp);
-            candidate.conflict.intended_path = self.format_path(&claim.location);
-            candidate.destination_ancestors = candidate.ancestors.clone();
-            candidate
-        });
-        let revived = claim.is_revived.then(|| self.create_candidate(ConflictKind::Revived, claim.inode, &location));
-        renamed.into_iter().chain(revived.flatten())
-    }
-
     /// `None` for a directory that has been moved or deleted since.
-    fn describe_move(&self, discarded: &DiscardedMove, expires_at: Option<u64>) -> Option<Candidate> {
-        let DiscardedMove { inode, timestamp, ref destination, ref outcome, is_popped } = *discarded;
+    fn describe_move(&self, discarded: DiscardedMove, expires_at: Option<u64>) -> Option<Candidate> {
+        let DiscardedMove { inode, timestamp, destination, outcome, is_popped } = discarded;
         let location = if is_directory_inode(inode) {
-            self.topology.get_claim(inode).filter(|claim| claim.location == *outcome)?;
+            self.topology.get_claim(inode).filter(|claim| claim.location == outcome)?;
             self.get_location(inode)?
         } else {
-            outcome.clone()
+            outcome
         };
         let kind = if is_popped { ConflictKind::MoveUndone } else { ConflictKind::RenameLost };
-        let Candidate { conflict, ancestors, .. } = self.create_candidate(kind, inode, &location)?;
-        let intended_path = self.format_path(destination);
-        let conflict = Conflict { timestamp: Some(timestamp), intended_path, expires_at, ..conflict };
-        Some(Candidate { conflict, ancestors, destination_ancestors: self.list_ancestors(destination) })
+        Some(Candidate {
+            kind,
+            inode,
+            location,
+            destination: Some(destination),
+            timestamp: Some(timestamp),
+            expires_at,
+        })
     }
 
     fn describe_popped_moves(&self) -> impl Iterator<Item = Candidate> {
         let inodes = self.topology.list_undone_moves().into_iter().map(|undone| undone.inode);
         let moves = inodes.flat_map(|inode| self.topology.list_discarded_moves(inode));
-        moves.filter(|each| each.is_popped).filter_map(|each| self.describe_move(&each, None))
+        moves.filter(|each| each.is_popped).filter_map(|each| self.describe_move(each, None))
     }
 
     /// `None` for a deleted directory. The root counts as its own child, with an empty name.
@@ -107,25 +111,37 @@ impl PathResolver<'_> {
             None if inode == Inode::ROOT => Location::new(inode, Bytes::new()),
             None => self.topology.get_claim(inode).and(self.get_location(inode))?,
         };
-        let mut candidate = self.create_candidate(ConflictKind::AccessRace, inode, &location)?;
-        candidate.conflict.timestamp = Some(race.overridden_at);
-        Some(candidate)
+        let timestamp = Some(race.overridden_at);
+        Some(Candidate { timestamp, ..Candidate::new(ConflictKind::AccessRace, inode, location) })
     }
 
     fn describe_row(&self, row: &Row, now: u64, candidates: &mut Vec<Candidate>) {
         match RowKey::decode(&row.0) {
-            Some(RowKey::LoggedMove { .. }) => {}
-            Some(RowKey::AccessRace(inode)) => {
-                return candidates.extend(self.describe_access_race(inode, decode_stored(&row.1)));
+            Some(RowKey::LoggedMove { .. }) => {
+                let LoggedMove { expires_at, discarded } = decode_stored(&row.1);
+                let is_still_popped =
+                    discarded.is_popped && self.topology.list_discarded_moves(discarded.inode).contains(&discarded);
+                if now < expires_at && !is_still_popped {
+                    candidates.extend(self.describe_move(discarded, Some(expires_at)));
+                }
             }
-            _ => return candidates.extend(self.describe_entry(&decode_entry_row(row))),
+            Some(RowKey::AccessRace(inode)) => {
+                candidates.extend(self.describe_access_race(inode, decode_stored(&row.1)))
+            }
+            _ => candidates.extend(describe_entry(&decode_entry_row(row))),
         }
-        let LoggedMove { expires_at, discarded } = decode_stored(&row.1);
-        let is_still_popped =
-            discarded.is_popped && self.topology.list_discarded_moves(discarded.inode).contains(&discarded);
-        if now < expires_at && !is_still_popped {
-            candidates.extend(self.describe_move(&discarded, Some(expires_at)));
-        }
+    }
+
+    /// Removes the candidates and the destinations whose parent has been purged.
+    fn collect_ancestry(&self, candidates: &mut Vec<Candidate>) -> Ancestry {
+        let mut ancestry = Ancestry::default();
+        let mut add_parent =
+            |location: &Location| ancestry.add_directory(location.parent, |inode| self.get_location(inode)).is_some();
+        candidates.retain_mut(|candidate| {
+            candidate.destination.take_if(|destination| !add_parent(destination));
+            add_parent(&candidate.location)
+        });
+        ancestry
     }
 }
 
@@ -148,14 +164,21 @@ impl NamespaceService {
                 candidates.extend(resolver.describe_popped_moves());
             }
             rows.iter().for_each(|row| resolver.describe_row(row, now, &mut candidates));
-            (candidates, resolver.get_location(directory).and_then(|location| resolver.format_path(&location)))
+            let ancestry = resolver.collect_ancestry(&mut candidates);
+            (candidates, ancestry, resolver.get_location(directory))
         });
-        let (mut candidates, directory_path) = candidates.await?;
-        let is_selected = |candidate: &Candidate| candidate.is_in_subtree(directory, directory_path.as_ref());
+        let (mut candidates, ancestry, directory_location) = candidates.await?;
+        // The object is in the subtree, or was meant to be there or in the place of `directory`.
+        let subtree = ancestry.collect_subtrees(|inode| inode == directory);
+        let is_selected = |candidate: &Candidate| {
+            candidate.inode == directory
+                || directory_location.is_some() && candidate.destination == directory_location
+                || candidate.list_parents().any(|parent| subtree.contains(&parent))
+        };
         candidates.retain(is_selected);
-        self.apply_permissions(user, &mut candidates).await?;
+        self.apply_permissions(user, &ancestry, &mut candidates).await?;
         // A destination that the user may not see must not select its move.
-        let conflicts = candidates.into_iter().filter(is_selected).map(|each| each.conflict).collect();
+        let conflicts = candidates.into_iter().filter(is_selected).map(|each| each.into_conflict(&ancestry)).collect();
         Ok(ConflictPage { conflicts, next_cursor: next_cursor.as_ref().map(encode) })
     }
 
@@ -184,22 +207,28 @@ impl NamespaceService {
     }
 
     /// Removes the candidates and the destinations that `user` may not see.
-    async fn apply_permissions(&self, user: &User, candidates: &mut Vec<Candidate>) -> Result<(), StoreError> {
+    async fn apply_permissions(
+        &self,
+        user: &User,
+        ancestry: &Ancestry,
+        candidates: &mut Vec<Candidate>,
+    ) -> Result<(), StoreError> {
         if user.is_root() {
             return Ok(());
         }
-        let directories = candidates.iter().flat_map(|each| each.ancestors.iter().chain(&each.destination_ancestors));
-        let ownerships = self.read_ownerships(directories.copied().collect()).await?;
-        let is_granted = |inode, mask| user.check_access(ownerships[&inode], FileKind::Directory, mask).is_ok();
-        let is_visible = |ancestors: &[Inode]| {
-            ancestors.first().is_some_and(|&parent| is_granted(parent, AccessMask::READ))
-                && ancestors.iter().all(|&inode| is_granted(inode, AccessMask::EXECUTE))
+        let directories = ancestry.collect_ancestors(candidates.iter().flat_map(Candidate::list_parents));
+        let ownerships = self.read_ownerships(directories.into_iter().collect()).await?;
+        let is_granted = |inode, mask| {
+            ownerships.get(&inode).is_some_and(|&each| user.check_access(each, FileKind::Directory, mask).is_ok())
         };
-        candidates.retain(|each| is_visible(&each.ancestors));
-        for candidate in candidates.iter_mut().filter(|each| !is_visible(&each.destination_ancestors)) {
-            candidate.conflict.intended_path = None;
-            candidate.destination_ancestors.clear();
-        }
+        let unreachable = ancestry.collect_subtrees(|inode| !is_granted(inode, AccessMask::EXECUTE));
+        let is_visible = |location: &Location| {
+            is_granted(location.parent, AccessMask::READ) && !unreachable.contains(&location.parent)
+        };
+        candidates.retain_mut(|candidate| {
+            candidate.destination.take_if(|destination| !is_visible(destination));
+            is_visible(&candidate.location)
+        });
         Ok(())
     }
 

@@ -3,7 +3,6 @@
 //! The topology has each directory's parent and literal name. The visible name differs only for a directory that has a
 //! `Conflict` row, so the cost is in proportion to the conflicts and not to the tree. The result is not one snapshot.
 
-use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pandofs_crdt::{Entry, Location, Name, Topology};
 use pandofs_protocol::{AccessMask, Error, FileKind, Inode, PathComponent};
@@ -39,12 +38,6 @@ impl PathResolver<'_> {
         let Location { parent, name } = self.topology.get_placement(directory)?.location;
         Some(Location::new(parent, self.generated_names.get(&directory).cloned().unwrap_or(name)))
     }
-
-    pub fn format_path(&self, location: &Location) -> Option<Bytes> {
-        let components = self.list_components(location.parent)?;
-        let names = components.iter().map(|each| &each.name).chain([&location.name]);
-        Some(Vec::from_iter(names.map(|name| &name[..])).join(&b'/').into())
-    }
 }
 
 impl NamespaceService {
@@ -62,6 +55,12 @@ impl NamespaceService {
             components[visible_count..].iter_mut().for_each(|component| component.name.clear());
         }
         Ok(components)
+    }
+
+    pub(super) async fn get_parent(&self, directory: Inode) -> QueryResult<Inode> {
+        self.store.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        let parent = self.state.topology.borrow().get_parent(directory);
+        Ok(parent.or((directory == Inode::ROOT).then_some(directory)).ok_or(Error::StaleInode)?)
     }
 
     pub(super) async fn resolve_paths<T>(&self, resolve: impl FnOnce(&PathResolver) -> T) -> Result<T, StoreError> {

@@ -1,5 +1,6 @@
 //! Calls that change nothing. They take no locks, and most read one shard.
 
+mod ancestry;
 mod conflicts;
 mod directory_paths;
 mod file_locks;
@@ -38,6 +39,7 @@ impl NamespaceService {
             }
             Call::ListDirectory(request) => Box::pin(self.list_directory(shard, user, request)).await.map(Reply::Page),
             Call::GetPath { directory } => Box::pin(self.get_path(user, *directory)).await.map(Reply::Path),
+            Call::GetParent { directory } => Box::pin(self.get_parent(*directory)).await.map(Reply::Parent),
             Call::ListConflicts { directory, cursor } => {
                 Box::pin(self.list_conflicts(user, *directory, cursor)).await.map(Reply::Conflicts)
             }

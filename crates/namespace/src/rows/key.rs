@@ -138,9 +138,9 @@ impl RowKey {
         }
     }
 
-    /// Whether [`Self::decode`] returns one of the rows that replicas mirror in memory.
+    /// Whether [`Self::decode`] returns one of the rows that the replicas of every shard mirror in memory.
     pub(crate) fn is_mirrored(key: &[u8]) -> bool {
-        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | DIRECTORY | INACTIVE | CONFLICT)))
+        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | INACTIVE | CONFLICT)))
     }
 }
 

@@ -3,6 +3,7 @@
 mod access_races;
 mod calls;
 mod collection;
+mod deep_trees;
 mod histories;
 mod moves;
 mod scenarios;

@@ -1,11 +1,12 @@
 //! Merges one directory into another. It deletes only empty directories, and files of which an identical one stays.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use pandofs_crdt::{Inode, format_conflict_name};
@@ -25,16 +26,41 @@ pub struct Merger<'a> {
     pub failure_count: usize,
 }
 
+/// Two directories whose entries are being merged.
+struct DirectoryPair {
+    source: PathBuf,
+    target: PathBuf,
+    remaining_names: Vec<OsString>,
+    earlier_failure_count: usize,
+}
+
 impl Merger<'_> {
     /// A failure is printed and counted, so that it does not stop the other entries.
     pub fn merge_path(&mut self, source: &Path, target: &Path) {
-        if let Err(error) = self.merge_entry(source, target) {
+        let mut stack = Vec::new();
+        let result = self.merge_entry(source, target, &mut stack);
+        self.report_failure(source, target, result);
+        while let Some(mut pair) = stack.pop() {
+            if let Some(name) = pair.remaining_names.pop() {
+                let (source, target) = (pair.source.join(&name), pair.target.join(&name));
+                stack.push(pair);
+                let result = self.merge_entry(&source, &target, &mut stack);
+                self.report_failure(&source, &target, result);
+            } else if self.failure_count == pair.earlier_failure_count {
+                self.report_failure(&pair.source, &pair.target, remove_merged_directory(&pair.source, &pair.target));
+            }
+        }
+    }
+
+    fn report_failure(&mut self, source: &Path, target: &Path, result: Result<()>) {
+        if let Err(error) = result {
             eprintln!("pandofs: cannot merge {source:?} into {target:?}: {error:#}");
             self.failure_count += 1;
         }
     }
 
-    fn merge_entry(&mut self, source: &Path, target: &Path) -> Result<()> {
+    /// Two directories are only pushed on `stack`.
+    fn merge_entry(&self, source: &Path, target: &Path, stack: &mut Vec<DirectoryPair>) -> Result<()> {
         match rename_exclusively(source, target) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             result => return Ok(result?),
@@ -48,8 +74,10 @@ impl Merger<'_> {
                 !widens_access(&source_metadata, &target_metadata),
                 "the second directory is open to more users; first give both the same owner, group and mode"
             );
-            drop(control);
-            self.merge_directory(source, target)
+            let remaining_names = fs::read_dir(source)?.map(|entry| Ok(entry?.file_name())).collect::<Result<_>>()?;
+            let (source, target, earlier_failure_count) = (source.into(), target.into(), self.failure_count);
+            stack.push(DirectoryPair { source, target, remaining_names, earlier_failure_count });
+            Ok(())
         } else if are_identical(source, &source_metadata, target, &target_metadata)? {
             let get_state = |each: &Metadata| (each.ino(), each.size(), each.ctime(), each.ctime_nsec());
             // Both were equal at this check. A later change of `target` counts as one that follows the merge.
@@ -68,24 +96,6 @@ impl Merger<'_> {
         }
     }
 
-    fn merge_directory(&mut self, source: &Path, target: &Path) -> Result<()> {
-        let earlier_failure_count = self.failure_count;
-        for entry in fs::read_dir(source)? {
-            let name = entry?.file_name();
-            self.merge_path(&source.join(&name), &target.join(&name));
-        }
-        if self.failure_count > earlier_failure_count {
-            return Ok(());
-        }
-        let target_xattrs = read_xattrs(target)?;
-        ensure!(
-            read_xattrs(source)?.iter().all(|(name, value)| target_xattrs.get(name) == Some(value)),
-            "the first directory is now empty, but has extended attributes that the second lacks"
-        );
-        fs::remove_dir(source)?;
-        report_action("merged", source, Some(target))
-    }
-
     fn move_with_suffix(&self, source: &Path, inode: Inode, target: &Path) -> Result<()> {
         let name = target.file_name().unwrap_or_default().as_bytes();
         for ordinal in 1..u32::MAX {
@@ -98,6 +108,16 @@ impl Merger<'_> {
         }
         bail!("every conflict suffix is taken")
     }
+}
+
+fn remove_merged_directory(source: &Path, target: &Path) -> Result<()> {
+    let target_xattrs = read_xattrs(target)?;
+    ensure!(
+        read_xattrs(source)?.iter().all(|(name, value)| target_xattrs.get(name) == Some(value)),
+        "the first directory is now empty, but has extended attributes that the second lacks"
+    );
+    fs::remove_dir(source)?;
+    report_action("merged", source, Some(target))
 }
 
 pub fn rename_exclusively(source: &Path, target: &Path) -> io::Result<()> {

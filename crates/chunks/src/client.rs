@@ -21,7 +21,7 @@ use crate::replicas::Replicas;
 use crate::shipping_batcher::ShippingBatcher;
 use crate::single_flight::{SingleFlight, TaskHandle};
 use crate::tree::find_extents;
-use crate::{ChunkError, ChunkStatus, FileEditor, MAX_INLINE_BYTES, Manifest};
+use crate::{ChunkError, ChunkStatus, FileEditor, MAX_INLINE_BYTES, Manifest, Priority};
 
 const PAGE_CACHE_BYTES: usize = 16 << 20;
 const CACHE_ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -169,14 +169,19 @@ impl ChunkClient {
 
     /// Returns once this site durably holds every chunk and page of `manifest`. The chunk servers fetch what is missing
     /// from `origin` or any other site; no file data passes through the caller. Progress survives an error.
-    pub async fn ensure_content_local(&self, manifest: &Manifest, origin: SiteId) -> Result<(), ChunkError> {
+    pub async fn ensure_content_local(
+        &self,
+        manifest: &Manifest,
+        origin: SiteId,
+        priority: Priority,
+    ) -> Result<(), ChunkError> {
         let subtrees = list_subtrees(manifest.get_root());
         if subtrees.iter().all(Subtree::is_small_chunk)
             && self.shipping_batcher.ship_chunks(&subtrees, origin, self.get_epoch()).join().await
         {
             return Ok(());
         }
-        self.ensure_subtrees(subtrees, Purpose::Shipping { origin }).await
+        self.ensure_subtrees(subtrees, Purpose::Shipping { origin, priority }).await
     }
 
     /// Protects the chunks of `manifest` in this client's epoch. Fails if one was freed and no other site has it.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::{ChunkId, Fingerprint, MAX_CHUNK_BYTES};
 use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT};
-use crate::{ChunkError, ChunkStatus};
+use crate::{ChunkError, ChunkStatus, Priority};
 
 const WIRE_VERSION: u8 = 1;
 
@@ -178,7 +178,7 @@ pub fn list_subtrees(entries: &[Entry]) -> Vec<Subtree> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Purpose {
     /// A version from `origin` has arrived.
-    Shipping { origin: SiteId },
+    Shipping { origin: SiteId, priority: Priority },
     /// A local write keeps chunks of its base.
     Commit,
     /// A reader has found no intact replica.

@@ -57,7 +57,12 @@ impl ShippingBatcher {
         let node = replicas.list_responsive_first(replicas.site, &first.chunk)[0];
         subtrees.sort_unstable();
         subtrees.dedup();
-        let call = pin!(replicas.call_coordinator(node, &subtrees, Purpose::Shipping { origin }, epoch));
+        let call = pin!(replicas.call_coordinator(
+            node,
+            &subtrees,
+            Purpose::Shipping { origin, priority: crate::Priority::SmallFile },
+            epoch
+        ));
         matches!(
             select(call, pin!(replicas.rpc.wait_until_overdue_for_shipping(node))).await,
             Either::Left((Ok(Ok(())), _))

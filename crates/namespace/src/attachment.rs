@@ -48,7 +48,10 @@ impl AttachmentData for FileData {
         chunks.raise_epoch(self.state.store.upgrade().map_or(0, |store| store.attachments.get_epoch()));
         Box::pin(async move {
             let manifest = Manifest::decode(descriptor).map_err(|_| AttachmentUnavailable)?;
-            chunks.ensure_content_local(&manifest, origin).await.map_err(|_| AttachmentUnavailable)
+            chunks
+                .ensure_content_local(&manifest, origin, pandofs_chunks::Priority::for_version(manifest.get_size()))
+                .await
+                .map_err(|_| AttachmentUnavailable)
         })
     }
 }

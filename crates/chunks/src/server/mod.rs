@@ -133,7 +133,7 @@ impl ChunkServer {
                 let max_height = if *purpose == Purpose::Read { 0 } else { MAX_HEIGHT };
                 subtrees.len() <= MAX_BATCH_LENGTH
                     && are_valid_subtrees(subtrees, max_height)
-                    && !matches!(purpose, Purpose::Shipping { origin } if origin.to_index() >= self.layout.sites.len())
+                    && !matches!(purpose, Purpose::Shipping { origin, .. } if origin.to_index() >= self.layout.sites.len())
             }
         }
     }

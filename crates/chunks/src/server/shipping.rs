@@ -155,7 +155,7 @@ impl Shipping {
         if has_local_copy && let Some(data) = replicas.read_local(chunk, range.clone()).await {
             return Ok(data);
         }
-        let Purpose::Shipping { origin } = purpose else { return replicas.read_from_any_node(chunk).await };
+        let Purpose::Shipping { origin, .. } = purpose else { return replicas.read_from_any_node(chunk).await };
         // One replica can lag, so the next one is tried. Silence can mean a partition, which the probes handle.
         for node in replicas.list_responsive_first(origin, &chunk).into_iter().take(QUORUM) {
             if replicas.rpc.check_suspect(node) {

@@ -42,7 +42,7 @@ pub async fn ship_batch(
     let holder_counts = replicas.list_missing_chunks(&chunks, epoch).await;
     let mut missing: Vec<_> = holder_counts.iter().map(|(chunk, _)| *chunk).collect();
     let absent: Vec<_> = holder_counts.iter().filter(|(_, count)| *count == 0).map(|(chunk, _)| *chunk).collect();
-    let (Purpose::Shipping { origin }, false) = (purpose, absent.is_empty()) else { return missing };
+    let (Purpose::Shipping { origin, .. }, false) = (purpose, absent.is_empty()) else { return missing };
 
     let permit = window.reserve_bytes(absent.iter().map(ChunkId::get_length).sum()).await;
     let start = replicas.runtime.get_monotonic_time();

@@ -8,7 +8,7 @@ use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::{Process, Simulation};
 use pandofs_transport::{ChunkNodes, Membership, NodeId, SiteMap};
 
-use crate::cluster::{Cluster, HOME, MIB, SITES, create_tiny_options, get_home_node};
+use crate::cluster::{Cluster, HOME, MIB, PRIORITY, SITES, create_tiny_options, get_home_node};
 
 const BALANCE_TIME: Duration = Duration::from_secs(30);
 const SCRUB_TIME: Duration = Duration::from_secs(330);
@@ -58,7 +58,7 @@ fn the_scrub_repairs_from_another_replica_or_site() {
             let cluster = Cluster::start(simulation, 2, 3).await;
             let (manifest, content) = cluster.write_file(MIB, ChunkOptions::default()).await;
             let remote_client = cluster.start_client(SITES[1], ChunkOptions::default());
-            remote_client.ensure_content_local(&manifest, HOME).await.unwrap();
+            remote_client.ensure_content_local(&manifest, HOME, PRIORITY).await.unwrap();
             simulation.sleep(BALANCE_TIME).await;
             (0..corrupt_count).for_each(|index| corrupt_first_segment(&cluster, get_home_node(index)));
             simulation.sleep(SCRUB_TIME).await;

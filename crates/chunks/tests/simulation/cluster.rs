@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, ChunkServer, ChunkStatus, Manifest};
+use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, ChunkServer, ChunkStatus, Manifest, Priority};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
@@ -20,6 +20,8 @@ use pandofs_transport::{
 pub const MIB: usize = 1 << 20;
 pub const SITES: [SiteId; 3] = [SiteId(0), SiteId(1), SiteId(2)];
 pub const HOME: SiteId = SITES[0];
+/// For tests in which transfers do not compete.
+pub const PRIORITY: Priority = Priority::SmallFile;
 
 pub fn get_home_node(index: u16) -> NodeId {
     NodeId { site: HOME, index }

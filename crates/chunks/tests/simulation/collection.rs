@@ -9,7 +9,7 @@ use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, Collector, FileEdito
 use pandofs_runtime_sim::Simulation;
 use pandofs_transport::NodeId;
 
-use crate::cluster::{Cluster, HOME, MIB, SITES, create_tiny_options, get_home_node};
+use crate::cluster::{Cluster, HOME, MIB, PRIORITY, SITES, create_tiny_options, get_home_node};
 
 const COMPACTION_TIME: Duration = Duration::from_secs(15);
 /// Small, so that a round needs several scans.
@@ -249,14 +249,14 @@ fn a_swept_subtree_is_shipped_again() {
         let content = cluster.generate_bytes(3000);
         let manifest = cluster.start_client(SITES[1], create_tiny_options()).write_content(&content).await.unwrap();
         let client = cluster.start_client(HOME, ChunkOptions::default());
-        client.ensure_content_local(&manifest, SITES[1]).await.unwrap();
+        client.ensure_content_local(&manifest, SITES[1], PRIORITY).await.unwrap();
         simulation.sleep(COMPACTION_TIME).await;
         // This node misses the sweep, and keeps its marks of complete subtrees.
         simulation.isolate_node(get_home_node(0));
         files.run_round(&cluster).await.unwrap();
         simulation.heal_network();
         client.raise_epoch(files.epoch.get());
-        client.ensure_content_local(&manifest, SITES[1]).await.unwrap();
+        client.ensure_content_local(&manifest, SITES[1], PRIORITY).await.unwrap();
 
         simulation.partition_sites(&[&[HOME], &[SITES[1]]]);
         cluster.get_process(get_home_node(0)).kill();
@@ -274,11 +274,11 @@ fn a_version_that_does_not_fit_the_disks_does_not_stop_the_round() {
         let content = cluster.generate_bytes(3000);
         let manifest = cluster.start_client(SITES[1], create_tiny_options()).write_content(&content).await.unwrap();
         let client = cluster.start_client(HOME, ChunkOptions::default());
-        assert_eq!(client.ensure_content_local(&manifest, SITES[1]).await, Err(ChunkError::NoSpace));
+        assert_eq!(client.ensure_content_local(&manifest, SITES[1], PRIORITY).await, Err(ChunkError::NoSpace));
         files.versions.borrow_mut().insert(0, (manifest.clone(), content));
         files.run_round(&cluster).await.unwrap();
         simulation.sleep(COMPACTION_TIME).await;
-        client.ensure_content_local(&manifest, SITES[1]).await.unwrap();
+        client.ensure_content_local(&manifest, SITES[1], PRIORITY).await.unwrap();
     });
 }
 
@@ -291,7 +291,7 @@ fn a_page_that_has_not_arrived_from_a_cut_off_site_does_not_stop_the_round() {
             (cluster.start_client(SITES[1], create_tiny_options()), cluster.generate_bytes(3000));
         let (base, receiver) =
             (origin.write_content(&content).await.unwrap(), cluster.start_client(HOME, ChunkOptions::default()));
-        receiver.ensure_content_local(&base, SITES[1]).await.unwrap();
+        receiver.ensure_content_local(&base, SITES[1], PRIORITY).await.unwrap();
         let editor = FileEditor::new(origin, base);
         editor.write_at(0, &[7; 2000]).await.unwrap();
         content[..2000].fill(7);
@@ -306,7 +306,7 @@ fn a_page_that_has_not_arrived_from_a_cut_off_site_does_not_stop_the_round() {
         // The receiver has the old epoch, and the subtrees that it shares with `base` were complete in that epoch.
         simulation.heal_network();
         simulation.sleep(COMPACTION_TIME).await;
-        receiver.ensure_content_local(&manifest, SITES[1]).await.unwrap();
+        receiver.ensure_content_local(&manifest, SITES[1], PRIORITY).await.unwrap();
         simulation.cut_link(HOME, SITES[1]);
         files.assert_contents(&cluster).await;
     });

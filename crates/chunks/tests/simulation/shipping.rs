@@ -7,7 +7,7 @@ use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor, Manifest};
 use pandofs_runtime_sim::{LinkConditions, Simulation};
 use pandofs_transport::{NodeId, SiteId};
 
-use crate::cluster::{Cluster, HOME, MIB, SITES, create_tiny_options};
+use crate::cluster::{Cluster, HOME, MIB, PRIORITY, SITES, create_tiny_options};
 
 const REMOTE: SiteId = SITES[1];
 const THIRD: SiteId = SITES[2];
@@ -20,7 +20,8 @@ fn each_chunk_crosses_a_long_link_once_and_many_are_in_flight() {
         let (manifest, content) = cluster.write_file(64 * MIB, ChunkOptions::default()).await;
         let start = simulation.get_time();
         let clients = [0; 5].map(|_| cluster.start_client(REMOTE, ChunkOptions::default()));
-        let results = join_all(clients.iter().map(|client| client.ensure_content_local(&manifest, HOME))).await;
+        let results =
+            join_all(clients.iter().map(|client| client.ensure_content_local(&manifest, HOME, PRIORITY))).await;
         assert_eq!(results, [Ok(()); 5]);
         let elapsed = simulation.get_time() - start;
         assert!(elapsed < Duration::from_millis(1100), "{elapsed:?} is more than four round trips");
@@ -38,7 +39,7 @@ fn a_new_version_costs_only_its_new_pages() {
         let cluster = Cluster::start(simulation, 2, 5).await;
         let (manifest, mut content) = cluster.write_file(32_000, create_tiny_options()).await;
         let receiver = cluster.start_client(REMOTE, ChunkOptions::default());
-        receiver.ensure_content_local(&manifest, HOME).await.unwrap();
+        receiver.ensure_content_local(&manifest, HOME, PRIORITY).await.unwrap();
 
         let editor = FileEditor::new(cluster.start_client(HOME, create_tiny_options()), manifest);
         editor.append(b"more").await.unwrap();
@@ -46,7 +47,7 @@ fn a_new_version_costs_only_its_new_pages() {
         let manifest = editor.flush().await.unwrap();
         simulation.sleep(Duration::from_secs(10)).await;
         cluster.server_traffic.call_count.take();
-        receiver.ensure_content_local(&manifest, HOME).await.unwrap();
+        receiver.ensure_content_local(&manifest, HOME, PRIORITY).await.unwrap();
         let call_count = cluster.server_traffic.call_count.get();
         // The path has at most 10 chunks. Each costs 3 probes, 1 fetch, 3 puts, 1 page read and 4 calls for children.
         assert!(call_count <= 10 * 12, "{call_count} calls for one new path in a tree of over 1300 chunks");
@@ -63,13 +64,13 @@ fn a_partition_fails_reads_and_shipping_until_any_holder_is_reachable() {
         let (manifest, content) = cluster.write_file(1000, create_tiny_options()).await;
         simulation.cut_link(HOME, REMOTE);
         let receiver = cluster.start_client(REMOTE, ChunkOptions::default());
-        assert_eq!(receiver.ensure_content_local(&manifest, HOME).await, Err(ChunkError::Unavailable));
+        assert_eq!(receiver.ensure_content_local(&manifest, HOME, PRIORITY).await, Err(ChunkError::Unavailable));
         assert_eq!(cluster.read_file(REMOTE, &manifest).await, Err(ChunkError::Unavailable));
         assert!(simulation.get_time() < Duration::from_secs(30));
 
         // The read fetches every chunk to the third site, which then serves them.
         cluster.assert_content(THIRD, &manifest, &content).await;
-        receiver.ensure_content_local(&manifest, HOME).await.unwrap();
+        receiver.ensure_content_local(&manifest, HOME, PRIORITY).await.unwrap();
         simulation.cut_link(THIRD, REMOTE);
         cluster.assert_content(REMOTE, &manifest, &content).await;
     });
@@ -85,11 +86,11 @@ fn one_local_replica_does_not_count_as_shipped() {
             cluster.get_process(NodeId { site: REMOTE, index }).kill();
         }
         for _ in 0..2 {
-            assert_eq!(receiver.ensure_content_local(&manifest, HOME).await, Err(ChunkError::NoQuorum));
+            assert_eq!(receiver.ensure_content_local(&manifest, HOME, PRIORITY).await, Err(ChunkError::NoQuorum));
         }
         simulation.cut_link(HOME, REMOTE);
         cluster.start_node(NodeId { site: REMOTE, index: 1 }).await.unwrap();
-        receiver.ensure_content_local(&manifest, HOME).await.unwrap();
+        receiver.ensure_content_local(&manifest, HOME, PRIORITY).await.unwrap();
         cluster.get_process(NodeId { site: REMOTE, index: 0 }).kill();
         cluster.assert_content(REMOTE, &manifest, &content).await;
     });
@@ -148,7 +149,7 @@ fn shipped_files_are_durable_despite_loss_duplication_and_restarts() {
             simulation.set_wan_conditions(add_faults(LinkConditions::WAN));
             let receiver = &cluster.start_client(REMOTE, ChunkOptions::default());
             let ship_files = join_all(files.iter().map(|(manifest, _)| async move {
-                while receiver.ensure_content_local(manifest, HOME).await.is_err() {
+                while receiver.ensure_content_local(manifest, HOME, PRIORITY).await.is_err() {
                     simulation.sleep(Duration::from_millis(500)).await;
                 }
             }));
@@ -182,7 +183,11 @@ fn a_silent_node_of_either_site_delays_shipping_by_less_than_its_silence_timeout
             let (manifest, content) = cluster.write_file(16 * MIB, ChunkOptions::default()).await;
             cluster.get_process(NodeId { site, index: 0 }).pause();
             let start = simulation.get_time();
-            cluster.start_client(REMOTE, ChunkOptions::default()).ensure_content_local(&manifest, HOME).await.unwrap();
+            cluster
+                .start_client(REMOTE, ChunkOptions::default())
+                .ensure_content_local(&manifest, HOME, PRIORITY)
+                .await
+                .unwrap();
             let elapsed = simulation.get_time() - start;
             assert!(
                 elapsed < Duration::from_millis(1600),
@@ -210,13 +215,17 @@ fn small_files_share_requests_and_an_unavailable_one_fails_alone() {
         let ship_files = |files: &[(_, _)]| {
             let manifests: Vec<Manifest> =
                 files.iter().map(|(manifest, _): &(Manifest, Vec<u8>)| manifest.clone()).collect();
-            join_all(manifests.into_iter().map(async |manifest| receiver.ensure_content_local(&manifest, HOME).await))
+            join_all(
+                manifests
+                    .into_iter()
+                    .map(async |manifest| receiver.ensure_content_local(&manifest, HOME, PRIORITY).await),
+            )
         };
         assert_eq!(ship_files(&files[..100]).await, [Ok(()); 100]);
         // Two batches, each of 3 probes, 3 reads and 3 puts.
         assert!(cluster.server_traffic.call_count.get() <= 2 * 9);
         let (results, failure) =
-            join(ship_files(&files[100..]), receiver.ensure_content_local(&unavailable, HOME)).await;
+            join(ship_files(&files[100..]), receiver.ensure_content_local(&unavailable, HOME, PRIORITY)).await;
         assert_eq!((&results[..], failure), (&[Ok(()); 100][..], Err(ChunkError::Unavailable)));
 
         simulation.cut_link(HOME, REMOTE);

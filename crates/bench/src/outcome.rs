@@ -8,7 +8,7 @@ use pandofs_client::{Attributes, ChunkError, Credentials, Error, FileKind, Inode
 /// An unprivileged user, so that nodes check permissions. Only root can call a mount as someone else.
 pub static USER: LazyLock<Credentials> = LazyLock::new(|| {
     let (uid, gid) = if geteuid().is_root() { (1000, 1000) } else { (geteuid().as_raw(), getegid().as_raw()) };
-    Credentials { uid, gid, groups: Vec::new() }
+    Credentials::new(uid, gid, Vec::new())
 });
 pub const FILE_MODE: u16 = 0o644;
 pub const DIRECTORY_MODE: u16 = 0o755;

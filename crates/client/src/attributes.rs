@@ -62,7 +62,7 @@ impl Client {
     /// Commits this client's writes to `inode` first. Committed later, they would reset the mtime and the set-id bits.
     pub async fn set_attributes(&self, inode: Inode, changes: AttributeChanges) -> Result<Attributes, Error> {
         if let Some(state) = self.shared.files.get_state(inode) {
-            let is_owner = self.credentials.is_root() || self.credentials.uid == state.get_attributes().uid;
+            let is_owner = self.credentials.has_owner_rights(state.get_attributes().uid);
             // `tar` sets the mtime between the last write and the close. One commit does all three.
             if let AttributeChanges { mode: None, uid: None, gid: None, atime: None, mtime } = changes
                 && let Some(TimeUpdate::At(mtime)) = mtime
@@ -90,11 +90,11 @@ impl Client {
 
     /// The record is purged, but the file is still open. Only its owner may change it, and only root may give it away.
     fn change_purged_attributes(&self, state: &FileState, changes: AttributeChanges) -> Result<Attributes, Error> {
-        let (user, Attributes { uid, gid, .. }) = (&self.credentials, state.get_attributes());
-        let is_own_group = |group| group == gid || group == user.gid || user.groups.contains(&group);
-        let is_permitted =
-            user.uid == uid && changes.uid.is_none_or(|new| new == uid) && changes.gid.is_none_or(is_own_group);
-        if !is_permitted && !user.is_root() {
+        let (user, ownership) = (&self.credentials, state.get_attributes().get_ownership());
+        let is_chown = changes.uid.is_some() || changes.gid.is_some();
+        if !user.has_owner_rights(ownership.uid)
+            || is_chown && !user.can_change_ids(ownership, changes.uid, changes.gid)
+        {
             return Err(NamespaceError::NotPermitted.into());
         }
         let now = FileTime::from_nanoseconds(self.get_runtime().get_wall_time());

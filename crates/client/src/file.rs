@@ -13,7 +13,9 @@ use pandofs_protocol::{NewContent, NewFile, OpenFile};
 
 use crate::file_state::FileState;
 use crate::file_table::Epoch;
-use crate::{AccessMask, Attributes, Client, Error, FileKind, FileTime, Inode, LockOwner, LockRange, NamespaceError};
+use crate::{
+    AccessMask, Attributes, Capability, Client, Error, FileKind, FileTime, Inode, LockOwner, LockRange, NamespaceError,
+};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
 const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
@@ -264,7 +266,9 @@ impl File {
     async fn finish_edit(&self) -> Result<(), Error> {
         self.record_edit();
         // The commit clears the set-id bits, which must not outlast the write.
-        if !self.client.credentials.is_root() && self.state.get_attributes().mode & (SET_UID | SET_GID) != 0 {
+        if !self.client.credentials.has_capability(Capability::Fsetid)
+            && self.state.get_attributes().mode & (SET_UID | SET_GID) != 0
+        {
             return self.sync().await;
         }
         if self.state.editor.get_dirty_bytes() >= COMMIT_INTERVAL_BYTES

@@ -50,8 +50,8 @@ pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
 pub use pandofs_chunks::ChunkError;
 pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
 pub use pandofs_protocol::{
-    AccessMask, AttributeChanges, Attributes, ChangeToken, ConflictKind, Credentials, DirectoryEntry,
-    Error as NamespaceError, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, NameHash, PathComponent,
-    Rename, Statistics, TimeUpdate, VersionId, XattrMode, limits, mode_bits,
+    AccessMask, AttributeChanges, Attributes, Capabilities, Capability, ChangeToken, ConflictKind, Credentials,
+    DirectoryEntry, Error as NamespaceError, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, MappedIds,
+    NameHash, PathComponent, Rename, Statistics, TimeUpdate, VersionId, XattrMode, limits, mode_bits,
 };
 pub use pandofs_store::LeaseKey;

@@ -1,32 +1,57 @@
 //! The credentials of the process behind a request.
+//!
+//! FUSE carries only a uid and a gid. The rest is read from `/proc`, for each request because a thread can change it at any
+//! time. These files take no lock that `execve` holds while it waits for the mount, unlike `/proc/TID/syscall`.
+
+use std::ops::Range;
 
 use fuser::Request;
-use pandofs_client::Credentials;
+use pandofs_client::{Capabilities, Capability, Credentials, MappedIds};
 
 /// The id of `nobody`. The kernel withholds ids only from idmapped mounts, which are not negotiated.
 const OVERFLOW_ID: u32 = 65_534;
+/// The capabilities that change the effect of a permitted call. The kernel checks the others itself.
+const EFFECT_CAPABILITIES: u64 = Capability::Fsetid.to_bit() | Capability::SysAdmin.to_bit();
 
 /// For requests whose permissions do not depend on groups, or were checked when their handle was opened.
 pub(crate) fn get_primary_credentials(request: &Request) -> Credentials {
-    let (uid, gid) = (request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID));
-    Credentials { uid, gid, groups: Vec::new() }
+    Credentials::new(request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID), Vec::new())
 }
 
-/// FUSE does not carry supplementary groups, so they are read from `/proc`, for each request because a thread can change
-/// them at any time. A thread that cannot be found there, as in another PID namespace, has none.
+/// A thread that cannot be found in `/proc`, as in another PID namespace, has only its primary credentials.
 pub(crate) fn read_credentials(request: &Request) -> Credentials {
-    let mut credentials = get_primary_credentials(request);
-    if !credentials.is_root()
-        && let Ok(status) = std::fs::read(format!("/proc/{}/status", request.pid()))
-    {
-        credentials.groups = parse_groups(&String::from_utf8_lossy(&status));
+    let read_file = |process: &str, name: &str| {
+        String::from_utf8_lossy(&std::fs::read(format!("/proc/{process}/{name}")).unwrap_or_default()).into_owned()
+    };
+    let (mut credentials, thread) = (get_primary_credentials(request), request.pid().to_string());
+    let status = read_file(&thread, "status");
+    credentials.groups = list_fields(&status, "Groups:").filter_map(|group| group.parse().ok()).collect();
+    // With another file system uid, the kernel acts under credentials that `/proc` does not show, as for `access`.
+    let is_own_uid = list_fields(&status, "Uid:").last().and_then(|uid| uid.parse().ok()) == Some(credentials.uid);
+    let bits = list_fields(&status, "CapEff:").find_map(|digits| u64::from_str_radix(digits, 16).ok()).unwrap_or(0);
+    if credentials.is_root() && is_own_uid && bits & EFFECT_CAPABILITIES != EFFECT_CAPABILITIES {
+        credentials.capabilities = Some(Box::new(Capabilities { bits: bits | !EFFECT_CAPABILITIES, mapped_ids: None }));
+    } else if !credentials.is_root() && bits != 0 {
+        let uid_map = read_file(&thread, "uid_map");
+        let mapped_ids = (uid_map != read_file("self", "uid_map"))
+            .then(|| MappedIds { uids: parse_id_map(&uid_map), gids: parse_id_map(&read_file(&thread, "gid_map")) });
+        credentials.capabilities = Some(Box::new(Capabilities { bits, mapped_ids }));
     }
     credentials
 }
 
-fn parse_groups(status: &str) -> Vec<u32> {
-    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:")).unwrap_or_default();
-    groups.split_ascii_whitespace().filter_map(|group| group.parse().ok()).collect()
+fn list_fields<'a>(status: &'a str, label: &str) -> impl Iterator<Item = &'a str> {
+    status.lines().find_map(|line| line.strip_prefix(label)).unwrap_or_default().split_ascii_whitespace()
+}
+
+/// Each line has the first id in the thread's namespace, that id in the reader's namespace, and a count.
+fn parse_id_map(text: &str) -> Vec<Range<u32>> {
+    let parse_line = |line: &str| {
+        let mut numbers = line.split_ascii_whitespace().skip(1).map(|number| number.parse::<u32>().ok());
+        let (start, count) = (numbers.next()??, numbers.next()??);
+        Some(start..start.saturating_add(count))
+    };
+    text.lines().filter_map(parse_line).collect()
 }
 
 #[cfg(test)]
@@ -35,10 +60,13 @@ mod tests {
 
     #[test]
     fn parses_the_groups_line() {
-        assert_eq!(
-            parse_groups("Name:\tGroups: 0\nGid:\t5\t5\t5\t5\nGroups:\t4 27 1000 \nNStgid:\t9\n"),
-            [4, 27, 1000]
-        );
-        assert_eq!(parse_groups("Name:\tsh\nGroups:\t \n"), [0u32; 0]);
+        let status = "Name:\tGroups: 0\nGid:\t5\t5\t5\t5\nGroups:\t4 27 1000 \nNStgid:\t9\n";
+        assert_eq!(Vec::from_iter(list_fields(status, "Groups:")), ["4", "27", "1000"]);
+        assert_eq!(list_fields("Name:\tsh\nGroups:\t \n", "Groups:").count(), 0);
+    }
+
+    #[test]
+    fn parses_an_id_map() {
+        assert_eq!(parse_id_map("   0   1000   1\n   1   100000   65536\n"), [1000..1001, 100_000..165_536]);
     }
 }

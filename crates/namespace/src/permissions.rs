@@ -1,7 +1,7 @@
 //! POSIX permission rules, with the choices of Linux where POSIX leaves one.
 
 use pandofs_crdt::{AttributeUpdate, FileKind, FileTime, Ownership};
-use pandofs_protocol::{AccessMask, AttributeChanges, Credentials, Error, TimeUpdate, mode_bits};
+use pandofs_protocol::{AccessMask, AttributeChanges, Capability, Credentials, Error, TimeUpdate, mode_bits};
 use pandofs_transport::Role;
 
 const SET_UID: u32 = mode_bits::SET_UID as u32;
@@ -29,8 +29,12 @@ impl User {
         self.credentials.is_root()
     }
 
-    pub fn is_owner_or_root(&self, ownership: Ownership) -> bool {
-        self.is_root() || self.credentials.uid == ownership.uid
+    pub fn has_capability(&self, capability: Capability) -> bool {
+        self.credentials.has_capability(capability)
+    }
+
+    pub fn has_owner_rights(&self, ownership: Ownership) -> bool {
+        self.credentials.has_owner_rights(ownership.uid)
     }
 
     pub fn check_access(&self, ownership: Ownership, kind: FileKind, mask: AccessMask) -> Result<(), Error> {
@@ -56,15 +60,15 @@ impl User {
 
     /// Whether [`Self::check_sticky_removal`] depends on the ownership of the entry.
     pub fn is_restricted_in(&self, directory: Ownership) -> bool {
-        directory.mode & STICKY != 0 && !self.is_owner_or_root(directory)
+        directory.mode & STICKY != 0
+            && self.credentials.uid != directory.uid
+            && !self.has_capability(Capability::Fowner)
     }
 
     pub fn check_sticky_removal(&self, directory: Ownership, entry: Ownership) -> Result<(), Error> {
-        if self.is_restricted_in(directory) && !self.is_owner_or_root(entry) {
-            Err(Error::NotPermitted)
-        } else {
-            Ok(())
-        }
+        let is_owner =
+            self.credentials.uid == entry.uid || self.credentials.has_capability_over(Capability::Fowner, entry);
+        if self.is_restricted_in(directory) && !is_owner { Err(Error::NotPermitted) } else { Ok(()) }
     }
 
     /// The ownership of a new inode in `directory`.
@@ -75,7 +79,7 @@ impl User {
         let mode = match kind {
             FileKind::Symlink => 0o777,
             FileKind::Directory => mode & !(SET_UID | SET_GID) | directory.mode & SET_GID,
-            _ if mode & GROUP_EXECUTE != 0 && !self.can_set_gid_bit(gid) => mode & !SET_GID,
+            _ if mode & GROUP_EXECUTE != 0 && inherits_group && !self.can_set_gid_bit(directory) => mode & !SET_GID,
             _ => mode,
         };
         Ownership { uid: self.credentials.uid, gid, mode }
@@ -84,7 +88,7 @@ impl User {
     /// The ownership of a file after this user wrote to it, if that differs.
     pub fn get_ownership_after_write(&self, ownership: Ownership) -> Option<Ownership> {
         let mode = self.clear_set_id_bits(ownership);
-        (!self.is_root() && mode != ownership.mode).then_some(Ownership { mode, ..ownership })
+        (!self.has_capability(Capability::Fsetid) && mode != ownership.mode).then_some(Ownership { mode, ..ownership })
     }
 
     /// Checks `changes` against the `current` ownership, and adds their side effects.
@@ -95,7 +99,7 @@ impl User {
         changes: &AttributeChanges,
         now: FileTime,
     ) -> Result<AttributeUpdate, Error> {
-        if !self.is_owner_or_root(current) {
+        if !self.has_owner_rights(current) {
             for update in [changes.atime, changes.mtime].into_iter().flatten() {
                 match update {
                     TimeUpdate::At(_) => return Err(Error::NotPermitted),
@@ -121,34 +125,42 @@ impl User {
         let (uid, gid) = (changes.uid.unwrap_or(current.uid), changes.gid.unwrap_or(current.gid));
         let is_chown = changes.uid.is_some() || changes.gid.is_some();
         let requested_mode = changes.mode.map(|mode| u32::from(mode) & ALL_MODE_BITS);
-        let is_permitted = if self.is_owner_or_root(current) {
-            self.is_root() || uid == current.uid && (gid == current.gid || self.credentials.is_in_group(gid))
+        let is_permitted = if is_chown {
+            self.credentials.can_change_ids(current, changes.uid, changes.gid)
+                && (requested_mode.is_none() || self.has_owner_rights(current))
+        } else if self.has_owner_rights(current) {
+            true
         } else {
             // The kernel clears the set-id bits with a `chmod` on behalf of any user who writes to the file.
             let clears_set_id =
                 |mode: u32| mode < current.mode && (mode ^ current.mode) & (mode | !(SET_UID | SET_GID)) == 0;
             let is_writer = kind == FileKind::Regular && self.check_access(current, kind, AccessMask::WRITE).is_ok();
-            !is_chown && is_writer && requested_mode.is_some_and(clears_set_id)
+            is_writer && requested_mode.is_some_and(clears_set_id)
         };
         if !is_permitted {
             return Err(Error::NotPermitted);
         }
         let mode = match requested_mode {
-            Some(mode) if self.can_set_gid_bit(gid) => mode,
+            Some(mode) if self.can_set_gid_bit(Ownership { gid, ..current }) => mode,
             Some(mode) => mode & !SET_GID,
             None if kind == FileKind::Directory => current.mode,
             None => self.clear_set_id_bits(current),
         };
+        // Clearing the set-id bits is a `chmod`, which `CAP_CHOWN` alone does not permit.
+        if is_chown && mode != current.mode && !self.has_owner_rights(current) {
+            return Err(Error::NotPermitted);
+        }
         Ok(Ownership { uid, gid, mode })
     }
 
-    fn clear_set_id_bits(&self, Ownership { gid, mode, .. }: Ownership) -> u32 {
-        let keeps_set_gid = mode & GROUP_EXECUTE == 0 && self.can_set_gid_bit(gid);
-        mode & !if keeps_set_gid { SET_UID } else { SET_UID | SET_GID }
+    fn clear_set_id_bits(&self, ownership: Ownership) -> u32 {
+        let keeps_set_gid = ownership.mode & GROUP_EXECUTE == 0 && self.can_set_gid_bit(ownership);
+        ownership.mode & !if keeps_set_gid { SET_UID } else { SET_UID | SET_GID }
     }
 
-    fn can_set_gid_bit(&self, gid: u32) -> bool {
-        self.is_root() || self.credentials.is_in_group(gid)
+    fn can_set_gid_bit(&self, ownership: Ownership) -> bool {
+        self.credentials.is_in_group(ownership.gid)
+            || self.credentials.has_capability_over(Capability::Fsetid, ownership)
     }
 }
 
@@ -167,7 +179,7 @@ mod tests {
     const FILE: FileKind = FileKind::Regular;
 
     fn create_user(uid: u32, groups: &[u32]) -> User {
-        User::new(Credentials { uid, gid: uid, groups: groups.to_vec() }, Role::Client { is_root_trusted: true })
+        User::new(Credentials::new(uid, uid, groups.to_vec()), Role::Client { is_root_trusted: true })
     }
 
     fn create_ownership(mode: u32) -> Ownership {

@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use futures_util::TryFutureExt;
 use pandofs_protocol::cache::CacheRequest;
-use pandofs_protocol::limits::{MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT, validate_name};
+use pandofs_protocol::limits::{
+    MAX_GROUP_COUNT, MAX_ID_RANGE_COUNT, MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT, validate_name,
+};
 use pandofs_protocol::{
     Call, Create, Error, Inode, ListDirectory, PROTOCOL_VERSION, Redirect, Rename, Reply, Request, Response,
     is_directory_inode,
@@ -107,7 +109,9 @@ impl NamespaceService {
         }
         let has_too_many_keys =
             matches!(cache, Some(CacheRequest::Write(writer)) if writer.keys.len() > MAX_WRITER_KEY_COUNT);
-        if credentials.groups.len() > MAX_GROUP_COUNT || has_too_many_keys {
+        let mapped_ids = credentials.capabilities.as_ref().and_then(|capabilities| capabilities.mapped_ids.as_ref());
+        let has_too_many_ranges = mapped_ids.is_some_and(|ids| ids.uids.len().max(ids.gids.len()) > MAX_ID_RANGE_COUNT);
+        if credentials.groups.len() > MAX_GROUP_COUNT || has_too_many_ranges || has_too_many_keys {
             return Err(Error::InvalidArgument);
         }
         let validate_directory = |inode: &Inode| is_directory_inode(*inode).then_some(()).ok_or(Error::NotDirectory);

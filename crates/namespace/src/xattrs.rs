@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pandofs_crdt::{AttributeUpdate, Attributes, FileKind};
 use pandofs_protocol::limits::{MAX_XATTR_NAME_BYTES, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES};
-use pandofs_protocol::{AccessMask, Error, XattrMode};
+use pandofs_protocol::{AccessMask, Capability, Error, XattrMode};
 
 use crate::permissions::User;
 
@@ -33,7 +33,7 @@ fn parse_namespace(name: &[u8]) -> Result<XattrNamespace, Error> {
 pub(crate) fn get_xattr(user: &User, kind: FileKind, attributes: &Attributes, name: &[u8]) -> Result<Bytes, Error> {
     match parse_namespace(name)? {
         XattrNamespace::User => user.check_access(attributes.ownership.get_value(), kind, AccessMask::READ)?,
-        XattrNamespace::Trusted if !user.is_root() => return Err(Error::NoXattr),
+        XattrNamespace::Trusted if !user.has_capability(Capability::SysAdmin) => return Err(Error::NoXattr),
         XattrNamespace::Trusted | XattrNamespace::Security => {}
     }
     attributes.get_xattr(name).cloned().ok_or(Error::NoXattr)
@@ -41,7 +41,12 @@ pub(crate) fn get_xattr(user: &User, kind: FileKind, attributes: &Attributes, na
 
 pub(crate) fn list_xattr_names(user: &User, attributes: &Attributes) -> Vec<Bytes> {
     let names = attributes.list_xattrs().map(|(name, _)| name);
-    names.filter(|name| user.is_root() || parse_namespace(name) != Ok(XattrNamespace::Trusted)).cloned().collect()
+    names
+        .filter(|name| {
+            user.has_capability(Capability::SysAdmin) || parse_namespace(name) != Ok(XattrNamespace::Trusted)
+        })
+        .cloned()
+        .collect()
 }
 
 /// Checks the assignment of `value`, or with `None` the removal of the attribute.
@@ -52,16 +57,20 @@ pub(crate) fn authorize_xattr_change(
     (name, value, mode): (&Bytes, Option<&Bytes>, XattrMode),
 ) -> Result<AttributeUpdate, Error> {
     let ownership = attributes.ownership.get_value();
-    let is_permitted = match (parse_namespace(name)?, kind) {
+    let namespace = parse_namespace(name)?;
+    let is_permitted = match (namespace, kind) {
         (XattrNamespace::User, FileKind::Regular) => true,
-        (XattrNamespace::User, FileKind::Directory) => !user.is_restricted_in(ownership),
+        (XattrNamespace::User, FileKind::Directory) => {
+            !user.is_restricted_in(ownership) || user.has_owner_rights(ownership)
+        }
         (XattrNamespace::User, _) => false,
-        _ => user.is_root(),
+        _ => user.has_capability(Capability::SysAdmin),
     };
     if !is_permitted {
         return Err(Error::NotPermitted);
+    } else if namespace == XattrNamespace::User {
+        user.check_access(ownership, kind, AccessMask::WRITE)?;
     }
-    user.check_access(ownership, kind, AccessMask::WRITE)?;
     match (mode, attributes.get_xattr(name)) {
         (XattrMode::Create, Some(_)) => return Err(Error::AlreadyExists),
         (XattrMode::Replace, None) => return Err(Error::NoXattr),

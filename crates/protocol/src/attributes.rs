@@ -1,12 +1,9 @@
-//! Credentials, attributes and content.
+//! Attributes and content.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{FileKind, FileTime, Inode, Ownership};
-
-/// The id to which a squashed root is mapped.
-const NOBODY: u32 = 65_534;
 
 /// Identifies a version within its file. `origin` is the site that wrote it.
 pub type VersionId = pandofs_crdt::Timestamp;
@@ -19,45 +16,6 @@ pub mod mode_bits {
     pub const GROUP_EXECUTE: u16 = 0o010;
     pub const ANY_EXECUTE: u16 = 0o111;
     pub const ALL: u16 = 0o7777;
-}
-
-/// The user of a call, as stated by an enrolled host. Nodes map id 0 to 65534 unless the host's root is trusted.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Credentials {
-    pub uid: u32,
-    pub gid: u32,
-    /// Supplementary groups.
-    pub groups: Vec<u32>,
-}
-
-impl Credentials {
-    pub const ROOT: Self = Self { uid: 0, gid: 0, groups: Vec::new() };
-
-    pub fn is_root(&self) -> bool {
-        self.uid == 0
-    }
-
-    pub fn is_in_group(&self, gid: u32) -> bool {
-        self.gid == gid || self.groups.contains(&gid)
-    }
-
-    pub fn squash_root(&mut self) {
-        let Self { uid, gid, groups } = self;
-        [uid, gid].into_iter().chain(groups).filter(|id| **id == 0).for_each(|id| *id = NOBODY);
-    }
-
-    pub fn has_access(&self, Ownership { uid, gid, mode }: Ownership, kind: FileKind, mask: AccessMask) -> bool {
-        let granted = if self.is_root() {
-            if kind == FileKind::Directory || mode & u32::from(mode_bits::ANY_EXECUTE) != 0 { 0o7 } else { 0o6 }
-        } else if self.uid == uid {
-            mode >> 6
-        } else if self.is_in_group(gid) {
-            mode >> 3
-        } else {
-            mode
-        };
-        u32::from(mask.0) & !(granted & 0o7) == 0
-    }
 }
 
 /// A set of permissions, with the bits of `R_OK`, `W_OK` and `X_OK`.

@@ -7,6 +7,7 @@
 mod attributes;
 pub mod cache;
 mod call;
+mod credentials;
 mod error;
 mod file_lock;
 pub mod limits;
@@ -14,9 +15,10 @@ mod reply;
 mod routing;
 
 pub use attributes::{
-    AccessMask, AttributeChanges, Attributes, ChangeToken, Content, Credentials, TimeUpdate, VersionId, mode_bits,
+    AccessMask, AttributeChanges, Attributes, ChangeToken, Content, TimeUpdate, VersionId, mode_bits,
 };
 pub use call::{Call, Commit, Create, DeletedFile, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
+pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use error::Error;
 pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks};
 pub use pandofs_crdt::{FileKind, FileTime, Inode, Ownership};

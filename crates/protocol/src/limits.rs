@@ -12,6 +12,8 @@ pub const MAX_LISTED_PATH_BYTES: usize = 4095;
 pub const MAX_LINK_COUNT: u32 = 1024;
 pub const MAX_FILE_BYTES: u64 = pandofs_chunks::MAX_FILE_BYTES;
 pub const MAX_GROUP_COUNT: usize = 65_536;
+/// The lines of the `uid_map` or `gid_map` of a user namespace, as in Linux.
+pub const MAX_ID_RANGE_COUNT: usize = 340;
 pub const MAX_XATTR_NAME_BYTES: usize = 255;
 pub const MAX_XATTR_VALUE_BYTES: usize = 65_536;
 /// The names and values of one inode together.

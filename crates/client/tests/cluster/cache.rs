@@ -175,7 +175,7 @@ fn a_few_absent_names_make_further_ones_need_no_node() {
 fn the_cache_grants_no_access_that_a_node_refuses() {
     run_test(2, async |fixture| {
         let owner = create_caching_client(&fixture);
-        let other = owner.with_credentials(Credentials { uid: 7, gid: 7, groups: Vec::new() });
+        let other = owner.with_credentials(Credentials::new(7, 7, Vec::new()));
         let directory = owner.create_directories(b"private", 0o700).await.unwrap();
         let file = owner.create_file(directory, b"f", 0o600, b"secret").await.unwrap().inode;
         warm_cache(&owner, "private/f").await;

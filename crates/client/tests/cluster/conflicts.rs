@@ -48,10 +48,10 @@ fn a_user_sees_the_conflicts_of_a_subtree_that_they_may_list() {
         assert_eq!(sites.list_conflicts().await.len(), 4);
         let public_clash = "NameClash public/f.conflict-p p public/f";
         assert_eq!(describe_conflicts(root, public).await, [public_clash]);
-        let user = root.with_credentials(Credentials { uid: 5, gid: 5, groups: Vec::new() });
+        let user = root.with_credentials(Credentials::new(5, 5, Vec::new()));
         assert_eq!(describe_conflicts(&user, Inode::ROOT).await, [public_clash, "RenameLost y p -"]);
         assert_eq!(describe_conflicts(&user, private).await, [""; 0]);
-        let member = root.with_credentials(Credentials { uid: 5, gid: 5, groups: vec![7] });
+        let member = root.with_credentials(Credentials::new(5, 5, vec![7]));
         let expected = ["NameClash private/open/f.conflict-p p private/open/f", "RenameLost y p private/secret"];
         assert_eq!(describe_conflicts(&member, private).await, expected);
     });

@@ -46,7 +46,7 @@ fn an_open_handle_gives_other_users_no_access() {
         let owner = fixture.create_client(AUSTIN);
         let file = owner.create_and_open(Inode::ROOT, b"f", 0o600, OpenOptions::READ_WRITE).await.unwrap();
         let inode = file.get_known_attributes().inode;
-        let other = owner.with_credentials(Credentials { uid: 7, gid: 7, groups: Vec::new() });
+        let other = owner.with_credentials(Credentials::new(7, 7, Vec::new()));
         assert_eq!(other.open_file(inode, OpenOptions::READ).await.err(), Some(NamespaceError::AccessDenied.into()));
         owner.remove_file(Inode::ROOT, b"f").await.unwrap();
         assert!(other.open_file(inode, OpenOptions::READ).await.is_err());
@@ -147,6 +147,6 @@ fn a_path_has_no_names_below_a_directory_that_the_user_may_not_search() {
             Vec::from_iter(path.into_iter().map(|component| component.name))
         };
         assert_eq!(get_names(Credentials::ROOT).await, ["public", "private", "secret", "project"]);
-        assert_eq!(get_names(Credentials { uid: 7, gid: 7, groups: Vec::new() }).await, ["public", "private", "", ""]);
+        assert_eq!(get_names(Credentials::new(7, 7, Vec::new())).await, ["public", "private", "", ""]);
     });
 }

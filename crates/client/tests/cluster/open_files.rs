@@ -86,7 +86,7 @@ fn attributes_set_between_write_and_close_are_kept() {
     run_test(5, async |fixture| {
         let root = fixture.create_client(AUSTIN);
         let directory = root.create_directories(b"d", 0o777).await.unwrap();
-        let client = root.with_credentials(Credentials { uid: 7, gid: 7, groups: Vec::new() });
+        let client = root.with_credentials(Credentials::new(7, 7, Vec::new()));
         let mtime = FileTime { seconds: 1_577_836_800, nanoseconds: 123_456_789 };
         for (name, mode) in [(b"f", None), (b"g", Some(0o4755))] {
             let file = client.create_and_open(directory, name, 0o644, OpenOptions::WRITE).await.unwrap();

@@ -5,7 +5,8 @@ use pandofs_chunks::Manifest;
 use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, Inode, Location, Plan, Stamp};
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
-    AccessMask, Commit, CommitOutcome, Create, Error, NameHash, NewFile, OpenFile, TimeUpdate, is_directory_inode,
+    AccessMask, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewFile, OpenFile, TimeUpdate,
+    is_directory_inode,
 };
 use pandofs_transport::ShardId;
 
@@ -40,7 +41,9 @@ impl Mutation<'_, '_> {
     ) -> CallResult<(Plan, Inode)> {
         let (kind, device_number, content) = validate_new_file(&create.file)?;
         slot.check_writable(self.user)?;
-        if matches!(kind, FileKind::BlockDevice | FileKind::CharacterDevice) && !self.user.is_root() {
+        if matches!(kind, FileKind::BlockDevice | FileKind::CharacterDevice)
+            && !self.user.has_capability(Capability::Mknod)
+        {
             return Err(Error::NotPermitted.into());
         }
         let home = home.unwrap_or(self.lock_partition(location.parent, NameHash::compute(&location.name))?.shard);

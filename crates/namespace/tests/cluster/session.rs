@@ -73,7 +73,7 @@ impl Session {
     }
 
     pub fn open_as(cluster: &SimulatedCluster, site_index: u16, uid: u32, is_root_trusted: bool) -> Self {
-        let (site, credentials) = (SiteId(site_index), Credentials { uid, gid: uid, groups: Vec::new() });
+        let (site, credentials) = (SiteId(site_index), Credentials::new(uid, uid, Vec::new()));
         let router = cluster.create_client_router(site, is_root_trusted);
         let client = router.runtime.generate_random();
         Self { credentials, router, site, client, sequence: Cell::new(0), split_directories: RefCell::default() }

@@ -74,12 +74,9 @@ All runs used a debug build on a machine with a load average above 50.
 The first form of `full_disk` filled the disks to the last byte and then expected `ENOSPC`. It passed once by luck: a
 refusal is itself logged, so without the reserve the call times out. The check now tests both states in turn.
 
-## An unreadable file after a drain (open)
+## An unreadable file after a drain
 
-Seed 25268 fails at `89a422e`. One site adds a fourth node and drains the first. A file with one chunk is created at 12.44 s,
-after all faults are repaired and just before the drained node is removed. A new client then finds no node that holds the
-chunk. No disk was lost after the write. Whether the chunk was deleted, or is only looked for on the wrong nodes, is not known.
-Later commits inject one more fault in that seed, and pass it with the same product code.
+Seed 25268 failed at `89a422e`, and later commits passed it by luck. [Fencing](fencing.md) has its trace and the fix.
 
 ## Left
 

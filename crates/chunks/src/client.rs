@@ -21,7 +21,7 @@ use crate::replicas::Replicas;
 use crate::shipping_batcher::ShippingBatcher;
 use crate::single_flight::{SingleFlight, TaskHandle};
 use crate::tree::find_extents;
-use crate::{ChunkError, ChunkStatus, FileEditor, MAX_INLINE_BYTES, Manifest, Priority};
+use crate::{ChunkEpochs, ChunkError, ChunkStatus, FileEditor, MAX_INLINE_BYTES, Manifest, Priority};
 
 const PAGE_CACHE_BYTES: usize = 16 << 20;
 const CACHE_ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -130,6 +130,17 @@ impl ChunkClient {
     /// `epoch` must be one that the site's collector has chosen.
     pub fn raise_epoch(&self, epoch: u64) {
         self.epoch.set(self.epoch.get().max(epoch));
+    }
+
+    /// The epochs to submit with content that this client writes or retains from now on.
+    pub fn get_epochs(&self) -> ChunkEpochs {
+        ChunkEpochs::new(self.get_epoch(), self.replicas.get_required_placement_epoch())
+    }
+
+    /// `required` must come from a shard that has refused a commit.
+    pub fn raise_epochs(&self, required: ChunkEpochs) {
+        self.raise_epoch(required.added);
+        self.replicas.require_placement_epoch(required.placement);
     }
 
     /// `None` if `node` does not answer.

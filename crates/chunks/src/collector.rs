@@ -115,7 +115,7 @@ impl Collector {
     /// Removes the nodes that do not answer from `poll`: they would not protect chunks that are too new to be leased.
     pub async fn announce_epoch(&self, poll: &mut NodePoll, epoch: u64) {
         let announce = async |(node, state)| {
-            self.replicas.probe_and_retain(node, Vec::new(), Some(epoch)).await.map(|_| (node, state))
+            self.replicas.probe_and_retain(node, Vec::new(), Some(epoch), None).await.map(|_| (node, state))
         };
         poll.0 = join_all(poll.0.drain(..).map(announce)).await.into_iter().flatten().collect();
     }

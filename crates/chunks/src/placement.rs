@@ -1,7 +1,7 @@
 //! Which nodes hold a chunk.
 //!
-//! Each site ranks the chunk nodes of its map by rendezvous hashing, and the first three hold the replicas. A stale map
-//! is harmless: a node hands over what it should not hold, and a read that misses asks all nodes.
+//! Each site ranks the chunk nodes of its map by rendezvous hashing, and the first three hold the replicas. A read
+//! with a stale map misses and then asks all nodes. Writes are fenced: see `fence`.
 
 use std::cmp::Reverse;
 

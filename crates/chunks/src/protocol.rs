@@ -2,7 +2,7 @@
 //!
 //! A message is a version byte, the big-endian `u32` length of its header, the header (a [`Request`] or [`Reply`]), and
 //! a body of raw bytes that the receiver uses without a copy. Every request is idempotent. Epochs are
-//! described in the `collector` module.
+//! described in the `collector` module, and placement epochs in the `fence` module.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -10,13 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::DiskUsage;
-use pandofs_transport::SiteId;
+use pandofs_transport::{SiteId, SiteMap};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{ChunkId, Fingerprint, MAX_CHUNK_BYTES};
 use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT};
-use crate::{ChunkError, ChunkStatus, Priority};
+use crate::{ChunkEpochs, ChunkError, ChunkStatus, Priority};
 
 const WIRE_VERSION: u8 = 1;
 
@@ -25,7 +25,7 @@ pub const PENDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most chunks or subtrees in one request.
 pub const MAX_BATCH_LENGTH: usize = MAX_PAGE_ENTRY_COUNT;
 /// At least what precedes the body in a [`PutMessage`].
-pub const PUT_HEADER_BYTES: usize = 64;
+pub const PUT_HEADER_BYTES: usize = 80;
 /// The most bytes of chunks in one request or reply.
 pub const MAX_BATCH_BYTES: usize = MAX_CHUNK_BYTES;
 
@@ -38,6 +38,7 @@ pub enum Request {
     Put {
         chunks: Vec<ChunkId>,
         epoch: u64,
+        placement_epoch: u64,
     },
     /// Reads an aligned range of this node's replica, which may not be durable yet.
     Read {
@@ -48,12 +49,16 @@ pub enum Request {
     Probe {
         chunks: Vec<ChunkId>,
         retain_epoch: Option<u64>,
+        /// Set if the answer counts as a replica.
+        placement_epoch: Option<u64>,
     },
-    /// Makes this node's site hold `subtrees` durably, protected from the sweeps up to `epoch`.
+    /// Makes this node's site hold `subtrees` durably, protected from the sweeps up to `epoch`. The node places them by
+    /// `placement_epoch` or a later one.
     Ensure {
         subtrees: Vec<Subtree>,
         purpose: Purpose,
         epoch: u64,
+        placement_epoch: u64,
     },
     /// Replaces the subtrees that `client` uses.
     RenewLease {
@@ -85,10 +90,31 @@ pub enum Request {
         chunk: ChunkId,
         source_index: u16,
         epoch: u64,
+        placement_epoch: u64,
     },
 }
 
 impl Request {
+    /// The collection epoch to which the request raises the node.
+    pub fn get_epoch(&self) -> Option<u64> {
+        match *self {
+            Self::Put { epoch, .. } | Self::Copy { epoch, .. } => Some(epoch),
+            Self::Ensure { epoch, .. } | Self::StoreEpoch { epoch } => Some(epoch),
+            Self::Probe { retain_epoch, .. } => retain_epoch,
+            _ => None,
+        }
+    }
+
+    /// The sender's placement epoch, if it takes the reply as proof of a replica.
+    pub fn get_fence(&self) -> Option<u64> {
+        match *self {
+            Self::Put { placement_epoch, .. } | Self::Copy { placement_epoch, .. } => Some(placement_epoch),
+            Self::Ensure { placement_epoch, .. } => Some(placement_epoch),
+            Self::Probe { placement_epoch, .. } => placement_epoch,
+            _ => None,
+        }
+    }
+
     pub fn is_allowed_for_clients(&self) -> bool {
         !matches!(
             self,
@@ -150,6 +176,8 @@ pub enum Reply {
         /// An unmarked chunk was kept, because it was used in the sweep's epoch.
         has_deferred: bool,
     },
+    /// The request's placement epoch is earlier than that of this map.
+    NewerMap(Box<SiteMap>),
 }
 
 /// A chunk and, if it is a page (`height` > 0), everything that it refers to.
@@ -223,21 +251,34 @@ pub fn decode_message<T: DeserializeOwned>(payload: &Bytes) -> Option<(T, Bytes)
 pub struct PutMessage {
     pub chunk: ChunkId,
     pub epoch: u64,
+    pub placement_epoch: u64,
     pub payload: Bytes,
 }
 
 impl PutMessage {
-    pub fn new(chunk: ChunkId, data: &[u8], epoch: u64) -> Self {
-        Self { chunk, epoch, payload: encode_message(&Request::Put { chunks: vec![chunk], epoch }, &[data]) }
+    pub fn new(chunk: ChunkId, data: &[u8], epoch: u64, placement_epoch: u64) -> Self {
+        let payload = encode_message(&Request::Put { chunks: vec![chunk], epoch, placement_epoch }, &[data]);
+        Self { chunk, epoch, placement_epoch, payload }
     }
 
     /// Like [`Self::new`] without a copy. The chunk is what follows the first [`PUT_HEADER_BYTES`] of `buffer`.
-    pub fn from_buffer(mut buffer: Vec<u8>, epoch: u64) -> Self {
-        let chunk = ChunkId::compute(&buffer[PUT_HEADER_BYTES..]);
-        let header = Self::new(chunk, &[], epoch).payload;
-        let start = PUT_HEADER_BYTES - header.len();
-        buffer[start..PUT_HEADER_BYTES].copy_from_slice(&header);
-        Self { chunk, epoch, payload: Bytes::from(buffer).slice(start..) }
+    pub fn from_buffer(mut buffer: Vec<u8>, epoch: u64, placement_epoch: u64) -> Self {
+        let header = Self::new(ChunkId::compute(&buffer[PUT_HEADER_BYTES..]), &[], epoch, placement_epoch);
+        let start = PUT_HEADER_BYTES - header.payload.len();
+        buffer[start..PUT_HEADER_BYTES].copy_from_slice(&header.payload);
+        Self { payload: Bytes::from(buffer).slice(start..), ..header }
+    }
+
+    /// The payload for `placement_epoch`. It is a copy only if the message has another epoch.
+    pub fn get_payload(&self, placement_epoch: u64) -> Bytes {
+        match placement_epoch == self.placement_epoch {
+            true => self.payload.clone(),
+            false => Self::new(self.chunk, &self.get_data(), self.epoch, placement_epoch).payload,
+        }
+    }
+
+    pub fn get_epochs(&self) -> ChunkEpochs {
+        ChunkEpochs::new(self.epoch, self.placement_epoch)
     }
 
     pub fn get_data(&self) -> Bytes {

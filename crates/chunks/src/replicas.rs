@@ -3,7 +3,7 @@
 //! The first of a chunk's nodes that is reachable *coordinates* fetching it from other sites. Nothing that a local
 //! write or read depends on waits for an overdue node (see `rpc`) while other replicas can answer.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
@@ -53,6 +53,7 @@ pub struct Replicas {
     pub membership: Membership,
     pub site: SiteId,
     pub rpc: Rpc,
+    pub required_placement_epoch: Cell<u64>,
     /// A replica that falls behind the other two by more than its window misses writes.
     put_windows: RefCell<BTreeMap<NodeId, Rc<Window>>>,
     hedge_slots: Arc<Semaphore>,
@@ -74,6 +75,7 @@ impl Replicas {
             layout,
             membership,
             site,
+            required_placement_epoch: Cell::new(0),
             put_windows,
             hedge_slots: Arc::new(Semaphore::new(MAX_HEDGE_COUNT)),
         })
@@ -99,7 +101,15 @@ impl Replicas {
 
     pub async fn send_query(&self, node: NodeId, request: &Request) -> Option<(Reply, Bytes)> {
         let silence_timeout = if node.site == self.site { LOCAL_SILENCE_TIMEOUT } else { REMOTE_SILENCE_TIMEOUT };
-        self.rpc.call_node(node, encode_message(request, &[]), silence_timeout).await.ok()
+        let (reply, body) = self.rpc.call_node(node, encode_message(request, &[]), silence_timeout).await.ok()?;
+        Some((self.adopt_map(node, reply), body))
+    }
+
+    /// Turns [`Reply::NewerMap`] into a failure, after which the caller places its chunks again.
+    fn adopt_map(&self, node: NodeId, reply: Reply) -> Reply {
+        let Reply::NewerMap(map) = reply else { return reply };
+        self.membership.publish_map(node.site, map.into());
+        Reply::Failed(ChunkError::NoQuorum)
     }
 
     /// The verified bytes of the aligned `range`, if `node` has them.
@@ -141,18 +151,20 @@ impl Replicas {
 
     /// Whether `node` holds each of `chunks`, or `None` if it does not answer.
     pub async fn probe_node(&self, node: NodeId, chunks: Vec<ChunkId>) -> Option<Vec<bool>> {
-        self.probe_and_retain(node, chunks, None).await
+        self.probe_and_retain(node, chunks, None, None).await
     }
 
-    /// Like [`Self::probe_node`], and the chunks that `node` holds survive its sweeps up to `retain_epoch`.
+    /// Like [`Self::probe_node`], and the chunks that `node` holds survive its sweeps up to `retain_epoch`. A node
+    /// that knows a later epoch than `placement_epoch` does not answer.
     pub async fn probe_and_retain(
         &self,
         node: NodeId,
         chunks: Vec<ChunkId>,
         retain_epoch: Option<u64>,
+        placement_epoch: Option<u64>,
     ) -> Option<Vec<bool>> {
         let chunk_count = chunks.len();
-        match self.send_query(node, &Request::Probe { chunks, retain_epoch }).await? {
+        match self.send_query(node, &Request::Probe { chunks, retain_epoch, placement_epoch }).await? {
             (Reply::Present(flags), _) if flags.len() == chunk_count => Some(flags),
             _ => None,
         }
@@ -168,7 +180,7 @@ impl Replicas {
     /// holders protect the chunks in `epoch`. An overdue node counts as lacking them. Each call runs to its end, so that
     /// a silent node becomes suspect.
     pub async fn list_missing_chunks(self: &Rc<Self>, chunks: &[ChunkId], epoch: u64) -> Vec<(ChunkId, usize)> {
-        let mut indexes_by_node = BTreeMap::<_, Vec<_>>::new();
+        let (mut indexes_by_node, placement_epoch) = (BTreeMap::<_, Vec<_>>::new(), self.get_placement_epoch());
         for (index, chunk) in chunks.iter().enumerate() {
             for node in place_chunk(&self.membership, self.site, chunk) {
                 indexes_by_node.entry(node).or_default().push(index);
@@ -177,7 +189,8 @@ impl Replicas {
         indexes_by_node.retain(|&node, _| !self.rpc.check_suspect(node));
         let probe_node = |(node, indexes): (NodeId, Vec<usize>)| async move {
             let (replicas, chunks) = (self.clone(), indexes.iter().map(|&index| chunks[index]).collect());
-            let probe = async move { replicas.probe_and_retain(node, chunks, Some(epoch)).await };
+            let probe =
+                async move { replicas.probe_and_retain(node, chunks, Some(epoch), Some(placement_epoch)).await };
             let probe = pin!(TaskHandle::spawn(&self.runtime, probe).join());
             match select(probe, pin!(self.rpc.wait_until_overdue(node))).await {
                 Either::Left((Some(flags), _)) => indexes.into_iter().zip(flags),
@@ -235,35 +248,25 @@ impl Replicas {
 
     /// Returns once the chunk is durable on a quorum of its replicas at this site.
     pub async fn write_chunk(self: &Rc<Self>, message: &PutMessage) -> Result<(), ChunkError> {
-        let list_holders = || place_chunk(&self.membership, self.site, &message.chunk);
-        self.retry_with_newer_map(async || self.write_quorum(list_holders(), &message.payload).await).await
+        let write_quorum = async || {
+            let nodes = place_chunk(&self.membership, self.site, &message.chunk);
+            self.write_quorum(nodes, &message.get_payload(self.get_placement_epoch())).await
+        };
+        self.retry_with_newer_map(write_quorum).await
     }
 
-    /// Repeats `operation` if it has failed and the site's chunk nodes have changed since it started.
-    async fn retry_with_newer_map(
-        &self,
-        operation: impl AsyncFn() -> Result<(), ChunkError>,
-    ) -> Result<(), ChunkError> {
-        let get_map_epoch = || self.membership.get_map(self.site).chunk_nodes.epoch;
-        loop {
-            let (map_epoch, result) = (get_map_epoch(), operation().await);
-            if result.is_ok() || map_epoch == get_map_epoch() {
-                return result;
-            }
-        }
-    }
-
-    /// `payload` is an encoded [`Request::Put`] of chunks that are placed on `nodes`.
+    /// `payload` is an encoded [`Request::Put`] of chunks that the current placement epoch puts on `nodes`.
     pub async fn write_quorum(
         self: &Rc<Self>,
         nodes: [NodeId; REPLICA_COUNT],
         payload: &Bytes,
     ) -> Result<(), ChunkError> {
         let mut writes: FuturesUnordered<_> = nodes.iter().map(|&node| self.write_replica(node, payload)).collect();
-        let (mut success_count, mut errors) = (0, Vec::new());
+        let (mut success_count, mut errors, placement_epoch) = (0, Vec::new(), self.get_placement_epoch());
         while success_count < QUORUM && errors.len() <= REPLICA_COUNT - QUORUM {
             match writes.next().await.expect("one outcome has a majority before all writes end") {
                 Ok(()) => success_count += 1,
+                Err(_) if placement_epoch != self.get_placement_epoch() => break,
                 Err(error) => errors.push(error),
             }
         }
@@ -312,7 +315,7 @@ impl Replicas {
 
     /// Sends a request that can wait for the node's disk.
     pub async fn call_node(&self, node: NodeId, payload: Bytes) -> Result<Reply, Unreachable> {
-        Ok(self.rpc.call_node(node, payload, WRITE_SILENCE_TIMEOUT).await?.0)
+        Ok(self.adopt_map(node, self.rpc.call_node(node, payload, WRITE_SILENCE_TIMEOUT).await?.0))
     }
 
     async fn send_command(&self, node: NodeId, payload: Bytes) -> CommandResult {
@@ -385,7 +388,8 @@ impl Replicas {
         epoch: u64,
     ) -> Result<Result<(), ChunkError>, Unreachable> {
         for batch in subtrees.chunks(MAX_BATCH_LENGTH) {
-            let result = self.run_command(node, &Request::Ensure { subtrees: batch.to_vec(), purpose, epoch }).await?;
+            let (subtrees, placement_epoch) = (batch.to_vec(), self.get_required_placement_epoch());
+            let result = self.run_command(node, &Request::Ensure { subtrees, purpose, epoch, placement_epoch }).await?;
             if result.is_err() {
                 return Ok(result);
             }

@@ -92,9 +92,9 @@ impl<'a> TreeWriter<'a> {
     pub async fn write_chunk(&self, data: &[u8]) -> ChunkId {
         self.client.wait_for_upload_capacity().await;
         let chunk = ChunkId::compute(data);
-        self.uploads
-            .borrow_mut()
-            .push(self.client.start_upload(PutMessage::new(chunk, data, self.client.get_epoch()), drop));
+        let epochs = self.client.get_epochs();
+        let message = PutMessage::new(chunk, data, epochs.added, epochs.placement);
+        self.uploads.borrow_mut().push(self.client.start_upload(message, drop));
         chunk
     }
 

@@ -156,9 +156,9 @@ impl Client {
                 }
                 // Another writer has brought the file back first, or its parent has just been deleted.
                 Err(Error::Namespace(NamespaceError::AlreadyRevived | NamespaceError::NotFound)) => {}
-                Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })) => {
+                Err(Error::Namespace(NamespaceError::OutdatedChunks { required })) => {
                     probe!("client.commit_outdated");
-                    state.editor.require_epoch(epoch);
+                    state.editor.require_epochs(required);
                 }
                 Err(error) => {
                     state.observe_error(error);

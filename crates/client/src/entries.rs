@@ -1,7 +1,7 @@
 //! Calls that look up, create, rename and remove directory entries.
 
 use bytes::Bytes;
-use pandofs_chunks::{ChunkEpochs, Manifest};
+use pandofs_chunks::Manifest;
 use pandofs_protocol::{Call, Create, Entry, NewContent, NewFile, OpenFile, RemovedLink};
 use pandofs_runtime::probe;
 
@@ -95,7 +95,7 @@ impl Client {
         mode: u16,
         content: &[u8],
     ) -> Result<Attributes, Error> {
-        let epochs = ChunkEpochs::new(self.shared.chunks.get_epoch());
+        let epochs = self.shared.chunks.get_epochs();
         let manifest = match Manifest::create_inline(content) {
             Some(manifest) => manifest,
             None => self.shared.chunks.write_content(content).await?,
@@ -133,10 +133,10 @@ impl Client {
             Create { parent, name: Bytes::copy_from_slice(name), mode, file, open_existing, revives: None };
         loop {
             match (self.send_call(Call::Create(create.clone())).await, &mut create.file) {
-                (Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })), NewFile::Regular(content)) => {
-                    self.shared.chunks.raise_epoch(epoch);
+                (Err(Error::Namespace(NamespaceError::OutdatedChunks { required })), NewFile::Regular(content)) => {
+                    self.shared.chunks.raise_epochs(required);
+                    content.epochs = self.shared.chunks.get_epochs();
                     self.shared.chunks.retain_content(&Manifest::decode(content.manifest.clone())?).await?;
-                    content.epochs = ChunkEpochs::new(epoch);
                 }
                 (result, _) => return expect_reply!(result?, File),
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use pandofs_chunks::{ChunkEpochs, Manifest};
+use pandofs_chunks::Manifest;
 use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, RetainedVersion, VersionId};
 use pandofs_store::VersionVector;
 use pandofs_store::progress::{SitePosition, SyncError, get_site_position, wait_for_merges, wait_for_replication};
@@ -155,7 +155,7 @@ impl Client {
         for version in versions.iter().rev() {
             let manifest = Manifest::decode(version.manifest.clone())?;
             if !self.shared.chunks.is_content_lost(&manifest, survivors).await? {
-                let epochs = ChunkEpochs::new(self.shared.chunks.get_epoch());
+                let epochs = self.shared.chunks.get_epochs();
                 self.shared.chunks.retain_content(&manifest).await?;
                 content =
                     NewContent { manifest: version.manifest.clone(), mtime: TimeUpdate::At(version.mtime), epochs };
@@ -165,9 +165,9 @@ impl Client {
         }
         let commit = Commit { inode, base, content, rebase_on_remote: true, opened_at: u64::MAX, lock_holder: None };
         let result = self.send_call(Call::Commit(commit)).await;
-        if let Err(Error::Namespace(NamespaceError::OutdatedChunks { epoch })) = result {
+        if let Err(Error::Namespace(NamespaceError::OutdatedChunks { required })) = result {
             // The next round protects the chunks in that epoch.
-            self.shared.chunks.raise_epoch(epoch);
+            self.shared.chunks.raise_epochs(required);
         }
         // Otherwise a user has overwritten or deleted the file meanwhile.
         let CommitOutcome::Committed(_) = expect_reply!(result?, Commit)? else {

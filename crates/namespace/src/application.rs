@@ -61,6 +61,11 @@ struct ReplicaState {
 }
 
 impl NodeState {
+    /// The epoch of the site's chunk nodes, as far as this node knows.
+    pub fn get_placement_epoch(&self) -> u64 {
+        self.store.upgrade().map_or(0, |store| store.router.membership.get_map(store.site).chunk_nodes.epoch)
+    }
+
     pub fn new(store: &Rc<Store>, options: NamespaceOptions) -> Self {
         let layout = &store.router.layout;
         Self {

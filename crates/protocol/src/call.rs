@@ -147,7 +147,7 @@ pub struct NewContent {
 }
 
 impl NewContent {
-    pub const EMPTY: Self = Self { manifest: Bytes::new(), mtime: TimeUpdate::Now, epochs: ChunkEpochs::new(0) };
+    pub const EMPTY: Self = Self { manifest: Bytes::new(), mtime: TimeUpdate::Now, epochs: ChunkEpochs::new(0, 0) };
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

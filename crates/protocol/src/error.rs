@@ -38,8 +38,10 @@ pub enum Error {
     InvalidArgument,
     #[error("the manifest is malformed")]
     InvalidManifest,
-    #[error("the manifest's chunks may have been collected; they must be protected in epoch {epoch}")]
-    OutdatedChunks { epoch: u64 },
+    #[error(
+        "the manifest's chunks may have been collected or be on former nodes; they must be stored under {required:?}"
+    )]
+    OutdatedChunks { required: pandofs_chunks::ChunkEpochs },
     #[error("the deleted file has already been brought back")]
     AlreadyRevived,
     #[error("the request was sent to a shard that does not serve it")]

@@ -103,6 +103,9 @@ impl Process {
         if payload.len() > MAX_MESSAGE_BYTES || !service.is_allowed_for(self.0.role) {
             return Err(CallError::Rejected);
         }
+        if service == Service::SiteMap && self.0.is_map_frozen.get() {
+            return Err(CallError::NotSent);
+        }
         let world = &self.0.world;
         // A sender may or may not have noticed that a link is down.
         let is_known_blocked = world.links.borrow().is_blocked(self.0.endpoint, node.into())

@@ -34,6 +34,7 @@ pub(crate) struct ProcessData {
     map_caches: RefCell<BTreeMap<u8, Rc<MapCache>>>,
     /// Keeps the messages of each connection in order.
     pub last_arrival_times: RefCell<HashMap<(ProcessId, Connection), Duration>>,
+    pub is_map_frozen: Cell<bool>,
     blocking_jobs: RefCell<BTreeMap<u64, Box<dyn FnOnce() + Send>>>,
     maximum_blocking_delay: Cell<Duration>,
     clock_offset_nanos: Cell<i64>,
@@ -49,6 +50,7 @@ impl Process {
             handlers: RefCell::default(),
             map_caches: RefCell::default(),
             last_arrival_times: RefCell::default(),
+            is_map_frozen: Cell::new(false),
             blocking_jobs: RefCell::default(),
             maximum_blocking_delay: Cell::new(DEFAULT_BLOCKING_DELAY),
             clock_offset_nanos: Cell::new(0),

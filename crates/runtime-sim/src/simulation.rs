@@ -153,6 +153,19 @@ impl Simulation {
         Process::start(&self.0.world, Role::Administrator, Endpoint::Any)
     }
 
+    /// While `is_frozen`, the existing clients of `site` get no answer when they ask for a map.
+    pub fn set_client_maps_frozen(&self, site: SiteId, is_frozen: bool) {
+        let is_client =
+            |process: &&Process| matches!(process.0.role, Role::Client { .. }) && process.0.endpoint == site.into();
+        self.0
+            .world
+            .processes
+            .borrow()
+            .iter()
+            .filter(is_client)
+            .for_each(|process| process.0.is_map_frozen.set(is_frozen));
+    }
+
     pub fn create_disk(&self) -> SimulatedDisk {
         SimulatedDisk::new(self.0.world.executor.borrow_random().generate())
     }

@@ -3,13 +3,13 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use pandofs_chunks::{ChunkClient, ChunkOptions, ChunkServer};
+use pandofs_chunks::{ChunkClient, ChunkOptions, ChunkServer, EpochSource};
 use pandofs_consensus::{Consensus, ConsensusOptions};
 use pandofs_namespace::NamespaceOptions;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
 use pandofs_storage::{Database, LsmEngine};
-use pandofs_store::{Store, StoreOptions};
+use pandofs_store::{Store, StoreOptions, find_attachment_epoch};
 use pandofs_transport::{Layout, LoopAddress, Plane, ShardId, ShardRouter, SharedNetwork};
 
 use crate::ServerError;
@@ -68,5 +68,9 @@ pub async fn start_data_plane(resources: LoopResources) -> Result<Rc<ChunkServer
     let LoopResources { address, layout, runtime, network, disk, engine } = resources;
     let database = Database::new(runtime.clone(), engine.clone());
     runtime.spawn(run_scrub(runtime.clone(), engine, ScrubbedTables::ChunkIndex));
-    ChunkServer::start(runtime, network, layout, address.node, disk, database).await.map_err(ServerError::DataPlane)
+    let (router, site) = (ShardRouter::new(runtime.clone(), network.clone(), layout.clone()), address.node.site);
+    let epoch_source: EpochSource = Rc::new(move |epoch| Box::pin(find_attachment_epoch(router.clone(), site, epoch)));
+    ChunkServer::start(runtime, network, layout, address.node, disk, database, epoch_source)
+        .await
+        .map_err(ServerError::DataPlane)
 }

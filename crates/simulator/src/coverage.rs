@@ -3,6 +3,7 @@
 /// The name of each probe, and the number of passed seeds from which a run fails if none has reached it.
 pub const PROBES: &[(&str, u64)] = &[
     ("chunks.missing_replica_sent", 200),
+    ("chunks.outdated_placement_refused", 200),
     ("client.cache_hit", 200),
     ("client.commit_outdated", 5000),
     ("client.commit_rebased", 200),
@@ -51,6 +52,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("simulator.lost_file_restored", 2000),
     ("simulator.node_replaced", 200),
     ("simulator.outcome_unknown", 20_000),
+    ("simulator.outdated_writer_checked", 200),
     ("simulator.register_read", 200),
     ("simulator.remote_step_observed", 200),
     ("simulator.site_added", 200),

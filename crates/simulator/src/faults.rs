@@ -47,6 +47,8 @@ enum Fault {
     DegradeLan,
     DegradeWan,
     SetClock,
+    /// The clients of a site keep the maps that they have.
+    FreezeClientMaps,
     SlowDisk,
     FillDisk,
     WipeDisks,
@@ -56,7 +58,7 @@ enum Fault {
     CorruptTables,
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 22] = [
+const FAULT_WEIGHTS: [(Fault, usize); 23] = [
     (Fault::CrashNode, 2),
     (Fault::CutNodePower, 3),
     (Fault::CutSitePower, 2),
@@ -72,6 +74,7 @@ const FAULT_WEIGHTS: [(Fault, usize); 22] = [
     (Fault::DegradeLan, 2),
     (Fault::DegradeWan, 2),
     (Fault::SetClock, 3),
+    (Fault::FreezeClientMaps, 2),
     (Fault::SlowDisk, 2),
     (Fault::FillDisk, 1),
     (Fault::WipeDisks, 2),
@@ -178,6 +181,7 @@ impl<'a> FaultInjector<'a> {
                 let offset = simulation.generate_duration(simulation.choose(&CLOCK_OFFSET_LIMITS)).as_nanos() as i64;
                 cluster.get_process(node).set_clock_offset(offset * simulation.choose(&[-1, 1]));
             }
+            Fault::FreezeClientMaps => simulation.set_client_maps_frozen(site, true),
             Fault::SlowDisk => {
                 cluster.get_process(node).set_blocking_delay(Duration::from_millis(simulation.choose(&[100, 1000])));
             }
@@ -292,6 +296,7 @@ impl<'a> FaultInjector<'a> {
 
     fn repair_all(&mut self) {
         self.blocked_site_links.clear();
+        self.cluster.layout.list_sites().for_each(|site| self.simulation.set_client_maps_frozen(site, false));
         self.simulation.set_wan_conditions(self.scenario.wan);
         self.repair_local_networks();
         self.cluster.layout.list_sites().for_each(|site| self.repair_nodes(site));

@@ -3,7 +3,7 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | What a seed selects | `scenario`, `random` |
-//! | What happens in a run | `workload`, `faults`, `membership`, `site_change` |
+//! | What happens in a run | `workload`, `faults`, `membership`, `site_change`, `stale_maps` |
 //! | What is checked at every commit | `recorder`, `replay` |
 //! | What is checked after the faults | `convergence`, `workload` |
 //! | What many runs have reached | `coverage`, `summary` |
@@ -17,6 +17,7 @@ mod recorder;
 mod replay;
 mod scenario;
 mod site_change;
+mod stale_maps;
 mod summary;
 mod workload;
 
@@ -98,6 +99,7 @@ pub fn run_seed(seed: u64) -> Outcome {
         let convergence_time = simulation.get_time() - heal_time;
 
         if let Some(node) = drained_node {
+            stale_maps::check_outdated_writer(&cluster, node).await;
             finish_replacement(&cluster, node).await;
         }
         if scenario.ends_with_power_loss {

@@ -54,7 +54,7 @@ mod write;
 pub use application::{Application, JobKind, JobWorker};
 pub use attachment::{
     Attachment, AttachmentData, AttachmentUnavailable, Attachments, ShardEpoch, SupersededAttachment,
-    UnmergedOperations,
+    UnmergedOperations, find_attachment_epoch,
 };
 pub use cut::VersionVector;
 pub use job::{JobAborted, JobStep, RemoteOperations};

@@ -35,11 +35,18 @@ pub struct ChunkEpochs {
     pub all: u64,
     /// Applies if the base is still the file's version, which protects the chunks that are kept from it.
     pub added: u64,
+    /// The added chunks have a quorum among the site's chunk nodes of this epoch, or of a later one.
+    pub placement: u64,
 }
 
 impl ChunkEpochs {
-    pub const fn new(epoch: u64) -> Self {
-        Self { all: epoch, added: epoch }
+    pub const fn new(epoch: u64, placement: u64) -> Self {
+        Self { all: epoch, added: epoch, placement }
+    }
+
+    /// Whether the added chunks must be written or ensured again to meet `required`.
+    pub fn is_behind(self, required: Self) -> bool {
+        self.added < required.added || self.placement < required.placement
     }
 }
 
@@ -180,7 +187,7 @@ impl FileEditor {
     /// Returns the base with all edits so far, once this site durably holds all of its chunks, including those that it
     /// keeps from the base. The edits are kept, also after an error.
     pub async fn flush(&self) -> Result<Manifest, ChunkError> {
-        let (base, size, epoch) = (self.get_base(), self.get_size(), self.client.get_epoch());
+        let (base, size, epochs) = (self.get_base(), self.get_size(), self.client.get_epochs());
         let (spans, base_epoch) = {
             let mut state = self.state.borrow_mut();
             state.flushed_edit_count = state.edits.len();
@@ -191,7 +198,7 @@ impl FileEditor {
             let spans = self.state.borrow().overlay.list_spans(&(0..size));
             let content = self.read_overlay(&base, spans, 0..size).await?;
             let manifest = Manifest::create_inline(&content).expect("inline_bytes is within the format's limit");
-            return Ok(self.record_flush(manifest, ChunkEpochs::new(epoch)));
+            return Ok(self.record_flush(manifest, epochs));
         }
 
         let chunks = || spans.iter().filter_map(|span| Some(&span.source.as_ref()?.chunk));
@@ -214,14 +221,15 @@ impl FileEditor {
             chunk.wait_for_upload().await?;
         }
         let uploads = chunks().filter_map(|chunk| chunk.get_upload());
-        let outdated: BTreeSet<_> = uploads.filter(|upload| upload.1 < epoch).map(|upload| upload.0).collect();
+        let outdated: BTreeSet<_> =
+            uploads.filter(|upload| upload.1.is_behind(epochs)).map(|upload| upload.0).collect();
         self.client.ensure_subtrees(outdated.into_iter().collect(), Purpose::Commit).await?;
         let kept_epoch = match base_epoch {
-            _ if !keeps_base || !base.has_chunks() => epoch,
+            _ if !keeps_base || !base.has_chunks() => epochs.all,
             Some(base_epoch) => base_epoch,
-            None => self.client.retain_content(&manifest).await.map(|()| epoch)?,
+            None => self.client.retain_content(&manifest).await.map(|()| epochs.all)?,
         };
-        Ok(self.record_flush(manifest, ChunkEpochs { all: kept_epoch, added: epoch }))
+        Ok(self.record_flush(manifest, ChunkEpochs { all: kept_epoch, ..epochs }))
     }
 
     /// The epochs to submit with the result of the last [`Self::flush`].
@@ -229,11 +237,11 @@ impl FileEditor {
         self.state.borrow().flushed.1
     }
 
-    /// Makes the next flush protect its chunks in `epoch`, after the last one was refused for being older.
-    pub fn require_epoch(&self, epoch: u64) {
-        self.client.raise_epoch(epoch);
+    /// Makes the next flush meet `required`, after the last one was refused for being older.
+    pub fn require_epochs(&self, required: ChunkEpochs) {
+        self.client.raise_epochs(required);
         let mut state = self.state.borrow_mut();
-        if state.flushed.1.added >= epoch {
+        if !state.flushed.1.is_behind(required) {
             state.base_epoch = None;
         }
     }

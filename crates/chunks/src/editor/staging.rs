@@ -15,15 +15,15 @@ use crate::chunk::ChunkId;
 use crate::client::Piece;
 use crate::protocol::{PUT_HEADER_BYTES, PutMessage, Subtree};
 use crate::single_flight::TaskHandle;
-use crate::{ChunkClient, ChunkError};
+use crate::{ChunkClient, ChunkEpochs, ChunkError};
 
 enum State {
     /// The bytes follow [`PUT_HEADER_BYTES`] of free space.
     Open(Vec<u8>),
     Uploading(PutMessage, TaskHandle<Result<(), ChunkError>>),
     Failed(PutMessage, ChunkError),
-    /// With the epoch of the upload.
-    Durable(ChunkId, u64),
+    /// With the epochs of the upload.
+    Durable(ChunkId, ChunkEpochs),
 }
 
 pub struct StagedChunk(RefCell<State>);
@@ -33,14 +33,14 @@ impl StagedChunk {
         matches!(*self.0.borrow(), State::Uploading(..))
     }
 
-    /// The chunk and the epoch of its upload, once it is sealed.
-    pub fn get_upload(&self) -> Option<(Subtree, u64)> {
-        match *self.0.borrow() {
-            State::Open(_) => None,
-            State::Uploading(PutMessage { chunk, epoch, .. }, _)
-            | State::Failed(PutMessage { chunk, epoch, .. }, _)
-            | State::Durable(chunk, epoch) => Some((Subtree { chunk, height: 0 }, epoch)),
-        }
+    /// The chunk and the epochs of its upload, once it is sealed.
+    pub fn get_upload(&self) -> Option<(Subtree, ChunkEpochs)> {
+        let (chunk, epochs) = match &*self.0.borrow() {
+            State::Open(_) => return None,
+            State::Uploading(message, _) | State::Failed(message, _) => (message.chunk, message.get_epochs()),
+            State::Durable(chunk, epochs) => (*chunk, *epochs),
+        };
+        Some((Subtree { chunk, height: 0 }, epochs))
     }
 
     pub fn get_piece(&self, range: Range<usize>) -> Piece {
@@ -54,15 +54,18 @@ impl StagedChunk {
     /// Seals the chunk if it is open, and repeats its upload if that has failed.
     pub fn start_upload(self: &Rc<Self>, client: &Rc<ChunkClient>) -> ChunkId {
         let message = match &mut *self.0.borrow_mut() {
-            State::Open(buffer) => PutMessage::from_buffer(mem::take(buffer), client.get_epoch()),
+            State::Open(buffer) => {
+                let epochs = client.get_epochs();
+                PutMessage::from_buffer(mem::take(buffer), epochs.added, epochs.placement)
+            }
             State::Failed(message, _) => message.clone(),
             State::Uploading(PutMessage { chunk, .. }, _) | State::Durable(chunk, _) => return *chunk,
         };
-        let (staged, retained, chunk, epoch) = (self.clone(), message.clone(), message.chunk, message.epoch);
+        let (staged, retained, chunk, epochs) = (self.clone(), message.clone(), message.chunk, message.get_epochs());
         let upload = client.start_upload(message.clone(), move |result| {
-            staged
-                .0
-                .replace(result.map_or_else(|error| State::Failed(retained, error), |()| State::Durable(chunk, epoch)));
+            staged.0.replace(
+                result.map_or_else(|error| State::Failed(retained, error), |()| State::Durable(chunk, epochs)),
+            );
         });
         self.0.replace(State::Uploading(message, upload));
         chunk

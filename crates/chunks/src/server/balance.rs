@@ -3,7 +3,8 @@
 //! A pass probes those nodes for each chunk of this node, and sends what they lack. A chunk that no longer belongs here
 //! is freed once all three have confirmed it. A pass runs when this node starts, when a peer starts (its disk may be
 //! empty or old), when the site's nodes change, and after each scrub. The node then reports to the topology
-//! leader that it has nothing left to hand over.
+//! leader that it has nothing left to hand over. It stores the map first, so that a restart does not take it back to an
+//! earlier placement epoch.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,14 +76,22 @@ impl Balancer {
             let is_retry_due = start >= retry_time && failed_nodes.iter().any(|&node| !rpc.check_suspect(node));
             if self.store.needs_balancing.take() || is_retry_due || pass_epoch != map.chunk_nodes.epoch {
                 self.balanced_epoch.set(None);
-                (pass_epoch, failed_nodes) = (map.chunk_nodes.epoch, self.run_pass().await);
+                pass_epoch = map.chunk_nodes.epoch;
+                if pass_epoch > 0 {
+                    self.store.index.set_map(&map);
+                }
+                failed_nodes = self.run_pass(pass_epoch).await;
                 let end = runtime.get_monotonic_time();
                 retry_time = end + RETRY_DELAY.max(end - start);
             }
             // A dead node is among the chunk nodes only if there is no spare. Its return starts a new epoch.
             let is_dead = |node: &NodeId| map.find_node(node.index).is_some_and(|node| node.state == NodeState::Dead);
-            self.balanced_epoch.set(failed_nodes.iter().all(is_dead).then_some(pass_epoch));
+            // The disk of a node that is leaving is deleted, so that node needs all three confirmations.
+            let is_staying = map.chunk_nodes.current.contains(&self.node.index);
+            self.balanced_epoch.set(failed_nodes.iter().all(|node| is_staying && is_dead(node)).then_some(pass_epoch));
             if self.is_balanced() && map.find_node(self.node.index).is_some_and(|own| own.chunk_epoch < pass_epoch) {
+                // A node whose disk fails must still be able to leave. One outdated node forms no quorum.
+                let _ = runtime.run_with_timeout(RETRY_DELAY, self.store.index.write_checkpoint()).await;
                 let report = MapChange::ReportChunkEpoch { epoch: pass_epoch };
                 // A failed report is repeated in the next iteration.
                 let _ = router.change_map(self.node.site, &report, POLL_INTERVAL).await;
@@ -96,11 +105,14 @@ impl Balancer {
     }
 
     /// Returns the nodes that have failed. It starts at a random chunk, so that two holders rarely send the same one.
-    async fn run_pass(&self) -> BTreeSet<NodeId> {
+    /// It ends early if the map leaves `placement_epoch`.
+    async fn run_pass(&self, placement_epoch: u64) -> BTreeSet<NodeId> {
         let (middle, mut failed_nodes) = (self.store.runtime.generate_random().max(1), BTreeSet::new());
         for fingerprints in [middle..=Fingerprint::MAX, 0..=middle - 1] {
             let mut cursor = Cursor::for_records(&fingerprints);
-            while let Some(records) = self.store.index.scan_records(&mut cursor) {
+            while self.replicas.get_placement_epoch() == placement_epoch
+                && let Some(records) = self.store.index.scan_records(&mut cursor)
+            {
                 self.balance_records(&records, &mut failed_nodes).await;
                 self.store.runtime.sleep(BATCH_DELAY).await;
             }
@@ -109,32 +121,31 @@ impl Balancer {
     }
 
     async fn balance_records(&self, records: &[(ChunkId, RecordRow)], failed_nodes: &mut BTreeSet<NodeId>) {
-        let list_holders = |chunk: &ChunkId| place_chunk(&self.replicas.membership, self.node.site, chunk);
+        let placement_epoch = self.replicas.get_placement_epoch();
         // Keyed by the target, and by whether this node hands the chunks over.
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for (chunk, _) in records {
-            let nodes = list_holders(chunk);
+            let nodes = place_chunk(&self.replicas.membership, self.node.site, chunk);
             for &node in nodes.iter().filter(|&&node| node != self.node) {
                 batches.entry((node, !nodes.contains(&self.node))).or_default().push(*chunk);
             }
         }
-        let mut confirmations = BTreeMap::<_, Vec<_>>::new();
+        let mut confirmations = BTreeMap::<_, usize>::new();
         for ((node, is_handover), chunks) in batches {
             if failed_nodes.contains(&node) {
                 continue;
             }
-            match self.send_missing_chunks(node, chunks, is_handover).await {
-                Ok(held) => held.into_iter().for_each(|chunk| confirmations.entry(chunk).or_default().push(node)),
+            match self.send_missing_chunks(node, chunks, is_handover, placement_epoch).await {
+                Ok(held) => held.into_iter().for_each(|chunk| *confirmations.entry(chunk).or_default() += 1),
                 Err(_) => drop(failed_nodes.insert(node)),
             }
         }
-        for (chunk, row) in records {
-            let Some(holders) = confirmations.get(chunk).filter(|holders| holders.len() == REPLICA_COUNT) else {
-                continue;
-            };
+        // Under a later epoch, another node can have counted this node's replica and freed its own.
+        let is_placement_current = self.replicas.get_required_placement_epoch() == placement_epoch;
+        for (chunk, row) in records.iter().filter(|(chunk, _)| confirmations.get(chunk) == Some(&REPLICA_COUNT)) {
             // The new holders protect the chunk only up to the epoch that they were told.
             let Some(current) = self.store.index.find_record(chunk) else { continue };
-            if current.epoch == row.epoch && list_holders(chunk).iter().all(|node| holders.contains(node)) {
+            if current.epoch == row.epoch && is_placement_current {
                 self.store.free_records(&[(*chunk, current)]);
             } else {
                 self.request_pass();
@@ -148,15 +159,18 @@ impl Balancer {
         node: NodeId,
         chunks: Vec<ChunkId>,
         is_handover: bool,
+        placement_epoch: u64,
     ) -> Result<Vec<ChunkId>, ChunkError> {
         let retain_epoch = is_handover.then(|| self.store.index.get_epoch());
-        let flags = self.replicas.probe_and_retain(node, chunks.clone(), retain_epoch).await;
+        let flags = self.replicas.probe_and_retain(node, chunks.clone(), retain_epoch, Some(placement_epoch)).await;
         let (present, missing): (Vec<_>, Vec<_>) =
             chunks.into_iter().zip(flags.ok_or(ChunkError::NoQuorum)?).partition(|(_, is_present)| *is_present);
         let mut held: Vec<_> = present.into_iter().map(|(chunk, _)| chunk).collect();
         for group in missing.chunks(REPAIR_CONCURRENCY) {
             let send_chunk = |&(chunk, _): &(ChunkId, bool)| async move {
-                Ok::<_, ChunkError>(Vec::from_iter(self.repair.send_replica(chunk, node).await?.then_some(chunk)))
+                Ok::<_, ChunkError>(Vec::from_iter(
+                    self.repair.send_replica(chunk, node, placement_epoch).await?.then_some(chunk),
+                ))
             };
             held.extend(stream::iter(group).map(send_chunk).buffered(REPAIR_CONCURRENCY).try_concat().await?);
             self.store.limit_rate(group.iter().map(|(chunk, _)| get_io_cost(chunk)).sum(), BYTES_PER_SECOND).await;

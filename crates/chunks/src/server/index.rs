@@ -12,6 +12,7 @@
 //! | 7 | the highest epoch that this node has seen |
 //! | 8 | the position at which the scrub continues |
 //! | 9 | the position up to which the other replicas have confirmed the records, or have rows 4 |
+//! | 10 | the site map of the last balancing pass |
 //!
 //! A checkpoint is atomic, and the rows of a record are written together with row 1. So recovery restores them by
 //! indexing the segments from that position on. Rows 3 are a cache, which a crash may shorten.
@@ -27,7 +28,7 @@ use bytes::Bytes;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_storage::{Database, KeyRange, ScanLimit, Table};
-use pandofs_transport::{NodeId, ShardId};
+use pandofs_transport::{NodeId, ShardId, SiteMap};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify};
@@ -47,6 +48,7 @@ const POSITION_PREFIX: u8 = 6;
 const EPOCH_KEY: [u8; 1] = [7];
 const SCRUB_KEY: [u8; 1] = [8];
 const CONFIRMED_KEY: [u8; 1] = [9];
+const MAP_KEY: [u8; 1] = [10];
 /// Bounds the rows in memory, and the segment bytes that recovery reads.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -156,6 +158,14 @@ impl Index {
             self.epoch.set(epoch);
             self.put_row(&EPOCH_KEY, &epoch);
         }
+    }
+
+    pub fn find_map(&self) -> Option<SiteMap> {
+        self.get_row(&MAP_KEY)
+    }
+
+    pub fn set_map(&self, map: &SiteMap) {
+        self.put_row(&MAP_KEY, map);
     }
 
     pub fn get_scrub_position(&self) -> Position {

@@ -3,6 +3,7 @@
 mod announcement;
 mod balance;
 mod compaction;
+mod epoch_check;
 mod index;
 mod pacer;
 mod repair;
@@ -21,13 +22,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
+use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_storage::Database;
-use pandofs_transport::{CallError, Layout, NodeId, Service, SharedNetwork};
+use pandofs_transport::{CallError, Layout, NodeId, Role, Service, SharedNetwork};
 
 use self::announcement::Announcer;
 use self::balance::Balancer;
+use self::epoch_check::EpochCheck;
+pub use self::epoch_check::EpochSource;
 use self::repair::Repair;
 use self::segment::Record;
 use self::shipping::Shipping;
@@ -47,6 +50,8 @@ pub struct ChunkServer {
     runtime: SharedRuntime,
     layout: Rc<Layout>,
     store: Rc<Store>,
+    replicas: Rc<Replicas>,
+    epoch_check: EpochCheck,
     repair: Rc<Repair>,
     shipping: Rc<Shipping>,
     balancer: Rc<Balancer>,
@@ -65,20 +70,26 @@ impl ChunkServer {
         node: NodeId,
         disk: Arc<dyn Disk>,
         database: Rc<Database>,
+        epoch_source: EpochSource,
     ) -> io::Result<Rc<Self>> {
         let replicas = Replicas::new(runtime.clone(), network.clone(), layout.clone(), node.site, Service::ChunkPeer);
         let store = Store::open(runtime.clone(), replicas.membership.clone(), node, disk, database).await?;
+        if let Some(map) = store.index.find_map() {
+            replicas.membership.publish_map(node.site, Rc::new(map));
+        }
         let repair = Repair::new(node, store.clone(), replicas.clone());
         let balancer = Balancer::start(node, store.clone(), replicas.clone(), repair.clone());
         let announcer = Announcer::start(node, replicas.clone());
         runtime.spawn(repair.clone().run_first_probes());
         runtime.spawn(compaction::run_compaction(store.clone(), repair.clone()));
         runtime.spawn(scrub::run_scrub(store.clone(), repair.clone(), balancer.clone()));
-        let (shipping, incarnation) = (Shipping::new(store.clone(), replicas), runtime.generate_random());
+        let (shipping, incarnation) = (Shipping::new(store.clone(), replicas.clone()), runtime.generate_random());
         let server = Rc::new(Self {
             runtime,
             layout,
             store,
+            replicas,
+            epoch_check: EpochCheck::new(epoch_source),
             repair,
             shipping,
             balancer,
@@ -107,14 +118,17 @@ impl ChunkServer {
     fn accept_request(
         self: &Rc<Self>,
         service: Service,
-        pandofs_transport::Request { payload, responder, .. }: pandofs_transport::Request,
+        pandofs_transport::Request { caller, payload, responder }: pandofs_transport::Request,
     ) {
         let is_allowed = |request: &Request| service == Service::ChunkPeer || request.is_allowed_for_clients();
         let message = decode_message(&payload).filter(|(request, _)| is_allowed(request) && self.is_valid(request));
         let Some((request, body)) = message else { return responder(Err(CallError::Rejected)) };
         let server = self.clone();
         self.runtime.spawn(async move {
-            let reply = server.runtime.run_with_timeout(PENDING_TIMEOUT, server.execute_request(request, body)).await;
+            let reply = server
+                .runtime
+                .run_with_timeout(PENDING_TIMEOUT, server.serve_request(caller.role, request, body))
+                .await;
             responder(reply.unwrap_or_else(|_| Ok(encode_message(&Reply::Pending, &[]))));
         });
     }
@@ -138,6 +152,33 @@ impl ChunkServer {
         }
     }
 
+    /// Checks the epochs of `request` around its execution.
+    async fn serve_request(&self, role: Role, request: Request, body: Bytes) -> Result<Bytes, CallError> {
+        let (fence, is_from_peer) =
+            (request.get_fence(), matches!(role, Role::Node(node) if node.site == self.replicas.site));
+        let create_refusal = || {
+            let map = self.replicas.find_newer_map(fence?)?;
+            probe!("chunks.outdated_placement_refused");
+            Some(Ok(encode_message(&Reply::NewerMap(Box::new((*map).clone())), &[])))
+        };
+        if let Some(refusal) = create_refusal() {
+            return refusal;
+        }
+        let epoch = request.get_epoch().unwrap_or(0);
+        if is_from_peer {
+            self.replicas.require_placement_epoch(fence.unwrap_or(0));
+            self.store.index.raise_epoch(epoch);
+        }
+        match self.epoch_check.confirm_epoch(&self.store.index, epoch).await {
+            Some(true) => {}
+            Some(false) => return Err(CallError::Rejected),
+            None => return Ok(encode_message(&Reply::Failed(ChunkError::NoQuorum), &[])),
+        }
+        let reply = self.execute_request(request, body).await;
+        // The pass for an epoch that this node has learnt meanwhile can have missed the chunks.
+        create_refusal().unwrap_or(reply)
+    }
+
     async fn execute_request(&self, request: Request, mut body: Bytes) -> Result<Bytes, CallError> {
         let to_reply = |result: Result<(), ChunkError>| result.map_or_else(Reply::Failed, |()| Reply::Done);
         let reply = match request {
@@ -145,20 +186,16 @@ impl ChunkServer {
             Request::GetUsage => {
                 self.store.get_usage().await.map_or(Reply::Failed(ChunkError::Unavailable), Reply::Usage)
             }
-            Request::Put { chunks, epoch } => {
+            Request::Put { chunks, .. } => {
                 let take_record = |chunk: ChunkId| {
                     let data = take_chunk_bytes(&mut body, &chunk)?;
                     Some(Record { chunk, proof: chunk.create_proof(&data)?.into(), data })
                 };
                 let records: Option<Vec<_>> = chunks.into_iter().map(take_record).collect();
                 let records = records.filter(|_| body.is_empty()).ok_or(CallError::Rejected)?;
-                self.store.index.raise_epoch(epoch);
                 self.store.write_chunks(records).await.map_or(Reply::Pending, to_reply)
             }
-            Request::Copy { chunk, source_index, epoch } => {
-                self.store.index.raise_epoch(epoch);
-                to_reply(self.repair.copy_replica(chunk, source_index).await)
-            }
+            Request::Copy { chunk, source_index, .. } => to_reply(self.repair.copy_replica(chunk, source_index).await),
             Request::Read { chunk, range } => match self.read_chunk(chunk, range).await {
                 Some(record) => return Ok(encode_message(&Reply::Data, &[&record.proof, &record.data])),
                 None => Reply::Failed(ChunkError::Unavailable),
@@ -169,8 +206,7 @@ impl ChunkServer {
                 let parts: Vec<_> = records.iter().flatten().map(|record| &record.data[..]).collect();
                 return Ok(encode_message(&Reply::Present(records.iter().map(Option::is_some).collect()), &parts));
             }
-            Request::Probe { chunks, retain_epoch } => {
-                self.store.index.raise_epoch(retain_epoch.unwrap_or(0));
+            Request::Probe { chunks, retain_epoch, .. } => {
                 let mut flags = Vec::with_capacity(chunks.len());
                 for chunk in &chunks {
                     self.store.queue.wait_for_write(chunk).await;
@@ -181,8 +217,11 @@ impl ChunkServer {
                 }
                 Reply::Present(flags)
             }
-            Request::Ensure { subtrees, purpose, epoch } => {
-                to_reply(Box::pin(self.shipping.ensure_subtrees(subtrees, purpose, epoch)).await)
+            Request::Ensure { subtrees, purpose, epoch, placement_epoch } => {
+                match self.replicas.wait_for_placement_epoch(placement_epoch).await {
+                    Ok(()) => to_reply(Box::pin(self.shipping.ensure_subtrees(subtrees, purpose, epoch)).await),
+                    Err(error) => Reply::Failed(error),
+                }
             }
             Request::RenewLease { client, subtrees } => {
                 let is_renewed = self.leases.renew_lease(client, subtrees, self.runtime.get_monotonic_time());
@@ -198,8 +237,7 @@ impl ChunkServer {
             Request::ListLeases => Reply::Leases(self.leases.list_subtrees()),
             Request::Sweep { incarnation, .. } if incarnation != self.incarnation => return Err(CallError::Rejected),
             Request::Sweep { batch, .. } => Reply::Swept { has_deferred: self.store.sweep_chunks(&batch).await },
-            Request::StoreEpoch { epoch } => {
-                self.store.index.raise_epoch(epoch);
+            Request::StoreEpoch { .. } => {
                 to_reply(Box::pin(self.store.index.write_checkpoint()).await.map_err(|_| ChunkError::NoQuorum))
             }
             Request::Balance { relay_indexes } => {

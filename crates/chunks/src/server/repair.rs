@@ -118,8 +118,13 @@ impl Repair {
 
     /// Returns whether `peer` now holds `chunk`. An unreadable replica is skipped, so that it does not block those after
     /// it. Its repair adds a new record to confirm.
-    pub async fn send_replica(&self, chunk: ChunkId, peer: NodeId) -> Result<bool, ChunkError> {
-        let request = Request::Copy { chunk, source_index: self.node.index, epoch: self.store.index.get_epoch() };
+    pub async fn send_replica(&self, chunk: ChunkId, peer: NodeId, placement_epoch: u64) -> Result<bool, ChunkError> {
+        let request = Request::Copy {
+            chunk,
+            source_index: self.node.index,
+            epoch: self.store.index.get_epoch(),
+            placement_epoch,
+        };
         let Err(error) = self.replicas.run_command(peer, &request).await.unwrap_or(Err(ChunkError::NoQuorum)) else {
             self.store.counters.borrow_mut().sent_chunk_count += 1;
             return Ok(true);
@@ -195,6 +200,7 @@ impl Repair {
     }
 
     async fn confirm_records(self: &Rc<Self>, peer: NodeId, records: &[(ChunkId, Position)]) -> Result<(), ChunkError> {
+        let placement_epoch = self.replicas.get_placement_epoch();
         let is_needed =
             |chunk: &ChunkId| self.is_placed_on(peer, chunk) && self.store.index.find_record(chunk).is_some();
         let (records, obsolete): (Vec<_>, Vec<_>) = records.iter().copied().partition(|(chunk, _)| is_needed(chunk));
@@ -207,7 +213,7 @@ impl Repair {
         let confirmations = records.iter().zip(flags).map(|(&(chunk, position), is_present)| async move {
             if !is_present {
                 probe!("chunks.missing_replica_sent");
-                self.send_replica(chunk, peer).await?;
+                self.send_replica(chunk, peer, placement_epoch).await?;
             }
             self.store.index.mark_confirmed(peer, position);
             Ok(())

@@ -143,8 +143,10 @@ impl Shipping {
             return (Ok(()), Duration::ZERO);
         }
         let start = replicas.runtime.get_monotonic_time();
-        let message =
-            self.fetch_chunk(chunk, holder_count > 0, purpose).await.map(|data| PutMessage::new(chunk, &data, epoch));
+        let message = self
+            .fetch_chunk(chunk, holder_count > 0, purpose)
+            .await
+            .map(|data| PutMessage::new(chunk, &data, epoch, replicas.get_placement_epoch()));
         let latency = replicas.runtime.get_monotonic_time() - start;
         (async { replicas.write_chunk(&message?).await }.await, latency)
     }

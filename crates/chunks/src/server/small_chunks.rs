@@ -48,7 +48,7 @@ pub async fn ship_batch(
     let start = replicas.runtime.get_monotonic_time();
     let fetched = read_chunks(&replicas, origin, absent).await;
     let latency = replicas.runtime.get_monotonic_time() - start;
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    let (mut groups, placement_epoch) = (BTreeMap::<_, Vec<_>>::new(), replicas.get_placement_epoch());
     for (chunk, data) in fetched {
         let mut nodes = place_chunk(&replicas.membership, replicas.site, &chunk);
         nodes.sort_unstable();
@@ -56,7 +56,7 @@ pub async fn ship_batch(
     }
     let writes = groups.into_iter().map(async |(nodes, group)| {
         let (chunks, parts): (Vec<_>, Vec<_>) = group.iter().map(|(chunk, data)| (*chunk, &data[..])).unzip();
-        let payload = encode_message(&Request::Put { chunks: chunks.clone(), epoch }, &parts);
+        let payload = encode_message(&Request::Put { chunks: chunks.clone(), epoch, placement_epoch }, &parts);
         replicas.write_quorum(nodes, &payload).await.map_or_else(|_| Vec::new(), |()| chunks)
     });
     let stored: HashSet<_> = join_all(writes).await.into_iter().flatten().collect();

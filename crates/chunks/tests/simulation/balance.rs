@@ -23,6 +23,13 @@ async fn list_stored_bytes(cluster: &Cluster) -> Vec<u64> {
     byte_counts
 }
 
+fn publish_nodes(cluster: &Cluster, process: &Process, epoch: u64, current: &[u16]) {
+    let chunk_nodes = ChunkNodes { epoch, current: current.to_vec(), previous: Vec::new() };
+    let map = SiteMap { version: epoch, chunk_nodes, ..SiteMap::create_initial(&cluster.layout, HOME) };
+    let membership = Membership::new(process.get_runtime(), process.get_network(), cluster.layout.clone());
+    membership.publish_map(HOME, Rc::new(map));
+}
+
 fn corrupt_first_segment(cluster: &Cluster, node: NodeId) {
     let disk = cluster.get_disk(node);
     disk.corrupt_byte(&disk.list_files().unwrap()[0], 500_000).unwrap();
@@ -79,12 +86,6 @@ fn chunks_follow_the_chunk_nodes_and_stay_readable() {
     for seed in 0..10 {
         Simulation::run(seed, async |simulation| {
             let cluster = Cluster::start(simulation, 1, 6).await;
-            let publish_nodes = |process: &Process, epoch, current: &[u16]| {
-                let chunk_nodes = ChunkNodes { epoch, current: current.to_vec(), previous: Vec::new() };
-                let map = SiteMap { version: epoch, chunk_nodes, ..SiteMap::create_initial(&cluster.layout, HOME) };
-                let membership = Membership::new(process.get_runtime(), process.get_network(), cluster.layout.clone());
-                membership.publish_map(HOME, Rc::new(map));
-            };
             let (manifest, content) = cluster.write_file(20_000, create_tiny_options()).await;
             simulation.sleep(BALANCE_TIME).await;
             let total_bytes: u64 = list_stored_bytes(&cluster).await.iter().sum();
@@ -93,11 +94,11 @@ fn chunks_follow_the_chunk_nodes_and_stay_readable() {
                 let down = get_home_node(current[0]);
                 simulation.isolate_node(down);
                 for node in cluster.layout.list_nodes(HOME) {
-                    publish_nodes(&cluster.get_process(node), epoch, current);
+                    publish_nodes(&cluster, &cluster.get_process(node), epoch, current);
                 }
                 for _ in 0..3 {
                     let process = simulation.start_client(HOME, false);
-                    publish_nodes(&process, epoch, current);
+                    publish_nodes(&cluster, &process, epoch, current);
                     let (runtime, network, layout) = (process.get_runtime(), process.get_network(), &cluster.layout);
                     let client = ChunkClient::new(runtime, network, layout.clone(), HOME, ChunkOptions::default());
                     assert!(client.read_range(&manifest, 0, usize::MAX).await.unwrap() == content);
@@ -113,4 +114,40 @@ fn chunks_follow_the_chunk_nodes_and_stay_readable() {
             }
         });
     }
+}
+
+/// By its own map, each half of the site must hand its chunks over to the other half.
+#[test]
+fn nodes_with_different_maps_do_not_free_each_others_replicas() {
+    for seed in 0..10 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 1, 6).await;
+            cluster.write_file(20_000, create_tiny_options()).await;
+            simulation.sleep(BALANCE_TIME).await;
+            let total_bytes: u64 = list_stored_bytes(&cluster).await.iter().sum();
+            for node in cluster.layout.list_nodes(HOME) {
+                let (epoch, current) = if node.index < 3 { (1, [3, 4, 5]) } else { (2, [0, 1, 2]) };
+                publish_nodes(&cluster, &cluster.get_process(node), epoch, &current);
+            }
+            simulation.sleep(2 * BALANCE_TIME).await;
+            assert_eq!(list_stored_bytes(&cluster).await, [1, 1, 1, 0, 0, 0].map(|share| share * total_bytes / 3));
+        });
+    }
+}
+
+#[test]
+fn a_site_that_restarts_does_not_return_to_its_first_placement() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 6).await;
+        for node in cluster.layout.list_nodes(HOME) {
+            publish_nodes(&cluster, &cluster.get_process(node), 1, &[3, 4, 5]);
+        }
+        simulation.sleep(BALANCE_TIME).await;
+        for node in cluster.layout.list_nodes(HOME) {
+            cluster.start_node(node).await.unwrap();
+        }
+        cluster.write_file(20_000, create_tiny_options()).await;
+        simulation.sleep(BALANCE_TIME).await;
+        assert_eq!(list_stored_bytes(&cluster).await[..3], [0; 3]);
+    });
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, ChunkServer, ChunkStatus, Manifest, Priority};
+use pandofs_chunks::{
+    ChunkClient, ChunkError, ChunkOptions, ChunkServer, ChunkStatus, EpochSource, Manifest, Priority,
+};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
@@ -97,6 +99,8 @@ pub struct Cluster {
     pub layout: Rc<Layout>,
     pub client_traffic: Rc<Traffic>,
     pub server_traffic: Rc<Traffic>,
+    /// What the metadata of a site would say.
+    pub collection_epoch: Rc<Cell<u64>>,
     storage: BTreeMap<NodeId, (SimulatedDisk, Arc<MemoryEngine>)>,
     processes: RefCell<BTreeMap<NodeId, Process>>,
 }
@@ -111,6 +115,7 @@ impl Cluster {
             layout,
             client_traffic: Rc::default(),
             server_traffic: Rc::default(),
+            collection_epoch: Rc::default(),
             processes: RefCell::default(),
         };
         for &node in cluster.storage.keys() {
@@ -140,7 +145,9 @@ impl Cluster {
         });
         self.processes.borrow_mut().insert(node, process);
         let (disk, database) = (self.get_disk(node).to_shared(), Database::new(runtime.clone(), engine));
-        ChunkServer::start(runtime, network, self.layout.clone(), node, disk, database).await.map(drop)
+        let site_epoch = self.collection_epoch.clone();
+        let epoch_source: EpochSource = Rc::new(move |_| Box::pin(std::future::ready(Some(site_epoch.get()))));
+        ChunkServer::start(runtime, network, self.layout.clone(), node, disk, database, epoch_source).await.map(drop)
     }
 
     pub fn get_process(&self, node: NodeId) -> Process {

@@ -49,7 +49,7 @@ impl Files {
                 self.versions.borrow_mut().insert(number, (manifest, content));
                 return Ok(());
             }
-            editor.require_epoch(self.epoch.get());
+            editor.require_epochs(pandofs_chunks::ChunkEpochs::new(self.epoch.get(), 0));
         }
     }
 
@@ -64,6 +64,7 @@ impl Files {
         let collector =
             Collector::new(&ChunkClient::new(runtime, network, layout, HOME, Default::default()), MARK_CAPACITY);
         let (mut poll, epoch) = (collector.poll_nodes().await, self.epoch.get() + 1);
+        cluster.collection_epoch.set(epoch);
         collector.announce_epoch(&mut poll, epoch).await;
         self.epoch.set(epoch);
         let manifests = self.versions.borrow().values().map(|(manifest, _)| manifest.clone()).collect();

@@ -327,18 +327,18 @@ fn malformed_requests_are_rejected() {
         };
         let (put, read, ensure) = (&[2, 1][..], &[3][..], &[5][..]);
         let chunk = &[&blake3::hash(b"data").as_bytes()[..], &[4]].concat()[..];
-        assert_eq!(send_request(1, &[put, chunk, &[0]], b"date").await, Err(CallError::Rejected));
-        assert_eq!(send_request(1, &[put, chunk, &[0]], b"dat").await, Err(CallError::Rejected));
-        assert_eq!(send_request(1, &[put, chunk, &[0]], b"data2").await, Err(CallError::Rejected));
-        assert_eq!(send_request(2, &[put, chunk, &[0]], b"data").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[0, 0]], b"date").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[0, 0]], b"dat").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[0, 0]], b"data2").await, Err(CallError::Rejected));
+        assert_eq!(send_request(2, &[put, chunk, &[0, 0]], b"data").await, Err(CallError::Rejected));
         assert_eq!(cluster.get_stored_bytes(get_home_node(0)), 0);
-        assert_eq!(send_request(1, &[put, chunk, &[0]], b"data").await, Ok(()));
+        assert_eq!(send_request(1, &[put, chunk, &[0, 0]], b"data").await, Ok(()));
         assert_eq!(send_request(1, &[read, chunk, &[0, 4]], b"").await, Ok(()));
         assert_eq!(send_request(1, &[read, chunk, &[0, 5]], b"").await, Err(CallError::Rejected));
         assert_eq!(send_request(1, &[read, chunk, &[3, 1]], b"").await, Err(CallError::Rejected));
         // One subtree, shipped from site 0 or from a site that does not exist.
-        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[1, 0, 0, 0]], b"").await, Ok(()));
-        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[0, 0, 9, 0]], b"").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[1, 0, 0, 0, 0]], b"").await, Ok(()));
+        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[0, 0, 9, 0, 0]], b"").await, Err(CallError::Rejected));
         // Only nodes may ask for the state that a sweep needs.
         assert_eq!(send_request(1, &[&[8]], b"").await, Err(CallError::Rejected));
     });

@@ -1,11 +1,11 @@
 //! Calls that give a file content: its creation, and the commit of a new version.
 
 use bytes::Bytes;
-use pandofs_chunks::Manifest;
+use pandofs_chunks::{ChunkEpochs, Manifest};
 use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, Inode, Location, Plan, Stamp};
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
-    AccessMask, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewFile, OpenFile, TimeUpdate,
+    AccessMask, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewContent, NewFile, OpenFile, TimeUpdate,
     is_directory_inode,
 };
 use pandofs_transport::ShardId;
@@ -48,7 +48,7 @@ impl Mutation<'_, '_> {
         }
         let home = home.unwrap_or(self.lock_partition(location.parent, NameHash::compute(&location.name))?.shard);
         if let NewFile::Regular(content) = &create.file {
-            self.check_chunk_epoch(home, &content.manifest, content.epochs.all)?;
+            self.check_chunk_epochs(home, content, content.epochs.all)?;
         }
         let inode = self.allocate_inode(home, false)?;
         let ownership = self.user.create_ownership(slot.directory, kind, create.mode);
@@ -63,12 +63,19 @@ impl Mutation<'_, '_> {
         Ok((plan, inode))
     }
 
-    /// Refuses a manifest whose chunks are protected only up to `chunk_epoch`, if a later collection has started.
-    pub(super) fn check_chunk_epoch(&mut self, shard: ShardId, manifest: &Bytes, chunk_epoch: u64) -> CallResult<()> {
-        if Manifest::decode(manifest.clone()).is_ok_and(|manifest| manifest.has_chunks()) {
-            let epoch = self.transaction.lock_attachment_epoch(shard)?;
-            if chunk_epoch < epoch {
-                return Err(Error::OutdatedChunks { epoch }.into());
+    /// Refuses `content` if a collection after `chunk_epoch` has started, or the site's chunk nodes have changed since its
+    /// chunks were written.
+    pub(super) fn check_chunk_epochs(
+        &mut self,
+        shard: ShardId,
+        content: &NewContent,
+        chunk_epoch: u64,
+    ) -> CallResult<()> {
+        if Manifest::decode(content.manifest.clone()).is_ok_and(|manifest| manifest.has_chunks()) {
+            let required =
+                ChunkEpochs::new(self.transaction.lock_attachment_epoch(shard)?, self.state.get_placement_epoch());
+            if (ChunkEpochs { added: chunk_epoch, ..content.epochs }).is_behind(required) {
+                return Err(Error::OutdatedChunks { required }.into());
             }
         }
         Ok(())
@@ -113,7 +120,7 @@ impl Mutation<'_, '_> {
         }
         let base = Some(commit.base).filter(|base| *base != file.get_version().timestamp);
         let epoch = if base.is_none() { commit.content.epochs.added } else { commit.content.epochs.all };
-        self.check_chunk_epoch(self.state.shards.get_home_shard(inode), &commit.content.manifest, epoch)?;
+        self.check_chunk_epochs(self.state.shards.get_home_shard(inode), &commit.content, epoch)?;
         let copy_inode = self.allocate_inode(self.state.shards.get_home_shard(inode), false)?;
         let ownership = self.user.get_ownership_after_write(file.get_ownership());
         let attributes = ownership.map(|_| AttributeUpdate { ownership, ..AttributeUpdate::default() });

@@ -44,7 +44,7 @@ impl Mutation<'_, '_> {
     fn append_content(&mut self, plan: &mut Plan, inode: Inode, new: &NewContent) -> CallResult<()> {
         let (content, mtime) = (validate_manifest(&new.manifest)?, resolve_time(new.mtime, self.now)?);
         let home = self.state.shards.get_home_shard(inode);
-        self.check_chunk_epoch(home, &new.manifest, new.epochs.all)?;
+        self.check_chunk_epochs(home, new, new.epochs.all)?;
         let copy_inode = self.generate_inode(home, false)?;
         append_file_change(plan, inode, get_next_stamp(plan), |first| FileChange::Write {
             observed: vec![first],

@@ -80,11 +80,18 @@ impl NodeCommand {
                 print_line(format_args!("Drained {}. `pandofs node remove` removes it.", arguments.name))
             }
             Self::Remove(arguments) => {
-                let (cluster, node) = arguments.drain_node()?;
-                change_map(&cluster, node, &MapChange::RemoveNode { node_index: node.index })?;
+                let (cluster, node, drain_epoch) = arguments.drain_node()?;
+                let map = change_map(&cluster, node, &MapChange::RemoveNode { node_index: node.index })?;
+                let name = &arguments.name;
+                let advice = match map.nodes[usize::from(node.index)].chunk_epoch >= drain_epoch {
+                    true => "It has handed over all its data. Stop its process, delete its data directory,",
+                    false => {
+                        "It did not answer, so its data was rebuilt from the other replicas. If another node \
+                              failed at the same time, keep its data directory. Stop its process,"
+                    }
+                };
                 print_line(format_args!(
-                    "Removed {0}. Stop its process, delete its data, and run `pandofs certificate revoke` for node-{0}.",
-                    arguments.name
+                    "Removed {name}. {advice} and run `pandofs certificate revoke` for node-{name}."
                 ))
             }
         }
@@ -126,14 +133,21 @@ impl AddCommand {
 }
 
 impl DrainArguments {
-    fn drain_node(&self) -> Result<(ClusterDirectory, NodeId)> {
+    /// Also returns the first epoch of the chunk nodes that is known not to include the node.
+    fn drain_node(&self) -> Result<(ClusterDirectory, NodeId, u64)> {
         let cluster = self.cluster.load()?;
         let node = cluster.find_node(&self.name)?;
         check_cluster_file(&cluster, cluster.get_layout().get_site_name(node.site))?;
         let mut map = change_map(&cluster, node, &MapChange::DrainNode { node_index: node.index })?;
+        let mut drain_epoch = None;
         let result = run_with_router(&cluster, Identity::Administrator, async |router| {
             let wait_until_vacant = async {
-                while !map.is_vacant(node.index) {
+                loop {
+                    let is_excluded = !map.chunk_nodes.current.contains(&node.index);
+                    drain_epoch = drain_epoch.or(is_excluded.then_some(map.chunk_nodes.epoch));
+                    if map.is_vacant(node.index) {
+                        break;
+                    }
                     let replica_count = map.count_replicas(node.index);
                     tracing::info!(target: "progress", "moving {replica_count} replicas and the file data off {}", self.name);
                     map = router.membership.wait_for_newer_map(node.site, map.version).await;
@@ -145,6 +159,6 @@ impl DrainArguments {
             let replica_count = map.count_replicas(node.index);
             format!("{} still holds file data or {replica_count} replicas after {:?}", self.name, self.timeout)
         })?;
-        Ok((cluster, node))
+        Ok((cluster, node, drain_epoch.expect("a vacant node is not among the chunk nodes")))
     }
 }

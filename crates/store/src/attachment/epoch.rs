@@ -7,10 +7,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use pandofs_runtime::codec::encode;
 use pandofs_storage::{KeyRange, Table};
-use pandofs_transport::{Service, ShardId};
+use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Attachments;
@@ -34,6 +36,20 @@ pub struct ShardEpoch {
 
 fn load_epoch(table: &Table) -> u64 {
     load_or_default(table, ATTACHMENT_EPOCH_KEY)
+}
+
+/// The first epoch of a shard of `site` that is at least `minimum`, or that is known to be the site's highest. `None` if
+/// no such answer arrives in time. `router` must have a node's certificate.
+pub async fn find_attachment_epoch(router: Rc<ShardRouter>, site: SiteId, minimum: u64) -> Option<u64> {
+    let read_epoch = async |shard| {
+        let reply =
+            router.call_with_retries(site, shard, Service::AttachmentEpoch, &0u64, ATTEMPT_TIMEOUT, ATTEMPT_TIMEOUT);
+        let ShardEpoch { epoch, .. } = reply.await.ok()?;
+        // The topology shard is raised first.
+        (epoch >= minimum || shard == ShardId::TOPOLOGY).then_some(epoch)
+    };
+    let reads: FuturesUnordered<_> = router.layout.list_shards().map(read_epoch).collect();
+    reads.filter_map(std::future::ready).next().await
 }
 
 impl Transaction<'_> {

@@ -16,7 +16,7 @@ use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
-pub use self::epoch::{ShardEpoch, UnmergedOperations};
+pub use self::epoch::{ShardEpoch, UnmergedOperations, find_attachment_epoch};
 use self::fetcher::Fetcher;
 pub(crate) use self::progress::AttachmentProgress;
 use crate::Store;

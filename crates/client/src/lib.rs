@@ -54,4 +54,4 @@ pub use pandofs_protocol::{
     DirectoryEntry, Error as NamespaceError, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, MappedIds,
     NameHash, PathComponent, Rename, Statistics, TimeUpdate, VersionId, XattrMode, limits, mode_bits,
 };
-pub use pandofs_store::LeaseKey;
+pub use pandofs_types::LeaseKey;

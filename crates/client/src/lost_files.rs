@@ -11,11 +11,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
+use pandofs_progress::{
+    Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, get_site_position, list_active_sites, wait_for_merges,
+    wait_for_replication,
+};
 use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, RetainedVersion, VersionId};
-use pandofs_store::VersionVector;
-use pandofs_store::progress::{SitePosition, SyncError, get_site_position, wait_for_merges, wait_for_replication};
-use pandofs_store::retirement::{Retirement, SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
+use pandofs_types::VersionVector;
 
 use crate::error::expect_reply;
 use crate::{AccessMask, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate};
@@ -51,7 +53,7 @@ pub enum RecoveryError {
     Restoration(#[from] Error),
 }
 
-/// Follows [`pandofs_store::retirement::retire_sites`], which returned `retirements`. Calls `report` for each file that it
+/// Follows [`pandofs_progress::retire_sites`], which returned `retirements`. Calls `report` for each file that it
 /// changes, and returns when all survivors hold all data. Needs an administrator's certificate.
 pub async fn recover_lost_files(
     router: &Rc<ShardRouter>,

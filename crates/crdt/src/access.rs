@@ -5,7 +5,7 @@
 //! assignment supersedes those that it observed, which keep their slots without a value. The state is therefore bounded
 //! by the number of sites, and [`AccessRegister::merge`] is commutative, associative and idempotent.
 
-use pandofs_transport::SiteId;
+use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 

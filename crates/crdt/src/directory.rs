@@ -1,6 +1,6 @@
 //! The record of a directory: a stack of placements, and an observed-remove set of keep tokens.
 
-use pandofs_transport::SiteId;
+use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 
 use crate::file::insert_sorted;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use pandofs_transport::SiteId;
+use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 
 /// An inode number. It is equal at all sites and is never reused.

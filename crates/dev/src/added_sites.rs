@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use pandofs_cluster_config::{ClusterDirectory, NodeConfig, SiteConfig};
+use pandofs_progress::list_active_sites;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::import_added_site;
 use pandofs_store::import::list_unimported_sites;
-use pandofs_store::retirement::list_active_sites;
 use pandofs_transport::SiteLayout;
 
 use crate::cluster::stop_cluster;

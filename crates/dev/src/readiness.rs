@@ -7,9 +7,9 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use pandofs_cluster_config::ClusterDirectory;
+use pandofs_progress::get_site_progress;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::{NodeStatus, get_node_status};
-use pandofs_store::progress::get_site_progress;
 use pandofs_transport::NodeId;
 
 use crate::process::Startup;

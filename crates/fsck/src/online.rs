@@ -4,9 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, try_join_all};
+use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_storage::KeyRange;
 use pandofs_store::import::list_unimported_sites;
-use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_store::{FIRST_RESERVED_TAG, Row, SiteSnapshot, SnapshotError, StoreError};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
 

@@ -14,8 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use pandofs_client::{ChangeToken, Conflict, Inode};
+use pandofs_progress::{SyncError, get_site_position, wait_for_replication};
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_store::progress::{SyncError, get_site_position, wait_for_replication};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

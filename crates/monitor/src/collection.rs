@@ -8,10 +8,10 @@ use futures_util::FutureExt;
 use futures_util::future::{Either, join, join_all, join3, select};
 use futures_util::lock::Mutex;
 use pandofs_client::{Client, Credentials, Statistics};
+use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
+use pandofs_progress::{SitePosition, SiteProgress, get_site_progress};
 use pandofs_server::{NodeStatus, get_node_status};
 use pandofs_store::import::list_unimported_sites;
-use pandofs_store::progress::{SitePosition, SiteProgress, get_site_progress};
-use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
 
 use crate::{ClusterReport, LagReport, LossReport, NodeReport, NodeState, SiteReport};

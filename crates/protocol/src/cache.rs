@@ -3,7 +3,7 @@
 //! A key names the lock of the rows from which the value is derived, so the locks of those rows are defined here.
 
 use bytes::Bytes;
-use pandofs_store::{LeaseKey, LeaseWriter, LockId, LockMode, SessionId};
+use pandofs_types::{LeaseKey, LeaseWriter, LockId, LockMode, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Attributes, Content, FileKind, Inode, NameHash, Ownership, is_directory_inode};

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use pandofs_chunks::ChunkEpochs;
-use pandofs_store::LeasePoll;
 use pandofs_transport::ShardId;
+use pandofs_types::LeasePoll;
 use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;

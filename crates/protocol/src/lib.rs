@@ -22,7 +22,7 @@ pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use error::Error;
 pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks};
 pub use pandofs_crdt::{FileKind, FileTime, Inode, Ownership};
-pub use pandofs_store::RequestId;
+pub use pandofs_types::RequestId;
 pub use reply::{
     CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation, ListingId,
     OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, RetainedVersion, RetainedVersionPage, Statistics,

@@ -1,7 +1,7 @@
 //! Responses.
 
 use bytes::Bytes;
-use pandofs_store::LeaseRenewal;
+use pandofs_types::LeaseRenewal;
 use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;

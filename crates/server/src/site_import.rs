@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_store::import::{ImportError, import_site};
-use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{NodeId, ShardRouter, SiteId};
 
 use crate::get_node_status;

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Credentials, Inode};
 use pandofs_fsck::check_cluster;
+use pandofs_progress::{SyncError, wait_for_replication};
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster, SiteImportError, import_added_site};
-use pandofs_store::progress::{SyncError, wait_for_replication};
 use pandofs_transport::{Layout, SiteId};
 
 const AUSTIN: SiteId = SiteId(0);

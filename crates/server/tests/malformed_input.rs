@@ -14,12 +14,12 @@ use pandofs_client::{
     AccessMask, AttributeChanges, Client, Credentials, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange,
     NamespaceError, OpenOptions, Rename, TimeUpdate, XattrMode,
 };
+use pandofs_progress::get_site_progress;
 use pandofs_protocol::Request;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::{LocalBoxFuture, Runtime};
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_store::progress::get_site_progress;
 use pandofs_transport::{
     CallError, Envelope, Handler, Layout, LoopAddress, MapCache, Network, NodeId, Role, Service, ShardRouter,
     SharedNetwork, SiteId,

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use pandofs_client::{Client, Credentials};
 use pandofs_fsck::check_cluster;
+use pandofs_progress::wait_for_replication;
 use pandofs_server::{SimulatedCluster, get_node_status};
-use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::SiteId;
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);

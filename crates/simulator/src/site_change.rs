@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use pandofs_client::recover_lost_files;
+use pandofs_progress::retire_sites;
 use pandofs_runtime::probe;
 use pandofs_server::SimulatedCluster;
 use pandofs_store::import::import_site;
-use pandofs_store::retirement::retire_sites;
 
 use crate::random::Random;
 use crate::scenario::{Scenario, SiteChange};

@@ -6,7 +6,7 @@
 use std::hash::BuildHasher;
 
 use bytes::Bytes;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 use rustc_hash::FxBuildHasher;
 
 const SLOT_COUNT: usize = 1 << 16;

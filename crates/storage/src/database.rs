@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use pandofs_runtime::SharedRuntime;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 use tokio::sync::oneshot;
 
 use crate::engine::expect_read;

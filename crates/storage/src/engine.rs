@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 
 use crate::layer::LayerView;
 use crate::{DiscardedRanges, KeyRange};

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 
 use crate::{Change, DiscardedRanges, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 

@@ -4,7 +4,7 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::expect_read;

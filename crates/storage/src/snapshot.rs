@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 
 use crate::layer::{FrozenLayer, Layer, LayerView};
 use crate::scan::{LowerRows, collect_rows, visit_layer};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pandofs_runtime::SharedRuntime;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 
 use crate::cache::{Generation, RowCache};
 use crate::gaps::Gaps;

@@ -8,7 +8,7 @@ use pandofs_storage::testing::{TestRuntime, check_against_model};
 use pandofs_storage::{
     Database, DiscardedRanges, Engine, EngineReader, KeyRange, MemoryEngine, RowVisitor, ScanLimit, Table, TableChanges,
 };
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 
 const SHARD: ShardId = ShardId(1);
 

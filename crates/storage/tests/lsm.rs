@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use pandofs_runtime_host::HostDisk;
 use pandofs_storage::testing::{TestRuntime, check_against_model};
 use pandofs_storage::{Database, Engine, EngineReader, KeyRange, LsmEngine, LsmOptions, ScanLimit};
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 use tempfile::tempdir;
 
 fn open_engine(directory: &Path) -> std::io::Result<LsmEngine> {

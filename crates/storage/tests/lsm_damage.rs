@@ -6,7 +6,7 @@ use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::SimulatedDisk;
 use pandofs_storage::testing::TestRuntime;
 use pandofs_storage::{Database, Engine, EngineReader, KeyRange, LsmEngine, LsmOptions, ScrubCursor};
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 
 const DAMAGED: ShardId = ShardId(1);
 const INTACT: ShardId = ShardId(2);

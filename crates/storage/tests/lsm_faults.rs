@@ -12,7 +12,7 @@ use std::{env, fs, thread};
 use pandofs_runtime_host::HostDisk;
 use pandofs_storage::testing::TestRuntime;
 use pandofs_storage::{Database, KeyRange, LsmEngine, LsmOptions, ScanLimit};
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 
 const SHARDS: [ShardId; 2] = [ShardId(1), ShardId(2)];
 const ROW_COUNT: usize = 2000;

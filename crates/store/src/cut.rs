@@ -1,56 +1,7 @@
-//! Version vectors, and the choice of a causally closed cut.
-
-use std::cmp;
+//! The choice of a causally closed cut.
 
 use pandofs_runtime::probe;
-use pandofs_transport::SiteId;
-use serde::{Deserialize, Serialize};
-
-/// One timestamp per origin. An absent origin has timestamp 0.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct VersionVector(Vec<u64>);
-
-impl VersionVector {
-    pub fn get(&self, origin: SiteId) -> u64 {
-        self.0.get(origin.to_index()).copied().unwrap_or(0)
-    }
-
-    pub fn set(&mut self, origin: SiteId, timestamp: u64) {
-        self.0.resize(self.0.len().max(origin.to_index() + 1), 0);
-        self.0[origin.to_index()] = timestamp;
-    }
-
-    pub fn raise(&mut self, origin: SiteId, timestamp: u64) {
-        self.set(origin, cmp::max(self.get(origin), timestamp));
-    }
-
-    pub fn raise_all(&mut self, other: &Self) {
-        other.iterate().for_each(|(origin, timestamp)| self.raise(origin, timestamp));
-    }
-
-    pub fn iterate(&self) -> impl Iterator<Item = (SiteId, u64)> {
-        self.0.iter().enumerate().map(|(index, &timestamp)| (SiteId(index as u16), timestamp))
-    }
-
-    /// Whether no timestamp of `other` exceeds that of `self`.
-    pub fn covers(&self, other: &Self) -> bool {
-        other.iterate().all(|(origin, timestamp)| self.get(origin) >= timestamp)
-    }
-}
-
-impl PartialEq for VersionVector {
-    fn eq(&self, other: &Self) -> bool {
-        self.covers(other) && other.covers(self)
-    }
-}
-
-impl FromIterator<(SiteId, u64)> for VersionVector {
-    fn from_iter<I: IntoIterator<Item = (SiteId, u64)>>(pairs: I) -> Self {
-        let mut vector = Self::default();
-        pairs.into_iter().for_each(|(origin, timestamp)| vector.set(origin, timestamp));
-        vector
-    }
-}
+use pandofs_types::{SiteId, VersionVector};
 
 /// What `origin` wrote after `timestamp` depends on everything up to `dependencies`.
 pub(crate) struct MergeRecord {
@@ -82,20 +33,24 @@ pub(crate) fn choose_cut(local_site: SiteId, limits: VersionVector, records: &[M
 mod tests {
     use super::*;
 
+    fn create_vector(timestamps: [u64; 4]) -> VersionVector {
+        (0..).map(SiteId).zip(timestamps).collect()
+    }
+
     fn create_record(origin: u16, timestamp: u64, dependencies: [u64; 4]) -> MergeRecord {
-        MergeRecord { origin: SiteId(origin), timestamp, dependencies: VersionVector(dependencies.to_vec()) }
+        MergeRecord { origin: SiteId(origin), timestamp, dependencies: create_vector(dependencies) }
     }
 
     #[test]
     fn missing_dependency_lowers_the_cut_transitively() {
         let records = [create_record(1, 60, [0, 0, 50, 0]), create_record(2, 40, [0, 0, 0, 30])];
-        let cut = choose_cut(SiteId(0), VersionVector(vec![0, 100, 100, 29]), &records);
-        assert_eq!(cut, VersionVector(vec![0, 59, 39, 29]));
+        let cut = choose_cut(SiteId(0), create_vector([0, 100, 100, 29]), &records);
+        assert_eq!(cut, create_vector([0, 59, 39, 29]));
     }
 
     #[test]
     fn dependencies_on_the_local_site_are_always_met() {
-        let limits = VersionVector(vec![0, 100, 10, 0]);
+        let limits = create_vector([0, 100, 10, 0]);
         assert_eq!(choose_cut(SiteId(0), limits.clone(), &[create_record(1, 60, [55, 0, 10, 0])]), limits);
     }
 }

@@ -138,7 +138,7 @@ impl Transaction<'_> {
             // The body may consult state that only the leader of the coordinating shard keeps current.
             self.coordinator.check_active()?;
             self.start_run();
-            let session = request.load_session(self);
+            let session = self.load_session(request);
             if let Ok(Some(session)) = session.as_ref()
                 && session.sequence >= request.sequence
             {
@@ -147,8 +147,8 @@ impl Transaction<'_> {
                 let reply = decode(&session.reply).ok().filter(|_| session.sequence == request.sequence);
                 return Ok(reply.ok_or(StoreError::InvalidRequest)?);
             }
-            if matches!(session, Ok(None)) && request.is_expired(self) == Ok(true)
-                || session.is_ok() && request.is_too_far_ahead(self)
+            if matches!(session, Ok(None)) && self.is_expired(request) == Ok(true)
+                || session.is_ok() && self.is_too_far_ahead(request)
             {
                 return Err(StoreError::RequestExpired.into());
             }
@@ -157,7 +157,7 @@ impl Transaction<'_> {
             match result {
                 Ok(value) if self.is_discarded => return Ok(value),
                 Ok(value) if is_complete => {
-                    request.record_reply(self, encode(&value));
+                    self.record_reply(request, encode(&value));
                     self.commit().await?;
                     return Ok(value);
                 }

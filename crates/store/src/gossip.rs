@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use crate::continuity::StreamPosition;
 use crate::job::Epoch;
 use crate::leader::Leader;
-use crate::progress::SitePosition;
-use crate::retirement::Retirements;
 use crate::stability::Announcement;
 use crate::stream::PeerRequest;
 use crate::{Store, StoreError, VersionVector};
+use pandofs_progress::Retirements;
+use pandofs_progress::SitePosition;
 
 const ACTIVE_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);

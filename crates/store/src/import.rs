@@ -18,12 +18,12 @@ use serde::{Deserialize, Serialize};
 use crate::command::{Command, TransactionId};
 use crate::leader::Leader;
 use crate::log::Item;
-use crate::progress::{SyncError, get_site_position};
 use crate::replica::Replica;
-use crate::retirement::list_active_sites;
 use crate::rows::FIRST_RESERVED_TAG;
 use crate::rows::{MERGE_STATE_KEY, MergeState, Series};
 use crate::{Application, Row, SiteSnapshot, SnapshotError, Store, StoreError};
+use pandofs_progress::list_active_sites;
+use pandofs_progress::{SyncError, get_site_position};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);

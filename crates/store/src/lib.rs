@@ -10,7 +10,7 @@
 //! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `gossip` |
 //! | Site-wide merges | `poll`, `unmerged`, `cut`, `coordinator`, `job`, `pacing`, `time_slice` |
 //! | Overload | `backlog`, `admission` |
-//! | Lag, garbage collection, lost and added sites | [`progress`], `stability`, [`retirement`], [`import`] |
+//! | Lag, garbage collection, lost and added sites | `progress`, `stability`, `retirement`, [`import`] |
 
 mod admission;
 mod application;
@@ -33,10 +33,10 @@ mod pacing;
 mod participant;
 mod pending;
 mod poll;
-pub mod progress;
+mod progress;
 mod read;
 mod replica;
-pub mod retirement;
+mod retirement;
 mod round_trip;
 mod rows;
 mod session;
@@ -56,15 +56,12 @@ pub use attachment::{
     Attachment, AttachmentData, AttachmentUnavailable, Attachments, ShardEpoch, SupersededAttachment,
     UnmergedOperations, find_attachment_epoch,
 };
-pub use cut::VersionVector;
 pub use job::{JobAborted, JobStep, RemoteOperations};
-pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
-pub use lock::{LockId, LockMode};
+pub use pandofs_types::{LeaseKey, LeasePoll, LeaseWriter, LockId, LockMode, RequestId, SessionId, VersionVector};
 pub use pending::{PendingValueUnknown, PendingValues};
 pub use read::ReadView;
 pub use replica::AppliedCommit;
 pub use rows::{FIRST_RESERVED_TAG, SITE_LOCAL_TAG};
-pub use session::RequestId;
 pub use shard_transaction::ShardTransaction;
 pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
 pub use stability::{MAX_GENERATION_COUNT, StableTimestamps};

@@ -5,37 +5,11 @@ use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use pandofs_runtime::HashMap;
-use pandofs_runtime::hash::mix_bits;
-use serde::{Deserialize, Serialize};
+use pandofs_types::{LockId, LockMode};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::command::TransactionId;
-
-/// Names a lock within one shard. The application decides which rows a lock protects.
-///
-/// It is a hash of the name. Two names that collide share a lock, which can only cause a wait. The lowest bit is zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LockId(u64);
-
-impl LockId {
-    /// Held by a job on each of its shards, so that it starts only after the previous job was resolved there.
-    pub(crate) const JOB: Self = Self::new(0xF0, 0, 0);
-    pub(crate) const ATTACHMENT_EPOCH: Self = Self::new(0xFD, 0, 0);
-
-    /// Locks of different kinds never collide. Kinds from `0xF0` on are reserved for the store.
-    pub const fn new(kind: u8, object: u64, detail: u64) -> Self {
-        Self((kind as u64) << 56 | mix_bits(mix_bits(detail) ^ object) >> 9 << 1)
-    }
-
-    pub const fn get_kind(self) -> u8 {
-        (self.0 >> 56) as u8
-    }
-
-    pub(crate) fn for_session(client: u64, slot: u32) -> Self {
-        Self::new(0xF1, client, slot.into())
-    }
-}
 
 /// The locks of one transaction, as its intent stores them: 8 bytes each, with the lowest bit set if exclusive.
 #[derive(Default)]
@@ -67,12 +41,6 @@ impl LockList {
         let values = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         values.map(|value| (LockId(value & !1), if value & 1 == 0 { LockMode::Shared } else { LockMode::Exclusive }))
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum LockMode {
-    Shared,
-    Exclusive,
 }
 
 struct Waiter {

@@ -11,8 +11,8 @@ use crate::admission::Demand;
 use crate::job::{Epoch, StepReply, StepRequest};
 use crate::leader::Leader;
 
-use crate::retirement::Retirements;
 use crate::{StableTimestamps, Store, StoreError, VersionVector};
+use pandofs_progress::Retirements;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Directive {

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::VersionVector;
 use crate::command::TransactionId;
 use crate::import::ImportState;
-use crate::retirement::Retirements;
+use pandofs_progress::Retirements;
 
 /// Keys that start with this byte or a higher one belong to the store and to consensus, except under [`SITE_LOCAL_TAG`].
 pub const FIRST_RESERVED_TAG: u8 = 0xF0;

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use pandofs_runtime::codec::encode;
 use pandofs_storage::{ScanLimit, Table};
-use pandofs_transport::ShardId;
+use pandofs_types::RequestId;
 use serde::{Deserialize, Serialize};
 
 use crate::command::Command;
@@ -25,21 +25,6 @@ use crate::{Interrupt, LockId, LockMode, Store, StoreError, Transaction, Write};
 const MAX_START_LEAD: u64 = 3600 * 1_000_000_000;
 const EXPIRY_PAGE: ScanLimit = ScanLimit { row_count: 256, byte_count: 256 << 10 };
 
-/// Identifies a request. All its attempts, including those that follow a redirect, must carry an equal value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestId {
-    /// Drawn at random when the client starts.
-    pub client: u64,
-    /// A slot has one request in flight at a time. Reuse slots: each one costs a row.
-    pub slot: u32,
-    /// Increases with each request of the slot.
-    pub sequence: u64,
-    /// Where the outcome is recorded: the shard to which the first attempt is sent.
-    pub shard: ShardId,
-    /// The sender's time before the first attempt. It can be ahead of the nodes' clocks.
-    pub started_at: u64,
-}
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Session {
     pub sequence: u64,
@@ -48,28 +33,30 @@ pub(crate) struct Session {
     pub reply: Bytes,
 }
 
-impl RequestId {
-    pub(crate) fn load_session(&self, transaction: &mut Transaction) -> Result<Option<Session>, Interrupt> {
-        let (lock, key) = (LockId::for_session(self.client, self.slot), encode_session_key(self.client, self.slot));
-        Ok(transaction.get(self.shard, lock, LockMode::Exclusive, &key)?.map(|value| decode_stored(&value)))
+impl Transaction<'_> {
+    pub(crate) fn load_session(&mut self, request: RequestId) -> Result<Option<Session>, Interrupt> {
+        let row = self.get_session_row(request, &encode_session_key(request.client, request.slot))?;
+        Ok(row.map(|value| decode_stored(&value)))
     }
 
-    pub(crate) fn is_too_far_ahead(&self, transaction: &Transaction) -> bool {
-        self.started_at.saturating_sub(transaction.timestamp) > MAX_START_LEAD
+    pub(crate) fn is_too_far_ahead(&self, request: RequestId) -> bool {
+        request.started_at.saturating_sub(self.timestamp) > MAX_START_LEAD
     }
 
     /// Checks a request whose slot has no row.
-    pub(crate) fn is_expired(&self, transaction: &mut Transaction) -> Result<bool, Interrupt> {
-        let lock = LockId::for_session(self.client, self.slot);
-        let bound = transaction.get(self.shard, lock, LockMode::Exclusive, SESSION_BOUND_KEY)?;
-        Ok(bound.is_some_and(|bound| self.started_at <= decode_stored(&bound)))
+    pub(crate) fn is_expired(&mut self, request: RequestId) -> Result<bool, Interrupt> {
+        let bound = self.get_session_row(request, SESSION_BOUND_KEY)?;
+        Ok(bound.is_some_and(|bound| request.started_at <= decode_stored(&bound)))
     }
 
-    pub(crate) fn record_reply(&self, transaction: &mut Transaction, reply: Bytes) {
-        let value =
-            encode(&Session { sequence: self.sequence, timestamp: transaction.timestamp.max(self.started_at), reply });
-        transaction
-            .write(self.shard, Write::Put { key: &encode_session_key(self.client, self.slot)[..], value: &value });
+    pub(crate) fn record_reply(&mut self, request: RequestId, reply: Bytes) {
+        let session = Session { sequence: request.sequence, timestamp: self.timestamp.max(request.started_at), reply };
+        let key = encode_session_key(request.client, request.slot);
+        self.write(request.shard, Write::Put { key: &key[..], value: &encode(&session) });
+    }
+
+    fn get_session_row(&mut self, request: RequestId, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        self.get(request.shard, LockId::for_session(request.client, request.slot), LockMode::Exclusive, key)
     }
 }
 

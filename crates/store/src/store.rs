@@ -20,10 +20,10 @@ use crate::command::TransactionId;
 use crate::gossip::Gossip;
 use crate::leader::Leader;
 use crate::replica::Replica;
-use crate::retirement::RetireRequest;
 use crate::round_trip::RoundTrip;
 use crate::rows::{MERGE_STATE_KEY, MergeState, load_or_default};
 use crate::time_slice::TimeSlice;
+use pandofs_progress::RetireRequest;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {

@@ -1,28 +1,10 @@
 //! Sites, their founding nodes, shards, and the event loops that run them.
 
-use std::fmt;
-
+use pandofs_types::{NodeId, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 /// Replicas of each shard and each chunk within a site.
 pub const REPLICA_COUNT: usize = 3;
-
-/// An index into [`Layout::sites`]. It also identifies the origin of a replicated operation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SiteId(pub u16);
-
-impl SiteId {
-    pub fn to_index(self) -> usize {
-        self.0.into()
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId {
-    pub site: SiteId,
-    /// An index into [`SiteMap::nodes`](crate::SiteMap::nodes).
-    pub index: u16,
-}
 
 /// One event loop of a node. The first one has the services that do not belong to a shard, and is the only one of
 /// [`Plane::Data`](crate::Plane::Data).
@@ -35,28 +17,6 @@ pub struct LoopAddress {
 impl From<NodeId> for LoopAddress {
     fn from(node: NodeId) -> Self {
         Self { node, loop_index: 0 }
-    }
-}
-
-/// One Raft group at each site. Data shards are numbered from 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ShardId(pub u16);
-
-impl ShardId {
-    /// The shard whose leader coordinates merges.
-    pub const TOPOLOGY: Self = Self(0);
-
-    pub fn to_index(self) -> usize {
-        self.0.into()
-    }
-}
-
-impl fmt::Display for ShardId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match *self {
-            Self::TOPOLOGY => write!(formatter, "topology shard"),
-            Self(number) => write!(formatter, "shard {number}"),
-        }
     }
 }
 

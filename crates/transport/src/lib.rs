@@ -9,11 +9,12 @@ mod network;
 mod router;
 mod site_map;
 
-pub use layout::{Layout, LoopAddress, NodeId, REPLICA_COUNT, ShardId, SiteId, SiteLayout};
+pub use layout::{Layout, LoopAddress, REPLICA_COUNT, SiteLayout};
 pub use membership::{ChangeError, MapCache, MapChange, Membership};
 pub use network::{
     CallError, Caller, Handler, MAX_MESSAGE_BYTES, Network, Plane, Request, Responder, Role, Service, SharedNetwork,
 };
+pub use pandofs_types::{NodeId, ShardId, SiteId};
 pub use router::{Envelope, RouteError, ShardRequest, ShardRouter, register_shard_service};
 pub use site_map::{
     ChunkNodes, MAX_NODE_COUNT, NodeAddresses, NodeRecord, NodeState, Placement, Replica, ReplicaMove, SiteMap,

@@ -6,7 +6,7 @@
 use std::collections::hash_map::Entry;
 
 use pandofs_runtime::HashMap;
-use pandofs_store::LeaseKey;
+use pandofs_types::LeaseKey;
 
 const GENERATION_SIZE: usize = 16_384;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_store::POLL_TIME;
+use pandofs_types::POLL_TIME;
 
 /// A lease is kept for a second, so this bounds the polls to about two for each read.
 pub(super) const BUSY_READ_COUNT: u32 = 8;

@@ -20,8 +20,8 @@ use bytes::Bytes;
 use pandofs_protocol::cache::{CacheKey, LeasedValue, get_inode_key, get_name_key};
 use pandofs_protocol::{Call, Reply, ShardMap};
 use pandofs_runtime::LocalBoxFuture;
-use pandofs_store::{LeaseKey, SessionId};
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
+use pandofs_types::{LeaseKey, SessionId};
 use tokio::sync::Notify;
 
 use self::absent_names::ABSENT_COUNT_GENERATION_SIZE;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
 use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
 use pandofs_protocol::{Call, CommitOutcome, Content, Create, Rename, Reply, is_directory_inode};
-use pandofs_store::{LeaseKey, LeaseWriter};
 use pandofs_transport::ShardId;
+use pandofs_types::{LeaseKey, LeaseWriter};
 
 use super::Cache;
 use super::changes::Stamp;

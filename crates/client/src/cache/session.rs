@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pandofs_protocol::{Call, Reply, Request, Response};
 use pandofs_runtime::probe;
-use pandofs_store::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, SessionId};
 use pandofs_transport::{Service, ShardId};
+use pandofs_types::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, SessionId};
 
 use super::Cache;
 use super::changes::Stamp;

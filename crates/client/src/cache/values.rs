@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pandofs_protocol::cache::{CacheKey, LeasedValue};
 use pandofs_protocol::{Content, Ownership, Reply};
 use pandofs_runtime::HashMap;
-use pandofs_store::LeaseKey;
+use pandofs_types::LeaseKey;
 
 use crate::{Attributes, FileKind, Inode, NameHash};
 

@@ -7,7 +7,7 @@ use pandofs_client::{
     AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, LeasePolicy, NamespaceError,
     OpenOptions, Rename,
 };
-use pandofs_store::LEASE_TIME;
+use pandofs_types::LEASE_TIME;
 
 use crate::fixture::{AUSTIN, Fixture, list_names, run_test};
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures_util::future::{Either, join_all, select};
 use pandofs_chunks::ChunkError;
 use pandofs_client::{Client, Credentials, Error, Inode, OpenOptions};
+use pandofs_progress::get_site_progress;
 use pandofs_runtime::disk::Disk;
-use pandofs_store::progress::get_site_progress;
 use pandofs_transport::{NodeId, SiteId};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, rename_path, run_test};

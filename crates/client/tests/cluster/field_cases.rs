@@ -8,8 +8,8 @@ use pandofs_client::{
     AttributeChanges, Client, Error, FileTime, Inode, NameHash, NamespaceError, OpenOptions, Rename, TimeUpdate,
 };
 use pandofs_fsck::check_cluster;
+use pandofs_progress::get_site_progress;
 use pandofs_runtime_sim::LinkConditions;
-use pandofs_store::progress::get_site_progress;
 use pandofs_transport::{NodeId, SiteId};
 
 use crate::fixture::{generate_content, list_names, open_path};

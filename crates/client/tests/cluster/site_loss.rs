@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures_util::future::{join_all, select};
 use pandofs_client::{Client, Credentials, Error, Inode, LostFile, NamespaceError, RecoveryError, recover_lost_files};
 use pandofs_fsck::check_cluster;
+use pandofs_progress::{Retirement, retire_sites};
+use pandofs_progress::{SyncError, get_site_progress, wait_for_replication};
 use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster, import_added_site};
-use pandofs_store::progress::{SyncError, get_site_progress, wait_for_replication};
-use pandofs_store::retirement::{Retirement, retire_sites};
 use pandofs_transport::{Layout, ShardId, SiteId};
 
 use crate::fixture::{list_names, rename_path};

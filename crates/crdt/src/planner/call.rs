@@ -1,6 +1,6 @@
 //! The interface of the planner.
 
-use pandofs_transport::SiteId;
+use pandofs_types::SiteId;
 
 use crate::{
     AttributeUpdate, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource, FileKind, FileRecord,

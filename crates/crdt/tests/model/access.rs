@@ -3,7 +3,7 @@
 use pandofs_crdt::*;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime_sim::select_seeds;
-use pandofs_transport::SiteId;
+use pandofs_types::SiteId;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 

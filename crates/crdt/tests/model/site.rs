@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use pandofs_crdt::*;
 use pandofs_runtime::codec;
-use pandofs_transport::SiteId;
+use pandofs_types::SiteId;
 
 pub const OWNERSHIP: Ownership = Ownership { uid: 1, gid: 1, mode: 0o644 };
 

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_namespace::rows::RowKey;
+use pandofs_progress::get_site_position;
 use pandofs_protocol::{Call, ConflictKind, Error, Inode, NewFile, Response, XattrMode};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_storage::KeyRange;
-use pandofs_store::progress::get_site_position;
 use pandofs_store::{Row, SiteSnapshot};
 use pandofs_transport::{Layout, SiteId};
 

@@ -10,8 +10,8 @@ use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use pandofs_cluster_config::{Authority, CertificateState, ClusterDirectory, RevocationList, Serial};
 use pandofs_dev::UsageError;
+use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_runtime_host::{Identity, exchange_revocations, run_with_router};
-use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{NodeId, NodeState, Role, ShardRouter};
 
 use crate::arguments::ClusterArgument;

@@ -12,10 +12,10 @@ use indicatif::HumanBytes;
 use pandofs_dev::UsageError;
 use pandofs_fuse::ReplicationError;
 use pandofs_monitor::format_duration;
+use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
+use pandofs_progress::{get_site_progress, wait_for_replication};
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_store::import::list_unimported_sites;
-use pandofs_store::progress::{get_site_progress, wait_for_replication};
-use pandofs_store::retirement::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_transport::{ShardRouter, SiteId};
 
 use super::add_site::describe_unimported_sites;

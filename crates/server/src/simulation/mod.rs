@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
 use pandofs_consensus::ConsensusError;
+use pandofs_progress::wait_for_replication;
 use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation, request_restart};
 use pandofs_storage::{LsmEngine, LsmOptions};
-use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::{Layout, LoopAddress, NodeId, NodeState, Plane, ShardId, ShardRouter, SiteId};
 
 use crate::planes::list_tables;

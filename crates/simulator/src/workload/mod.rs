@@ -14,10 +14,10 @@ use std::time::Duration;
 use futures_util::future::{OptionFuture, join, join_all, join5};
 pub use ledger::Ledgers;
 use pandofs_client::{Client, Credentials, Error, Inode, LeasePolicy, NamespaceError, OpenOptions};
+use pandofs_progress::wait_for_replication;
 use pandofs_runtime::probe;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
-use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::SiteId;
 
 use self::appends::Appends;

@@ -18,7 +18,7 @@ use std::{fmt, io, mem};
 
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::{Disk, File};
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::DiscardedRanges;

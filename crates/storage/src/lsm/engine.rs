@@ -5,7 +5,7 @@ use std::{io, iter};
 
 use bytes::Bytes;
 use pandofs_runtime::disk::Disk;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 
 use crate::lsm::block::StoredRow;
 use crate::lsm::compaction::Compactor;

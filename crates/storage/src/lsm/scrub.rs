@@ -2,7 +2,7 @@
 
 use std::io;
 
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 
 use crate::LsmEngine;
 use crate::lsm::directory::RunId;

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::lsm::cursor::visit_rows;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use pandofs_runtime::LocalBoxFuture;
-use pandofs_transport::ShardId;
+use pandofs_types::ShardId;
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngAlgorithm, TestRng, TestRunner};
 

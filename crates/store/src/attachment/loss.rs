@@ -10,7 +10,7 @@ use bytes::Bytes;
 use pandofs_transport::SiteId;
 
 use super::fetcher::Fetcher;
-use crate::progress::wait_for_merges;
+use pandofs_progress::wait_for_merges;
 
 const MERGE_TIMEOUT: Duration = Duration::from_secs(10);
 

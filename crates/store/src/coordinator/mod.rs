@@ -19,10 +19,10 @@ use crate::backlog::Backlog;
 use crate::leader::Leader;
 use crate::pacing::Pacing;
 use crate::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
-use crate::progress::SitePosition;
 use crate::rows::MergeState;
 use crate::stability::{Announcement, Generations, LocalProgress};
 use crate::{Store, VersionVector};
+use pandofs_progress::SitePosition;
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(700);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);

@@ -12,8 +12,7 @@ use std::time::Duration;
 use pandofs_runtime::{HashMap, HashSet};
 use tokio::sync::Notify;
 
-use super::{LeaseKey, LeaseWriter, SessionId};
-use crate::{LockId, LockMode};
+use crate::{LeaseKey, LeaseWriter, LockId, LockMode, SessionId};
 
 const MAX_SESSION_COUNT: usize = 8192;
 /// A session that reaches this number is closed, and its client starts again with an empty cache.

@@ -13,9 +13,9 @@ use std::time::Duration;
 use application::{Counter, Request};
 use cluster::Cluster;
 use futures_util::future::{join, join_all, join3};
+use pandofs_progress::{SyncError, get_site_progress, wait_for_replication};
 use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_store::RequestId;
-use pandofs_store::progress::{SyncError, get_site_progress, wait_for_replication};
 use pandofs_transport::{NodeId, RouteError, Service, ShardRouter, SiteId};
 
 const SITES: [SiteId; 3] = [SiteId(0), SiteId(1), SiteId(2)];

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
+use pandofs_progress::wait_for_replication;
 use pandofs_runtime_sim::Simulation;
-use pandofs_store::progress::wait_for_replication;
 use pandofs_transport::{NodeId, ShardId, SiteId};
 
 use crate::application::{Counter, Request};

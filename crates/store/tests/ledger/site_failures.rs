@@ -3,10 +3,10 @@
 use std::pin::pin;
 
 use futures_util::future::{join, select};
+use pandofs_progress::{SyncError, get_site_position, get_site_progress, wait_for_replication};
+use pandofs_progress::{list_active_sites, retire_sites};
 use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_store::import::import_site;
-use pandofs_store::progress::{SyncError, get_site_position, get_site_progress, wait_for_replication};
-use pandofs_store::retirement::{list_active_sites, retire_sites};
 use pandofs_transport::{RouteError, SiteId};
 
 use crate::application::Counter;

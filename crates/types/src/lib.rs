@@ -1,0 +1,13 @@
+//! Identifiers and wire types that several layers share. It has no logic that needs I/O.
+
+mod identifiers;
+mod lease;
+mod lock;
+mod request;
+mod version_vector;
+
+pub use identifiers::{NodeId, ShardId, SiteId};
+pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
+pub use lock::{LockId, LockMode};
+pub use request::RequestId;
+pub use version_vector::VersionVector;

@@ -155,7 +155,7 @@ impl NodeState {
     }
 
     pub fn get_stable_timestamps(&self, shard: ShardId) -> StableTimestamps {
-        self.store.upgrade().map(|store| store.get_stable_timestamps(shard)).unwrap_or_default()
+        self.store.upgrade().map(|store| store.shards.get_stable_timestamps(shard)).unwrap_or_default()
     }
 
     pub fn get_complete_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {

@@ -30,7 +30,7 @@ impl AttachmentData for FileData {
     }
 
     fn list_replacements(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> Option<Vec<Bytes>> {
-        let is_origin_retired = self.state.store.upgrade()?.is_retired(shard, origin);
+        let is_origin_retired = self.state.store.upgrade()?.shards.is_retired(shard, origin);
         list_replacements(&self.state.get_table(shard), origin, timestamp, is_origin_retired)
     }
 

@@ -44,7 +44,7 @@ impl ContentCollector {
         runtime.clone().spawn(async move {
             loop {
                 runtime.sleep(interval.max(std::mem::take(&mut this.scan_time) * PAUSE_FACTOR)).await;
-                if this.store.is_leading(ShardId::TOPOLOGY)
+                if this.store.shards.is_leading(ShardId::TOPOLOGY)
                     && let Err(error) = this.run_round().await
                 {
                     tracing::warn!("cannot collect unreferenced chunks: {error}");

@@ -129,7 +129,7 @@ impl NamespaceService {
     /// Tells whether a holder has been silent for a whole lease, during which this node has led `shard`.
     pub fn create_expiry_check(&self, shard: ShardId) -> impl Fn(LockHolder) -> bool + Copy {
         let now = self.store.router.runtime.get_monotonic_time();
-        let leading_since = self.store.get_leadership_start(shard).unwrap_or(now);
+        let leading_since = self.store.shards.get_leadership_start(shard).unwrap_or(now);
         move |holder| {
             let renewed_at = self.leases.borrow().renewed_at.get(&holder).copied().unwrap_or_default();
             now - renewed_at.max(leading_since) > LOCK_LEASE

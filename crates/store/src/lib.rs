@@ -2,69 +2,48 @@
 //!
 //! The store holds opaque rows and ships opaque operations; an [`Application`] gives them meaning.
 //!
-//! | Concern | Modules |
+//! | Module | Job |
 //! |---|---|
-//! | What each replica applies | `command`, `rows`, `replica` |
-//! | What a shard's leader adds | `leader`, `transaction_table`, `lock`, `pending`, `participant`, `read`, `snapshot`, `lease` |
-//! | Local transactions | `transaction`, `execution`, `session`, `commit` |
-//! | Streams between sites | `log`, `stream`, `continuity`, `attachment`, `gossip` |
-//! | Site-wide merges | `poll`, `unmerged`, `cut`, `coordinator`, `job`, `pacing`, `time_slice` |
-//! | Overload | `backlog`, `admission` |
-//! | Lag, garbage collection, lost and added sites | `progress`, `stability`, `retirement`, [`import`] |
+//! | `shard` | What each replica applies, and what its leader adds |
+//! | `transaction` | Locks, parallel commit and exactly-once retries within a site |
+//! | `read` | Point reads, snapshots and read leases |
+//! | `replication` | Streams between sites; lag and stability; added and lost sites |
+//! | `merge` | Site-wide jobs, which apply remote operations |
+//! | `flow_control` | The division of a site's capacity between local calls and merges |
+//! | `attachment` | The file data that operations refer to |
 
-mod admission;
 mod application;
 mod attachment;
-mod backlog;
-mod command;
-mod commit;
-mod continuity;
-mod coordinator;
-mod cut;
-mod execution;
-mod gossip;
-pub mod import;
-mod job;
-mod leader;
-mod lease;
-mod lock;
-mod log;
-mod pacing;
-mod participant;
-mod pending;
-mod poll;
-mod progress;
+mod error;
+mod flow_control;
+mod merge;
+mod options;
 mod read;
-mod replica;
-mod retirement;
-mod round_trip;
-mod rows;
-mod session;
-mod shard_transaction;
-mod snapshot;
-mod stability;
+mod replication;
+mod shard;
 mod store;
-mod stream;
-mod time_slice;
 mod transaction;
-mod transaction_table;
-mod unmerged;
-mod write;
 
 pub use application::{Application, JobKind, JobWorker};
 pub use attachment::{
     Attachment, AttachmentData, AttachmentUnavailable, Attachments, ShardEpoch, SupersededAttachment,
     UnmergedOperations, find_attachment_epoch,
 };
-pub use job::{JobAborted, JobStep, RemoteOperations};
+pub use error::StoreError;
+pub use merge::job::{JobAborted, JobStep, RemoteOperations};
+pub use options::StoreOptions;
 pub use pandofs_types::{LeaseKey, LeasePoll, LeaseWriter, LockId, LockMode, RequestId, SessionId, VersionVector};
-pub use pending::{PendingValueUnknown, PendingValues};
-pub use read::ReadView;
-pub use replica::AppliedCommit;
-pub use rows::{FIRST_RESERVED_TAG, SITE_LOCAL_TAG};
-pub use shard_transaction::ShardTransaction;
-pub use snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
-pub use stability::{MAX_GENERATION_COUNT, StableTimestamps};
-pub use store::{Store, StoreError, StoreOptions};
-pub use transaction::{Interrupt, Row, Transaction};
-pub use write::{Write, WriteBatch};
+pub use read::Reads;
+pub use read::snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
+pub use read::view::ReadView;
+pub use replication::import;
+pub use replication::stability::{MAX_GENERATION_COUNT, StableTimestamps};
+pub use shard::Shards;
+pub use shard::replica::AppliedCommit;
+pub use shard::rows::{FIRST_RESERVED_TAG, SITE_LOCAL_TAG};
+pub use shard::write::{Write, WriteBatch};
+pub use store::Store;
+pub use transaction::TransactionManager;
+pub use transaction::body::{Interrupt, Row, Transaction};
+pub use transaction::pending::{PendingValueUnknown, PendingValues};
+pub use transaction::shard_transaction::ShardTransaction;

@@ -75,7 +75,7 @@ fn scan_batch(table: &Table, range: &KeyRange, mut file_count: usize) -> Vec<Exp
 
 /// A file that is locked or has a lease stays in its row, for a later pass.
 async fn purge_batch(state: &NodeState, store: &Store, shard: ShardId, rows: Vec<ExpiryRow>) -> Result<(), StoreError> {
-    let transaction = store.begin_shard_transaction(shard).await?;
+    let transaction = store.transactions.begin_shard_transaction(shard).await?;
     let (mut table, now) = (transaction.get_table(), state.get_monotonic_time());
     let (mut writes, mut files) = (WriteBatch::default(), Vec::new());
     for ExpiryRow { key, changed_at, inodes } in rows {

@@ -98,14 +98,14 @@ impl Mutation<'_, '_> {
 pub(crate) fn serve_excerpt(state: &NodeState, store: &Store, request: &[u8], pending: &mut PendingValues) -> Bytes {
     let request @ ExcerptRequest { directory, target_parent, .. } = decode_stored(request);
     let topology = state.topology.borrow();
-    let has_space = target_parent.is_none() || !store.is_out_of_space(ShardId::TOPOLOGY);
+    let has_space = target_parent.is_none() || !store.shards.is_out_of_space(ShardId::TOPOLOGY);
     let reply = (has_space && is_excerpt_sufficient(&topology, request, pending)).then(|| {
         pending.set_value(get_directory_lock(directory), target_parent.and_then(|parent| NonZeroU64::new(parent.0)));
         let mut record = topology.get_record(directory);
         if let Some(record) = &mut record {
             state.prune_directory(directory, record);
         }
-        ExcerptReply { record, horizon: store.get_horizon() }
+        ExcerptReply { record, horizon: store.shards.get_horizon() }
     });
     encode(&reply)
 }

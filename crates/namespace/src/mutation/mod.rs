@@ -107,7 +107,7 @@ impl NamespaceService {
             }
             Ok(response)
         };
-        self.store.run_transaction(shard, request_id, body).await
+        self.store.transactions.run_transaction(shard, request_id, body).await
     }
 }
 
@@ -116,7 +116,7 @@ impl Mutation<'_, '_> {
         self.check_route(call)?;
         let is_deletion =
             matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
-        if !is_deletion && self.service.store.is_out_of_space(self.shard) {
+        if !is_deletion && self.service.store.shards.is_out_of_space(self.shard) {
             return Err(Error::MetadataDiskFull.into());
         }
         let locate = |parent: &Inode, name: &Bytes| Location::new(*parent, name.clone());
@@ -210,7 +210,7 @@ impl Mutation<'_, '_> {
         // Only directory placements use the horizon.
         let horizon = match &self.excerpt {
             Some(excerpt) => excerpt.horizon,
-            None if self.shard == ShardId::TOPOLOGY => store.get_horizon(),
+            None if self.shard == ShardId::TOPOLOGY => store.shards.get_horizon(),
             None => 0,
         };
         let (time, site_names) = (self.transaction.get_timestamp(), &self.state.site_names);

@@ -58,7 +58,7 @@ impl NamespaceService {
     }
 
     pub(super) async fn get_parent(&self, directory: Inode) -> QueryResult<Inode> {
-        self.store.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
         let parent = self.state.topology.borrow().get_parent(directory);
         Ok(parent.or((directory == Inode::ROOT).then_some(directory)).ok_or(Error::StaleInode)?)
     }
@@ -68,7 +68,7 @@ impl NamespaceService {
         let entries = try_join_all(shards.map(|shard| self.read_directory_conflicts(shard))).await?;
         let renamed = entries.into_iter().flatten().filter(Entry::has_generated_name);
         let generated_names = renamed.map(|entry| (entry.claim.inode, entry.name)).collect();
-        self.store.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
         Ok(resolve(&PathResolver { topology: &self.state.topology.borrow(), generated_names }))
     }
 

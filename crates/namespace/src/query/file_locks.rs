@@ -17,7 +17,7 @@ impl NamespaceService {
         holder: Option<LockHolder>,
         lock: FileLock,
     ) -> QueryResult<Reply> {
-        let target = self.store.read(shard, |view| HandleTarget::load(inode, view)).await?;
+        let target = self.store.reads.read(shard, |view| HandleTarget::load(inode, view)).await?;
         let inode = target.filter(|_| holder.is_none()).map_or(inode, |target| target.get_lock_inode());
         let locks = self.read_file_locks(shard, inode).await?;
         Ok(Reply::ConflictingLock(locks.find_conflict(holder, &[lock], self.create_expiry_check(shard))))
@@ -30,6 +30,6 @@ impl NamespaceService {
     }
 
     async fn read_file_locks(&self, shard: ShardId, inode: Inode) -> Result<FileLocks, StoreError> {
-        self.store.read(shard, |view| FileLocks::load(inode, |lock, key| view.get(lock, key))).await
+        self.store.reads.read(shard, |view| FileLocks::load(inode, |lock, key| view.get(lock, key))).await
     }
 }

@@ -90,11 +90,11 @@ impl NamespaceService {
     async fn create_directory_snapshot(&self, home: ShardId, directory: Inode) -> Result<SnapshotParts, StoreError> {
         let range = ranges::get_partition_range(directory);
         if !self.state.is_split(home, directory) {
-            let id = self.store.create_snapshot(home, range.clone()).await?;
+            let id = self.store.reads.create_snapshot(home, range.clone()).await?;
             if !self.read_snapshot_header(home, id, directory)?.is_split {
                 return Ok(vec![Some((home, id))]);
             }
-            self.store.close_snapshot(home, id);
+            self.store.reads.close_snapshot(home, id);
         }
         // Only the header of the home partition is needed.
         let others = self.state.shards.list_partition_shards(directory, true).skip(1);
@@ -104,7 +104,7 @@ impl NamespaceService {
 
     fn read_snapshot_header(&self, shard: ShardId, id: SnapshotId, directory: Inode) -> Result<Header, StoreError> {
         let value =
-            self.store.read_snapshot(shard, id, |snapshot| snapshot.get(&RowKey::Header(directory).encode()))?;
+            self.store.reads.read_snapshot(shard, id, |snapshot| snapshot.get(&RowKey::Header(directory).encode()))?;
         Ok(Header::decode(directory, value.as_deref()))
     }
 
@@ -127,7 +127,7 @@ impl NamespaceService {
         }
         let is_finished = result.is_err() || listing.unfinished_parts.get() == 0;
         if is_finished && self.listings.borrow_mut().listings.remove(&listing.id.0).is_some() {
-            parts[0].into_iter().for_each(|(home, id)| self.store.close_snapshot(home, id));
+            parts[0].into_iter().for_each(|(home, id)| self.store.reads.close_snapshot(home, id));
             self.close_snapshot_parts(&parts[1..]).await;
         }
         result
@@ -160,7 +160,7 @@ impl NamespaceService {
         id: SnapshotId,
         request: &ListDirectory,
     ) -> Result<DirectoryPage, StoreError> {
-        self.store.read_snapshot(shard, id, |snapshot| scan_page(snapshot, request))
+        self.store.reads.read_snapshot(shard, id, |snapshot| scan_page(snapshot, request))
     }
 }
 

@@ -49,13 +49,13 @@ impl NamespaceService {
             Call::TestLock { inode, holder, lock } => Box::pin(self.test_lock(shard, *inode, *holder, *lock)).await,
             Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,
             Call::PollLease { poll, .. } => {
-                let renewal = Box::pin(self.store.poll_lease(shard, *poll)).await?;
+                let renewal = Box::pin(self.store.reads.poll_lease(shard, *poll)).await?;
                 Ok(Reply::Lease { renewal, is_root_trusted: user.is_root_trusted })
             }
             Call::Peer { payload, .. } => Ok(Reply::Peer(Box::pin(self.serve_peer(shard, payload)).await?)),
             _ => {
                 let shards = self.state.shards;
-                let response = self.store.read(shard, |view| {
+                let response = self.store.reads.read(shard, |view| {
                     create_response(PointReader { view, shards, shard }.serve_call(self.store.site, user, call))
                 });
                 let response = response.await?;
@@ -83,7 +83,7 @@ impl NamespaceService {
     ) -> Result<Response, StoreError> {
         let (response, values) = match *call {
             Call::ListDirectory(ListDirectory { directory, cursor: NameHash::START, listing: None, .. }) => {
-                let is_granted = self.store.grant_lease(shard, session, get_inode_key(directory).lease);
+                let is_granted = self.store.reads.grant_lease(shard, session, get_inode_key(directory).lease);
                 let response = self.serve_query(shard, user, call).await?;
                 // The other partitions of a split directory can be empty now, and change without a recall on this shard.
                 let is_whole = matches!(
@@ -97,7 +97,7 @@ impl NamespaceService {
             }
             Call::ListDirectory(_) => return self.serve_query(shard, user, call).await,
             _ => {
-                let read = self.store.read(shard, |view| {
+                let read = self.store.reads.read(shard, |view| {
                     let mut reader = PointReader { view, shards: self.state.shards, shard };
                     let response = create_response(reader.serve_call(self.store.site, user, call))?;
                     Ok((response, LeaseReader { reader, session, user, values: Vec::new() }.lease_values(call)?))
@@ -121,7 +121,7 @@ impl NamespaceService {
 
     async fn read_header(&self, shard: ShardId, directory: Inode) -> Result<Header, StoreError> {
         let shards = self.state.shards;
-        self.store.read(shard, |view| PointReader { view, shards, shard }.read_current_header(directory)).await
+        self.store.reads.read(shard, |view| PointReader { view, shards, shard }.read_current_header(directory)).await
     }
 
     async fn list_retained_versions(

@@ -64,10 +64,10 @@ impl NamespaceService {
         let store = &self.store;
         match decode(payload).map_err(|_| StoreError::InvalidRequest)? {
             PeerRequest::ReadHeader(directory) => encode_result(self.read_header(shard, directory).await),
-            PeerRequest::OpenSnapshot(range) => encode_result(store.open_snapshot(shard, range).await),
+            PeerRequest::OpenSnapshot(range) => encode_result(store.reads.open_snapshot(shard, range).await),
             PeerRequest::SealSnapshot(id, timestamp) => encode_result(self.seal_part(shard, id, timestamp).await),
             PeerRequest::CloseSnapshot(id) => {
-                store.close_snapshot(shard, id);
+                store.reads.close_snapshot(shard, id);
                 encode_result(Ok(()))
             }
             PeerRequest::ReadPage(id, request) => encode_result(self.read_page(shard, id, &request)),
@@ -90,11 +90,11 @@ impl NamespaceService {
     }
 
     async fn seal_part(&self, shard: ShardId, id: SnapshotId, timestamp: u64) -> Result<bool, StoreError> {
-        self.store.seal_snapshot(shard, id, timestamp).await?;
+        self.store.reads.seal_snapshot(shard, id, timestamp).await?;
         let scan_first_row = |snapshot: &TableSnapshot| snapshot.scan(&KeyRange::all(), ScanLimit::with_row_count(1));
-        let is_empty = self.store.read_snapshot(shard, id, scan_first_row)?.is_empty();
+        let is_empty = self.store.reads.read_snapshot(shard, id, scan_first_row)?.is_empty();
         if is_empty {
-            self.store.close_snapshot(shard, id);
+            self.store.reads.close_snapshot(shard, id);
         }
         Ok(!is_empty)
     }
@@ -106,9 +106,9 @@ impl NamespaceService {
     }
 
     pub(super) async fn scan_rows(&self, shard: ShardId, range: KeyRange) -> Result<RowPage, StoreError> {
-        let id = self.store.create_snapshot(shard, range.clone()).await?;
-        let rows = self.store.read_snapshot(shard, id, |snapshot| snapshot.scan(&range, SCAN_PAGE))?;
-        self.store.close_snapshot(shard, id);
+        let id = self.store.reads.create_snapshot(shard, range.clone()).await?;
+        let rows = self.store.reads.read_snapshot(shard, id, |snapshot| snapshot.scan(&range, SCAN_PAGE))?;
+        self.store.reads.close_snapshot(shard, id);
         let rest = rows.last().filter(|_| SCAN_PAGE.is_reached(&rows)).map(|(key, _)| range.start_after(key));
         Ok(RowPage { rows, rest })
     }

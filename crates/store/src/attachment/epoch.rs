@@ -16,9 +16,9 @@ use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Attachments;
-use crate::leader::Leader;
-use crate::log::decode_items;
-use crate::rows::{ATTACHMENT_EPOCH_KEY, MERGE_STATE_KEY, MergeState, Series, decode_stored, load_or_default};
+use crate::replication::log::decode_items;
+use crate::shard::leader::Leader;
+use crate::shard::rows::{ATTACHMENT_EPOCH_KEY, MERGE_STATE_KEY, MergeState, Series, decode_stored, load_or_default};
 use crate::{
     Attachment, Interrupt, LockId, LockMode, RequestId, Row, SiteSnapshot, SnapshotError, Store, StoreError,
     Transaction, VersionVector, Write,
@@ -69,7 +69,7 @@ impl Attachments {
     pub fn get_epoch(&self) -> u64 {
         let store = self.get_store();
         let shards = store.router.layout.list_shards();
-        shards.map(|shard| load_epoch(&store.get_replica(shard).borrow().table)).max().unwrap_or(0)
+        shards.map(|shard| load_epoch(&store.shards.get_replica(shard).borrow().table)).max().unwrap_or(0)
     }
 
     /// Raises all shards of this site to at least `epoch`, and returns their states. Epoch 0 only reads them.
@@ -86,7 +86,7 @@ impl Attachments {
         let (store, shard) = (self.get_store(), leader.shard);
         leader.confirm_leadership().await?;
         if load_epoch(&leader.table) < epoch {
-            let id = store.generate_id();
+            let id = store.transactions.generate_id();
             let started_at = store.router.clock.generate_timestamp();
             let request =
                 RequestId { client: id.process, slot: shard.0.into(), sequence: id.sequence, shard, started_at };
@@ -95,11 +95,11 @@ impl Attachments {
                 transaction.write(shard, Write::Put { key: ATTACHMENT_EPOCH_KEY.into(), value });
                 Ok(())
             };
-            store.run_transaction(shard, request, raise_epoch).await?;
+            store.transactions.run_transaction(shard, request, raise_epoch).await?;
         }
         Ok(ShardEpoch {
             epoch: load_epoch(&leader.table),
-            last_change: store.get_replica(shard).borrow().marks.committed,
+            last_change: store.shards.get_replica(shard).borrow().marks.committed,
         })
     }
 }
@@ -115,7 +115,7 @@ impl UnmergedOperations {
         let rows = snapshot.scan_page(ShardId::TOPOLOGY, KeyRange::with_prefix(MERGE_STATE_KEY)).await?;
         let merged = rows.first().map(|(_, value)| decode_stored::<MergeState>(value).merged).unwrap_or_default();
         let get_range = |origin| Series::Log(origin).get_range(merged.get(origin).saturating_add(1), u64::MAX);
-        Ok(Self { ranges: store.list_peer_sites().map(get_range).collect(), merged })
+        Ok(Self { ranges: store.shards.list_peer_sites().map(get_range).collect(), merged })
     }
 
     /// The keys to scan on each shard.

@@ -16,8 +16,8 @@ use pandofs_transport::SiteId;
 
 use super::AttachmentData;
 use crate::Store;
-use crate::leader::Leader;
-use crate::log::{Item, read_segment};
+use crate::replication::log::{Item, read_segment};
+use crate::shard::leader::Leader;
 
 const MAX_FETCHES_IN_FLIGHT: usize = 128;
 const SCAN_BYTES: usize = 128 << 10;
@@ -50,7 +50,7 @@ impl Fetcher {
             log.changed.notified().await;
         }
         let mut scanned = log.attachments.complete.get();
-        let imported = self.store.get_replica(leader.shard).borrow().state.imported.get(origin);
+        let imported = self.store.shards.get_replica(leader.shard).borrow().state.imported.get(origin);
         let create_fetch = |item: Item| {
             let row_key = (item.timestamp <= imported).then_some(item.payload);
             Some(Fetch { timestamp: item.timestamp, descriptor: item.attachment?.descriptor, row_key })

@@ -20,7 +20,7 @@ pub use self::epoch::{ShardEpoch, UnmergedOperations, find_attachment_epoch};
 use self::fetcher::Fetcher;
 pub(crate) use self::progress::AttachmentProgress;
 use crate::Store;
-use crate::leader::Leader;
+use crate::shard::leader::Leader;
 
 /// Bulk data that a published operation refers to, and that each receiving site must fetch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,10 +102,10 @@ impl Attachments {
     /// result is 0 unless this node leads the shard, and while an import has not fetched the data of its rows.
     pub fn get_complete_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
         let store = self.get_store();
-        let Ok(leader) = store.get_leader(shard) else { return 0 };
+        let Ok(leader) = store.shards.get_leader(shard) else { return 0 };
         let get_complete = |origin| leader.streams.get_log(origin).attachments.complete.get();
-        let imported = &store.get_replica(shard).borrow().state.imported;
-        let is_importing = store.list_peer_sites().any(|peer| get_complete(peer) < imported.get(peer));
+        let imported = &store.shards.get_replica(shard).borrow().state.imported;
+        let is_importing = store.shards.list_peer_sites().any(|peer| get_complete(peer) < imported.get(peer));
         if is_importing { 0 } else { get_complete(origin) }
     }
 

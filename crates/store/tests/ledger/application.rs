@@ -91,10 +91,13 @@ async fn serve_request(store: &Store, shard: ShardId, request: Request) -> Resul
                 transaction.publish(shard, Bytes::from_static(PADDING), None);
                 Ok(0)
             };
-            return store.run_transaction(shard, id, body).await;
+            return store.transactions.run_transaction(shard, id, body).await;
         }
         Request::Read(counter) => {
-            return store.read(shard, |view| view.get(counter.get_lock(), &encode(&counter)).map(decode_amount)).await;
+            return store
+                .reads
+                .read(shard, |view| view.get(counter.get_lock(), &encode(&counter)).map(decode_amount))
+                .await;
         }
     };
     let body = |transaction: &mut Transaction| {
@@ -108,7 +111,7 @@ async fn serve_request(store: &Store, shard: ShardId, request: Request) -> Resul
         add_amount(transaction, Counter::Account(target).get_shard(), Counter::Account(target), 7)?;
         Ok(next_serial)
     };
-    store.run_transaction(shard, id, body).await
+    store.transactions.run_transaction(shard, id, body).await
 }
 
 pub fn start_ledger(store: Rc<Store>) {

@@ -109,7 +109,7 @@ impl Cluster {
 
     /// The timestamp up to which the first data shard of `site` may collect after the longest grace period.
     pub fn get_collectable(&self, site: SiteId) -> u64 {
-        let get_stable = |node| self.processes.borrow()[&node].1.get_stable_timestamps(ShardId(1));
+        let get_stable = |node| self.processes.borrow()[&node].1.shards.get_stable_timestamps(ShardId(1));
         self.layout
             .list_nodes(site)
             .map(|node| get_stable(node).get_unchanged_before(MAX_GENERATION_COUNT))

@@ -1,0 +1,164 @@
+//! The topology leader's side of one job: it runs the steps, carries the messages between them, and commits.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use pandofs_runtime::codec::encode;
+use pandofs_transport::ShardId;
+
+use super::Coordinator;
+use crate::merge::Merges;
+use crate::merge::job::{CallCounts, JobDescription, StepRequest};
+use crate::merge::poll::{CoordinatorReply, CoordinatorRequest};
+use crate::replication::log::Item;
+use crate::shard::command::Effects;
+use crate::shard::leader::Leader;
+use crate::shard::rows::{MERGE_STATE_KEY, MergeState};
+use crate::transaction::participant::ParticipantRequest;
+use crate::transaction::table::Token;
+use crate::{JobKind, LockId, LockMode, StoreError, Write};
+
+/// The timeout of a step doubles with each failed job, up to the maximum.
+pub(super) const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct RunningJob {
+    merges: Rc<Merges>,
+    leader: Rc<Leader>,
+    description: JobDescription,
+    state: MergeState,
+    needs_record: bool,
+    step_timeout: Duration,
+    tokens: BTreeMap<ShardId, Token>,
+    next_index: u32,
+    /// The messages for the next step, by destination.
+    mailboxes: BTreeMap<ShardId, Vec<(ShardId, Bytes)>>,
+    result: Result<CallCounts, StoreError>,
+}
+
+impl Coordinator {
+    /// Starts a job whose first step is on `shards`. A merge goes up to `state.merged`. The job stores `state`.
+    pub(super) async fn start_job(
+        &mut self,
+        kind: JobKind,
+        shards: Vec<ShardId>,
+        mut state: MergeState,
+    ) -> Result<RunningJob, StoreError> {
+        self.directive.epoch.1 += 1;
+        let (id, epoch, after) = (
+            self.merges.transactions.generate_id(),
+            self.directive.epoch,
+            self.merges.shards.load_merge_state().merged,
+        );
+        // This registration ties the commit to the term in which the merged vector was read.
+        let tokens = BTreeMap::from([(ShardId::TOPOLOGY, self.leader.join_job(id, epoch, None)?)]);
+        // The next leader recognizes a prepared job by this lock, and a job may have no step on the topology shard.
+        self.leader.wait_for_lock(id, LockId::JOB, LockMode::Exclusive).await?;
+        // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
+        let needs_record = kind == JobKind::Merge && !shards.is_empty();
+        state.complete.raise_all(&self.directive.complete);
+        Ok(RunningJob {
+            merges: self.merges.clone(),
+            leader: self.leader.clone(),
+            description: JobDescription { id, epoch, kind, after, through: state.merged.clone() },
+            state,
+            needs_record,
+            step_timeout: self.step_timeout,
+            tokens,
+            next_index: 0,
+            mailboxes: shards.into_iter().map(|shard| (shard, Vec::new())).collect(),
+            result: Ok(CallCounts::default()),
+        })
+    }
+
+    pub(super) async fn run_maintenance_job(
+        &mut self,
+        shards: Vec<ShardId>,
+        state: MergeState,
+    ) -> Result<(), StoreError> {
+        let result = self.start_job(JobKind::Maintenance, shards, state).await?.finish().await;
+        self.adjust_step_timeout(result.is_ok());
+        result.map(drop)
+    }
+
+    pub(super) fn adjust_step_timeout(&mut self, has_succeeded: bool) {
+        self.step_timeout = if has_succeeded { MIN_STEP_TIMEOUT } else { MAX_STEP_TIMEOUT.min(2 * self.step_timeout) };
+    }
+}
+
+impl RunningJob {
+    /// Runs the remaining steps, and commits or aborts.
+    pub async fn finish(mut self) -> Result<CallCounts, StoreError> {
+        while !self.mailboxes.is_empty() && self.result.is_ok() {
+            self.run_step().await;
+        }
+        if self.result.is_ok() {
+            self.result = self.commit().await.and(self.result);
+        }
+        if let Err(error) = self.result {
+            let JobDescription { id, kind, .. } = self.description;
+            tracing::info!(?kind, %error, "a job failed and will be repeated");
+            self.leader.transactions.borrow_mut().abandon(id);
+            for &shard in self.tokens.keys() {
+                self.merges.transactions.notify_participant(shard, ParticipantRequest::Release { id });
+            }
+        }
+        self.leader.wait_for_last_job().await;
+        self.result
+    }
+
+    /// [`Self::finish`] reports a failure.
+    pub async fn run_step(&mut self) {
+        let (index, start) = (self.next_index, self.leader.runtime.get_monotonic_time());
+        self.next_index += 1;
+        let mailboxes = std::mem::take(&mut self.mailboxes);
+        let call_shard = async |(shard, messages)| {
+            let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());
+            let request = CoordinatorRequest::Step(StepRequest { job, token, index, messages });
+            (shard, self.merges.call_shard(shard, request, self.step_timeout).await)
+        };
+        let replies = join_all(mailboxes.into_iter().map(call_shard)).await;
+        let time = self.leader.runtime.get_monotonic_time() - start;
+        tracing::debug!(index, shard_count = replies.len(), ?time, "ran a step");
+        if let Err(error) = self.leader.touch(self.description.id) {
+            self.result = Err(error);
+        }
+        for (shard, reply) in replies {
+            let Ok(CoordinatorReply::Step(Some(reply))) = reply else {
+                self.result = Err(StoreError::Aborted);
+                continue;
+            };
+            self.tokens.insert(shard, reply.token);
+            if let Ok(call_counts) = &mut self.result {
+                call_counts.add_all(&reply.call_counts);
+            }
+            for (destination, message) in reply.outbound {
+                self.mailboxes.entry(destination).or_default().push((shard, message));
+            }
+        }
+    }
+
+    async fn commit(&self) -> Result<(), StoreError> {
+        let (clock, merged) = (&self.merges.shards.router.clock, &self.state.merged);
+        merged.iterate().for_each(|(_, timestamp)| clock.observe_timestamp(timestamp));
+        let timestamp = clock.generate_timestamp();
+        let items = if self.needs_record { Item::encode_merge_record(timestamp, merged) } else { Bytes::new() };
+        let writes = [Write::Put { key: MERGE_STATE_KEY, value: &encode(&self.state) }].into_iter().collect();
+        let mut branches: Vec<_> =
+            self.tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
+        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, ..Effects::default() };
+        self.merges.transactions.commit_branches(self.description.id, timestamp, branches).await
+    }
+}
+
+impl Leader {
+    /// The merge state is final only when the last job is resolved.
+    pub(super) async fn wait_for_last_job(&self) {
+        let job = self.transactions.borrow().job;
+        // This fails only when the term ends, and then no further job can join.
+        let _ = self.wait_for_transactions(job.into_iter().collect()).await;
+    }
+}

@@ -1,0 +1,331 @@
+//! One shard's part of a site-wide job.
+//!
+//! A job waits for contended locks, and only for their current holders and waiters. It cannot deadlock, because a local
+//! transaction that holds locks waits for a bounded time and never for a job.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use pandofs_runtime::HybridClock;
+use pandofs_storage::Table;
+use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::Merges;
+use crate::shard::command::TransactionId;
+use crate::shard::leader::Leader;
+use crate::transaction::table::Token;
+
+use crate::flow_control::time_slice::TimeSlice;
+use crate::{JobKind, JobWorker, LockId, LockMode, StoreError, VersionVector, Write, WriteBatch};
+
+const CALLS_PER_CLOCK_READ: u32 = 16;
+/// A step gets one more thread at each of these multiples of [`crate::StoreOptions::min_offloaded_bytes`]. An event loop has
+/// few threads, which its shards share.
+const THREAD_THRESHOLDS: [usize; 3] = [1, 8, 16];
+
+/// The job lost its coordinator, or this node lost the shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the job was aborted")]
+pub struct JobAborted;
+
+/// One call of [`crate::Transaction::publish`] at another site.
+#[derive(Clone, Debug)]
+pub struct RemoteOperations {
+    pub origin: SiteId,
+    pub timestamp: u64,
+    pub payload: Bytes,
+}
+
+/// The input and output of one step on one shard.
+pub struct JobStep {
+    /// The number of earlier steps of the job, on any shard.
+    pub index: u32,
+    /// In step 0 of a merge: this shard's part of the cut, in an order that respects causality.
+    pub operations: Vec<RemoteOperations>,
+    /// What the previous step sent to this shard, ordered by the sending shard.
+    pub messages: Vec<(ShardId, Bytes)>,
+    id: TransactionId,
+    clock: Rc<HybridClock>,
+    leader: Rc<Leader>,
+    writes: WriteBatch,
+    outbound: Vec<(ShardId, Bytes)>,
+    requests: BTreeMap<LockId, (LockMode, oneshot::Receiver<()>)>,
+    slice: Rc<TimeSlice>,
+    call_count: u32,
+    /// 0 if computations run on the event loop.
+    thread_count: usize,
+}
+
+impl JobStep {
+    /// Waits until the job holds `lock`, which it keeps until it ends. Can upgrade. Includes [`Self::yield_if_due`].
+    pub async fn lock(&mut self, lock: LockId, mode: LockMode) -> Result<(), JobAborted> {
+        self.yield_if_due().await?;
+        self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)
+    }
+
+    /// Takes `lock` or queues for it, and lets no other task run. [`Self::wait_for_locks`] must precede the next
+    /// [`Self::lock`]. Together they wait for the slowest holder of many locks, rather than for one after the other.
+    pub fn request_lock(&mut self, lock: LockId, mode: LockMode) -> Result<(), JobAborted> {
+        if !self.leader.try_lock(self.id, lock, mode).map_err(|_| JobAborted)? {
+            // A second request would queue behind calls that wait for the first.
+            let enqueue = || (mode, self.leader.enqueue_for_lock(self.id, lock, mode));
+            let (requested_mode, _) = self.requests.entry(lock).or_insert_with(enqueue);
+            *requested_mode = mode.max(*requested_mode);
+        }
+        Ok(())
+    }
+
+    /// Waits until the job holds all requested locks. Returns false, and lets no other task run, if none was contended.
+    pub async fn wait_for_locks(&mut self) -> Result<bool, JobAborted> {
+        let has_waited = !self.requests.is_empty();
+        while let Some((lock, (mode, grant))) = self.requests.pop_first() {
+            grant.await.map_err(|_| JobAborted)?;
+            self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)?;
+        }
+        Ok(has_waited)
+    }
+
+    /// Like [`Self::lock`] for each of `locks`, but waits for their holders concurrently.
+    pub async fn lock_all(&mut self, locks: impl IntoIterator<Item = (LockId, LockMode)>) -> Result<(), JobAborted> {
+        for (lock, mode) in locks {
+            self.yield_if_due().await?;
+            self.request_lock(lock, mode)?;
+        }
+        self.wait_for_locks().await.map(drop)
+    }
+
+    /// Runs `computation`, on another thread if the job has given this shard much input.
+    pub async fn run_computation<T: Send + 'static>(
+        &mut self,
+        computation: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, JobAborted> {
+        Ok(self.run_computations([computation]).await?.remove(0))
+    }
+
+    /// Like [`Self::run_computation`], with one thread for each.
+    pub async fn run_computations<T: Send + 'static>(
+        &mut self,
+        computations: impl IntoIterator<Item = impl FnOnce() -> T + Send + 'static>,
+    ) -> Result<Vec<T>, JobAborted> {
+        if self.thread_count == 0 {
+            self.yield_if_slice_ended().await?;
+            return Ok(computations.into_iter().map(|computation| computation()).collect());
+        }
+        let outputs = join_all(computations.into_iter().map(|each| self.leader.runtime.run_blocking(each))).await;
+        self.resume()?;
+        Ok(outputs)
+    }
+
+    /// The number of computations between which this step should divide its work.
+    pub fn get_part_count(&self) -> usize {
+        self.thread_count.max(1)
+    }
+
+    /// A timestamp to record as the time of a row's last change, for [`crate::StableTimestamps`]. It becomes stable only
+    /// after this job has committed, and exceeds those of all earlier changes to the rows whose locks the job holds now.
+    pub fn generate_timestamp(&self) -> u64 {
+        self.clock.generate_timestamp()
+    }
+
+    /// What the exclusive holder of `lock` has passed to [`crate::PendingValues::set_value`].
+    pub fn get_pending_value(&self, lock: LockId) -> Option<NonZeroU64> {
+        self.leader.transactions.borrow().locks.get_pending_value(lock)
+    }
+
+    /// Like [`crate::PendingValues::set_value`].
+    pub fn set_pending_value(&mut self, lock: LockId, value: Option<NonZeroU64>) {
+        self.leader.transactions.borrow_mut().locks.set_pending_value(lock, self.id, value);
+    }
+
+    /// The transactions that then take those locks of `kind` must check that they do not invalidate the job.
+    pub fn release_shared_locks(&mut self, kind: u8) -> Result<(), JobAborted> {
+        self.leader.touch(self.id).map_err(|_| JobAborted)?;
+        self.leader.transactions.borrow_mut().release_shared_locks(self.id, kind);
+        Ok(())
+    }
+
+    /// The committed rows, without this job's writes. Read only rows whose lock the job holds, and never write to it.
+    pub fn get_table(&self) -> &Table {
+        &self.leader.table
+    }
+
+    /// Reads `keys` like [`Self::get_table`], but without blocking the event loop on the engine.
+    pub async fn read_rows(&mut self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, JobAborted> {
+        let (part_size, mut keys) = (keys.len().div_ceil(self.get_part_count()), keys.into_iter());
+        let mut reads = Vec::new();
+        while keys.len() > 0 {
+            let mut read = self.leader.table.start_batch_read(part_size);
+            for key in keys.by_ref().take(part_size) {
+                self.yield_if_due().await?;
+                read.add_key(key);
+            }
+            reads.push(read.finish());
+        }
+        let values = join_all(reads).await.into_iter().flatten().collect();
+        self.resume()?;
+        Ok(values)
+    }
+
+    /// Writes are applied in the order given, when the job commits.
+    pub fn write(&mut self, write: Write<impl AsRef<[u8]>>) {
+        self.writes.push(write);
+    }
+
+    pub fn write_all(&mut self, writes: WriteBatch) {
+        self.writes.append(writes);
+    }
+
+    /// Delivers `message` to the next step on `shard`, which may be this shard. Send one batch per shard.
+    pub fn send(&mut self, shard: ShardId, message: Bytes) {
+        self.outbound.push((shard, message));
+    }
+
+    pub fn send_all(&mut self, messages: impl IntoIterator<Item = (ShardId, Bytes)>) {
+        self.outbound.extend(messages);
+    }
+
+    /// Lets local calls run if this step has used up its time slice. Cheap enough to call once per row.
+    pub async fn yield_if_due(&mut self) -> Result<(), JobAborted> {
+        self.call_count += 1;
+        if self.call_count.is_multiple_of(CALLS_PER_CLOCK_READ) { self.yield_if_slice_ended().await } else { Ok(()) }
+    }
+
+    /// Follows a wait for another thread, during which local calls have had their turn.
+    fn resume(&self) -> Result<(), JobAborted> {
+        self.slice.renew_if_used_up(&*self.leader.runtime);
+        self.leader.touch(self.id).map_err(|_| JobAborted)
+    }
+
+    async fn yield_if_slice_ended(&mut self) -> Result<(), JobAborted> {
+        let runtime = &*self.leader.runtime;
+        if self.slice.is_used_up(runtime) {
+            self.slice.wait_for_turn(runtime).await;
+            self.leader.touch(self.id).map_err(|_| JobAborted)?;
+        }
+        Ok(())
+    }
+}
+
+/// Orders the jobs of a site: the topology leader's term, and a sequence within it.
+pub(crate) type Epoch = (u64, u64);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct JobDescription {
+    pub id: TransactionId,
+    pub epoch: Epoch,
+    pub kind: JobKind,
+    /// The cut is the operations in `(after, through]`.
+    pub after: VersionVector,
+    pub through: VersionVector,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StepRequest {
+    pub job: JobDescription,
+    pub token: Option<Token>,
+    pub index: u32,
+    pub messages: Vec<(ShardId, Bytes)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StepReply {
+    pub token: Token,
+    pub outbound: Vec<(ShardId, Bytes)>,
+    pub call_counts: CallCounts,
+}
+
+/// The number of merged transactions of each origin.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct CallCounts(pub BTreeMap<SiteId, u64>);
+
+impl CallCounts {
+    pub fn add_all(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&origin, count)| *self.0.entry(origin).or_default() += count);
+    }
+
+    pub fn get_maximum(&self) -> u64 {
+        self.0.values().copied().max().unwrap_or(0)
+    }
+}
+
+/// What a shard keeps between the steps of a job.
+#[derive(Default)]
+pub(crate) struct JobState {
+    /// Steps below this index have started, so a duplicated request is refused.
+    next_index: u32,
+    input_bytes: usize,
+    worker: Option<Box<dyn JobWorker>>,
+    pub writes: WriteBatch,
+}
+
+impl Merges {
+    pub(crate) async fn run_step(&self, leader: Rc<Leader>, request: StepRequest) -> Result<StepReply, StoreError> {
+        let StepRequest { job, token, index, messages } = request;
+        // After a failover, the leader's cluster file can lack an added site that its predecessor has reported on.
+        let is_unknown = |origin: SiteId| origin.to_index() >= self.shards.router.layout.sites.len();
+        if job.through.iterate().any(|(origin, through)| is_unknown(origin) && through > job.after.get(origin)) {
+            return Err(StoreError::Aborted);
+        }
+        let token = leader.join_job(job.id, job.epoch, token)?;
+        let worker = leader.update_job(job.id, |state| {
+            let is_new = index >= state.next_index;
+            state.next_index = state.next_index.max(index + 1);
+            is_new.then(|| state.worker.take())
+        })?;
+        let worker = worker.ok_or(StoreError::Aborted)?;
+        leader.wait_for_lock(job.id, LockId::JOB, LockMode::Exclusive).await?;
+        let mut worker = worker.unwrap_or_else(|| self.shards.get_application().create_worker(leader.shard, job.kind));
+        self.job_slice.renew_if_used_up(&*leader.runtime);
+        let (operations, call_counts) = if index == 0 { read_cut(&leader, &job) } else { Default::default() };
+        let inputs = operations.iter().map(|each| &each.payload).chain(messages.iter().map(|(_, message)| message));
+        let input_bytes = leader.update_job(job.id, |state| {
+            state.input_bytes += inputs.map(Bytes::len).sum::<usize>();
+            state.input_bytes
+        })?;
+        let offloaded_bytes = self.shards.options.min_offloaded_bytes;
+        let mut step = JobStep {
+            index,
+            operations,
+            messages,
+            id: job.id,
+            clock: self.shards.router.clock.clone(),
+            leader: leader.clone(),
+            writes: WriteBatch::default(),
+            outbound: Vec::new(),
+            requests: BTreeMap::new(),
+            slice: self.job_slice.clone(),
+            call_count: 0,
+            thread_count: THREAD_THRESHOLDS.partition_point(|multiple| multiple * offloaded_bytes <= input_bytes),
+        };
+        worker.run_step(&mut step).await.map_err(|JobAborted| StoreError::Aborted)?;
+        leader.update_job(job.id, |state| {
+            state.worker = Some(worker);
+            state.writes.append(step.writes);
+        })?;
+        Ok(StepReply { token, outbound: step.outbound, call_counts })
+    }
+}
+
+fn read_cut(leader: &Leader, job: &JobDescription) -> (Vec<RemoteOperations>, CallCounts) {
+    let (mut operations, mut call_counts) = (Vec::new(), CallCounts::default());
+    for (origin, through) in job.through.iterate().filter(|&(origin, through)| through > job.after.get(origin)) {
+        let mut unmerged = leader.streams.get_log(origin).unmerged.borrow_mut();
+        let items = unmerged.take_items(&leader.table, origin, (job.after.get(origin), through));
+        let (items, start) = (items.filter(|item| !item.is_merge_record), operations.len());
+        operations.extend(items.map(|item| RemoteOperations {
+            origin,
+            timestamp: item.timestamp,
+            payload: item.payload,
+        }));
+        let calls = operations[start..].chunk_by(|left, right| left.timestamp == right.timestamp);
+        call_counts.0.insert(origin, calls.count() as u64);
+    }
+    // An operation's timestamp exceeds those of its dependencies. The sort is stable, as one transaction requires.
+    operations.sort_by_key(|operations| operations.timestamp);
+    (operations, call_counts)
+}

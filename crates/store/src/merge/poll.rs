@@ -1,0 +1,178 @@
+//! The topology leader's periodic exchange with each shard: what the site has done, and what the shard could merge.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_runtime::probe;
+use pandofs_transport::{Service, ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use super::Merges;
+use crate::flow_control::admission::Demand;
+use crate::merge::job::{Epoch, StepReply, StepRequest};
+use crate::shard::leader::Leader;
+
+use crate::{StableTimestamps, StoreError, VersionVector};
+use pandofs_progress::Retirements;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Directive {
+    /// Aborts older jobs that are not prepared.
+    pub epoch: Epoch,
+    /// At least the greatest timestamp that any shard has published. Watermarks move only when it does, so an idle site
+    /// is quiet.
+    pub published: u64,
+    /// The least watermark of all shards.
+    pub site_watermark: u64,
+    pub merged: VersionVector,
+    pub complete: VersionVector,
+    /// No site needs the logs up to here.
+    pub stable: VersionVector,
+    pub collectable: StableTimestamps,
+    pub retirements: Retirements,
+    /// Set if this site is retired or has lost history.
+    pub is_refused: bool,
+    pub should_trim: bool,
+    /// Indexed by site.
+    pub peer_merged: Vec<VersionVector>,
+    /// Pairs of an origin and a site to which this site relays it.
+    pub relays: Vec<(SiteId, SiteId)>,
+    /// `merged`, or the end of the cut that is being merged.
+    pub cut_start: VersionVector,
+    /// The most bytes of one origin's log that one shard contributes to a cut.
+    pub cut_bytes: usize,
+    /// The most local transactions per second, indexed by shard. Empty if there is no limit.
+    pub call_rates: Vec<u32>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ShardReport {
+    pub published: u64,
+    pub watermark: u64,
+    pub needs_maintenance: bool,
+    pub demand: Demand,
+    pub restored_sites: Vec<SiteId>,
+    pub received: VersionVector,
+    pub complete: VersionVector,
+    /// How far the next cut may go.
+    pub limits: VersionVector,
+    /// How far it could go without `cut_bytes`.
+    pub mergeable: VersionVector,
+    /// The first operation of each origin within `limits` after `cut_start`.
+    pub first_operations: Vec<(SiteId, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum CoordinatorRequest {
+    Poll(Directive),
+    Step(StepRequest),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum CoordinatorReply {
+    Report(ShardReport),
+    /// `None` if the job was aborted on this shard.
+    Step(Option<StepReply>),
+}
+
+impl Merges {
+    pub(crate) async fn call_shard(
+        &self,
+        shard: ShardId,
+        request: CoordinatorRequest,
+        timeout: Duration,
+    ) -> Result<CoordinatorReply, StoreError> {
+        match self.shards.get_leader(shard) {
+            Ok(leader) => {
+                let reply =
+                    self.shards.router.runtime.run_with_timeout(timeout, self.serve_coordinator(leader, request)).await;
+                reply.unwrap_or(Err(StoreError::Aborted))
+            }
+            Err(_) => {
+                Ok(self.shards.router.call_leader(self.shards.site, shard, Service::Merge, &request, timeout).await?)
+            }
+        }
+    }
+
+    pub(crate) async fn serve_coordinator(
+        &self,
+        leader: Rc<Leader>,
+        request: CoordinatorRequest,
+    ) -> Result<CoordinatorReply, StoreError> {
+        Ok(match request {
+            CoordinatorRequest::Poll(directive) => {
+                // The directive's merged vector extends the logs. That is valid only on the current leader: a deposed
+                // one lacks the newest items, and would skip them when it fetches attachments or relays.
+                let is_log_extended =
+                    |origin| directive.merged.get(origin) > leader.streams.get_log(origin).available.get();
+                if self.shards.list_peer_sites().any(is_log_extended) {
+                    let result = leader.confirm_leadership().await;
+                    probe!("store.deposed_leader_polled" if result.is_err());
+                    result?;
+                }
+                if leader.observe_epoch(directive.epoch) {
+                    self.follow_directive(&leader, directive.clone());
+                }
+                CoordinatorReply::Report(self.create_report(&leader, &directive))
+            }
+            CoordinatorRequest::Step(request) => CoordinatorReply::Step(self.run_step(leader, request).await.ok()),
+        })
+    }
+
+    fn follow_directive(&self, leader: &Leader, directive: Directive) {
+        let streams = &leader.streams;
+        let call_rate = directive.call_rates.get(leader.shard.to_index()).copied();
+        leader.admission.set_limit(leader.runtime.get_monotonic_time(), call_rate);
+        let previous = streams.directive.replace(directive.clone());
+        let published = directive.published.max(self.shards.get_replica(leader.shard).borrow().marks.published);
+        // A new leader must also reach what its predecessor promised, because other sites can depend on that.
+        let promised = directive.peer_merged.iter().map(|merged| merged.get(self.shards.site));
+        let published = promised.fold(published.max(directive.site_watermark), u64::max);
+        self.shards.router.clock.observe_timestamp(published);
+        // While the site publishes, going up to the present saves its newest writes a second poll.
+        let is_active = directive.published > previous.published;
+        leader.advance_watermark(if is_active { self.shards.router.clock.generate_timestamp() } else { published });
+        for origin in self.shards.list_peer_sites() {
+            streams.record_durable(origin, directive.merged.get(origin));
+            streams.get_log(origin).attachments.raise_complete(directive.complete.get(origin));
+            if previous.epoch == (0, 0)
+                || previous.relays != directive.relays
+                || previous.retirements != directive.retirements
+            {
+                streams.get_log(origin).changed.notify_waiters();
+            }
+        }
+        if directive.should_trim
+            && let Some(trim) =
+                self.shards.get_replica(leader.shard).borrow().create_trim(&directive.stable, directive.site_watermark)
+        {
+            drop(leader.propose(trim));
+        }
+    }
+
+    fn create_report(&self, leader: &Leader, directive: &Directive) -> ShardReport {
+        let now = leader.runtime.get_monotonic_time();
+        let mut report = ShardReport {
+            published: self.shards.get_replica(leader.shard).borrow().marks.published,
+            watermark: leader.streams.get_log(self.shards.site).available.get(),
+            needs_maintenance: self.shards.get_application().needs_maintenance(leader.shard),
+            demand: leader.admission.take_demand(now),
+            restored_sites: leader.streams.continuity.list_restored_sites(),
+            ..ShardReport::default()
+        };
+        for origin in self.shards.list_peer_sites() {
+            let log = leader.streams.get_log(origin);
+            let available = directive.retirements.limit(origin, log.available.get());
+            let mergeable = log.attachments.find_mergeable(available, now, self.shards.options.attachment_delay);
+            let (mut unmerged, interval) = (log.unmerged.borrow_mut(), (directive.cut_start.get(origin), mergeable));
+            let (mut items, limit) = unmerged.read_items(&leader.table, origin, interval, directive.cut_bytes);
+            let first_operation = items.find(|item| !item.is_merge_record);
+            report.first_operations.extend(first_operation.map(|item| (origin, item.timestamp)));
+            report.mergeable.set(origin, mergeable);
+            report.limits.set(origin, limit);
+            report.received.set(origin, available);
+            report.complete.set(origin, log.attachments.complete.get());
+        }
+        report
+    }
+}

@@ -1,0 +1,41 @@
+//! The settings of a store.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// The pause between two merges. A longer one makes merges cheaper per operation and remote writes visible later.
+    pub merge_interval: Duration,
+    /// Cuts are sized so that a merge takes about this long, plus a multiple of the round trip inside the site.
+    pub merge_time_budget: Duration,
+    /// The least and the greatest limit on what one shard contributes to a cut from one origin's log.
+    pub cut_bytes: (usize, usize),
+    /// A shard's part of a job with less input stays on the event loop, which is faster than hops to another thread.
+    pub min_offloaded_bytes: usize,
+    /// The local calls per second that a site admits however far its merges are behind.
+    pub min_call_rate: u32,
+    /// How long a cut waits for the attachments of its operations.
+    pub attachment_delay: Duration,
+    /// The uncompressed size of a batch between sites.
+    pub stream_batch_bytes: usize,
+    /// How long the outcome of a request is kept for its retries.
+    pub session_retention: Duration,
+    /// Whether the site was added to a running cluster, and so serves only after [`crate::replication::import::import_site`].
+    pub is_added_site: bool,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            merge_interval: Duration::from_millis(20),
+            merge_time_budget: Duration::from_millis(60),
+            cut_bytes: (32 << 10, 512 << 10),
+            min_offloaded_bytes: 16 << 10,
+            min_call_rate: 1000,
+            attachment_delay: Duration::from_millis(300),
+            stream_batch_bytes: 256 << 10,
+            session_retention: Duration::from_secs(15 * 60),
+            is_added_site: false,
+        }
+    }
+}

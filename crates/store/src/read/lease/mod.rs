@@ -1,0 +1,174 @@
+//! Read leases: locks that clients keep while they cache rows, and that writers recall.
+//!
+//! A client has one *session* with the leader of each shard that it reads, and renews it by polling. The session holds
+//! keys, each of which names a lock. A transaction that holds such a lock is proposed only after the client has
+//! acknowledged the recall, or after the session's lease has ended. So a cached row is current, and an unresponsive client
+//! delays writers once, by at most [`LEASE_TIME`]. A session outlives its lease: writers then queue their recalls without
+//! waiting, and the next poll delivers them.
+//!
+//! A lease ends at a monotonic time and at a timestamp. A writer that has waited for the time also raises the clock to the
+//! timestamp, and a new leader starts above all of them. So a client whose clock has stopped learns from any newer reply
+//! that its lease is over, and causal order does not depend on clocks.
+//!
+//! Sessions are volatile. If the shard's state shows that an earlier leader has given leases, a new leader delays its
+//! first writes until those have ended.
+
+mod table;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_runtime::probe;
+use pandofs_transport::ShardId;
+use pandofs_types::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, POLL_TIME, SessionId};
+
+use self::table::{LeaseEnd, LeaseTable, Session};
+use crate::read::Reads;
+use crate::shard::command::{Command, Effects, TransactionId};
+use crate::shard::leader::Leader;
+use crate::{FIRST_RESERVED_TAG, LockId, LockMode, StoreError, Write};
+
+const LEASE_NANOSECONDS: u64 = LEASE_TIME.as_nanos() as u64;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// After this time without a lease, the shard's state records that there is none.
+const UNLEASED_TIME: Duration = Duration::from_secs(5);
+
+/// The leases of one leader.
+pub(crate) struct Leases {
+    table: RefCell<LeaseTable>,
+    /// The time by which the leases of earlier leaders have ended, until a writer has waited for it.
+    inherited_end: Cell<Option<Duration>>,
+    /// A lease ceiling of 0 is proposed, and not yet applied.
+    is_clearing_ceiling: Cell<bool>,
+}
+
+impl Leases {
+    pub fn new(lease_ceiling: u64, now: Duration) -> Self {
+        let inherited_end = Cell::new((lease_ceiling > 0).then_some(now + LEASE_TIME));
+        Self { table: RefCell::default(), inherited_end, is_clearing_ceiling: Cell::new(false) }
+    }
+}
+
+impl Leader {
+    /// Adds `key` to `session`, unless a transaction is about to change its rows or others have changed them recently.
+    pub fn grant_lease(&self, session: SessionId, key: LeaseKey) -> bool {
+        let is_locked = self.get_lock_mode(key.lock).is_some_and(|mode| mode >= key.least_mode);
+        !is_locked && self.leases.table.borrow_mut().grant_key(session, key)
+    }
+
+    /// Whether [`Self::recall_leases`] can have work to do.
+    pub fn has_leases(&self) -> bool {
+        self.leases.inherited_end.get().is_some() || !self.leases.table.borrow().is_empty()
+    }
+
+    /// Returns when no other client caches a row that the joined transaction `id` can change. It may be repeated.
+    pub async fn recall_leases(&self, id: TransactionId, effects: &Effects) {
+        let awaited_recalls = {
+            let transactions = self.transactions.borrow();
+            let Some(participant) = transactions.participants.get(&id) else { return };
+            let is_cacheable =
+                |write: Write<&[u8]>| write.get_key().first().is_some_and(|&tag| tag < FIRST_RESERVED_TAG);
+            if participant.job.is_none() && !effects.writes.iter().any(is_cacheable) {
+                return;
+            }
+            let locks = participant.locks.iterate();
+            let now = self.runtime.get_monotonic_time();
+            let mut recalls = self.leases.table.borrow_mut().recall_keys(locks, effects.lease_writer.as_deref(), now);
+            // The table has forgotten these recalls, so the clock must pass them before another writer runs.
+            for (_, recall) in recalls.extract_if(.., |(_, recall)| recall.lease_end.time <= now) {
+                self.clock.observe_timestamp(recall.lease_end.timestamp);
+            }
+            recalls
+        };
+        if let Some(end) = self.leases.inherited_end.get() {
+            probe!("store.inherited_leases_awaited");
+            self.runtime.sleep(end.saturating_sub(self.runtime.get_monotonic_time())).await;
+            self.leases.inherited_end.set(None);
+        }
+        for (session, recall) in awaited_recalls {
+            let timeout = recall.lease_end.time.saturating_sub(self.runtime.get_monotonic_time());
+            let acknowledgement = session.wait_for_acknowledgement(recall);
+            if timeout.is_zero() || self.runtime.run_with_timeout(timeout, acknowledgement).await.is_err() {
+                probe!("store.lease_outwaited" if !timeout.is_zero());
+                self.clock.observe_timestamp(recall.lease_end.timestamp);
+            }
+        }
+    }
+
+    fn get_lock_mode(&self, lock: LockId) -> Option<LockMode> {
+        self.transactions.borrow().locks.get_holders(lock).map(|(mode, _)| mode)
+    }
+}
+
+impl Reads {
+    /// Grants `key` ahead of a read. If this succeeds, the rows of `key` change only after it is recalled.
+    pub fn grant_lease(&self, shard: ShardId, session: SessionId, key: LeaseKey) -> bool {
+        self.shards.get_leader(shard).is_ok_and(|leader| leader.grant_lease(session, key))
+    }
+
+    /// Returns `None` if the session is closed or unknown. The client must then drop what it has cached under it.
+    pub async fn poll_lease(&self, shard: ShardId, poll: LeasePoll) -> Result<Option<LeaseRenewal>, StoreError> {
+        let leader = self.shards.get_leader(shard)?;
+        let (runtime, leases) = (&leader.runtime, &leader.leases);
+        let start = runtime.get_monotonic_time();
+        let session = match poll {
+            LeasePoll::Open { holder } => {
+                leases.table.borrow_mut().open_session(SessionId(runtime.generate_random()), holder, start)
+            }
+            LeasePoll::Renew { session, acknowledged_count, .. } => {
+                leases.table.borrow_mut().acknowledge_recalls(session, acknowledged_count)
+            }
+            LeasePoll::Release { session, end_timestamp } => {
+                leases.table.borrow().release_lease(session, end_timestamp);
+                None
+            }
+        };
+        let Some(session) = session else { return Ok(None) };
+        if let LeasePoll::Renew { may_wait: true, .. } = poll {
+            let _ = runtime.run_with_timeout(POLL_TIME, session.wait_for_recall()).await;
+        }
+        self.renew_session(&leader, &session, start).await
+    }
+
+    async fn renew_session(
+        &self,
+        leader: &Leader,
+        session: &Session,
+        start: Duration,
+    ) -> Result<Option<LeaseRenewal>, StoreError> {
+        // No later leader has started before this time if the confirmation succeeds.
+        let now = leader.runtime.get_monotonic_time();
+        let end = LeaseEnd { time: now + LEASE_TIME, timestamp: leader.clock.generate_timestamp() + LEASE_NANOSECONDS };
+        leader.confirm_leadership().await?;
+        while leader.leases.is_clearing_ceiling.get() || self.get_lease_ceiling(leader) < end.timestamp {
+            leader.propose(Command::SetLeaseCeiling(end.timestamp + LEASE_NANOSECONDS)).await?;
+            leader.check_active()?;
+        }
+        Ok(leader.leases.table.borrow_mut().extend_lease(session, end).map(|recalled_keys| LeaseRenewal {
+            session: session.id,
+            wait_time: now - start,
+            end_timestamp: end.timestamp,
+            recalled_keys,
+        }))
+    }
+
+    /// Deletes unused sessions, and records when the last lease has ended.
+    pub(crate) async fn sweep_leases(self: Rc<Self>, leader: Rc<Leader>) {
+        loop {
+            leader.runtime.sleep(SWEEP_INTERVAL).await;
+            let now = leader.runtime.get_monotonic_time();
+            let last_end = leader.leases.table.borrow_mut().sweep_sessions(now);
+            leader.clock.observe_timestamp(if last_end.time < now { last_end.timestamp } else { 0 });
+            if now > last_end.time.max(leader.started_at) + UNLEASED_TIME && self.get_lease_ceiling(&leader) > 0 {
+                leader.leases.is_clearing_ceiling.set(true);
+                let result = leader.propose(Command::SetLeaseCeiling(0)).await;
+                leader.leases.is_clearing_ceiling.set(result.is_err());
+            }
+        }
+    }
+
+    fn get_lease_ceiling(&self, leader: &Leader) -> u64 {
+        self.shards.get_replica(leader.shard).borrow().state.lease_ceiling
+    }
+}

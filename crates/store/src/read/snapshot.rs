@@ -1,0 +1,257 @@
+//! Snapshots that block no writer and need no old row versions.
+//!
+//! Opening a snapshot captures a shard's rows and starts to record the commits that follow. Sealing it at a timestamp
+//! waits for the transactions that can still commit at or below it, and replays those that did. A snapshot of several
+//! shards is opened on all of them, then sealed at a timestamp that is at least each one's clock at opening.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, try_join_all};
+use pandofs_runtime::probe;
+use pandofs_storage::{KeyRange, ScanLimit, TableSnapshot};
+use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
+use serde::{Deserialize, Serialize};
+
+use super::Reads;
+use crate::shard::command::TransactionId;
+use crate::shard::leader::Leader;
+use crate::{Row, StoreError, Write, WriteBatch};
+
+const MAX_OPEN_SNAPSHOTS: usize = 1024;
+const UNSEALED_TIMEOUT: Duration = Duration::from_secs(15);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const REMOTE_PAGE: ScanLimit = ScanLimit { row_count: 4096, byte_count: 1 << 20 };
+const CALL_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// Drawn at random, so that it is neither guessed nor valid on a later leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SnapshotId(u64);
+
+struct Snapshot {
+    rows: TableSnapshot,
+    last_use: Duration,
+}
+
+struct Recording {
+    range: KeyRange,
+    commits: Vec<(TransactionId, u64, WriteBatch)>,
+}
+
+#[derive(Default)]
+pub(crate) struct OpenSnapshots {
+    snapshots: BTreeMap<SnapshotId, Snapshot>,
+    /// One for each snapshot that is not sealed.
+    recordings: BTreeMap<SnapshotId, Recording>,
+}
+
+impl OpenSnapshots {
+    pub fn record_commit(&mut self, id: TransactionId, timestamp: u64, writes: &WriteBatch) {
+        for Recording { range, commits } in self.recordings.values_mut() {
+            let writes: WriteBatch = writes.iter().filter(|write| range.contains(write.get_key())).collect();
+            if !writes.is_empty() {
+                commits.push((id, timestamp, writes));
+            }
+        }
+    }
+
+    pub fn expire(&mut self, now: Duration) {
+        self.snapshots.retain(|id, snapshot| {
+            now - snapshot.last_use < if self.recordings.contains_key(id) { UNSEALED_TIMEOUT } else { IDLE_TIMEOUT }
+        });
+        self.recordings.retain(|id, _| self.snapshots.contains_key(id));
+    }
+
+    fn remove(&mut self, id: SnapshotId) {
+        self.snapshots.remove(&id);
+        self.recordings.remove(&id);
+    }
+
+    fn open(&mut self, leader: &Leader, range: KeyRange) -> SnapshotId {
+        if self.snapshots.len() >= MAX_OPEN_SNAPSHOTS
+            && let Some((&oldest, _)) = self.snapshots.iter().min_by_key(|(_, snapshot)| snapshot.last_use)
+        {
+            self.remove(oldest);
+        }
+        let (id, last_use) = (SnapshotId(leader.runtime.generate_random()), leader.runtime.get_monotonic_time());
+        self.snapshots.insert(id, Snapshot { rows: leader.table.create_snapshot(&range), last_use });
+        self.recordings.insert(id, Recording { range, commits: Vec::new() });
+        id
+    }
+}
+
+impl Reads {
+    /// Takes a linearizable snapshot of `range` on one shard, ready to be read.
+    pub async fn create_snapshot(&self, shard: ShardId, range: KeyRange) -> Result<SnapshotId, StoreError> {
+        let (leader, id) = self.start_snapshot(shard, range).await?;
+        let prepared = leader.list_prepared();
+        leader.wait_for_transactions(prepared.clone()).await?;
+        self.replay_commits(&leader, id, |transaction, _| prepared.contains(&transaction))?;
+        Ok(id)
+    }
+
+    /// The first phase of a snapshot of several shards. When all are open, pass the caller's highest timestamp, which
+    /// the replies have raised, to [`Self::seal_snapshot`] on each.
+    pub async fn open_snapshot(&self, shard: ShardId, range: KeyRange) -> Result<SnapshotId, StoreError> {
+        Ok(self.start_snapshot(shard, range).await?.1)
+    }
+
+    /// Makes the snapshot hold exactly the transactions up to `timestamp`. It may be repeated.
+    pub async fn seal_snapshot(&self, shard: ShardId, id: SnapshotId, timestamp: u64) -> Result<(), StoreError> {
+        let leader = self.shards.get_leader(shard)?;
+        if timestamp > self.shards.router.clock.get_highest_timestamp() {
+            return Err(StoreError::InvalidRequest);
+        }
+        leader.fence_timestamp(timestamp).await?;
+        let pending = {
+            let transactions = leader.transactions.borrow();
+            transactions.participants.iter().filter(|(_, each)| each.hold < timestamp).map(|(&id, _)| id).collect()
+        };
+        leader.wait_for_transactions(pending).await?;
+        self.replay_commits(&leader, id, |_, commit_timestamp| commit_timestamp <= timestamp)
+    }
+
+    /// Passes a sealed snapshot to `read`, which must not call the store, and postpones its expiry.
+    pub fn read_snapshot<T>(
+        &self,
+        shard: ShardId,
+        id: SnapshotId,
+        read: impl FnOnce(&TableSnapshot) -> T,
+    ) -> Result<T, StoreError> {
+        let leader = self.shards.get_leader(shard)?;
+        let OpenSnapshots { snapshots, recordings } = &mut *leader.snapshots.borrow_mut();
+        let snapshot = snapshots.get_mut(&id).filter(|_| !recordings.contains_key(&id));
+        let snapshot = snapshot.ok_or(StoreError::SnapshotExpired)?;
+        snapshot.last_use = leader.runtime.get_monotonic_time();
+        Ok(read(&snapshot.rows))
+    }
+
+    pub fn close_snapshot(&self, shard: ShardId, id: SnapshotId) {
+        if let Ok(leader) = self.shards.get_leader(shard) {
+            leader.snapshots.borrow_mut().remove(id);
+        }
+    }
+
+    async fn start_snapshot(&self, shard: ShardId, range: KeyRange) -> Result<(Rc<Leader>, SnapshotId), StoreError> {
+        let leader = self.shards.get_leader(shard)?;
+        leader.confirm_leadership().await?;
+        let id = leader.snapshots.borrow_mut().open(&leader, range);
+        Ok((leader, id))
+    }
+
+    fn replay_commits(
+        &self,
+        leader: &Leader,
+        id: SnapshotId,
+        is_included: impl Fn(TransactionId, u64) -> bool,
+    ) -> Result<(), StoreError> {
+        let OpenSnapshots { snapshots, recordings } = &mut *leader.snapshots.borrow_mut();
+        let rows = &mut snapshots.get_mut(&id).ok_or(StoreError::SnapshotExpired)?.rows;
+        let commits = recordings.remove(&id).map_or_else(Vec::new, |recording| recording.commits);
+        let included = commits.iter().filter(|&&(id, timestamp, _)| is_included(id, timestamp));
+        for write in included.flat_map(|(_, _, writes)| writes.iter()) {
+            probe!("store.snapshot_write_replayed");
+            match write {
+                Write::Insert { key, value } | Write::Put { key, value } => rows.put(key, value),
+                Write::Delete { key } => rows.delete(key),
+                Write::Delta { key, delta } => {
+                    match self.shards.get_application().get_delta_combiner()(key, rows.get(key).as_deref(), &[delta]) {
+                        Some(value) => rows.put(key, value),
+                        None => rows.delete(key),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn serve_snapshot(&self, shard: ShardId, request: SnapshotRequest) -> SnapshotReply {
+        match request {
+            SnapshotRequest::Open => Ok((self.open_snapshot(shard, KeyRange::all()).await?, Vec::new())),
+            SnapshotRequest::Seal(id, timestamp) => {
+                self.seal_snapshot(shard, id, timestamp).await.map(|()| (id, Vec::new()))
+            }
+            SnapshotRequest::Scan(id, range) => {
+                self.read_snapshot(shard, id, |rows| (id, rows.scan(&range, REMOTE_PAGE)))
+            }
+            SnapshotRequest::Close(id) => {
+                self.close_snapshot(shard, id);
+                Ok((id, Vec::new()))
+            }
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SnapshotRequest {
+    Open,
+    Seal(SnapshotId, u64),
+    Scan(SnapshotId, KeyRange),
+    Close(SnapshotId),
+}
+
+type SnapshotReply = Result<(SnapshotId, Vec<Row>), StoreError>;
+
+/// Taking a new snapshot can succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot read a snapshot of {shard}: {cause}")]
+pub struct SnapshotError {
+    pub shard: ShardId,
+    pub cause: StoreError,
+}
+
+/// One consistent snapshot of all rows of a site, read from outside with an administrator's certificate. A shard's part
+/// expires after two minutes without a read, and when its leader changes.
+pub struct SiteSnapshot {
+    router: Rc<ShardRouter>,
+    site: SiteId,
+    ids: Vec<SnapshotId>,
+    timestamp: u64,
+}
+
+impl SiteSnapshot {
+    pub async fn create(router: &Rc<ShardRouter>, site: SiteId) -> Result<Self, SnapshotError> {
+        let mut snapshot = Self { router: router.clone(), site, ids: Vec::new(), timestamp: 0 };
+        let shards = router.layout.list_shards();
+        let opened = try_join_all(shards.map(|shard| snapshot.send_request(shard, SnapshotRequest::Open))).await?;
+        snapshot.ids = opened.into_iter().map(|(id, _)| id).collect();
+        let timestamp = router.clock.get_highest_timestamp();
+        snapshot.timestamp = timestamp;
+        try_join_all(
+            snapshot.list_parts().map(|(shard, id)| snapshot.send_request(shard, SnapshotRequest::Seal(id, timestamp))),
+        )
+        .await?;
+        Ok(snapshot)
+    }
+
+    /// The snapshot holds exactly the site's transactions up to this timestamp.
+    pub fn get_timestamp(&self) -> u64 {
+        self.timestamp
+    }
+
+    /// The first rows of `range`. The result is empty only if there are none.
+    pub async fn scan_page(&self, shard: ShardId, range: KeyRange) -> Result<Vec<Row>, SnapshotError> {
+        Ok(self.send_request(shard, SnapshotRequest::Scan(self.ids[shard.to_index()], range)).await?.1)
+    }
+
+    pub async fn close(self) {
+        join_all(self.list_parts().map(|(shard, id)| self.send_request(shard, SnapshotRequest::Close(id)))).await;
+    }
+
+    fn list_parts(&self) -> impl Iterator<Item = (ShardId, SnapshotId)> {
+        self.router.layout.list_shards().zip(self.ids.iter().copied())
+    }
+
+    async fn send_request(
+        &self,
+        shard: ShardId,
+        request: SnapshotRequest,
+    ) -> Result<(SnapshotId, Vec<Row>), SnapshotError> {
+        let (router, site) = (&self.router, self.site);
+        let reply =
+            router.call_with_retries(site, shard, Service::Snapshot, &request, CALL_TIMEOUT / 4, CALL_TIMEOUT).await;
+        let reply: SnapshotReply = reply.unwrap_or(Err(StoreError::TimedOut));
+        reply.map_err(|cause| SnapshotError { shard, cause })
+    }
+}

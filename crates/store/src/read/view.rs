@@ -1,0 +1,84 @@
+//! Linearizable reads of one shard, without locks.
+//!
+//! A transaction that spans shards is acknowledged, and can be visible on another shard, as soon as it is prepared on
+//! all of them. So a read waits for the prepared transactions that hold the locks of its rows.
+
+use bytes::Bytes;
+use pandofs_transport::ShardId;
+
+use super::Reads;
+use crate::shard::command::TransactionId;
+use crate::shard::leader::Leader;
+use crate::transaction::body::scan_prefix;
+use crate::{Interrupt, LeaseKey, LockId, LockMode, Row, SessionId, StoreError};
+
+pub struct ReadView<'a> {
+    leader: &'a Leader,
+    blockers: Vec<TransactionId>,
+    awaited_deltas: Vec<LockId>,
+}
+
+impl ReadView<'_> {
+    /// Interrupts while a prepared transaction holds `lock` exclusively.
+    pub fn check_lock(&mut self, lock: LockId) -> Result<(), Interrupt> {
+        self.check_holders(lock, LockMode::Exclusive)
+    }
+
+    /// Makes later reads include the deltas that were acknowledged under a shared `lock` before this read began.
+    pub fn wait_for_deltas(&mut self, lock: LockId) -> Result<(), Interrupt> {
+        if self.awaited_deltas.contains(&lock) {
+            return Ok(());
+        }
+        self.awaited_deltas.push(lock);
+        self.check_holders(lock, LockMode::Shared)
+    }
+
+    /// Reads `key`, which `lock` protects.
+    pub fn get(&mut self, lock: LockId, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        self.check_lock(lock)?;
+        Ok(self.leader.table.get(key))
+    }
+
+    /// All rows whose key starts with `prefix`, which `lock` protects. Use a snapshot for many rows.
+    pub fn scan(&mut self, lock: LockId, prefix: &[u8]) -> Result<Vec<Row>, Interrupt> {
+        self.check_lock(lock)?;
+        Ok(scan_prefix(&self.leader.table, prefix))
+    }
+
+    /// If this succeeds, the rows of `key` can be read without an interrupt, and change only after `key` is recalled.
+    pub fn grant_lease(&mut self, session: SessionId, key: LeaseKey) -> bool {
+        self.leader.grant_lease(session, key)
+    }
+
+    fn check_holders(&mut self, lock: LockId, least_mode: LockMode) -> Result<(), Interrupt> {
+        let holders = self.leader.list_prepared_holders(lock, least_mode);
+        self.blockers.extend(&holders);
+        if holders.is_empty() { Ok(()) } else { Err(Interrupt(())) }
+    }
+}
+
+impl Reads {
+    /// Waits until `shard`, which this node must lead, has applied every transaction that was acknowledged before.
+    pub async fn wait_for_acknowledged(&self, shard: ShardId) -> Result<(), StoreError> {
+        let leader = self.shards.get_leader(shard)?;
+        leader.confirm_leadership().await?;
+        leader.wait_for_transactions(leader.list_prepared()).await
+    }
+
+    /// Runs `body` on the current state of `shard`, which this node must lead, until a run is not interrupted.
+    pub async fn read<T>(
+        &self,
+        shard: ShardId,
+        mut body: impl FnMut(&mut ReadView) -> Result<T, Interrupt>,
+    ) -> Result<T, StoreError> {
+        let leader = self.shards.get_leader(shard)?;
+        leader.confirm_leadership().await?;
+        let mut view = ReadView { leader: &leader, blockers: Vec::new(), awaited_deltas: Vec::new() };
+        loop {
+            match body(&mut view) {
+                Ok(value) if view.blockers.is_empty() => return Ok(value),
+                _ => leader.wait_for_transactions(std::mem::take(&mut view.blockers)).await?,
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Detects a site that has lost history, because it was emptied or restored from an old backup.
+//!
+//! Before a stream resumes, the receiver names the last item that it has. That must be the sender's last item up to the
+//! receiver's position: a nanosecond timestamp identifies it. If not, nothing is sent, so the receiver's cut stops for
+//! that origin and no forked history is merged.
+//!
+//! A receiver that has missed all of the lost history cannot reveal the fork. So a new leader sends nothing to any peer
+//! until it has asked every peer that answers, and nothing at all once one has revealed a fork.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pandofs_storage::Table;
+use pandofs_transport::SiteId;
+use serde::{Deserialize, Serialize};
+
+use super::Replication;
+use crate::StoreError;
+use crate::replication::log::read_segment;
+use crate::shard::leader::Leader;
+
+/// How long after one peer's answer a new leader waits for the others. A site that is cut off must not stop replication.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What a leader has learnt from the peers that have answered a probe of its own log.
+#[derive(Default)]
+pub(crate) struct ContinuityChecks {
+    checked_peers: RefCell<BTreeSet<SiteId>>,
+    deadline: OnceCell<Duration>,
+    /// For each peer whose stream is not continuous, the site that has lost history.
+    restored_sites: RefCell<BTreeMap<SiteId, SiteId>>,
+}
+
+impl ContinuityChecks {
+    pub fn record_result(&self, peer: SiteId, restored_site: Option<SiteId>) {
+        self.checked_peers.borrow_mut().insert(peer);
+        match restored_site {
+            Some(site) => self.restored_sites.borrow_mut().insert(peer, site),
+            None => self.restored_sites.borrow_mut().remove(&peer),
+        };
+    }
+
+    pub fn list_restored_sites(&self) -> Vec<SiteId> {
+        self.restored_sites.borrow().values().copied().collect()
+    }
+}
+
+impl Replication {
+    /// Call after a peer has answered. Succeeds when `leader` may send the site's own log.
+    pub(crate) async fn confirm_history(&self, leader: &Leader) -> Result<(), StoreError> {
+        let (streams, runtime) = (&leader.streams, &leader.runtime);
+        let is_unchecked = |peer| {
+            !streams.continuity.checked_peers.borrow().contains(&peer)
+                && streams.directive.borrow().retirements.get(peer).is_none()
+        };
+        let deadline = *streams.continuity.deadline.get_or_init(|| runtime.get_monotonic_time() + FIRST_ANSWER_TIMEOUT);
+        while self.shards.list_peer_sites().any(is_unchecked) && runtime.get_monotonic_time() < deadline {
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+        let is_refused = streams.continuity.list_restored_sites().contains(&self.shards.site);
+        if is_refused { Err(StoreError::SiteRefused) } else { Ok(()) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StreamPosition {
+    pub through: u64,
+    /// The timestamp of the last item up to `through`, or 0. `None` if it is not known.
+    pub last_item: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Continuity {
+    Intact,
+    /// The receiver lacks items that were trimmed after it had acknowledged them.
+    ReceiverLostItems,
+    /// The receiver has an item that this log never had, or the reverse.
+    Forked,
+}
+
+/// `last_trimmed` is the last item of `origin` that was deleted from `table`, or 0.
+pub(crate) fn check_continuity(
+    table: &Table,
+    origin: SiteId,
+    last_trimmed: u64,
+    position: StreamPosition,
+) -> Continuity {
+    if position.through < last_trimmed {
+        return Continuity::ReceiverLostItems;
+    }
+    let Some(last_item) = position.last_item else { return Continuity::Intact };
+    let is_known = last_item == last_trimmed
+        || last_item > last_trimmed && !read_segment(table, origin, last_item - 1, last_item, 1).items.is_empty();
+    let is_last = read_segment(table, origin, last_item, position.through, 1).items.is_empty();
+    if is_known && is_last { Continuity::Intact } else { Continuity::Forked }
+}

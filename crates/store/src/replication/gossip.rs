@@ -1,0 +1,202 @@
+//! Topology leaders tell each other how far every site has got. Reports are forwarded, so they pass a broken link.
+//! They decide when logs are trimmed, what lag is reported, and which site relays an origin that another cannot hear.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_transport::{Service, ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use super::Replication;
+use crate::merge::job::Epoch;
+use crate::replication::continuity::StreamPosition;
+use crate::replication::stability::Announcement;
+use crate::replication::stream::PeerRequest;
+use crate::shard::leader::Leader;
+use crate::{StoreError, VersionVector};
+use pandofs_progress::Retirements;
+use pandofs_progress::SitePosition;
+
+const ACTIVE_INTERVAL: Duration = Duration::from_millis(100);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SiteReport {
+    version: Epoch,
+    position: SitePosition,
+    announcement: Announcement,
+    /// Pairs of a silent origin and the site that is asked to relay it.
+    relay_requests: Vec<(SiteId, SiteId)>,
+}
+
+/// Indexed by site.
+#[derive(Default)]
+pub(crate) struct Gossip {
+    reports: Vec<SiteReport>,
+    last_contact: Vec<Duration>,
+    change_count: u64,
+}
+
+impl Gossip {
+    pub fn list_positions(&self) -> Vec<SitePosition> {
+        self.reports.iter().map(|report| report.position.clone()).collect()
+    }
+
+    /// Pairs of an origin and a site that asks `site` to relay it.
+    pub fn list_relay_duties(&self, site: SiteId) -> Vec<(SiteId, SiteId)> {
+        let requests =
+            self.iterate().flat_map(|(peer, report)| report.relay_requests.iter().map(move |pair| (peer, pair)));
+        requests.filter(|(_, (_, relay))| *relay == site).map(|(peer, &(origin, _))| (origin, peer)).collect()
+    }
+
+    /// For each origin, the timestamp up to which every other site has merged it and holds its data.
+    pub fn compute_stable(&self, retirements: &Retirements) -> VersionVector {
+        let compute = |origin| {
+            let others =
+                self.iterate().filter(|&(site, _)| site != origin && retirements.get_final_cut(site).is_none());
+            let stable = others.map(|(_, report)| report.position.complete.get(origin)).min()?;
+            // What was received beyond a final cut is never merged.
+            Some(if retirements.is_finished(origin, stable) { u64::MAX - 1 } else { stable })
+        };
+        self.iterate().filter_map(|(origin, _)| Some((origin, compute(origin)?))).collect()
+    }
+
+    pub fn get_announcement(&self, site: SiteId) -> &Announcement {
+        &self.reports[site.to_index()].announcement
+    }
+
+    /// Whether any site has retired `site` or found that it has lost history.
+    pub fn is_refused(&self, site: SiteId) -> bool {
+        let mut positions = self.reports.iter().map(|report| &report.position);
+        positions.any(|position| position.retirements.get(site).is_some() || position.restored_sites.contains(&site))
+    }
+
+    /// Raises the own report of `site`, and chooses relays for the origins that are silent.
+    pub fn update_report(
+        &mut self,
+        site: SiteId,
+        term: u64,
+        now: Duration,
+        mut position: SitePosition,
+        announcement: &Announcement,
+    ) {
+        let previous = &self.reports[site.to_index()];
+
+        position.received.raise_all(&previous.position.received);
+
+        position.complete.raise_all(&previous.position.complete);
+        let retirements = position.retirements.clone();
+        let is_silent = |other: &SiteId| {
+            *other != site
+                && (now - self.last_contact[other.to_index()] > SILENCE_TIMEOUT || retirements.get(*other).is_some())
+        };
+        position.silent_sites = self.iterate().map(|(other, _)| other).filter(is_silent).collect();
+        let choose_relay = |&origin: &SiteId| {
+            let candidates = self.iterate().filter(|(other, _)| *other != site && !is_silent(other));
+            // A site that hears the origin stays the best choice, whereas the most advanced one keeps changing.
+            // Only `merged` is durable: a failover can take a site back below what it has reported as received.
+            let rank = |other: &SitePosition| match other.silent_sites.contains(&origin) {
+                true => (other.merged.get(origin), other.received.get(origin)),
+                false => (u64::MAX, u64::MAX),
+            };
+            candidates.max_by_key(|(_, report)| rank(&report.position)).map(|(relay, _)| (origin, relay))
+        };
+        let relay_requests: Vec<_> = position.silent_sites.iter().filter_map(choose_relay).collect();
+        if position != previous.position
+            || *announcement != previous.announcement
+            || relay_requests != previous.relay_requests
+            || previous.version.0 != term
+        {
+            self.change_count += 1;
+            self.reports[site.to_index()] = SiteReport {
+                version: (term, self.change_count),
+                position,
+                announcement: announcement.clone(),
+                relay_requests,
+            };
+        }
+    }
+
+    fn iterate(&self) -> impl Iterator<Item = (SiteId, &SiteReport)> {
+        self.reports.iter().enumerate().map(|(index, report)| (SiteId(index as u16), report))
+    }
+}
+
+impl Replication {
+    pub(crate) fn start_gossip(self: &Rc<Self>, leader: &Rc<Leader>) {
+        let (mut gossip, site_count) = (self.gossip.borrow_mut(), self.shards.router.layout.sites.len());
+        gossip.reports.resize(site_count, SiteReport::default());
+        gossip.last_contact = vec![leader.runtime.get_monotonic_time(); site_count];
+        for peer in self.shards.list_peer_sites() {
+            leader.spawn(self.clone().send_gossip(peer));
+        }
+    }
+
+    async fn send_gossip(self: Rc<Self>, peer: SiteId) {
+        let (runtime, mut sent_change_count, mut sent_at) = (&self.shards.router.runtime, 0, Duration::ZERO);
+        loop {
+            let (change_count, now) = (self.gossip.borrow().change_count, runtime.get_monotonic_time());
+            if change_count != sent_change_count || now - sent_at >= HEARTBEAT_INTERVAL {
+                (sent_change_count, sent_at) = (change_count, now);
+                let request =
+                    PeerRequest::Gossip { sender: self.shards.site, reports: self.gossip.borrow().reports.clone() };
+                let (this, timeout) = (self.clone(), self.extend_timeout(peer, CALL_TIMEOUT));
+                runtime.spawn(async move {
+                    let result: Result<StreamPosition, _> = this
+                        .shards
+                        .router
+                        .call_leader(peer, ShardId::TOPOLOGY, Service::Stream, &request, timeout)
+                        .await;
+                    if result.is_err() {
+                        this.measure_round_trip(peer);
+                    }
+                });
+            }
+            runtime.sleep(ACTIVE_INTERVAL).await;
+        }
+    }
+
+    pub(crate) fn receive_gossip(
+        &self,
+        leader: &Leader,
+        sender: SiteId,
+        reports: Vec<SiteReport>,
+    ) -> Result<(), StoreError> {
+        let gossip = &mut *self.gossip.borrow_mut();
+        *gossip.last_contact.get_mut(sender.to_index()).ok_or(StoreError::InvalidRequest)? =
+            leader.runtime.get_monotonic_time();
+        for (index, (known, report)) in gossip.reports.iter_mut().zip(reports).enumerate() {
+            if index != self.shards.site.to_index() && report.version > known.version {
+                *known = report;
+                gossip.change_count += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_relay_of_a_silent_origin_is_the_site_that_has_merged_most() {
+        let (site, origin) = (SiteId(0), SiteId(3));
+        let create_report = |(received, merged)| {
+            let [received, merged] =
+                [received, merged].map(|timestamp| VersionVector::from_iter([(origin, timestamp)]));
+            let position = SitePosition { received, merged, silent_sites: vec![origin], ..SitePosition::default() };
+            SiteReport { position, ..SiteReport::default() }
+        };
+        let now = 2 * SILENCE_TIMEOUT;
+        let mut gossip = Gossip {
+            reports: [(0, 0), (90, 10), (20, 20), (0, 0)].map(create_report).into(),
+            last_contact: vec![now, now, now, Duration::ZERO],
+            change_count: 0,
+        };
+        gossip.update_report(site, 1, now, SitePosition::default(), &Announcement::default());
+        assert_eq!(gossip.list_relay_duties(SiteId(2)), [(origin, site)]);
+    }
+}

@@ -1,0 +1,258 @@
+//! Starting an added site from a snapshot of a peer.
+//!
+//! Once every other site knows the new one, they trim no log and collect nothing that it has not acknowledged. An
+//! administrator then copies one snapshot, shard by shard, and the new site continues each stream from the snapshot's
+//! vector. Its shards serve nothing else until then. The attachments of the copied rows are queued in the inbox of the
+//! source, below that vector, so they are fetched like any others.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{join_all, try_join_all};
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_storage::{KeyRange, ScanLimit};
+use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
+use serde::{Deserialize, Serialize};
+
+use super::Replication;
+use crate::replication::log::Item;
+use crate::shard::command::{Command, TransactionId};
+use crate::shard::leader::Leader;
+use crate::shard::replica::Replica;
+use crate::shard::rows::FIRST_RESERVED_TAG;
+use crate::shard::rows::{MERGE_STATE_KEY, MergeState, Series};
+use crate::{Application, Row, SiteSnapshot, SnapshotError, StoreError};
+use pandofs_progress::list_active_sites;
+use pandofs_progress::{SyncError, get_site_position};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const CLEAR_PAGE: ScanLimit = ScanLimit::with_row_count(4096);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum ImportPhase {
+    #[default]
+    Clearing,
+    Loading,
+    Loaded,
+    Active,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ImportState {
+    /// A later attempt has a greater number, and discards what an earlier one has loaded.
+    attempt: u64,
+    phase: ImportPhase,
+}
+
+impl ImportState {
+    pub fn is_active(self) -> bool {
+        self.phase == ImportPhase::Active
+    }
+}
+
+/// A step that does not fit the shard's state has no effect, so each may be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ImportStep {
+    /// Changes nothing, and is not proposed.
+    GetState,
+    /// Deletes a bounded number of rows.
+    Clear,
+    /// Pages are numbered from 1.
+    Load {
+        source: SiteId,
+        page: u64,
+        rows: Vec<Row>,
+    },
+    Finish {
+        timestamp: u64,
+        state: MergeState,
+    },
+    Activate,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ImportRequest {
+    attempt: u64,
+    step: ImportStep,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ImportError {
+    #[error("site {} does not know the new site yet: restart its nodes with the new cluster file", .0.0)]
+    UnknownAt(SiteId),
+    #[error("another import of this site is in progress")]
+    Superseded,
+    #[error(transparent)]
+    Unavailable(#[from] SyncError),
+    #[error(transparent)]
+    Snapshot(#[from] SnapshotError),
+}
+
+fn get_application_range() -> KeyRange {
+    KeyRange::new(Bytes::new(), Bytes::from_static(&[FIRST_RESERVED_TAG]))
+}
+
+impl Replica {
+    pub fn apply_import(&mut self, application: &dyn Application, ImportRequest { attempt, step }: ImportRequest) {
+        if matches!(step, ImportStep::Clear) && attempt > self.state.import.attempt && !self.state.import.is_active() {
+            self.state.import = ImportState { attempt, phase: ImportPhase::Clearing };
+        }
+        if attempt != self.state.import.attempt {
+            return;
+        }
+        self.state.import.phase = match (self.state.import.phase, step) {
+            (ImportPhase::Clearing, ImportStep::Clear) => {
+                let ranges = [get_application_range(), Series::get_all_logs_range()];
+                let rows: Vec<_> = ranges.iter().flat_map(|range| self.table.scan(range, CLEAR_PAGE)).collect();
+                rows.iter().for_each(|(key, _)| self.table.delete(key));
+                if rows.is_empty() { ImportPhase::Loading } else { ImportPhase::Clearing }
+            }
+            (ImportPhase::Loading, ImportStep::Load { source, page, rows }) => {
+                let mut items = Vec::new();
+                for (key, value) in rows.into_iter().filter(|(key, _)| !application.is_site_local(key)) {
+                    for attachment in application.list_attachments(&key, &value).into_iter().map(Some) {
+                        Item { timestamp: page, is_merge_record: false, payload: key.clone(), attachment }
+                            .encode(&mut items);
+                    }
+                    self.table.put(key, value);
+                }
+                self.table.put(Series::Log(source).encode_key(page, None), items);
+                ImportPhase::Loading
+            }
+            (ImportPhase::Loading, ImportStep::Finish { timestamp, state }) => {
+                self.state.received = state.merged.clone();
+                self.state.imported = state.merged.clone();
+                self.state.last_trimmed_items = state.merged.clone();
+                self.marks.committed = timestamp;
+                if self.shard == ShardId::TOPOLOGY {
+                    // Everything that this site will write depends on the snapshot.
+                    let items = Item::encode_merge_record(timestamp, &state.merged);
+                    self.append_outbound(TransactionId { process: attempt, sequence: 0 }, timestamp, items, 0);
+                    self.table.put(MERGE_STATE_KEY, encode(&state));
+                }
+                self.store_marks();
+                ImportPhase::Loaded
+            }
+            (ImportPhase::Loaded, ImportStep::Activate) => {
+                application.load_shard(self.shard, &self.table);
+                ImportPhase::Active
+            }
+            (phase, _) => phase,
+        };
+    }
+}
+
+impl Replication {
+    pub(crate) async fn serve_import(
+        &self,
+        leader: &Leader,
+        request: ImportRequest,
+    ) -> Result<ImportState, StoreError> {
+        if !self.shards.options.is_added_site {
+            return Err(StoreError::InvalidRequest);
+        }
+        if matches!(request.step, ImportStep::GetState) {
+            leader.confirm_leadership().await?;
+        } else {
+            self.shards.consensus.wait_for_capacity().await;
+            leader.propose(Command::Import(request)).await?;
+        }
+        Ok(self.shards.get_replica(leader.shard).borrow().state.import)
+    }
+}
+
+struct Importer<'a> {
+    router: &'a Rc<ShardRouter>,
+    site: SiteId,
+    attempt: u64,
+}
+
+/// Those of `sites` that answer within `timeout` that their import is unfinished. Needs an administrator's certificate.
+pub async fn list_unimported_sites(router: &Rc<ShardRouter>, sites: &[SiteId], timeout: Duration) -> Vec<SiteId> {
+    // This shard is activated last.
+    let shard = ShardId(router.layout.data_shard_count);
+    let request = ImportRequest { attempt: 0, step: ImportStep::GetState };
+    let query_site = async |site| {
+        let reply = router.call_with_retries(site, shard, Service::Import, &request, ATTEMPT_TIMEOUT, timeout).await;
+        reply.is_ok_and(|state: ImportState| !state.is_active()).then_some(site)
+    };
+    let added_sites = sites.iter().copied().filter(|&site| router.layout.is_added_site(site));
+    join_all(added_sites.map(query_site)).await.into_iter().flatten().collect()
+}
+
+/// Fills the added site `site` from `source` and activates it. Needs an administrator's certificate. After a failure it
+/// can be repeated, and it leaves an active site unchanged. `report_rows` gets the row count of each copied page.
+pub async fn import_site(
+    router: &Rc<ShardRouter>,
+    site: SiteId,
+    source: SiteId,
+    report_rows: &dyn Fn(usize),
+) -> Result<(), ImportError> {
+    // The replies also raise the clock above the horizon that each site has assumed for the new one.
+    for peer in list_active_sites(router, ATTEMPT_TIMEOUT).await.into_iter().filter(|&peer| peer != site) {
+        if get_site_position(router, peer, CALL_TIMEOUT).await?.site_count <= site.0 {
+            return Err(ImportError::UnknownAt(peer));
+        }
+    }
+    // The topology shard is cleared first and activated first, which decides between two attempts.
+    let mut importer = Importer { router, site, attempt: 0 };
+    let previous = importer.send_step(ShardId::TOPOLOGY, ImportStep::GetState).await?;
+    importer.attempt = previous.attempt;
+    if !previous.is_active() {
+        importer.attempt += 1;
+        importer.copy_snapshot(source, report_rows).await?;
+    }
+    for shard in router.layout.list_shards() {
+        importer.run_step(shard, ImportStep::Activate, ImportPhase::Active).await?;
+    }
+    Ok(())
+}
+
+impl Importer<'_> {
+    async fn copy_snapshot(&self, source: SiteId, report_rows: &dyn Fn(usize)) -> Result<(), ImportError> {
+        let shards = self.router.layout.list_shards();
+        for shard in shards.clone() {
+            let clearing = ImportState { attempt: self.attempt, phase: ImportPhase::Clearing };
+            while self.send_step(shard, ImportStep::Clear).await? == clearing {}
+        }
+        let snapshot = SiteSnapshot::create(self.router, source).await?;
+        let rows = snapshot.scan_page(ShardId::TOPOLOGY, KeyRange::with_prefix(MERGE_STATE_KEY)).await?;
+        let state = rows.first().and_then(|(_, value)| decode::<MergeState>(value).ok());
+        let mut state = state.ok_or(ImportError::UnknownAt(source))?;
+        state.merged.set(source, snapshot.get_timestamp());
+        (state.complete, state.import_source) = (Default::default(), Some((source, snapshot.get_timestamp())));
+        let copy_shard = async |shard| {
+            let mut range = get_application_range();
+            for page in 1.. {
+                let rows = snapshot.scan_page(shard, range.clone()).await?;
+                let Some((last_key, _)) = rows.last() else { break };
+                range = range.start_after(last_key);
+                report_rows(rows.len());
+                self.run_step(shard, ImportStep::Load { source, page, rows }, ImportPhase::Loading).await?;
+            }
+            let step = ImportStep::Finish { timestamp: self.router.clock.generate_timestamp(), state: state.clone() };
+            self.run_step(shard, step, ImportPhase::Loaded).await
+        };
+        let result = try_join_all(shards.map(copy_shard)).await;
+        snapshot.close().await;
+        result.map(drop)
+    }
+
+    async fn run_step(&self, shard: ShardId, step: ImportStep, expected: ImportPhase) -> Result<(), ImportError> {
+        let state = self.send_step(shard, step).await?;
+        if state == (ImportState { attempt: self.attempt, phase: expected }) {
+            Ok(())
+        } else {
+            Err(ImportError::Superseded)
+        }
+    }
+
+    async fn send_step(&self, shard: ShardId, step: ImportStep) -> Result<ImportState, SyncError> {
+        let (site, request) = (self.site, ImportRequest { attempt: self.attempt, step });
+        let reply =
+            self.router.call_with_retries(site, shard, Service::Import, &request, ATTEMPT_TIMEOUT, CALL_TIMEOUT);
+        reply.await.map_err(|_| SyncError::Unavailable { site, shard })
+    }
+}

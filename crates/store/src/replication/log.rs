@@ -1,0 +1,137 @@
+//! The log of stream items that each shard keeps per origin. The site's own log is its outbox, and the others are
+//! inboxes; all have one format, so that any site can relay any origin.
+//!
+//! Rows and batches are concatenations of items, in timestamp order. An item is a timestamp (8 bytes), a kind (1) and a
+//! length-prefixed (4) payload. With an attachment, its size (8) and length-prefixed (4) descriptor follow.
+
+use bytes::{Buf, BufMut, Bytes};
+use pandofs_runtime::codec::encode;
+use pandofs_storage::{ScanLimit, Table};
+use pandofs_transport::SiteId;
+
+use crate::shard::rows::Series;
+use crate::{Attachment, SupersededAttachment, VersionVector};
+
+const OPERATIONS: u8 = 0;
+const OPERATIONS_WITH_ATTACHMENT: u8 = 1;
+const MERGE_RECORD: u8 = 2;
+const FIXED_BYTES: usize = 13;
+/// The first interval that [`find_recent_row`] searches has 2 to the power of this many nanoseconds, which is 67 ms.
+const FIRST_INTERVAL_BITS: u32 = 26;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Item {
+    pub timestamp: u64,
+    /// A merge record's payload is the vector on which the origin's later items depend.
+    pub is_merge_record: bool,
+    pub payload: Bytes,
+    pub attachment: Option<Attachment>,
+}
+
+impl Item {
+    /// The encoded size, without the attachment.
+    pub fn get_byte_count(&self) -> usize {
+        FIXED_BYTES + self.payload.len()
+    }
+
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        buffer.reserve(self.get_byte_count());
+        buffer.put_u64(self.timestamp);
+        buffer.put_u8(match (self.is_merge_record, &self.attachment) {
+            (true, _) => MERGE_RECORD,
+            (false, Some(_)) => OPERATIONS_WITH_ATTACHMENT,
+            (false, None) => OPERATIONS,
+        });
+        put_field(buffer, &self.payload);
+        if let Some(attachment) = &self.attachment {
+            buffer.put_u64(attachment.byte_count);
+            put_field(buffer, &attachment.descriptor);
+            buffer.put_u64(attachment.superseded.map_or(0, |superseded| superseded.timestamp));
+            buffer.put_u64(attachment.superseded.map_or(0, |superseded| superseded.byte_count));
+        }
+    }
+
+    pub fn encode_merge_record(timestamp: u64, merged: &VersionVector) -> Bytes {
+        let mut buffer = Vec::new();
+        Self { timestamp, is_merge_record: true, payload: encode(merged), attachment: None }.encode(&mut buffer);
+        buffer.into()
+    }
+
+    /// Removes one item from the front of `buffer`. `None` if it is empty or malformed.
+    pub fn take(buffer: &mut Bytes) -> Option<Self> {
+        let (timestamp, kind) = (buffer.try_get_u64().ok()?, buffer.try_get_u8().ok()?);
+        let payload = take_field(buffer)?;
+        let attachment = match kind {
+            OPERATIONS | MERGE_RECORD => None,
+            OPERATIONS_WITH_ATTACHMENT => Some(take_attachment(buffer)?),
+            _ => return None,
+        };
+        Some(Self { timestamp, is_merge_record: kind == MERGE_RECORD, payload, attachment })
+    }
+}
+
+fn take_attachment(buffer: &mut Bytes) -> Option<Attachment> {
+    let (byte_count, descriptor) = (buffer.try_get_u64().ok()?, take_field(buffer)?);
+    let superseded =
+        SupersededAttachment { timestamp: buffer.try_get_u64().ok()?, byte_count: buffer.try_get_u64().ok()? };
+    Some(Attachment { descriptor, byte_count, superseded: (superseded.byte_count > 0).then_some(superseded) })
+}
+
+fn put_field(buffer: &mut Vec<u8>, field: &[u8]) {
+    buffer.put_u32(field.len() as u32);
+    buffer.put_slice(field);
+}
+
+fn take_field(buffer: &mut Bytes) -> Option<Bytes> {
+    let length = buffer.try_get_u32().ok()? as usize;
+    (length <= buffer.len()).then(|| buffer.split_to(length))
+}
+
+pub(crate) fn decode_items(mut buffer: Bytes) -> impl Iterator<Item = Item> {
+    std::iter::from_fn(move || Item::take(&mut buffer))
+}
+
+/// The timestamp of a row of `origin` that is close to the end of `start..=through`. It reads at most that row, and can
+/// miss those in the first half of the interval.
+pub(crate) fn find_recent_row(table: &Table, origin: SiteId, start: u64, through: u64) -> Option<u64> {
+    let series = Series::Log(origin);
+    let starts = (FIRST_INTERVAL_BITS..u64::BITS).map(|bits| through.saturating_sub(1 << bits));
+    let scan_row = |start| table.scan(&series.get_range(start, through + 1), ScanLimit::with_row_count(1)).pop();
+    let (key, _) = starts.take_while(|&each| each >= start).find_map(scan_row)?;
+    Some(series.decode_timestamp(&key))
+}
+
+pub(crate) struct Segment {
+    pub items: Vec<Item>,
+    /// `items` is complete up to this timestamp.
+    pub through: u64,
+}
+
+/// Reads the items of `origin` in `(after, through]`, but stops at the first timestamp boundary after `byte_limit`.
+pub(crate) fn read_segment(table: &Table, origin: SiteId, after: u64, through: u64, byte_limit: usize) -> Segment {
+    let mut items: Vec<Item> = Vec::new();
+    if through <= after {
+        return Segment { items, through: after };
+    }
+    // A row is keyed by its last item, so the first row beyond `through` can hold earlier items.
+    let mut range = Series::Log(origin).get_range(after + 1, u64::MAX);
+    let (mut byte_count, mut row_count) = (0, 16);
+    loop {
+        let rows = table.scan(&range, ScanLimit { row_count, byte_count: 64 << 10 });
+        let Some((last_key, _)) = rows.last() else { return Segment { items, through } };
+        range = range.start_after(last_key);
+        row_count = (row_count * 4).min(1024);
+        for item in rows.into_iter().flat_map(|(_, value)| decode_items(value)) {
+            if item.timestamp > through {
+                return Segment { items, through };
+            }
+            if byte_count >= byte_limit && items.last().is_some_and(|last| last.timestamp < item.timestamp) {
+                return Segment { items, through: item.timestamp - 1 };
+            }
+            if item.timestamp > after {
+                byte_count += item.get_byte_count();
+                items.push(item);
+            }
+        }
+    }
+}

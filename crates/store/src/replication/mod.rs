@@ -1,0 +1,37 @@
+//! Everything that passes between sites: the streams of operations, how far each site has got, and the addition and
+//! retirement of sites.
+
+pub(crate) mod continuity;
+pub(crate) mod gossip;
+pub mod import;
+pub(crate) mod log;
+mod progress;
+mod retirement;
+mod round_trip;
+pub(crate) mod stability;
+pub(crate) mod stream;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use pandofs_progress::RetireRequest;
+
+use self::gossip::Gossip;
+use self::round_trip::RoundTrip;
+use crate::Shards;
+
+pub(crate) struct Replication {
+    shards: Rc<Shards>,
+    pub gossip: RefCell<Gossip>,
+    /// The topology leader applies it between two merges.
+    pub retire_request: Cell<Option<RetireRequest>>,
+    /// Indexed by site.
+    round_trips: Vec<RoundTrip>,
+}
+
+impl Replication {
+    pub fn new(shards: Rc<Shards>) -> Rc<Self> {
+        let round_trips = shards.router.layout.list_sites().map(|_| RoundTrip::default()).collect();
+        Rc::new(Self { shards, gossip: RefCell::default(), retire_request: Cell::new(None), round_trips })
+    }
+}

@@ -1,0 +1,335 @@
+//! Streams from a shard's logs to the same shard at other sites.
+//!
+//! A batch holds all items of one origin in a timestamp interval. The receiver accepts a batch that leaves no gap, and
+//! skips what it has, so batches may be repeated and may come from the origin and from a relaying site at once. A batch
+//! without items only moves the receiver's position, in memory: after a failover the sender finds the gap and repeats it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::Future;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+use pandofs_runtime::probe;
+use pandofs_transport::{MAX_MESSAGE_BYTES, Service, SiteId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+use zstd::bulk::{Compressor, Decompressor};
+
+use super::Replication;
+use crate::attachment::AttachmentProgress;
+use crate::merge::poll::Directive;
+use crate::merge::unmerged::UnmergedItems;
+use crate::replication::continuity::{Continuity, ContinuityChecks, StreamPosition, check_continuity};
+use crate::replication::gossip::SiteReport;
+use crate::replication::log::{Item, read_segment};
+use crate::shard::command::Command;
+use crate::shard::leader::Leader;
+use crate::shard::rows::ShardState;
+use crate::{Shards, StoreError};
+
+const MAX_BATCHES_IN_FLIGHT: usize = 32;
+const RECENT_BATCH_COUNT: usize = 16;
+const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// An idle sender checks this often that a receiver that has not merged everything still knows its position.
+const PROBE_INTERVAL: Duration = Duration::from_millis(700);
+const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    /// Creating a context costs more than processing a small batch.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    origin: SiteId,
+    after: u64,
+    through: u64,
+    /// The items in `(after, through]` as one zstd frame, or empty.
+    items: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PeerRequest {
+    /// The reply is the receiver's position afterwards.
+    Batch(Batch),
+    /// The reply is the receiver's position in the log of this origin.
+    Probe(SiteId),
+    /// For the topology shard.
+    Gossip { sender: SiteId, reports: Vec<SiteReport> },
+}
+
+/// A leader's view of the log of one origin.
+#[derive(Default)]
+pub(crate) struct OriginLog {
+    /// The log is complete and durable up to here. For the site's own log, this is the watermark.
+    pub available: Cell<u64>,
+    /// Like `available`, including the proposed batches.
+    accepted: Cell<StreamPosition>,
+    pub attachments: AttachmentProgress,
+    pub unmerged: RefCell<UnmergedItems>,
+    /// Notified when `available` rises or the relay duties change.
+    pub changed: Notify,
+    /// Peers that keep up, or that catch up together, ask for the same batches.
+    recent_batches: RefCell<VecDeque<Batch>>,
+}
+
+pub(crate) struct Streams {
+    site: SiteId,
+    logs: Vec<OriginLog>,
+    /// From the last poll.
+    pub directive: RefCell<Directive>,
+    pub continuity: ContinuityChecks,
+}
+
+impl Streams {
+    pub fn new(shards: &Shards) -> Self {
+        let logs = shards.router.layout.list_sites().map(|_| OriginLog::default()).collect();
+        Self { site: shards.site, logs, directive: RefCell::default(), continuity: ContinuityChecks::default() }
+    }
+
+    pub fn load_positions(&self, state: &ShardState) {
+        for (origin, through) in state.received.iterate().take(self.logs.len()) {
+            // An added site starts at a position without knowing the item before it.
+            let last_item =
+                Some(state.last_items.get(origin)).filter(|&last_item| last_item > 0 || !state.import.is_active());
+            self.get_log(origin).accepted.set(StreamPosition { through, last_item });
+            self.record_durable(origin, through);
+        }
+    }
+
+    pub fn get_log(&self, origin: SiteId) -> &OriginLog {
+        &self.logs[origin.to_index()]
+    }
+
+    pub fn record_durable(&self, origin: SiteId, through: u64) {
+        let log = self.get_log(origin);
+        log.accepted.update(|accepted| StreamPosition { through: accepted.through.max(through), ..accepted });
+        if through > log.available.get() {
+            log.available.set(through);
+            log.changed.notify_waiters();
+        }
+    }
+
+    pub fn raise_watermark(&self, watermark: u64) {
+        self.record_durable(self.site, watermark);
+    }
+
+    /// How far the log of `origin` is available and not beyond the cut of a retirement.
+    pub fn get_usable(&self, origin: SiteId) -> u64 {
+        self.directive.borrow().retirements.limit(origin, self.get_log(origin).available.get())
+    }
+
+    /// Whether this site has to send the log of `origin` to `peer`, which has not merged all of it.
+    fn is_due(&self, origin: SiteId, peer: SiteId) -> bool {
+        let directive = self.directive.borrow();
+        let merged = directive.peer_merged.get(peer.to_index()).map_or(0, |merged| merged.get(origin));
+        (origin == self.site || directive.relays.contains(&(origin, peer)))
+            && directive.retirements.get(peer).is_none()
+            && merged < self.get_usable(origin)
+    }
+}
+
+impl Replication {
+    pub(crate) fn start_streams(self: &Rc<Self>, leader: &Rc<Leader>) {
+        for peer in self.shards.list_peer_sites() {
+            for origin in self.shards.router.layout.list_sites().filter(|&origin| origin != peer) {
+                leader.spawn(self.clone().send_log(leader.clone(), origin, peer));
+            }
+        }
+    }
+
+    async fn send_log(self: Rc<Self>, leader: Rc<Leader>, origin: SiteId, peer: SiteId) {
+        // The first probe of the site's own log finds a restored site before it has written anything.
+        let mut is_probe_due = origin == self.shards.site;
+        loop {
+            while !is_probe_due && !leader.streams.is_due(origin, peer) {
+                leader.streams.get_log(origin).changed.notified().await;
+            }
+            let probe_timeout = self.extend_timeout(peer, PROBE_TIMEOUT);
+            if self.abort_on_recovery(peer, self.send_batches(&leader, origin, peer, probe_timeout)).await.is_ok() {
+                is_probe_due = false;
+            } else {
+                self.measure_round_trip(peer);
+                is_probe_due &= leader.streams.directive.borrow().retirements.get(peer).is_none();
+                leader.runtime.sleep_with_jitter(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Returns the position of `peer`, if the stream can continue there.
+    async fn probe_receiver(
+        &self,
+        leader: &Leader,
+        origin: SiteId,
+        peer: SiteId,
+        timeout: Duration,
+    ) -> Result<u64, StoreError> {
+        let get_last_trimmed = || self.shards.get_replica(leader.shard).borrow().state.last_trimmed_items.get(origin);
+        let (last_trimmed, probe) = (get_last_trimmed(), PeerRequest::Probe(origin));
+        let position: StreamPosition =
+            self.shards.router.call_leader(peer, leader.shard, Service::Stream, &probe, timeout).await?;
+        if origin != self.shards.site {
+            return if position.through < get_last_trimmed() { Err(StoreError::Aborted) } else { Ok(position.through) };
+        }
+        // A deposed leader lacks the newest items.
+        leader.confirm_leadership().await?;
+        let restored_site = match check_continuity(&leader.table, origin, get_last_trimmed(), position) {
+            Continuity::Intact => {
+                leader.streams.continuity.record_result(peer, None);
+                return self.confirm_history(leader).await.map(|()| position.through);
+            }
+            // The receiver has advanced, and the log was trimmed, since it answered.
+            Continuity::ReceiverLostItems if position.through >= last_trimmed => return Err(StoreError::Aborted),
+            Continuity::ReceiverLostItems => peer,
+            Continuity::Forked => self.shards.site,
+        };
+        leader.streams.continuity.record_result(peer, Some(restored_site));
+        Err(StoreError::SiteRefused)
+    }
+
+    /// Asks for the position of `peer` and sends from there, until the stream is idle or has a gap.
+    async fn send_batches(
+        &self,
+        leader: &Leader,
+        origin: SiteId,
+        peer: SiteId,
+        probe_timeout: Duration,
+    ) -> Result<(), StoreError> {
+        let mut sent = self.probe_receiver(leader, origin, peer, probe_timeout).await?;
+        let (log, mut in_flight) = (leader.streams.get_log(origin), VecDeque::new());
+        // The window opens with each acknowledgement, so that a slow link is not given more than it can carry in time.
+        let mut window = 4;
+        loop {
+            while in_flight.len() < window && sent < log.available.get() && leader.streams.is_due(origin, peer) {
+                let batch = self.create_batch(leader, origin, sent);
+                sent = batch.through;
+                let request = PeerRequest::Batch(batch);
+                let timeout = self.extend_timeout(peer, BATCH_TIMEOUT);
+                let reply = self.shards.router.call_once(peer, leader.shard, Service::Stream, &request, timeout);
+                in_flight.push_back((sent, Box::pin(reply)));
+            }
+            let Some((through, reply)) = in_flight.front_mut() else {
+                match leader.runtime.run_with_timeout(PROBE_INTERVAL, log.changed.notified()).await {
+                    Ok(()) => continue,
+                    Err(_) => return Ok(()),
+                }
+            };
+            if let Either::Left((position, _)) = select(reply, pin!(log.changed.notified())).await {
+                let StreamPosition { through: position, .. } = position?;
+                if position < *through {
+                    return Ok(());
+                }
+                in_flight.pop_front();
+                (sent, window) = (sent.max(position), MAX_BATCHES_IN_FLIGHT.min(window + 1));
+            }
+        }
+    }
+
+    fn create_batch(&self, leader: &Leader, origin: SiteId, after: u64) -> Batch {
+        let log = leader.streams.get_log(origin);
+        let mut recent_batches = log.recent_batches.borrow_mut();
+        if let Some(batch) = recent_batches.iter().rfind(|batch| batch.after == after) {
+            return batch.clone();
+        }
+        let segment =
+            read_segment(&leader.table, origin, after, log.available.get(), self.shards.options.stream_batch_bytes);
+        let mut items = Vec::new();
+        segment.items.iter().for_each(|item| item.encode(&mut items));
+        if !items.is_empty() {
+            items = COMPRESSOR
+                .with_borrow_mut(|zstd| zstd.compress(&items))
+                .expect("the output buffer has the maximum size");
+        }
+        probe!("store.items_relayed" if origin != self.shards.site && !items.is_empty());
+        let batch = Batch { origin, after, through: segment.through, items: items.into() };
+        if recent_batches.len() == RECENT_BATCH_COUNT {
+            recent_batches.pop_front();
+        }
+        recent_batches.push_back(batch.clone());
+        batch
+    }
+
+    /// Accepts a batch before it returns, so that batches are proposed in arrival order.
+    pub(crate) fn serve_peer_site(
+        self: Rc<Self>,
+        leader: Rc<Leader>,
+        request: PeerRequest,
+    ) -> impl Future<Output = Result<StreamPosition, StoreError>> {
+        let is_probe = matches!(request, PeerRequest::Probe(_));
+        let accepted = match request {
+            PeerRequest::Probe(origin) => {
+                self.accept_batch(&leader, Batch { origin, after: 0, through: 0, items: Bytes::new() })
+            }
+            PeerRequest::Batch(batch) => self.accept_batch(&leader, batch),
+            PeerRequest::Gossip { sender, reports } => {
+                self.receive_gossip(&leader, sender, reports).map(|()| Default::default())
+            }
+        };
+        async move {
+            let (position, command) = accepted?;
+            if is_probe {
+                leader.confirm_leadership().await?;
+            }
+            if let Some(applied) = command {
+                applied.await.map_err(|_| StoreError::OutcomeUnknown)?;
+                self.shards.consensus.wait_for_capacity().await;
+            }
+            Ok(position)
+        }
+    }
+
+    fn accept_batch(
+        &self,
+        leader: &Leader,
+        Batch { origin, after, through, items }: Batch,
+    ) -> Result<(StreamPosition, Option<oneshot::Receiver<()>>), StoreError> {
+        if !self.shards.list_peer_sites().any(|peer| peer == origin) {
+            return Err(StoreError::InvalidRequest);
+        }
+        let log = leader.streams.get_log(origin);
+        let position = log.accepted.get();
+        probe!("store.stream_gap_found" if after > position.through);
+        if after > position.through || through <= position.through {
+            return Ok((position, None));
+        }
+        let (items, last_item) =
+            select_new_items(&items, position.through, through).ok_or(StoreError::InvalidRequest)?;
+        let last_item = if items.is_empty() { position.last_item } else { Some(last_item) };
+        let applied = if items.is_empty() && log.available.get() == position.through {
+            leader.streams.record_durable(origin, through);
+            None
+        } else {
+            Some(leader.try_propose(Command::Receive { origin, through, items })?)
+        };
+        log.accepted.set(StreamPosition { through, last_item });
+        Ok((log.accepted.get(), applied))
+    }
+}
+
+/// Decompresses a batch and drops its items up to `position`. Also returns the timestamp of its last item. `None` if
+/// the batch is malformed.
+fn select_new_items(compressed: &[u8], position: u64, through: u64) -> Option<(Bytes, u64)> {
+    if compressed.is_empty() {
+        return Some((Bytes::new(), 0));
+    }
+    let size = usize::try_from(zstd::zstd_safe::get_frame_content_size(compressed).ok()??).ok()?.min(MAX_MESSAGE_BYTES);
+    let all_items = Bytes::from(DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size)).ok()?);
+    let (mut rest, mut new_items, mut previous) = (all_items.clone(), all_items, 0);
+    while !rest.is_empty() {
+        previous =
+            Item::take(&mut rest).map(|item| item.timestamp).filter(|next| (previous..=through).contains(next))?;
+        if previous <= position {
+            probe!("store.repeated_item_skipped");
+            new_items = rest.clone();
+        }
+    }
+    Some((new_items, previous))
+}

@@ -1,0 +1,79 @@
+//! The entries of a shard's Raft log.
+
+use bytes::Bytes;
+use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::replication::import::ImportRequest;
+use crate::{LeaseWriter, VersionVector, WriteBatch};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TransactionId {
+    /// Drawn at random by the coordinating process when it starts.
+    pub process: u64,
+    pub sequence: u64,
+}
+
+/// What one transaction does on one shard.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Effects {
+    pub writes: WriteBatch,
+    /// Encoded items for the shard's outbound stream.
+    pub items: Bytes,
+    /// How far the timestamp was ahead of the wall clock, which makes the items look younger than they are.
+    pub clock_lead: u64,
+    /// Only for the participant, which removes it before it logs the effects.
+    pub lease_writer: Option<Box<LeaseWriter>>,
+}
+
+/// A transaction that spans shards. It is committed exactly if it is prepared on all of `shards`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub id: TransactionId,
+    pub timestamp: u64,
+    pub shards: SmallVec<[ShardId; 8]>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Intent {
+    pub proposal: Proposal,
+    /// An encoded `LockList`. A new leader takes these locks again.
+    pub locks: Bytes,
+    pub effects: Effects,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// A transaction on one shard.
+    Commit {
+        id: TransactionId,
+        timestamp: u64,
+        effects: Effects,
+    },
+    Prepare(Intent),
+    Resolve {
+        id: TransactionId,
+        is_committed: bool,
+    },
+    /// Later leaders use only greater timestamps.
+    RaiseCeiling(u64),
+    /// Later leaders allocate only counters from this value on.
+    ReserveCounters(u64),
+    /// The items of `origin` that follow those received earlier, up to `through`.
+    Receive {
+        origin: SiteId,
+        through: u64,
+        items: Bytes,
+    },
+    /// The keys and timestamps of session rows that have expired.
+    DeleteSessions(Vec<(Bytes, u64)>),
+    /// Deletes the log rows and commit decisions up to these timestamps. Each one in `logs` is that of a row, or 0.
+    Trim {
+        logs: VersionVector,
+        decisions: u64,
+    },
+    Import(ImportRequest),
+    /// Raises the ceiling and the lease ceiling. 0 instead records that all leases have ended.
+    SetLeaseCeiling(u64),
+}

@@ -1,0 +1,377 @@
+//! The volatile state of a shard's leader for one term: its transactions, their locks, and the watermark.
+//!
+//! The watermark promises that no transaction with a timestamp at or below it will still commit on the shard. A
+//! transaction takes its timestamp after it has joined all its shards, so it holds the watermark at the clock value of
+//! its joining. The watermark also stays below a committed ceiling, above which the next leader starts.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::Future;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{AbortHandle, abortable};
+use pandofs_consensus::{Consensus, MAX_COMMAND_BYTES};
+use pandofs_runtime::codec::encode;
+use pandofs_runtime::{HybridClock, SharedRuntime, probe};
+use pandofs_storage::Table;
+use pandofs_transport::ShardId;
+use tokio::sync::{Notify, oneshot};
+
+use crate::flow_control::admission::Admission;
+use crate::merge::job::{Epoch, JobState};
+use crate::read::lease::Leases;
+use crate::read::snapshot::OpenSnapshots;
+use crate::replication::stream::Streams;
+use crate::shard::command::{Command, TransactionId};
+use crate::shard::replica::Replica;
+use crate::transaction::execution::JoinWindows;
+use crate::transaction::lock::LockList;
+use crate::transaction::table::{Phase, Token, TransactionTable};
+use crate::{Application, LockId, LockMode, Shards, StoreError};
+
+/// How far a ceiling lies ahead of the watermark. It is below the election timeout, so a new leader's clock does not
+/// run ahead of the wall clock.
+const CEILING_MARGIN: u64 = 500_000_000;
+const COUNTER_BLOCK: u64 = 1 << 14;
+/// How long a `Resolve` waits to share a log write with another proposal, which it would otherwise delay.
+const RESOLVE_DELAY: Duration = Duration::from_millis(5);
+
+const DEPOSED: StoreError = StoreError::NotLeader { leader_index: None };
+
+pub(crate) struct Leader {
+    pub shard: ShardId,
+    pub term: u64,
+    /// In monotonic time.
+    pub started_at: Duration,
+    pub table: Table,
+    pub runtime: SharedRuntime,
+    pub transactions: RefCell<TransactionTable>,
+    pub join_windows: JoinWindows,
+    pub counters: RefCell<Range<u64>>,
+    pub snapshots: RefCell<OpenSnapshots>,
+    pub streams: Streams,
+    pub leases: Leases,
+    pub admission: Admission,
+    /// False while the shard of an added site awaits its import.
+    pub is_serving: Cell<bool>,
+    pub clock: Rc<HybridClock>,
+    consensus: Rc<Consensus>,
+    is_stopped: Cell<bool>,
+    /// The proposals that are not yet applied, in log order.
+    proposals: RefCell<VecDeque<(Command, Option<oneshot::Sender<()>>)>>,
+    /// The outcomes that have taken effect on this leader, and are logged ahead of its next proposal.
+    outcomes: RefCell<VecDeque<(TransactionId, bool)>>,
+    outcome_added: Notify,
+    tasks: RefCell<Vec<AbortHandle>>,
+    ceiling: Cell<u64>,
+    proposed_ceiling: Cell<u64>,
+    watermark_target: Cell<u64>,
+}
+
+impl Leader {
+    pub fn new(shards: &Shards, replica: &Replica, term: u64) -> Rc<Self> {
+        let (state, runtime, clock) = (&replica.state, shards.router.runtime.clone(), shards.router.clock.clone());
+
+        let leader = Rc::new(Self {
+            shard: replica.shard,
+            term,
+            started_at: runtime.get_monotonic_time(),
+            leases: Leases::new(state.lease_ceiling, runtime.get_monotonic_time()),
+            table: replica.table.clone(),
+            runtime,
+            transactions: RefCell::default(),
+            join_windows: JoinWindows::new(shards),
+            counters: RefCell::new(state.counter_limit..state.counter_limit),
+            snapshots: RefCell::default(),
+            streams: Streams::new(shards),
+            admission: Admission::default(),
+            is_serving: Cell::new(false),
+            clock,
+            consensus: shards.consensus.clone(),
+            is_stopped: Cell::new(false),
+            proposals: RefCell::default(),
+            outcomes: RefCell::default(),
+            outcome_added: Notify::new(),
+            tasks: RefCell::default(),
+            ceiling: Cell::new(state.ceiling),
+            proposed_ceiling: Cell::new(state.ceiling),
+            watermark_target: Cell::new(0),
+        });
+        leader.inherit_intents(replica);
+        leader
+    }
+
+    fn inherit_intents(&self, replica: &Replica) {
+        let mut transactions = self.transactions.borrow_mut();
+        for (&id, intent) in &replica.intents {
+            let timestamp = intent.proposal.timestamp;
+            self.clock.observe_timestamp(timestamp);
+            if replica.has_committed(id, timestamp) {
+                probe!("store.committed_intent_inherited");
+                transactions.add(id, None, Phase::Resolving, timestamp - 1, Duration::ZERO);
+                self.record_outcome(id, true);
+                continue;
+            }
+            probe!("store.prepared_intent_inherited");
+            transactions.add(id, None, Phase::Prepared, timestamp - 1, Duration::ZERO);
+            for (lock, mode) in LockList::decode(&intent.locks) {
+                let is_locked = transactions.try_lock(id, Phase::Prepared, lock, mode) == Some(true);
+                assert!(is_locked, "two intents of {} hold {lock:?}", self.shard);
+                transactions.job = (lock == LockId::JOB).then_some(id).or(transactions.job);
+            }
+        }
+    }
+
+    /// Fails everything that waits on this leader.
+    pub fn stop(&self) {
+        self.is_stopped.set(true);
+        self.tasks.take().iter().for_each(AbortHandle::abort);
+        drop((self.transactions.take(), self.proposals.take(), self.snapshots.take()));
+    }
+
+    pub fn check_active(&self) -> Result<(), StoreError> {
+        if self.is_stopped.get() { Err(DEPOSED) } else { Ok(()) }
+    }
+
+    /// Runs a long-lived `task` until this term ends.
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        let (task, handle) = abortable(task);
+        self.tasks.borrow_mut().push(handle);
+        self.runtime.spawn(task.map(drop));
+    }
+
+    /// Succeeds only if no other node has led the shard between the start of this term and the call.
+    pub async fn confirm_leadership(&self) -> Result<(), StoreError> {
+        self.consensus.confirm_leadership(self.shard).await?;
+        self.check_active()
+    }
+
+    /// Proposes `command` at once. The future completes when it is applied.
+    pub fn propose(&self, command: Command) -> impl Future<Output = Result<(), StoreError>> + use<> {
+        let accepted = self.try_propose(command);
+        async move { accepted?.await.map_err(|_| StoreError::OutcomeUnknown) }
+    }
+
+    pub fn try_propose(&self, command: Command) -> Result<oneshot::Receiver<()>, StoreError> {
+        self.propose_outcomes()?;
+        let (sender, receiver) = oneshot::channel();
+        self.append_proposal(command, Some(sender))?;
+        Ok(receiver)
+    }
+
+    /// Logs the outcome of a prepared transaction soon, and before any later proposal.
+    pub fn record_outcome(&self, id: TransactionId, is_committed: bool) {
+        self.outcomes.borrow_mut().push_back((id, is_committed));
+        self.outcome_added.notify_one();
+    }
+
+    pub async fn log_outcomes(self: Rc<Self>) {
+        loop {
+            while self.outcomes.borrow().is_empty() {
+                self.outcome_added.notified().await;
+            }
+            self.runtime.sleep(RESOLVE_DELAY).await;
+            let _ = self.propose_outcomes();
+        }
+    }
+
+    fn propose_outcomes(&self) -> Result<(), StoreError> {
+        let mut outcomes = self.outcomes.borrow_mut();
+        while let Some(&(id, is_committed)) = outcomes.front() {
+            self.append_proposal(Command::Resolve { id, is_committed }, None)?;
+            outcomes.pop_front();
+        }
+        Ok(())
+    }
+
+    fn append_proposal(&self, command: Command, sender: Option<oneshot::Sender<()>>) -> Result<(), StoreError> {
+        self.check_active()?;
+        let entry = encode(&command);
+        if entry.len() > MAX_COMMAND_BYTES {
+            return Err(StoreError::InvalidRequest);
+        }
+        self.consensus.propose(self.shard, entry)?;
+        self.proposals.borrow_mut().push_back((command, sender));
+        Ok(())
+    }
+
+    pub fn apply_proposal(&self, replica: &mut Replica, application: &dyn Application, entry: &Bytes) {
+        let (command, sender) = self.proposals.borrow_mut().pop_front().expect("a leader applies its own proposals");
+        let mut transactions = self.transactions.borrow_mut();
+        let is_job_finished = match command {
+            Command::Commit { id, .. } | Command::Resolve { id, .. } => {
+                transactions.remove(id);
+                transactions.job == Some(id)
+            }
+            Command::Prepare(ref intent) => {
+                if let Some(participant) = transactions.participants.get_mut(&intent.proposal.id) {
+                    participant.phase = Phase::Prepared;
+                    participant.last_activity = self.runtime.get_monotonic_time();
+                }
+                false
+            }
+            Command::ReserveCounters(limit) => {
+                let mut counters = self.counters.borrow_mut();
+                counters.end = counters.end.max(limit);
+                false
+            }
+            Command::Receive { origin, through, .. } => {
+                self.streams.record_durable(origin, through);
+                false
+            }
+            Command::RaiseCeiling(_)
+            | Command::SetLeaseCeiling(_)
+            | Command::Import(_)
+            | Command::DeleteSessions(_)
+            | Command::Trim { .. } => false,
+        };
+        drop(transactions);
+        replica.apply_command(application, command, entry, &mut |id, timestamp, writes| {
+            self.snapshots.borrow_mut().record_commit(id, timestamp, writes);
+        });
+        if self.ceiling.replace(replica.state.ceiling) != replica.state.ceiling || is_job_finished {
+            self.advance_watermark(0);
+        }
+        if let Some(sender) = sender {
+            let _ = sender.send(());
+        }
+    }
+
+    /// Registers the transaction, or checks that the registration behind `token` still exists.
+    pub fn join(&self, id: TransactionId, token: Option<Token>) -> Result<Token, StoreError> {
+        self.check_active()?;
+        let (mut transactions, now) = (self.transactions.borrow_mut(), self.runtime.get_monotonic_time());
+        match transactions.participants.get_mut(&id) {
+            Some(participant)
+                if participant.phase == Phase::Joined && token.is_none_or(|token| participant.token == Some(token)) =>
+            {
+                participant.last_activity = now;
+                participant.token.ok_or(StoreError::Aborted)
+            }
+            None if token.is_none() => {
+                transactions.token_count += 1;
+                let token = (self.term, transactions.token_count);
+                // A coordinator on this node may have just generated the highest timestamp for this transaction.
+                let hold = self.clock.get_highest_timestamp().saturating_sub(1);
+                transactions.add(id, Some(token), Phase::Joined, hold, now);
+                Ok(token)
+            }
+            _ => Err(StoreError::Aborted),
+        }
+    }
+
+    pub fn join_job(&self, id: TransactionId, epoch: Epoch, token: Option<Token>) -> Result<Token, StoreError> {
+        if !self.observe_epoch(epoch) {
+            return Err(StoreError::Aborted);
+        }
+        let token = self.join(id, token)?;
+        let mut transactions = self.transactions.borrow_mut();
+        transactions.job = Some(id);
+        transactions.participants.get_mut(&id).expect("the job has joined").job.get_or_insert_default();
+        Ok(token)
+    }
+
+    /// Abandons a job that `epoch` supersedes. Returns whether `epoch` is the newest seen.
+    pub fn observe_epoch(&self, epoch: Epoch) -> bool {
+        let mut transactions = self.transactions.borrow_mut();
+        if epoch > transactions.epoch {
+            transactions.epoch = epoch;
+            if let Some(job) = transactions.job {
+                transactions.abandon(job);
+            }
+        }
+        epoch == transactions.epoch
+    }
+
+    pub fn update_job<T>(&self, id: TransactionId, update: impl FnOnce(&mut JobState) -> T) -> Result<T, StoreError> {
+        self.touch(id)?;
+        let mut transactions = self.transactions.borrow_mut();
+        let state = transactions.participants.get_mut(&id).and_then(|participant| participant.job.as_deref_mut());
+        state.map(update).ok_or(StoreError::Aborted)
+    }
+
+    /// Postpones the expiry of a joined transaction.
+    pub fn touch(&self, id: TransactionId) -> Result<(), StoreError> {
+        let mut transactions = self.transactions.borrow_mut();
+        let participant = transactions.participants.get_mut(&id).filter(|joined| joined.phase == Phase::Joined);
+        participant.ok_or(StoreError::Aborted)?.last_activity = self.runtime.get_monotonic_time();
+        Ok(())
+    }
+
+    pub fn try_lock(&self, id: TransactionId, lock: LockId, mode: LockMode) -> Result<bool, StoreError> {
+        self.transactions.borrow_mut().try_lock(id, Phase::Joined, lock, mode).ok_or(StoreError::Aborted)
+    }
+
+    /// A caller that drops the future must abandon the transaction, which stays queued until then.
+    pub async fn wait_for_lock(&self, id: TransactionId, lock: LockId, mode: LockMode) -> Result<(), StoreError> {
+        if self.try_lock(id, lock, mode)? {
+            return Ok(());
+        }
+        self.enqueue_for_lock(id, lock, mode).await.map_err(|_| StoreError::Aborted)?;
+        self.touch(id)
+    }
+
+    /// Must directly follow a [`Self::try_lock`] that found `lock` contended. The receiver completes with the grant.
+    pub fn enqueue_for_lock(&self, id: TransactionId, lock: LockId, mode: LockMode) -> oneshot::Receiver<()> {
+        let mut transactions = self.transactions.borrow_mut();
+        transactions.participants.get_mut(&id).expect("the transaction has joined").locks.push(lock, mode);
+        transactions.locks.enqueue(lock, id, mode)
+    }
+
+    pub fn list_prepared(&self) -> Vec<TransactionId> {
+        let transactions = self.transactions.borrow();
+        transactions.participants.keys().copied().filter(|&id| transactions.is_prepared(id)).collect()
+    }
+
+    pub fn list_prepared_holders(&self, lock: LockId, least_mode: LockMode) -> Vec<TransactionId> {
+        let transactions = self.transactions.borrow();
+        let holders = transactions.locks.get_holders(lock).filter(|&(mode, _)| mode >= least_mode);
+        let holders = holders.map_or(&[][..], |(_, holders)| holders);
+        holders.iter().copied().filter(|&id| transactions.is_prepared(id)).collect()
+    }
+
+    /// Waits until each of `ids` is applied or aborted.
+    pub async fn wait_for_transactions(&self, ids: Vec<TransactionId>) -> Result<(), StoreError> {
+        for id in ids {
+            let (sender, receiver) = oneshot::channel();
+            match self.transactions.borrow_mut().participants.get_mut(&id) {
+                Some(participant) if participant.phase != Phase::Resolving => participant.watchers.push(sender),
+                _ => continue,
+            }
+            let _ = receiver.await;
+        }
+        self.check_active()
+    }
+
+    pub async fn reserve_counters(&self) -> Result<(), StoreError> {
+        let limit = self.counters.borrow().end + COUNTER_BLOCK;
+        self.propose(Command::ReserveCounters(limit)).await
+    }
+
+    /// Ensures that neither this leader nor a later one gives a new transaction a timestamp up to `timestamp`.
+    pub async fn fence_timestamp(&self, timestamp: u64) -> Result<(), StoreError> {
+        self.clock.observe_timestamp(timestamp);
+        if self.ceiling.get() < timestamp {
+            self.propose(Command::RaiseCeiling(timestamp + CEILING_MARGIN)).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves the watermark as far toward the greatest `target` so far as the pending transactions allow.
+    pub fn advance_watermark(&self, target: u64) {
+        let target = self.watermark_target.get().max(target);
+        self.watermark_target.set(target);
+        self.clock.observe_timestamp(target);
+        if target > 0 && self.proposed_ceiling.get() < target + CEILING_MARGIN / 2 {
+            self.proposed_ceiling.set(target + CEILING_MARGIN);
+            drop(self.propose(Command::RaiseCeiling(target + CEILING_MARGIN)));
+        }
+        let transactions = self.transactions.borrow();
+        let holds = transactions.participants.values().map(|participant| participant.hold);
+        self.streams.raise_watermark(holds.fold(target.min(self.ceiling.get()), u64::min));
+    }
+}

@@ -1,0 +1,253 @@
+//! The state machine that each replica of a shard runs.
+//!
+//! A leader applies a prepared transaction as soon as it learns that it is committed, ahead of the `Resolve` entry.
+//! The locks of the transaction keep conflicting entries behind that entry, so all replicas reach the same rows. Until
+//! the entry is applied, both the intent row and the decision row exist; a new leader that finds both logs it again.
+
+use bytes::Bytes;
+use pandofs_runtime::codec::{encode, encode_into};
+use pandofs_runtime::{HashMap, HashSet, probe};
+use pandofs_storage::Table;
+use pandofs_transport::{ShardId, SiteId};
+use serde::Serialize;
+
+use crate::replication::log::{decode_items, find_recent_row};
+use crate::shard::command::{Command, Effects, Intent, TransactionId};
+use crate::shard::rows::{
+    INTENT_PREFIX, MARKS_KEY, Marks, STATE_KEY, Series, ShardState, Volume, decode_stored, encode_intent_key,
+    get_volume_interval, load_or_default,
+};
+use crate::transaction::body::scan_prefix;
+use crate::transaction::session::delete_sessions;
+use crate::{Application, SupersededAttachment, VersionVector, Write, WriteBatch};
+
+/// Receives the id, timestamp and writes of each transaction that is applied.
+pub(crate) type CommitObserver<'a> = &'a mut dyn FnMut(TransactionId, u64, &WriteBatch);
+
+/// The value of the probe `store.commit_applied`: one shard's part of a transaction, as one replica applies it.
+#[derive(Clone, Debug)]
+pub struct AppliedCommit {
+    pub site: SiteId,
+    pub shard: ShardId,
+    pub transaction: (u64, u64),
+    pub timestamp: u64,
+    pub writes: Vec<Write>,
+}
+
+pub(crate) struct Replica {
+    site: SiteId,
+    pub shard: ShardId,
+    pub table: Table,
+    pub state: ShardState,
+    pub marks: Marks,
+    pub intents: HashMap<TransactionId, Box<Intent>>,
+    /// The intents that have a decision row.
+    committed_intents: HashSet<TransactionId>,
+    /// The interval and the value of the volume row that was written last.
+    last_volume: Option<(u64, Volume)>,
+    /// For encoding rows without an allocation.
+    buffer: Vec<u8>,
+}
+
+impl Replica {
+    pub fn new(site: SiteId, shard: ShardId, table: Table) -> Self {
+        Self {
+            site,
+            shard,
+            table,
+            state: ShardState::default(),
+            marks: Marks::default(),
+            intents: HashMap::default(),
+            committed_intents: HashSet::default(),
+            last_volume: None,
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn load(&mut self) {
+        self.state = load_or_default(&self.table, STATE_KEY);
+        self.marks = load_or_default(&self.table, MARKS_KEY);
+        self.last_volume = None;
+        let decode_intent = |(_, value): (Bytes, Bytes)| match decode_stored(&value) {
+            Command::Prepare(intent) => (intent.proposal.id, Box::new(intent)),
+            command => panic!("an intent row of {} holds {command:?}", self.shard),
+        };
+        self.intents = scan_prefix(&self.table, INTENT_PREFIX).into_iter().map(decode_intent).collect();
+        let committed = self.intents.iter().filter(|&(&id, intent)| self.has_committed(id, intent.proposal.timestamp));
+        self.committed_intents = committed.map(|(&id, _)| id).collect();
+    }
+
+    pub fn apply_entry(&mut self, application: &dyn Application, entry: &Bytes) {
+        self.apply_command(application, decode_stored(entry), entry, &mut |_, _, _| {});
+    }
+
+    /// `entry` is the encoding of `command`.
+    pub fn apply_command(
+        &mut self,
+        application: &dyn Application,
+        command: Command,
+        entry: &Bytes,
+        observer: CommitObserver,
+    ) {
+        match command {
+            Command::Commit { id, timestamp, effects } => {
+                return self.apply_effects(application, id, timestamp, effects, observer);
+            }
+            Command::Prepare(intent) => {
+                self.table.insert(encode_intent_key(intent.proposal.id), entry);
+                self.intents.insert(intent.proposal.id, Box::new(intent));
+                return;
+            }
+            Command::Resolve { id, is_committed } => {
+                if is_committed {
+                    self.commit_intent(application, id, observer);
+                }
+                if self.intents.remove(&id).is_some() {
+                    self.committed_intents.remove(&id);
+                    self.table.delete(encode_intent_key(id));
+                }
+                return;
+            }
+            Command::Import(request) => self.apply_import(application, request),
+            Command::RaiseCeiling(ceiling) => self.state.ceiling = self.state.ceiling.max(ceiling),
+            Command::SetLeaseCeiling(0) => self.state.lease_ceiling = 0,
+            Command::SetLeaseCeiling(ceiling) => {
+                self.state.lease_ceiling = self.state.lease_ceiling.max(ceiling);
+                self.state.ceiling = self.state.ceiling.max(ceiling);
+            }
+            Command::ReserveCounters(limit) => self.state.counter_limit = self.state.counter_limit.max(limit),
+            Command::Receive { origin, through, items } => {
+                if let Some(last) = decode_items(items.clone()).last() {
+                    self.table.insert(Series::Log(origin).encode_key(last.timestamp, None), items);
+                    self.state.last_items.set(origin, last.timestamp);
+                }
+                self.state.received.raise(origin, through);
+            }
+            Command::DeleteSessions(sessions) => return delete_sessions(&self.table, &sessions),
+            Command::Trim { logs, decisions } => self.trim_rows(&logs, decisions),
+        }
+        self.table.put(STATE_KEY, encode(&self.state));
+    }
+
+    pub fn has_committed(&self, id: TransactionId, timestamp: u64) -> bool {
+        self.table.get(&Series::Decisions.encode_key(timestamp, Some(id))).is_some()
+    }
+
+    /// Applies the effects of a prepared transaction, unless they were applied already. The intent remains.
+    pub fn commit_intent(&mut self, application: &dyn Application, id: TransactionId, observer: CommitObserver) {
+        let Some(timestamp) = self.intents.get(&id).map(|intent| intent.proposal.timestamp) else { return };
+        if self.committed_intents.insert(id) {
+            self.table.insert(Series::Decisions.encode_key(timestamp, Some(id)), []);
+            let effects = std::mem::take(&mut self.intents.get_mut(&id).expect("the intent exists").effects);
+            self.apply_effects(application, id, timestamp, effects, observer);
+        }
+    }
+
+    fn apply_effects(
+        &mut self,
+        application: &dyn Application,
+        id: TransactionId,
+        timestamp: u64,
+        Effects { writes, items, clock_lead, .. }: Effects,
+        observer: CommitObserver,
+    ) {
+        probe!("store.commit_applied" with AppliedCommit {
+            site: self.site,
+            shard: self.shard,
+            transaction: (id.process, id.sequence),
+            timestamp,
+            writes: writes.iter().map(|write| write.map(Bytes::copy_from_slice)).collect(),
+        });
+        for write in writes.iter() {
+            match write {
+                Write::Insert { key, value } => self.table.insert(key, value),
+                Write::Put { key, value } => self.table.put(key, value),
+                Write::Delete { key } => self.table.delete(key),
+                Write::Delta { key, delta } => self.table.add_delta(key, delta),
+            }
+        }
+        application.observe_writes(self.shard, &writes);
+        observer(id, timestamp, &writes);
+        if !items.is_empty() {
+            self.append_outbound(id, timestamp, items, clock_lead);
+        }
+        self.marks.committed = self.marks.committed.max(timestamp);
+        self.store_marks();
+    }
+
+    pub fn store_marks(&mut self) {
+        self.store_row(MARKS_KEY, self.marks);
+    }
+
+    fn store_row(&mut self, key: &[u8], value: impl Serialize) {
+        self.buffer.clear();
+        encode_into(&value, &mut self.buffer);
+        self.table.put(key, &self.buffer);
+    }
+
+    pub fn append_outbound(&mut self, id: TransactionId, timestamp: u64, items: Bytes, clock_lead: u64) {
+        self.table.insert(Series::Log(self.site).encode_key(timestamp, Some(id)), &items);
+        for item in decode_items(items).filter(|item| !item.is_merge_record) {
+            let attached_bytes = item.attachment.as_ref().map_or(0, |attachment| attachment.byte_count);
+            let added = Volume { byte_count: attached_bytes.saturating_add(item.payload.len() as u64), clock_lead };
+            self.store_volume(timestamp, self.load_volume(timestamp).unwrap_or_default().add(added));
+            if let Some(superseded) = item.attachment.and_then(|attachment| attachment.superseded) {
+                self.subtract_volume(superseded);
+            }
+            self.marks.operation = self.marks.operation.max(timestamp);
+        }
+        self.marks.published = self.marks.published.max(timestamp);
+    }
+
+    /// The volume has no row if all sites have acknowledged its interval.
+    fn subtract_volume(&mut self, SupersededAttachment { timestamp, byte_count }: SupersededAttachment) {
+        if let Some(volume) = self.load_volume(timestamp) {
+            self.store_volume(timestamp, Volume { byte_count: volume.byte_count.saturating_sub(byte_count), ..volume });
+        }
+    }
+
+    fn load_volume(&self, timestamp: u64) -> Option<Volume> {
+        let interval = get_volume_interval(timestamp);
+        match self.last_volume {
+            Some((last_interval, volume)) if last_interval == interval => Some(volume),
+            _ => self.table.get(&Series::Volumes.encode_key(interval, None)).map(|value| decode_stored(&value)),
+        }
+    }
+
+    fn store_volume(&mut self, timestamp: u64, volume: Volume) {
+        let interval = get_volume_interval(timestamp);
+        self.store_row(&Series::Volumes.encode_key(interval, None), volume);
+        self.last_volume = Some((interval, volume));
+    }
+
+    /// The command that deletes log rows and decisions up to these timestamps, if any are due. While a log has later rows,
+    /// some of its newest due ones are left for a later command.
+    pub fn create_trim(&self, logs: &VersionVector, decisions: u64) -> Option<Command> {
+        let ShardState { last_items, last_trimmed_items, trimmed_logs, trimmed_decisions, .. } = &self.state;
+        let find_row = |(origin, through)| {
+            let last_item = if origin == self.site { self.marks.published } else { last_items.get(origin) };
+            // The rows of an import precede its last trimmed item.
+            let (last_item, start) = (last_item.max(last_trimmed_items.get(origin)), trimmed_logs.get(origin).max(1));
+            let row =
+                if last_item <= through { last_item } else { find_recent_row(&self.table, origin, start, through)? };
+            (row >= start).then_some((origin, row))
+        };
+        let rows: Vec<_> = logs.iterate().filter_map(find_row).collect();
+        let is_due = !rows.is_empty() || decisions >= (*trimmed_decisions).max(1);
+        is_due.then(|| Command::Trim { logs: rows.into_iter().collect(), decisions })
+    }
+
+    fn trim_rows(&mut self, logs: &VersionVector, decisions: u64) {
+        for (origin, last) in logs.iterate().filter(|&(_, last)| last > 0) {
+            self.table.discard_range(Series::Log(origin).get_range(0, last + 1));
+            self.state.last_trimmed_items.raise(origin, last);
+            self.state.trimmed_logs.raise(origin, last + 1);
+            if origin == self.site {
+                self.last_volume = None;
+                self.table.discard_range(Series::Volumes.get_range(0, get_volume_interval(last + 1)));
+            }
+        }
+        self.table.discard_range(Series::Decisions.get_range(0, decisions + 1));
+        self.state.trimmed_decisions = self.state.trimmed_decisions.max(decisions + 1);
+    }
+}

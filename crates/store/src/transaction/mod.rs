@@ -1,0 +1,36 @@
+//! Strictly serializable transactions within a site: locks, parallel commit, and exactly-once retries.
+
+pub(crate) mod body;
+mod commit;
+pub(crate) mod execution;
+pub(crate) mod lock;
+pub(crate) mod participant;
+pub(crate) mod pending;
+pub(crate) mod session;
+pub(crate) mod shard_transaction;
+pub(crate) mod table;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use crate::Shards;
+use crate::shard::command::TransactionId;
+
+/// Coordinates transactions, and takes part in those of other nodes.
+pub struct TransactionManager {
+    shards: Rc<Shards>,
+    last_id: Cell<TransactionId>,
+}
+
+impl TransactionManager {
+    pub(crate) fn new(shards: Rc<Shards>) -> Rc<Self> {
+        let last_id = Cell::new(TransactionId { process: shards.router.runtime.generate_random(), sequence: 0 });
+        Rc::new(Self { shards, last_id })
+    }
+
+    pub(crate) fn generate_id(&self) -> TransactionId {
+        let last_id = self.last_id.get();
+        self.last_id.set(TransactionId { sequence: last_id.sequence + 1, ..last_id });
+        self.last_id.get()
+    }
+}

@@ -1,0 +1,31 @@
+//! Pending values: the exclusive holder of a lock can state what it will write, so that a transaction that is correct
+//! with either value need not wait for it. The values are not logged.
+
+use std::num::NonZeroU64;
+
+use crate::shard::command::TransactionId;
+use crate::transaction::table::TransactionTable;
+use crate::{LockId, LockMode};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the lock is held exclusively by a transaction that an earlier leader has prepared")]
+pub struct PendingValueUnknown;
+
+/// One transaction's access to the pending values of a shard.
+pub struct PendingValues<'a> {
+    pub(crate) transactions: &'a mut TransactionTable,
+    pub(crate) id: TransactionId,
+}
+
+impl PendingValues<'_> {
+    pub fn get_value(&self, lock: LockId) -> Result<Option<NonZeroU64>, PendingValueUnknown> {
+        let TransactionTable { locks, participants, .. } = &*self.transactions;
+        let Some((LockMode::Exclusive, [holder])) = locks.get_holders(lock) else { return Ok(None) };
+        participants[holder].token.map(|_| locks.get_pending_value(lock)).ok_or(PendingValueUnknown)
+    }
+
+    /// The value remains until `lock` is released. Has no effect unless the transaction holds `lock` exclusively.
+    pub fn set_value(&mut self, lock: LockId, value: Option<NonZeroU64>) {
+        self.transactions.locks.set_pending_value(lock, self.id, value);
+    }
+}

@@ -1,0 +1,103 @@
+//! The transactions that have joined a shard's leader, with their phases and locks.
+
+use std::time::Duration;
+
+use pandofs_runtime::HashMap;
+use tokio::sync::oneshot;
+
+use crate::merge::job::{Epoch, JobState};
+use crate::shard::command::TransactionId;
+use crate::transaction::lock::{Acquisition, LockList, LockTable};
+use crate::{LockId, LockMode};
+
+/// Proves that a transaction has been registered without interruption, so that it still holds its locks.
+pub(crate) type Token = (u64, u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Holds locks in memory only. The leader may drop it at any time.
+    Joined,
+    /// Its `Commit` is proposed.
+    Committing,
+    /// Its `Prepare` is proposed.
+    Preparing,
+    Prepared,
+    /// Its locks are released and its `Resolve` is proposed.
+    Resolving,
+}
+
+pub(crate) struct Participant {
+    pub token: Option<Token>,
+    pub phase: Phase,
+    /// The transaction's timestamp exceeds this value.
+    pub hold: u64,
+    pub locks: LockList,
+    pub last_activity: Duration,
+    pub job: Option<Box<JobState>>,
+    /// Dropped when the locks are released.
+    pub watchers: Vec<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+pub(crate) struct TransactionTable {
+    pub participants: HashMap<TransactionId, Participant>,
+    pub locks: LockTable,
+    /// The newest job that has joined.
+    pub job: Option<TransactionId>,
+    pub epoch: Epoch,
+    pub token_count: u64,
+}
+
+impl TransactionTable {
+    pub fn release_locks(&mut self, id: TransactionId) {
+        if let Some(participant) = self.participants.get_mut(&id) {
+            std::mem::take(&mut participant.locks).iterate().for_each(|(lock, _)| self.locks.release(lock, id));
+            participant.watchers.clear();
+        }
+    }
+
+    /// The transaction must have joined, and must not be waiting for a lock.
+    pub fn release_shared_locks(&mut self, id: TransactionId, kind: u8) {
+        let participant = self.participants.get_mut(&id).expect("the transaction has joined");
+        let is_shared = |lock| matches!(self.locks.get_holders(lock), Some((LockMode::Shared, _)));
+        for lock in participant.locks.extract_shared(|lock| lock.get_kind() == kind && is_shared(lock)) {
+            self.locks.release(lock, id);
+        }
+    }
+
+    pub fn remove(&mut self, id: TransactionId) {
+        self.release_locks(id);
+        self.participants.remove(&id);
+    }
+
+    pub fn get_phase(&self, id: TransactionId) -> Option<Phase> {
+        self.participants.get(&id).map(|participant| participant.phase)
+    }
+
+    /// Drops the transaction if nothing of it is in the log.
+    pub fn abandon(&mut self, id: TransactionId) {
+        if self.get_phase(id) == Some(Phase::Joined) {
+            self.remove(id);
+        }
+    }
+
+    pub fn is_prepared(&self, id: TransactionId) -> bool {
+        matches!(self.get_phase(id), Some(Phase::Preparing | Phase::Prepared))
+    }
+
+    pub fn add(&mut self, id: TransactionId, token: Option<Token>, phase: Phase, hold: u64, now: Duration) {
+        let (locks, watchers) = (LockList::default(), Vec::new());
+        self.participants
+            .insert(id, Participant { token, phase, hold, locks, last_activity: now, job: None, watchers });
+    }
+
+    /// `None` unless the transaction is in `phase`.
+    pub fn try_lock(&mut self, id: TransactionId, phase: Phase, lock: LockId, mode: LockMode) -> Option<bool> {
+        let participant = self.participants.get_mut(&id).filter(|participant| participant.phase == phase)?;
+        let acquisition = self.locks.try_acquire(lock, id, mode);
+        if acquisition == Acquisition::Acquired {
+            participant.locks.push(lock, mode);
+        }
+        Some(acquisition != Acquisition::Contended)
+    }
+}

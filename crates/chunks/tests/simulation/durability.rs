@@ -337,8 +337,8 @@ fn malformed_requests_are_rejected() {
         assert_eq!(send_request(1, &[read, chunk, &[0, 5]], b"").await, Err(CallError::Rejected));
         assert_eq!(send_request(1, &[read, chunk, &[3, 1]], b"").await, Err(CallError::Rejected));
         // One subtree, shipped from site 0 or from a site that does not exist.
-        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[1, 0, 0, 0, 0]], b"").await, Ok(()));
-        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[0, 0, 9, 0, 0]], b"").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[1, 0, 0, 0, 0, 0]], b"").await, Ok(()));
+        assert_eq!(send_request(1, &[ensure, &[1], chunk, &[0, 0, 9, 0, 0, 0]], b"").await, Err(CallError::Rejected));
         // Only nodes may ask for the state that a sweep needs.
         assert_eq!(send_request(1, &[&[8]], b"").await, Err(CallError::Rejected));
     });

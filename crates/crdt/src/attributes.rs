@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessRegister, AssignmentId, Ownership, Timestamp};
+use crate::{AccessRegister, AssignmentId, DirectoryMtime, Ownership, Timestamp};
 
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
@@ -21,6 +21,11 @@ impl FileTime {
             seconds: (since_epoch / NANOSECONDS_PER_SECOND) as i64,
             nanoseconds: (since_epoch % NANOSECONDS_PER_SECOND) as u32,
         }
+    }
+
+    pub(crate) fn add_nanoseconds(self, nanoseconds: u32) -> Self {
+        let sum = Self::from_nanoseconds(u64::from(self.nanoseconds) + u64::from(nanoseconds));
+        Self { seconds: self.seconds.saturating_add(sum.seconds), ..sum }
     }
 }
 
@@ -92,6 +97,8 @@ pub struct AttributeUpdate {
     pub observed_ownership: Option<Vec<AssignmentId>>,
     pub atime: Option<FileTime>,
     pub mtime: Option<FileTime>,
+    /// For the `mtime` of a directory: its [`DirectoryMtime::get_anchor`].
+    pub mtime_anchor: u32,
     /// Names and values. `None` removes the extended attribute.
     pub xattrs: Vec<(Bytes, Option<Bytes>)>,
 }
@@ -112,8 +119,16 @@ enum StoredOwnership {
     Superseding(Ownership, Vec<AssignmentId>),
 }
 
+/// Likewise.
 #[derive(Serialize, Deserialize)]
-struct StoredUpdate(StoredOwnership, Option<FileTime>, Option<FileTime>, Vec<(Bytes, Option<Bytes>)>);
+enum StoredMtime {
+    Unchanged,
+    Assigned(FileTime),
+    Anchored(FileTime, u32),
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredUpdate(StoredOwnership, Option<FileTime>, StoredMtime, Vec<(Bytes, Option<Bytes>)>);
 
 impl From<StoredUpdate> for AttributeUpdate {
     fn from(StoredUpdate(ownership, atime, mtime, xattrs): StoredUpdate) -> Self {
@@ -122,16 +137,28 @@ impl From<StoredUpdate> for AttributeUpdate {
             StoredOwnership::Assigned(value) => (Some(value), None),
             StoredOwnership::Superseding(value, observed) => (Some(value), Some(observed)),
         };
-        Self { ownership, observed_ownership, atime, mtime, xattrs }
+        let (mtime, mtime_anchor) = match mtime {
+            StoredMtime::Unchanged => (None, 0),
+            StoredMtime::Assigned(time) => (Some(time), 0),
+            StoredMtime::Anchored(time, anchor) => (Some(time), anchor),
+        };
+        Self { ownership, observed_ownership, atime, mtime, mtime_anchor, xattrs }
     }
 }
 
 impl From<AttributeUpdate> for StoredUpdate {
-    fn from(AttributeUpdate { ownership, observed_ownership, atime, mtime, xattrs }: AttributeUpdate) -> Self {
+    fn from(
+        AttributeUpdate { ownership, observed_ownership, atime, mtime, mtime_anchor, xattrs }: AttributeUpdate,
+    ) -> Self {
         let ownership = match (ownership, observed_ownership) {
             (None, _) => StoredOwnership::Unchanged,
             (Some(value), None) => StoredOwnership::Assigned(value),
             (Some(value), Some(observed)) => StoredOwnership::Superseding(value, observed),
+        };
+        let mtime = match (mtime, mtime_anchor) {
+            (None, _) => StoredMtime::Unchanged,
+            (Some(time), 0) => StoredMtime::Assigned(time),
+            (Some(time), anchor) => StoredMtime::Anchored(time, anchor),
         };
         Self(ownership, atime, mtime, xattrs)
     }
@@ -199,7 +226,7 @@ impl Attributes {
         }
     }
 
-    pub(crate) fn update_ctime(&mut self, stamp: Stamp) {
+    pub fn update_ctime(&mut self, stamp: Stamp) {
         self.ctime.assign(stamp.timestamp, stamp.wall_time);
     }
 
@@ -229,23 +256,24 @@ impl Attributes {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DirectoryAttributes {
     pub common: Attributes,
-    pub mtime: Register<FileTime>,
+    pub mtime: DirectoryMtime,
 }
 
 impl DirectoryAttributes {
     pub fn apply_update(&mut self, stamp: Stamp, update: &AttributeUpdate) {
         self.common.apply_update(stamp, update);
         if let Some(mtime) = update.mtime {
-            self.mtime.assign(stamp.timestamp, mtime);
+            self.mtime.assign(stamp.timestamp, mtime, update.mtime_anchor);
         }
     }
 
-    /// Sets the mtime and ctime for an operation that lists this directory in its `touched_parents`.
-    pub fn apply_touch(&mut self, stamp: Stamp) {
-        self.common.update_ctime(stamp);
-        self.mtime.assign(stamp.timestamp, stamp.wall_time);
+    /// Merges what changes of entries have done to the `mtime`. Its newest assignment also sets the ctime.
+    pub fn merge_mtime(&mut self, mtime: &DirectoryMtime) {
+        mtime.get_stamp().into_iter().for_each(|stamp| self.common.update_ctime(stamp));
+        self.mtime.merge(mtime);
     }
 
+    /// Each delta or partition must be merged exactly once.
     pub fn merge(&mut self, other: &Self) {
         self.common.merge(&other.common);
         self.mtime.merge(&other.mtime);

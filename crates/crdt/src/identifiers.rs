@@ -44,8 +44,13 @@ pub struct Timestamp {
     /// The timestamp of the transaction.
     pub time: u64,
     pub origin: SiteId,
-    /// The index of the operation in its transaction.
+    /// Counts the operations of the transaction.
     pub sequence: u32,
+}
+
+impl Timestamp {
+    /// Data directory version 1 counted from 0, so its placements can be told from later ones.
+    pub const FIRST_SEQUENCE: u32 = 96;
 }
 
 /// Identifies one hard link of a file across renames.

@@ -47,8 +47,12 @@ pub fn get_stem(name: &[u8]) -> &[u8] {
 
 /// A uniform 63-bit hash of the stem of `name`: FNV-1a, followed by the SplitMix64 finalizer.
 pub fn hash_name(name: &[u8]) -> u64 {
+    hash_bytes(get_stem(name)) >> 1
+}
+
+pub(crate) fn hash_bytes(bytes: &[u8]) -> u64 {
     let add_byte = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x0100_0000_01b3);
-    mix_bits(get_stem(name).iter().fold(0xcbf2_9ce4_8422_2325, add_byte)) >> 1
+    mix_bits(bytes.iter().fold(0xcbf2_9ce4_8422_2325, add_byte))
 }
 
 /// `NAME.conflict-SITE-ID`, followed by `-ORDINAL` if `ordinal` exceeds 1, with NAME shortened to fit.

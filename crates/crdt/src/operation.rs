@@ -11,7 +11,7 @@ use crate::{
 pub struct Operation {
     pub inode: Inode,
     pub stamp: Stamp,
-    /// Each of these directories gets [`apply_touch`](crate::DirectoryAttributes::apply_touch) with `stamp`.
+    /// Each of these directories gets [`apply_touch`](crate::DirectoryMtime::apply_touch) with `stamp`.
     pub touched_parents: [Option<Inode>; 2],
     pub change: Change,
 }

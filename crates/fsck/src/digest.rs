@@ -2,7 +2,7 @@
 //! owners, mtimes, device numbers, manifests and symlink targets. It does not depend on shards or splits.
 
 use blake3::Hasher;
-use pandofs_crdt::{FileRecord, Inode, Version};
+use pandofs_crdt::{DirectoryMtime, FileRecord, Inode, Version};
 use pandofs_runtime::codec::encode;
 use serde::Serialize;
 
@@ -23,12 +23,13 @@ pub fn compute_file_fingerprint(record: &FileRecord, version: &Version) -> Finge
     compute_fingerprint(&(record.kind, record.device_number, ownership, version.mtime.value, &version.content))
 }
 
-/// All partitions of a directory have its ownership. Its mtime is the newest in any of them.
+/// All partitions of a directory have its ownership. Its mtime depends on all of them.
 fn compute_directory_fingerprint(tables: &Tables, directory: Inode) -> Fingerprint {
     let partitions = tables.get_headers(directory).iter().map(|(_, header)| &header.attributes);
     let ownership = partitions.clone().map(|each| each.common.ownership.get_value()).max();
-    let mtime = partitions.map(|each| &each.mtime).max().map(|register| register.value);
-    compute_fingerprint(&(ownership, mtime, tables.get_subdirectory_count(directory)))
+    let mut mtime = DirectoryMtime::default();
+    partitions.for_each(|each| mtime.merge(&each.mtime));
+    compute_fingerprint(&(ownership, mtime.get_value(), mtime.get_digest(), tables.get_subdirectory_count(directory)))
 }
 
 pub fn compute_tree_digest(tables: &Tables) -> String {

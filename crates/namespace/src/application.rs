@@ -8,7 +8,9 @@ use std::time::Duration;
 use std::{iter, mem};
 
 use bytes::Bytes;
-use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, Inode, NameGroup, Topology};
+use pandofs_crdt::{
+    DirectoryRecord, DirectoryState, FileRecord, FileTime, Inode, NameGroup, Stamp, Timestamp, Topology,
+};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 use pandofs_storage::{DeltaCombiner, KeyRange, ScanLimit, Table};
@@ -164,6 +166,13 @@ impl NodeState {
 
     pub fn get_monotonic_time(&self) -> Duration {
         self.store.upgrade().map(|store| store.router.runtime.get_monotonic_time()).unwrap_or_default()
+    }
+
+    /// The stamp of a change at this site with the timestamp `time`.
+    pub fn create_stamp(&self, time: u64) -> Stamp {
+        let Some(store) = self.store.upgrade() else { return Stamp::default() };
+        let wall_time = FileTime::from_nanoseconds(store.router.runtime.get_wall_time());
+        Stamp { timestamp: Timestamp { time, origin: store.site, sequence: 0 }, wall_time }
     }
 
     pub fn get_table(&self, shard: ShardId) -> Table {

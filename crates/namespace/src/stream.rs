@@ -1,21 +1,27 @@
-//! The format in which operations travel between sites: a version byte, then one [`Operation`].
+//! The format in which operations travel between sites: a version byte, one [`Operation`], and its [`ListingChanges`].
+//! Version 1 lacks the latter.
 //!
 //! An operation is published on the shard that holds its record, and a manifest that refers to chunks is attached.
 
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Inode, Operation};
+use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation};
 use pandofs_protocol::ShardMap;
 use pandofs_runtime::codec::{decode, decode_prefix, encode};
 use pandofs_store::{Attachment, JobAborted, RemoteOperations, SupersededAttachment, Transaction};
 use pandofs_transport::ShardId;
+use smallvec::SmallVec;
 
-const STREAM_VERSION: u8 = 1;
+const STREAM_VERSION: u8 = 2;
+
+/// One for each of the `touched_parents` of an operation.
+pub(crate) type ListingChanges = SmallVec<[ListingChange; 2]>;
 
 /// `files` are the updates of the plan that `operation` belongs to.
 pub(crate) fn publish_operation(
     transaction: &mut Transaction,
     shards: ShardMap,
     operation: &Operation,
+    listing_changes: &ListingChanges,
     files: &[FileUpdate],
 ) {
     let shard = match operation.change {
@@ -24,7 +30,7 @@ pub(crate) fn publish_operation(
     };
     let attachment = create_attachment(operation)
         .map(|attachment| Attachment { superseded: find_superseded_attachment(operation, files), ..attachment });
-    transaction.publish(shard, encode(&(STREAM_VERSION, operation)), attachment);
+    transaction.publish(shard, encode(&(STREAM_VERSION, operation, listing_changes)), attachment);
 }
 
 /// The attachment of the version that `operation` replaces, if this site has written that version to this record.
@@ -57,13 +63,19 @@ pub(crate) fn peek_inode(item: &RemoteOperations) -> Option<Inode> {
 }
 
 /// An operation cannot be skipped, so one that this build cannot read stops merging until the node is upgraded.
-pub(crate) fn decode_operation(item: &RemoteOperations) -> Result<Operation, JobAborted> {
-    let (origin, version) = (item.origin.0, item.payload.first().copied());
-    if version != Some(STREAM_VERSION) {
-        tracing::error!("site {origin} sends operations of version {version:?}; this build reads {STREAM_VERSION}");
-        return Err(JobAborted);
-    }
-    decode(&item.payload[1..]).map_err(|error| {
+pub(crate) fn decode_operation(item: &RemoteOperations) -> Result<(Operation, ListingChanges), JobAborted> {
+    let origin = item.origin.0;
+    let result = match item.payload.first() {
+        Some(1) => decode(&item.payload[1..]).map(|operation| (operation, ListingChanges::new())),
+        Some(&STREAM_VERSION) => decode(&item.payload[1..]),
+        version => {
+            tracing::error!(
+                "site {origin} sends operations of version {version:?}; this build reads 1 to {STREAM_VERSION}"
+            );
+            return Err(JobAborted);
+        }
+    };
+    result.map_err(|error| {
         tracing::error!("site {origin} sent a malformed operation: {error}");
         JobAborted
     })

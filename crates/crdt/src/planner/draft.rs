@@ -39,7 +39,8 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
 
     /// The timestamp of the next operation.
     pub fn get_next_timestamp(&self) -> Timestamp {
-        Timestamp { time: self.context.time, origin: self.context.origin, sequence: self.operations.len() as u32 }
+        let sequence = Timestamp::FIRST_SEQUENCE + self.operations.len() as u32;
+        Timestamp { time: self.context.time, origin: self.context.origin, sequence }
     }
 
     /// The record of a file that the draft is about to change.

@@ -161,7 +161,7 @@ fn parent_mtime_is_that_of_the_newest_operation() {
     let sites = run_script(&["p: mkdir d", "merge", "p: create d/f one", "q: create d/g two"]);
     let expected = get_version(&sites[0], "d/g").mtime.value;
     assert!(expected < get_version(&sites[0], "d/f").mtime.value);
-    assert!(sites.iter().all(|site| site.directory_attributes[&get_inode(site, "d")].mtime.value == expected));
+    assert!(sites.iter().all(|site| site.directory_attributes[&get_inode(site, "d")].mtime.get_value() == expected));
 }
 
 #[test]

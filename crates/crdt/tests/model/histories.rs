@@ -92,7 +92,7 @@ impl History<'_> {
             atime: self.rng.random_bool(0.5).then_some(time),
             mtime: self.rng.random_bool(0.5).then_some(time),
             xattrs: vec![xattr],
-            observed_ownership: None,
+            ..AttributeUpdate::default()
         }
     }
 

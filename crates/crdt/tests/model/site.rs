@@ -225,7 +225,9 @@ impl Site {
 
     fn update_directory_attributes(&mut self, operation: &Operation) {
         for parent in operation.list_touched_parents() {
-            self.directory_attributes.entry(parent).or_default().apply_touch(operation.stamp);
+            let mut mtime = DirectoryMtime::default();
+            mtime.apply_touch(operation.stamp, None);
+            self.directory_attributes.entry(parent).or_default().merge_mtime(&mtime);
         }
         if let Change::DirectoryAttributes(update) = &operation.change {
             self.directory_attributes.entry(operation.inode).or_default().apply_update(operation.stamp, update);

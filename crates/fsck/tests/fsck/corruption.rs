@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use pandofs_crdt::{AccessRegister, DirectoryRecord, DirectoryState, FileRecord, Inode, Ownership};
+use pandofs_crdt::{
+    AccessRegister, DirectoryRecord, DirectoryState, FileRecord, FileTime, Inode, Ownership, Timestamp,
+};
 use pandofs_fsck::ViolationKind::{self, *};
 use pandofs_namespace::rows::{Counts, Header, RowKey};
 use pandofs_runtime::codec::decode;
@@ -170,7 +172,13 @@ fn the_digest_covers_what_sites_must_agree_on() {
         |rows| edit_file(rows, "edited", |record| record.versions[0].content.data = "losing version".into()),
         |rows| edit_file(rows, "link-1", |record| record.links.truncate(1)),
         |rows| {
-            rows.edit_row(RowKey::Header(Inode::ROOT), |header: &mut Header| header.attributes.mtime.value.seconds += 1)
+            rows.edit_row(RowKey::Header(Inode::ROOT), |header: &mut Header| {
+                header.attributes.mtime.assign(
+                    Timestamp { time: u64::MAX, ..Timestamp::default() },
+                    FileTime::default(),
+                    0,
+                )
+            })
         },
         |rows| {
             let key = RowKey::Header(rows.find_inode("empty"));

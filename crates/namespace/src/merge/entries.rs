@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use pandofs_crdt::{ClaimChange, EntryChange, Inode, NameGroup, sort_claim_changes, update_group};
+use pandofs_crdt::{ClaimChange, EntryChange, Inode, NameGroup, Stamp, sort_claim_changes, update_group};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::HashMap;
 use pandofs_storage::Table;
@@ -46,6 +46,8 @@ struct Work {
     stored: Vec<StoredEntry>,
     overlay: Overlay,
     writes: WriteBatch,
+    /// The time of the merge at this site.
+    stamp: Stamp,
 }
 
 /// What the event loop must do for a [`Work`].
@@ -77,6 +79,7 @@ pub(super) async fn apply_messages(
         lock_inactive_partitions(state, shard, step, &mut work).await?;
     }
     work.stored = read_entries(state, shard, step, &work.changes, accesses).await?;
+    work.stamp = state.create_stamp(step.generate_timestamp());
     let apply = move || {
         work.update_prefetched_groups(&site_names);
         for (directory, PartitionWork { delta, .. }) in work.partitions.extract_if(|_, each| each.is_blind_write()) {
@@ -160,7 +163,11 @@ impl Work {
             return false;
         }
         let delta = &mut self.partitions.entry(group.parent).or_default().delta;
-        for EntryChange { before, after, .. } in &entry_changes {
+        for change @ EntryChange { before, after, .. } in &entry_changes {
+            delta.listing.mtime.apply_entry_change(change);
+            if before.as_ref().map(|entry| entry.claim.inode) != after.as_ref().map(|entry| entry.claim.inode) {
+                delta.listing.merged_at = Some(self.stamp);
+            }
             delta.file_count += write_entry(before.as_ref(), after.as_ref(), &mut |write| self.writes.push(write));
         }
         true

@@ -61,9 +61,12 @@ impl Outbox {
     pub fn route_operations(&mut self, items: &[RemoteOperations]) -> Result<Vec<Operation>, JobAborted> {
         let mut operations = Vec::with_capacity(items.len());
         for item in items {
-            let operation = decode_operation(item)?;
-            for parent in operation.list_touched_parents() {
-                self.add_header_delta(parent, HeaderDelta::from_touch(operation.stamp));
+            let (operation, listing_changes) = decode_operation(item)?;
+            for (index, parent) in operation.list_touched_parents().enumerate() {
+                self.add_header_delta(
+                    parent,
+                    HeaderDelta::from_touch(operation.stamp, listing_changes.get(index).copied()),
+                );
             }
             if let Some(delta) = HeaderDelta::from_operation(&operation) {
                 self.add_header_delta(operation.inode, delta);

@@ -1,15 +1,16 @@
 //! Turns a plan into the writes and stream items of its transaction.
 
-use pandofs_crdt::{EntryChange, FileUpdate, Inode, Plan, Stamp};
+use pandofs_crdt::{EntryChange, FileUpdate, Inode, ListingChange, Plan, Stamp};
 use pandofs_protocol::NameHash;
 use pandofs_store::{Interrupt, LockMode, Write};
 use pandofs_transport::ShardId;
 use smallvec::SmallVec;
 
 use super::Mutation;
+use super::view::LockedHeader;
 use crate::locks::get_file_lock;
 use crate::rows::{Counts, HeaderDelta};
-use crate::stream::publish_operation;
+use crate::stream::{ListingChanges, publish_operation};
 use crate::writes::{FileSummary, FileTotals, write_counts, write_directory, write_entry, write_file, write_header};
 
 /// By directory and shard. Most calls change one or two headers.
@@ -39,13 +40,14 @@ impl Mutation<'_, '_> {
             self.add_header_delta(change.inode, HeaderDelta::from_state(change.after), &mut deltas)?;
         }
         for operation in &plan.operations {
+            let mut listing_changes = ListingChanges::new();
             for parent in operation.list_touched_parents() {
-                self.add_touch(parent, operation.stamp, &mut deltas)?;
+                listing_changes.push(self.add_touch(parent, operation.stamp, &plan.entries, &mut deltas)?);
             }
             if let Some(delta) = HeaderDelta::from_operation(operation) {
                 self.add_header_delta(operation.inode, delta, &mut deltas)?;
             }
-            publish_operation(self.transaction, self.state.shards, operation, &plan.files);
+            publish_operation(self.transaction, self.state.shards, operation, &listing_changes, &plan.files);
         }
         for &mut ((directory, shard), ref mut delta) in &mut deltas.0 {
             delta.set_xattr_horizon(|| self.state.get_stable_timestamps(self.shard).horizon);
@@ -81,8 +83,9 @@ impl Mutation<'_, '_> {
     fn apply_entry_change(&mut self, change: &EntryChange, deltas: &mut HeaderDeltas) -> Result<(), Interrupt> {
         let (parent, before, after) = (change.location.parent, change.before.as_ref(), change.after.as_ref());
         let shard = self.lock_partition(parent, NameHash::compute(&change.location.name))?.shard;
-        deltas.get_delta(parent, shard).file_count +=
-            write_entry(before, after, &mut |write| self.transaction.write(shard, write));
+        let delta = deltas.get_delta(parent, shard);
+        delta.file_count += write_entry(before, after, &mut |write| self.transaction.write(shard, write));
+        delta.listing.mtime.apply_entry_change(change);
         let [was_directory, is_directory] =
             [before, after].map(|entry| entry.is_some_and(|each| each.claim.is_directory()));
         let subdirectory_count = i64::from(is_directory) - i64::from(was_directory);
@@ -93,12 +96,26 @@ impl Mutation<'_, '_> {
     }
 
     /// Any partition can take the new mtime, so it goes to one that is locked already.
-    fn add_touch(&mut self, directory: Inode, stamp: Stamp, deltas: &mut HeaderDeltas) -> Result<(), Interrupt> {
-        match self.headers.iter().find(|each| each.directory == directory) {
-            Some(locked) => deltas.get_delta(directory, locked.shard).merge(HeaderDelta::from_touch(stamp)),
-            None => self.add_header_delta(directory, HeaderDelta::from_touch(stamp), deltas)?,
+    fn add_touch(
+        &mut self,
+        directory: Inode,
+        stamp: Stamp,
+        entries: &[EntryChange],
+        deltas: &mut HeaderDeltas,
+    ) -> Result<ListingChange, Interrupt> {
+        if self.headers.iter().all(|each| each.directory != directory) {
+            self.lock_home_header(directory, LockMode::Shared)?;
         }
-        Ok(())
+        let LockedHeader { shard, header, .. } =
+            self.headers.iter().find(|each| each.directory == directory).expect("a partition is locked");
+        let changed = entries.iter().filter(|each| each.location.parent == directory);
+        let change = ListingChange {
+            entry_digest: changed.fold(0, |sum, each| sum.wrapping_add(each.get_digest_change())),
+            // A partition has only part of the digest. A constant keeps the offset equal between calls.
+            anchor: if header.is_split { 0 } else { header.attributes.mtime.get_anchor(stamp.timestamp.origin) },
+        };
+        deltas.get_delta(directory, *shard).merge(HeaderDelta::from_touch(stamp, Some(change)));
+        Ok(change)
     }
 
     /// Adds `delta` to the home partition, and to the others what they keep a copy of.

@@ -36,6 +36,8 @@ impl Mutation<'_, '_> {
         }
         let current = &header.attributes.common;
         let update = authorize(FileKind::Directory, current)?.observe_ownership(&current.ownership);
+        let update =
+            AttributeUpdate { mtime_anchor: header.attributes.mtime.get_anchor(self.service.store.site), ..update };
         let plan = self.execute_call(&Call::SetDirectoryAttributes { inode, update })?;
         let home = self.state.shards.get_home_shard(inode);
         for delta in list_own_deltas(&plan, inode) {

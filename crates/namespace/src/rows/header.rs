@@ -1,13 +1,17 @@
 //! The header of a directory partition, and the deltas that change it.
 
-use pandofs_crdt::{AccessRegister, Change, DirectoryAttributes, DirectoryState, Inode, Operation, Ownership, Stamp};
+use pandofs_crdt::{
+    AccessRegister, Change, DirectoryAttributes, DirectoryMtime, DirectoryState, Inode, ListingChange, Operation,
+    Ownership, Stamp,
+};
 use pandofs_protocol::{Attributes, FileKind};
 use serde::{Deserialize, Serialize};
 
 use super::decode_stored;
 
 const ROOT_OWNERSHIP: Ownership = Ownership { uid: 0, gid: 0, mode: 0o1777 };
-/// Constant, because it must be equal at all sites.
+/// The size of a directory exceeds this by less than as much again, depending on its digest. So the size changes with the
+/// listing, which git needs because it compares times in whole seconds.
 const DIRECTORY_SIZE: u64 = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,8 +68,12 @@ impl Header {
             self.attributes.merge(attributes);
             self.attributes.common.prune_removed_xattrs(delta.xattr_horizon);
         }
-        if let Some(stamp) = delta.touch {
-            self.attributes.apply_touch(stamp);
+        let previous_ctime = self.attributes.common.ctime.clone();
+        self.attributes.merge_mtime(&delta.listing.mtime);
+        // Another partition can have a newer ctime.
+        let has_new_ctime = !self.is_split && self.attributes.common.ctime != previous_ctime;
+        if let Some(stamp) = delta.listing.merged_at.filter(|_| !has_new_ctime) {
+            self.attributes.common.update_ctime(stamp);
         }
     }
 
@@ -78,6 +86,7 @@ impl Header {
     /// Requires the header of the home partition.
     pub(crate) fn to_attributes(&self, inode: Inode) -> Attributes {
         let Ownership { uid, gid, mode } = self.get_ownership();
+        let mtime = &self.attributes.mtime;
         let link_count = if self.is_visible() { 2 + self.subdirectory_count } else { 0 };
         Attributes {
             inode,
@@ -87,15 +96,48 @@ impl Header {
             uid,
             gid,
             link_count: link_count.try_into().unwrap_or(u32::MAX),
-            size: DIRECTORY_SIZE,
+            size: DIRECTORY_SIZE + u64::from(mtime.get_digest()) % DIRECTORY_SIZE,
             allocated_bytes: DIRECTORY_SIZE,
             device: 0,
             atime: self.attributes.common.atime.value,
-            mtime: self.attributes.mtime.value,
-            ctime: self.attributes.common.ctime.value,
+            mtime: mtime.get_value(),
+            ctime: mtime.add_offset(self.attributes.common.ctime.value),
             version: None,
             is_split: self.is_split,
         }
+    }
+}
+
+/// What changes of entries do to the times of a directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredListingDelta", into = "StoredListingDelta")]
+pub(crate) struct ListingDelta {
+    pub mtime: DirectoryMtime,
+    /// Set if a merge changes the listing. It becomes the ctime, at this site only, unless `mtime` has a newer one.
+    pub merged_at: Option<Stamp>,
+}
+
+/// The first two variants are the encoding of an `Option`, which data directory version 1 stores.
+#[derive(Serialize, Deserialize)]
+enum StoredListingDelta {
+    Unchanged,
+    Touched(Stamp),
+    Changed(DirectoryMtime, Option<Stamp>),
+}
+
+impl From<StoredListingDelta> for ListingDelta {
+    fn from(stored: StoredListingDelta) -> Self {
+        match stored {
+            StoredListingDelta::Unchanged => Self::default(),
+            StoredListingDelta::Touched(stamp) => HeaderDelta::from_touch(stamp, None).listing,
+            StoredListingDelta::Changed(mtime, merged_at) => Self { mtime, merged_at },
+        }
+    }
+}
+
+impl From<ListingDelta> for StoredListingDelta {
+    fn from(delta: ListingDelta) -> Self {
+        if delta == ListingDelta::default() { Self::Unchanged } else { Self::Changed(delta.mtime, delta.merged_at) }
     }
 }
 
@@ -105,8 +147,7 @@ pub(crate) struct HeaderDelta {
     pub state: Option<DirectoryState>,
     pub file_count: i64,
     pub subdirectory_count: i64,
-    /// The newest change of an entry, which sets the mtime and ctime.
-    pub touch: Option<Stamp>,
+    pub listing: ListingDelta,
     pub attributes: Option<Box<DirectoryAttributes>>,
     /// Extended attributes that were removed before this timestamp are forgotten.
     pub xattr_horizon: u64,
@@ -133,8 +174,10 @@ impl HeaderDelta {
         Self { state: Some(state), ..Self::default() }
     }
 
-    pub fn from_touch(stamp: Stamp) -> Self {
-        Self { touch: Some(stamp), ..Self::default() }
+    pub fn from_touch(stamp: Stamp, change: Option<ListingChange>) -> Self {
+        let mut delta = Self::default();
+        delta.listing.mtime.apply_touch(stamp, change);
+        delta
     }
 
     /// Whether the delta changes the state or the ownership. Calls rely on those under a shared lock in any partition,
@@ -152,7 +195,8 @@ impl HeaderDelta {
         self.state = other.state.or(self.state);
         self.file_count += other.file_count;
         self.subdirectory_count += other.subdirectory_count;
-        self.touch = self.touch.into_iter().chain(other.touch).max_by_key(|stamp| (stamp.timestamp, stamp.wall_time));
+        self.listing.mtime.merge(&other.listing.mtime);
+        self.listing.merged_at = other.listing.merged_at.or(self.listing.merged_at);
         match (&mut self.attributes, other.attributes) {
             (Some(attributes), Some(other)) => attributes.merge(&other),
             (attributes @ None, other) => *attributes = other,
@@ -169,4 +213,26 @@ fn copy_ownership(ownership: &AccessRegister) -> DirectoryAttributes {
     let mut attributes = DirectoryAttributes::default();
     attributes.common.ownership = ownership.clone();
     attributes
+}
+
+#[cfg(test)]
+mod tests {
+    use pandofs_crdt::FileTime;
+    use pandofs_runtime::codec::encode;
+
+    use super::*;
+
+    #[test]
+    fn deltas_of_both_versions_keep_their_encoding() {
+        // One more file, and a touch by site 1 at timestamp 5 and wall time 7 s.
+        let old: HeaderDelta = decode_stored(&[0, 2, 0, 1, 5, 1, 0, 14, 0, 0, 0]);
+        let stamp = old.listing.mtime.get_stamp().unwrap();
+        let mut header = Header::default();
+        header.apply_delta(&old);
+        let attributes = header.to_attributes(Inode::ROOT);
+        assert_eq!((attributes.mtime, attributes.size), (FileTime { seconds: 7, nanoseconds: 0 }, DIRECTORY_SIZE));
+
+        let new = HeaderDelta::from_touch(stamp, Some(ListingChange { entry_digest: 0, anchor: 9 }));
+        assert_eq!(encode(&new)[..], [0, 0, 0, 2, 3, 2, 5, 1, 0, 14, 0, 9, 1, 1, 171, 244, 213, 191, 1, 0, 0, 0, 0]);
+    }
 }

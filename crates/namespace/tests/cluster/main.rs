@@ -4,6 +4,7 @@ mod access_races;
 mod calls;
 mod collection;
 mod deep_trees;
+mod directory_times;
 mod histories;
 mod moves;
 mod scenarios;

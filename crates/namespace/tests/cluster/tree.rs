@@ -23,9 +23,11 @@ pub async fn read_tree(session: &Session) -> Tree {
     let mut tree = Tree::new();
     let mut pending = vec![(String::new(), Inode::ROOT, Inode::ROOT)];
     while let Some((path, parent, inode)) = pending.pop() {
-        let attributes = Attributes { is_split: false, ..session.get_attributes(inode).await.unwrap() };
+        let mut attributes = Attributes { is_split: false, ..session.get_attributes(inode).await.unwrap() };
         let mut content = None;
         if attributes.kind == FileKind::Directory {
+            // The ctime of a directory can be the time of a merge at this site.
+            attributes.ctime = attributes.mtime;
             let entries = session.list_directory(inode).await.unwrap();
             let subdirectory_count = entries.iter().filter(|entry| entry.kind == FileKind::Directory).count();
             assert_eq!(attributes.link_count as usize, 2 + subdirectory_count, "link count of {path}");

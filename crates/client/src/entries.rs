@@ -13,29 +13,21 @@ use crate::{
 /// How often a lookup is repeated if the entry's inode is deleted before its attributes are read.
 const MAX_LOOKUP_ATTEMPTS: usize = 64;
 
-/// What the last lookup of a directory returned.
+/// Where the last lookup has found a directory.
 #[derive(Clone, Copy)]
 pub(crate) struct KnownDirectory {
-    attributes: Attributes,
     parent: Inode,
     /// The client's move count before the lookup. `parent` may be out of date if that has changed.
     move_count: u64,
 }
 
 impl Client {
-    /// The times of a split directory are incomplete here; [`Self::get_attributes`] combines them.
-    pub async fn lookup(&self, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
-        self.lookup_with_hint(parent, name, |_| None).await
-    }
-
-    /// Like [`Self::lookup`], but only the inode and kind of a directory are current. Its other attributes may be those
-    /// of an earlier call, which saves a round trip for each component of a path.
+    /// Like [`Self::lookup`], and remembers the parent of a directory for [`Self::get_parent`].
     pub async fn lookup_component(&self, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
         let move_count = self.shared.move_count.get();
-        let get_hint = |inode| self.shared.directories.borrow_mut().get(inode).map(|known| known.attributes);
-        let attributes = self.lookup_with_hint(parent, name, get_hint).await?;
+        let attributes = self.lookup(parent, name).await?;
         if attributes.kind == FileKind::Directory {
-            let known = KnownDirectory { attributes, parent, move_count };
+            let known = KnownDirectory { parent, move_count };
             self.shared.directories.borrow_mut().insert(attributes.inode, known);
         }
         Ok(attributes)
@@ -51,17 +43,13 @@ impl Client {
         }
     }
 
-    async fn lookup_with_hint(
-        &self,
-        parent: Inode,
-        name: &[u8],
-        get_hint: impl Fn(Inode) -> Option<Attributes>,
-    ) -> Result<Attributes, Error> {
+    /// The times of a split directory are incomplete here; [`Self::get_attributes`] combines them.
+    pub async fn lookup(&self, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
         for _ in 0..MAX_LOOKUP_ATTEMPTS {
             let epoch = self.shared.files.get_epoch();
             let entry = self.lookup_entry(parent, name).await?;
             let current = entry.attributes.and_then(|attributes| self.observe_attributes(attributes, epoch));
-            if let Some(attributes) = current.or_else(|| get_hint(entry.inode)) {
+            if let Some(attributes) = current {
                 return Ok(attributes);
             }
             match self.fetch_attributes(entry.inode, false).await {

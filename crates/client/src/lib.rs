@@ -48,10 +48,11 @@ pub use file::{File, OpenOptions};
 pub use listing::Listing;
 pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
 pub use pandofs_chunks::ChunkError;
-pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
+pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key, get_owner_key};
 pub use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, Capabilities, Capability, ChangeToken, ConflictKind, Credentials,
     DirectoryEntry, Error as NamespaceError, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, MappedIds,
-    NameHash, PathComponent, Rename, Statistics, TimeUpdate, VersionId, XattrMode, limits, mode_bits,
+    NameHash, PathComponent, Rename, Statistics, TimeUpdate, VersionId, XattrMode, is_directory_inode, limits,
+    mode_bits,
 };
 pub use pandofs_types::LeaseKey;

@@ -36,6 +36,11 @@ impl Caller {
         }
     }
 
+    /// Root may search every directory, so its credentials are not read.
+    pub fn for_lookup(request: &Request) -> Self {
+        if request.uid() == Some(0) { Self::new(request) } else { Self::with_groups(request) }
+    }
+
     pub fn with_groups(request: &Request) -> Self {
         Self { credentials: read_credentials(request), ..Self::new(request) }
     }
@@ -143,7 +148,7 @@ impl Adapter {
         drop(self.jobs.send(Box::new(move |mount| {
             Box::pin(async move {
                 for (id, lookup_count) in nodes {
-                    mount.nodes.borrow_mut().forget_node(id, lookup_count);
+                    mount.forget_directory(id, lookup_count);
                 }
             })
         })));

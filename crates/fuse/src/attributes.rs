@@ -1,7 +1,6 @@
 //! Requests that read and change attributes.
 
 use fuser::{FileHandle, INodeNo, SetAttr};
-use pandofs_client::mode_bits::ANY_EXECUTE;
 use pandofs_client::{AttributeChanges, Attributes, FileKind, Inode};
 
 use crate::context::Context;
@@ -12,12 +11,14 @@ use crate::timeouts::TimedAttributes;
 
 impl Context {
     pub async fn get_attributes(&self, node: INodeNo, handle: Option<FileHandle>) -> Result<TimedAttributes, Failure> {
+        self.keep_previous_lookup();
+        self.check_denial(node)?;
         let inode = resolve_file_alias(self.resolve_node(node));
         let attributes = match handle {
             Some(handle) => Attributes { inode, ..self.mount.files.get(handle)?.get_attributes().await? },
             None => self.client.get_attributes(inode).await?,
         };
-        Ok(self.mount.lease_attributes(node.0, attributes))
+        Ok(self.create_attribute_reply(node.0, attributes))
     }
 
     pub async fn set_attributes(
@@ -28,10 +29,10 @@ impl Context {
     ) -> Result<TimedAttributes, Failure> {
         let inode = self.resolve_node(node);
         let attributes = self.apply_changes(inode, request, handle).await?;
-        if attributes.kind == FileKind::Directory && attributes.mode & ANY_EXECUTE != ANY_EXECUTE {
+        if attributes.kind == FileKind::Directory && !self.client.can_share_names(attributes.get_ownership()) {
             self.mount.kernel_cache.wait_for_dentries(inode).await;
         }
-        Ok(self.mount.lease_attributes(node.0, attributes))
+        Ok(self.create_attribute_reply(node.0, attributes))
     }
 
     async fn apply_changes(

@@ -13,8 +13,10 @@ use crate::handles::HandleTable;
 use crate::interrupt::Interrupts;
 use crate::kernel_cache::{KernelCache, RequestGuard};
 use crate::lookup::{LastLookups, Lookup};
-use crate::nodes::NodeTable;
+use crate::nodes::{NodeId, NodeTable};
 use crate::page_versions::PageVersions;
+use crate::revalidation::Denials;
+use crate::splices::LockUses;
 
 pub(crate) struct MountState {
     pub client: Client,
@@ -24,6 +26,8 @@ pub(crate) struct MountState {
     pub directories: HandleTable<OpenDirectory>,
     pub interrupts: Interrupts,
     pub last_lookups: LastLookups,
+    pub denials: Denials,
+    pub lock_uses: LockUses,
     pub nodes: RefCell<NodeTable>,
     pub page_versions: RefCell<PageVersions>,
 }
@@ -53,8 +57,21 @@ impl MountState {
             directories: HandleTable::default(),
             interrupts: Interrupts::default(),
             last_lookups: LastLookups::default(),
+            denials: Denials::default(),
+            lock_uses: LockUses::default(),
             nodes: RefCell::default(),
             page_versions: RefCell::default(),
+        }
+    }
+
+    /// Has no effect for the node of a file.
+    pub fn forget_directory(&self, node: NodeId, lookup_count: u64) {
+        let mut nodes = self.nodes.borrow_mut();
+        if let Some(directory) = nodes.forget_node(node, lookup_count) {
+            self.denials.remove_node(node);
+            if !nodes.has_node(directory) {
+                self.kernel_cache.inode_numbers.remove_directory(directory);
+            }
         }
     }
 

@@ -4,14 +4,15 @@
 //! time. These files take no lock that `execve` holds while it waits for the mount, unlike `/proc/TID/syscall`.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use fuser::Request;
-use pandofs_client::{Capabilities, Capability, Credentials, MappedIds};
+use pandofs_client::{Capabilities, Credentials, MappedIds};
 
 /// The id of `nobody`. The kernel withholds ids only from idmapped mounts, which are not negotiated.
 const OVERFLOW_ID: u32 = 65_534;
-/// The capabilities that change the effect of a permitted call. The kernel checks the others itself.
-const EFFECT_CAPABILITIES: u64 = Capability::Fsetid.to_bit() | Capability::SysAdmin.to_bit();
+
+static OWN_UID_MAP: LazyLock<String> = LazyLock::new(|| read_process_file("self", "uid_map"));
 
 /// For requests whose permissions do not depend on groups, or were checked when their handle was opened.
 pub(crate) fn get_primary_credentials(request: &Request) -> Credentials {
@@ -20,24 +21,25 @@ pub(crate) fn get_primary_credentials(request: &Request) -> Credentials {
 
 /// A thread that cannot be found in `/proc`, as in another PID namespace, has only its primary credentials.
 pub(crate) fn read_credentials(request: &Request) -> Credentials {
-    let read_file = |process: &str, name: &str| {
-        String::from_utf8_lossy(&std::fs::read(format!("/proc/{process}/{name}")).unwrap_or_default()).into_owned()
-    };
     let (mut credentials, thread) = (get_primary_credentials(request), request.pid().to_string());
-    let status = read_file(&thread, "status");
+    let status = read_process_file(&thread, "status");
     credentials.groups = list_fields(&status, "Groups:").filter_map(|group| group.parse().ok()).collect();
-    // With another file system uid, the kernel acts under credentials that `/proc` does not show, as for `access`.
-    let is_own_uid = list_fields(&status, "Uid:").last().and_then(|uid| uid.parse().ok()) == Some(credentials.uid);
     let bits = list_fields(&status, "CapEff:").find_map(|digits| u64::from_str_radix(digits, 16).ok()).unwrap_or(0);
-    if credentials.is_root() && is_own_uid && bits & EFFECT_CAPABILITIES != EFFECT_CAPABILITIES {
-        credentials.capabilities = Some(Box::new(Capabilities { bits: bits | !EFFECT_CAPABILITIES, mapped_ids: None }));
-    } else if !credentials.is_root() && bits != 0 {
-        let uid_map = read_file(&thread, "uid_map");
-        let mapped_ids = (uid_map != read_file("self", "uid_map"))
-            .then(|| MappedIds { uids: parse_id_map(&uid_map), gids: parse_id_map(&read_file(&thread, "gid_map")) });
+    // With another file system uid, the kernel acts under credentials that `/proc` does not show, as for overlayfs.
+    let is_own_uid = list_fields(&status, "Uid:").last().and_then(|uid| uid.parse().ok()) == Some(credentials.uid);
+    if is_own_uid && (bits != 0 || credentials.is_root()) {
+        let uid_map = read_process_file(&thread, "uid_map");
+        let mapped_ids = (uid_map != *OWN_UID_MAP).then(|| MappedIds {
+            uids: parse_id_map(&uid_map),
+            gids: parse_id_map(&read_process_file(&thread, "gid_map")),
+        });
         credentials.capabilities = Some(Box::new(Capabilities { bits, mapped_ids }));
     }
     credentials
+}
+
+fn read_process_file(process: &str, name: &str) -> String {
+    String::from_utf8_lossy(&std::fs::read(format!("/proc/{process}/{name}")).unwrap_or_default()).into_owned()
 }
 
 fn list_fields<'a>(status: &'a str, label: &str) -> impl Iterator<Item = &'a str> {

@@ -1,19 +1,21 @@
 //! Requests on open directories.
 //!
 //! An offset names the position after an entry: 1 after `.`, 2 after `..`, and then 2 plus the listing's cursor. It
-//! depends on no state of the handle, so `seekdir` works, also after deletes and splits.
+//! depends on no state of the handle, so `seekdir` works, also after deletes and splits. A mount for 32-bit
+//! programs shows the kernel an index into the handle's table of such offsets.
 
 use std::cell::RefCell;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
-use fuser::{FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
 use pandofs_client::{AccessMask, DirectoryEntry, Error, FileKind, Inode, Listing, NameHash};
+use pandofs_runtime::HashMap;
 use tokio::sync::Mutex;
 
 use crate::context::{Context, MountState};
-use crate::convert::{to_file_attr, to_file_type};
+use crate::convert::to_file_type;
 use crate::errno::Failure;
 use crate::nodes::NodeId;
 use crate::reply::{GENERATION, Registration, Reply};
@@ -26,9 +28,38 @@ const MIN_PLUS_ENTRY_BYTES: usize = 160;
 pub(crate) struct OpenDirectory {
     pub inode: Inode,
     node: NodeId,
+    /// The thread that has opened it.
+    thread_id: u32,
+    /// `None` unless offsets must fit 32 bits.
+    offsets: Option<RefCell<OffsetTable>>,
     listing: Mutex<Listing>,
     /// The rest of the reply to the last control command.
     pub unread_reply: RefCell<Bytes>,
+}
+
+/// Numbers the offsets above [`FIRST_ENTRY_OFFSET`] that a handle has returned since it was last rewound.
+#[derive(Default)]
+struct OffsetTable {
+    offsets: Vec<u64>,
+    indexes: HashMap<u64, u64>,
+}
+
+impl OpenDirectory {
+    fn encode_offset(&self, offset: u64) -> u64 {
+        let Some(table) = self.offsets.as_ref().filter(|_| offset > FIRST_ENTRY_OFFSET) else { return offset };
+        let OffsetTable { offsets, indexes } = &mut *table.borrow_mut();
+        *indexes.entry(offset).or_insert_with(|| {
+            offsets.push(offset);
+            FIRST_ENTRY_OFFSET + offsets.len() as u64
+        })
+    }
+
+    fn decode_offset(&self, offset: u64) -> Result<u64, Errno> {
+        match (&self.offsets, offset.checked_sub(FIRST_ENTRY_OFFSET + 1)) {
+            (Some(table), Some(index)) => table.borrow().offsets.get(index as usize).copied().ok_or(Errno::EINVAL),
+            _ => Ok(offset),
+        }
+    }
 }
 
 impl Context {
@@ -38,10 +69,21 @@ impl Context {
         let directory = OpenDirectory {
             inode,
             node: node.0,
+            thread_id: self.thread_id,
+            offsets: self.mount.kernel_cache.inode_numbers.is_narrow.then(RefCell::default),
             listing: Mutex::new(self.client.open_listing(inode)),
             unread_reply: RefCell::default(),
         };
-        Ok(Box::new(move || (self.mount.directories.insert(directory), FopenFlags::empty())))
+        Ok(Box::new(move || {
+            self.mount.kernel_cache.inode_numbers.record_open(self.thread_id);
+            (self.mount.directories.insert(directory), FopenFlags::empty())
+        }))
+    }
+
+    pub fn release_directory(&self, handle: FileHandle) -> Result<(), Failure> {
+        self.mount.kernel_cache.inode_numbers.record_close(self.mount.directories.get(handle)?.thread_id);
+        self.mount.directories.remove(handle);
+        Ok(())
     }
 
     /// Changes no state but the listing's buffer, so it can be dropped at any point.
@@ -53,16 +95,19 @@ impl Context {
     ) -> Result<(), Failure> {
         let directory = self.mount.directories.get(handle)?;
         self.request.mark_busy(directory.node);
+        let (numbers, offset) = (&self.mount.kernel_cache.inode_numbers, directory.decode_offset(offset)?);
+        numbers.record_read(directory.inode, directory.thread_id, self.client.get_runtime().get_monotonic_time());
         let mut listing = directory.listing.lock().await;
         if offset == 0 {
             listing.discard_snapshot();
-            if reply.add_name(directory.inode, 1, FileKind::Directory, b".") {
+            directory.offsets.iter().for_each(|table| drop(table.take()));
+            if reply.add_name(numbers.get_current_number(directory.inode), 1, FileKind::Directory, b".") {
                 return Ok(());
             }
         }
         if offset < FIRST_ENTRY_OFFSET {
             let parent = self.client.get_parent(directory.inode).await?;
-            if reply.add_name(parent, FIRST_ENTRY_OFFSET, FileKind::Directory, b"..") {
+            if reply.add_name(numbers.get_current_number(parent), FIRST_ENTRY_OFFSET, FileKind::Directory, b"..") {
                 return Ok(());
             }
         }
@@ -71,7 +116,7 @@ impl Context {
             // A reader that stops between two names with one hash sees the first again, rather than missing the second.
             let is_last_of_hash = entries.get(index + 1).is_none_or(|next| next.hash != entry.hash);
             let next_offset = FIRST_ENTRY_OFFSET + entry.hash.0 + u64::from(is_last_of_hash);
-            if reply.add_entry(&self.mount, directory.node, entry, next_offset) {
+            if reply.add_entry(&self.mount, directory.node, entry, directory.encode_offset(next_offset)) {
                 break;
             }
         }
@@ -79,15 +124,19 @@ impl Context {
     }
 }
 
+fn get_entry_number(mount: &MountState, entry: &DirectoryEntry) -> u64 {
+    mount.kernel_cache.inode_numbers.narrow_number(entry.get_inode_number())
+}
+
 /// The reply to `readdir` or `readdirplus`. The methods that add to it return whether it was too full for that.
 pub(crate) trait ListingReply: Reply<Value = ()> {
     async fn read_entries<'a>(&self, listing: &'a mut Listing, cursor: NameHash)
     -> Result<&'a [DirectoryEntry], Error>;
 
-    fn add_name(&mut self, inode: Inode, next_offset: u64, kind: FileKind, name: &[u8]) -> bool;
+    fn add_name(&mut self, inode_number: u64, next_offset: u64, kind: FileKind, name: &[u8]) -> bool;
 
-    fn add_entry(&mut self, _mount: &MountState, _directory: NodeId, entry: &DirectoryEntry, next_offset: u64) -> bool {
-        self.add_name(entry.inode, next_offset, entry.kind, &entry.name)
+    fn add_entry(&mut self, mount: &MountState, _directory: NodeId, entry: &DirectoryEntry, next_offset: u64) -> bool {
+        self.add_name(get_entry_number(mount, entry), next_offset, entry.kind, &entry.name)
     }
 }
 
@@ -100,8 +149,8 @@ impl ListingReply for ReplyDirectory {
         listing.read_entries(cursor).await
     }
 
-    fn add_name(&mut self, inode: Inode, next_offset: u64, kind: FileKind, name: &[u8]) -> bool {
-        self.add(INodeNo(inode.0), next_offset, to_file_type(kind), OsStr::from_bytes(name))
+    fn add_name(&mut self, inode_number: u64, next_offset: u64, kind: FileKind, name: &[u8]) -> bool {
+        self.add(INodeNo(inode_number), next_offset, to_file_type(kind), OsStr::from_bytes(name))
     }
 }
 
@@ -114,8 +163,8 @@ impl ListingReply for ReplyDirectoryPlus {
         listing.read_leased_entries(cursor, self.remaining_capacity() / MIN_PLUS_ENTRY_BYTES).await
     }
 
-    fn add_name(&mut self, inode: Inode, next_offset: u64, kind: FileKind, name: &[u8]) -> bool {
-        self.add_without_attr(INodeNo(inode.0), next_offset, to_file_type(kind), OsStr::from_bytes(name))
+    fn add_name(&mut self, inode_number: u64, next_offset: u64, kind: FileKind, name: &[u8]) -> bool {
+        self.add_without_attr(INodeNo(inode_number), next_offset, to_file_type(kind), OsStr::from_bytes(name))
     }
 
     /// The listing is a snapshot, so an entry gets attributes only if the client's cache shows that it is still current.
@@ -128,10 +177,10 @@ impl ListingReply for ReplyDirectoryPlus {
         match timed.filter(|timed| !timed.attribute_timeout.is_zero() && !timed.entry_timeout.is_zero()) {
             Some(TimedAttributes { attributes, attribute_timeout, entry_timeout }) => {
                 mount.nodes.borrow_mut().clear_location(&(directory, entry.name.clone()));
-                let (name, attributes) = (OsStr::from_bytes(&entry.name), to_file_attr(&attributes));
+                let name = OsStr::from_bytes(&entry.name);
                 self.add_with_ttls(next_offset, name, &attribute_timeout, &entry_timeout, &attributes, GENERATION)
             }
-            None => self.add_name(entry.inode, next_offset, entry.kind, &entry.name),
+            None => self.add_name(get_entry_number(mount, entry), next_offset, entry.kind, &entry.name),
         }
     }
 }

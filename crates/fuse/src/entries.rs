@@ -19,7 +19,8 @@ impl Context {
         mode: u16,
         flags: OpenFlags,
     ) -> Result<(TimedAttributes, Registration), Failure> {
-        let file = self.client.create_and_open(self.resolve_node(parent), &name, mode, to_open_options(flags)).await?;
+        let file =
+            self.client.create_and_open(self.resolve_locked_node(parent), &name, mode, to_open_options(flags)).await?;
         let attributes = file.get_known_attributes();
         let entry = self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes);
         Ok((entry, self.register_file(file, flags, true)))
@@ -33,7 +34,7 @@ impl Context {
         mode: u16,
         device: u32,
     ) -> Result<TimedAttributes, Failure> {
-        let directory = self.resolve_node(parent);
+        let directory = self.resolve_locked_node(parent);
         let attributes = match kind {
             FileKind::Regular => self.client.create_file(directory, &name, mode, b"").await?,
             kind => self.client.create_special_file(directory, &name, mode, kind, device.into()).await?,
@@ -47,8 +48,10 @@ impl Context {
         name: Bytes,
         mode: u16,
     ) -> Result<DeferredValue<TimedAttributes>, Failure> {
-        let create_directory =
-            async |context: Self, parent, name: Bytes| Ok(context.client.create_directory(parent, &name, mode).await?);
+        self.resolve_locked_node(parent);
+        let create_directory = async |context: &Self, parent, name: Bytes| {
+            Ok(context.client.create_directory(parent, &name, mode).await?)
+        };
         self.create_entry_reply(parent, name, create_directory).await
     }
 
@@ -58,17 +61,18 @@ impl Context {
         name: Bytes,
         target: &[u8],
     ) -> Result<TimedAttributes, Failure> {
-        let attributes = self.client.create_symlink(self.resolve_node(parent), &name, target).await?;
+        let attributes = self.client.create_symlink(self.resolve_locked_node(parent), &name, target).await?;
         Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
     }
 
     pub async fn create_link(&self, node: INodeNo, parent: INodeNo, name: Bytes) -> Result<TimedAttributes, Failure> {
-        let attributes = self.client.create_link(self.resolve_node(node), self.resolve_node(parent), &name).await?;
+        let attributes =
+            self.client.create_link(self.resolve_node(node), self.resolve_locked_node(parent), &name).await?;
         Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
     }
 
     pub async fn remove_file(&self, parent: INodeNo, name: &[u8]) -> Result<(), Failure> {
-        let parent = self.resolve_node(parent);
+        let parent = self.resolve_locked_node(parent);
         self.client.remove_file(parent, name).await?;
         self.mount.kernel_cache.forget_dentry(parent, name);
         Ok(())
@@ -77,7 +81,7 @@ impl Context {
     pub async fn remove_directory(&self, parent: INodeNo, name: Bytes) -> Result<(), Failure> {
         let location = (parent.0, name.clone());
         let (removed_nodes, expected) = (self.list_removed_nodes(&location), self.find_resolved_directory(&location));
-        let parent = self.resolve_node(parent);
+        let parent = self.resolve_locked_node(parent);
         self.check_resolution(&location, self.client.remove_expected_directory(parent, &name, expected).await)?;
         self.mount.kernel_cache.forget_dentry(parent, &name);
         self.mount.nodes.borrow_mut().mark_dead(&removed_nodes);
@@ -93,7 +97,9 @@ impl Context {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL.into());
         }
-        let [source_parent, target_parent] = [source.0, target.0].map(|node| self.resolve_node(INodeNo(node)));
+        let [source_parent, target_parent] = [source.0, target.0].map(|node| self.resolve_locked_node(INodeNo(node)));
+        let record_mutex = || (source.0 != target.0).then(|| self.record_rename_mutex());
+        record_mutex();
         let rename = Rename {
             source_parent,
             source_name: source.1.clone(),
@@ -106,6 +112,7 @@ impl Context {
         self.check_resolution(&target, self.client.rename_entry(rename).await)?;
         let kernel_cache = &self.mount.kernel_cache;
         kernel_cache.move_dentry((source_parent, &source.1), (target_parent, target.clone()), &self.client).await;
+        record_mutex();
         Ok(Box::new(move || {
             let mut nodes = self.mount.nodes.borrow_mut();
             nodes.mark_dead(&replaced_nodes);

@@ -8,17 +8,16 @@ use std::path::Path;
 
 use bytes::Bytes;
 use fuser::{
-    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, Forget, INodeNo, IoctlFlags, KernelConfig,
-    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    Errno, FallocateFlags, FileHandle, FileType, Filesystem, Forget, INodeNo, IoctlFlags, KernelConfig, LockOwner,
+    LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
     ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
     Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
 use futures_util::future::try_join;
 use pandofs_client::LockOwner::{Fcntl, Flock};
-use pandofs_client::{AccessMask, LockRange};
+use pandofs_client::LockRange;
 
 use crate::adapter::{Adapter, Caller};
-use crate::context::Context;
 use crate::convert::{copy_name, to_file_kind, to_file_lock, to_open_options};
 use crate::negotiation::configure_kernel;
 use crate::reply::Deferred;
@@ -35,11 +34,10 @@ impl Filesystem for Adapter {
         Ok(())
     }
 
-    /// The kernel asks again for the attributes of a `stat`, so those of a directory need not be current.
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
-        self.serve_request(Caller::with_groups(request), Deferred(reply), async move |context| {
-            context.create_entry_reply(parent, name, Context::look_up_name).await
+        self.serve_request(Caller::for_lookup(request), Deferred(reply), async move |context| {
+            context.serve_lookup(parent, name).await
         });
     }
 
@@ -68,12 +66,6 @@ impl Filesystem for Adapter {
     ) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
             context.set_attributes(node, changes, handle).await
-        });
-    }
-
-    fn access(&self, request: &Request, inode: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.check_access(context.resolve_node(inode), AccessMask(mask.bits() as u8)).await?)
         });
     }
 
@@ -337,10 +329,7 @@ impl Filesystem for Adapter {
     }
 
     fn releasedir(&self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.serve_request(Caller::new(request), reply, async move |context| {
-            context.mount.directories.remove(handle);
-            Ok(())
-        });
+        self.serve_request(Caller::new(request), reply, async move |context| context.release_directory(handle));
     }
 
     /// A change to a directory is saved when its call returns.
@@ -350,7 +339,9 @@ impl Filesystem for Adapter {
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
         self.serve_request(Caller::new(request), reply, async move |context| {
-            Ok(try_join(context.client.get_disk_usage(), context.client.get_statistics()).await?)
+            let (usage, statistics) =
+                try_join(context.client.get_disk_usage(), context.client.get_statistics()).await?;
+            Ok((usage, statistics, context.mount.kernel_cache.inode_numbers.is_narrow))
         });
     }
 

@@ -7,8 +7,9 @@
 //! event loop, and is awaited only until the timeout. If the kernel does not have the object, the reply that creates it
 //! may still be on its way to the caller, so the notification is repeated.
 //!
-//! The kernel checks no permission, so it may cache a name only in a directory that every user can search. It caches no
-//! absent name: that would take a notification for each name of a directory when the directory's lease is recalled.
+//! The kernel uses the owner of an inode without regard to the timeout of its attributes, and learns a new one from the
+//! next lookup. So a name is cached only under a lease on that owner too. No absent name is cached: that would take a
+//! notification for each name of a directory when the directory's lease is recalled.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -16,10 +17,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_client::{Client, Inode, LeaseKey, VersionId, get_access_key, get_inode_key, get_name_key};
+use futures_util::future::join_all;
+use pandofs_client::{
+    Client, Inode, LeaseKey, VersionId, get_access_key, get_inode_key, get_name_key, get_owner_key, is_directory_inode,
+};
 use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::inode_numbers::InodeNumbers;
 use crate::nodes::{Location, NodeId};
 use crate::notifications::Notifications;
 
@@ -64,13 +69,16 @@ struct Grant {
 #[derive(Default)]
 struct Generation {
     grants: HashMap<LeaseKey, Grant>,
-    /// The key of each inode's latest dentry, and the threads that have been told of it by [`KernelCache::find_source`].
-    dentry_keys: HashMap<Inode, (LeaseKey, Vec<u32>)>,
+    /// By the owner key of an inode: the key of its latest dentry, and the threads that have been told of it by
+    /// [`KernelCache::find_source`].
+    dentry_keys: HashMap<LeaseKey, (LeaseKey, Vec<u32>)>,
     /// Held by the requests that have started in this generation. The previous one is kept until they have ended.
     requests: Rc<()>,
 }
 
 pub(crate) struct KernelCache {
+    pub inode_numbers: InodeNumbers,
+    client: Client,
     runtime: SharedRuntime,
     notifications: Arc<Notifications>,
     notification_permits: Rc<Semaphore>,
@@ -109,9 +117,11 @@ impl Drop for RequestGuard {
 }
 
 impl KernelCache {
-    pub fn new(runtime: SharedRuntime, notifications: Notifications) -> Rc<Self> {
+    pub fn new(client: Client, notifications: Notifications, inode_numbers: InodeNumbers) -> Rc<Self> {
         Rc::new(Self {
-            runtime,
+            inode_numbers,
+            runtime: client.get_runtime().clone(),
+            client,
             notifications: Arc::new(notifications),
             notification_permits: Rc::new(Semaphore::new(MAX_BLOCKING_NOTIFICATIONS)),
             generations: RefCell::default(),
@@ -147,6 +157,13 @@ impl KernelCache {
         {
             return Duration::ZERO;
         }
+        // A recall of the owner finds only one of a file's names.
+        if self
+            .find_owner_grant(get_owner_key(dentry.inode).lease, now)
+            .is_some_and(|(other, end_time)| other != key && end_time > now)
+        {
+            return Duration::ZERO;
+        }
         self.insert_dentry(key, dentry, now + timeout + TIMEOUT_MARGIN);
         timeout
     }
@@ -157,6 +174,7 @@ impl KernelCache {
         if !timeout.is_zero() {
             let end_time = self.runtime.get_monotonic_time() + timeout + TIMEOUT_MARGIN;
             self.insert_grant(get_inode_key(inode).lease, Subject::Attributes(inode), end_time);
+            self.inode_numbers.set_end_time(inode, end_time);
         }
         timeout
     }
@@ -179,6 +197,7 @@ impl KernelCache {
             let _ = self.runtime.run_with_timeout(end_time - now, client.lease_entry(parent, location.1.clone())).await;
         }
         let (lease, now) = (get_lease(), self.runtime.get_monotonic_time());
+        self.remove_dentry_key(source.inode);
         let granted_time = self.grant_dentry(Dentry { location, parent, ..source }, lease);
         if granted_time.is_zero() || now + granted_time + TIMEOUT_MARGIN < end_time {
             self.sleep_until(end_time).await;
@@ -196,8 +215,8 @@ impl KernelCache {
     /// A name by which the system call of `request` may have just found `inode` without a lookup. Each thread gets it once.
     pub fn find_source(&self, request: &RequestGuard, thread_id: u32, inode: Inode) -> Option<(Inode, Bytes)> {
         let Dentry { parent, location: (_, name), .. } = self.find_dentry(inode, request.start_time)?;
-        let mut generations = self.generations.borrow_mut();
-        let (_, thread_ids) = generations.iter_mut().find_map(|generation| generation.dentry_keys.get_mut(&inode))?;
+        let (mut generations, key) = (self.generations.borrow_mut(), get_owner_key(inode).lease);
+        let (_, thread_ids) = generations.iter_mut().find_map(|generation| generation.dentry_keys.get_mut(&key))?;
         (!thread_ids.contains(&thread_id)).then(|| thread_ids.push(thread_id)).and(Some((parent, name)))
     }
 
@@ -207,19 +226,63 @@ impl KernelCache {
     }
 
     fn find_dentry(&self, inode: Inode, time: Duration) -> Option<Dentry> {
-        let key = self.generations.borrow().iter().find_map(|generation| generation.dentry_keys.get(&inode))?.0;
-        match self.find_grant(key, time)?.subject {
+        match self.find_grant(self.find_owner_grant(get_owner_key(inode).lease, time)?.0, time)?.subject {
             Subject::Dentry(dentry) if dentry.inode == inode => Some(dentry),
             _ => None,
         }
     }
 
+    /// The key and the end of the grant of the dentry whose inode has `owner_key`.
+    fn find_owner_grant(&self, owner_key: LeaseKey, time: Duration) -> Option<(LeaseKey, Duration)> {
+        let key = self.generations.borrow().iter().find_map(|generation| generation.dentry_keys.get(&owner_key))?.0;
+        let Grant { subject: Subject::Dentry(dentry), end_time } = self.find_grant(key, time)? else { return None };
+        (get_owner_key(dentry.inode).lease == owner_key).then_some((key, end_time))
+    }
+
+    fn remove_dentry_key(&self, inode: Inode) {
+        let key = get_owner_key(inode).lease;
+        self.generations.borrow_mut().iter_mut().for_each(|generation| drop(generation.dentry_keys.remove(&key)));
+    }
+
+    /// Whether a request is on the directory `node`.
+    pub fn is_busy(&self, node: NodeId) -> bool {
+        self.busy_nodes.borrow().contains_key(&node)
+    }
+
+    /// Has no effect if the kernel does not have `node`.
+    pub fn expire_attributes(&self, node: NodeId) {
+        let _ = self.notifications.expire_attributes(node);
+    }
+
     /// The result completes when the kernel no longer uses what it was given under `key`.
     pub fn recall_key(self: &Rc<Self>, key: LeaseKey) -> Option<LocalBoxFuture<'static, ()>> {
+        let recalls = Vec::from_iter([self.recall_grant(key), self.recall_owner(key)].into_iter().flatten());
+        (!recalls.is_empty()).then(|| Box::pin(async move { drop(join_all(recalls).await) }) as _)
+    }
+
+    /// Ends the dentry of the inode with `owner_key`. That of a directory or an open file is left to expire: removing it
+    /// would break `getcwd`, and make the path of a descriptor read as deleted.
+    fn recall_owner(self: &Rc<Self>, owner_key: LeaseKey) -> Option<LocalBoxFuture<'static, ()>> {
+        let (cache, now) = (self.clone(), self.runtime.get_monotonic_time());
+        let (key, end_time) = self.find_owner_grant(owner_key, now).filter(|&(_, end_time)| end_time > now)?;
+        Some(Box::pin(async move {
+            while cache.runtime.get_monotonic_time() < end_time
+                && let Some(Grant { subject: Subject::Dentry(Dentry { inode, .. }), .. }) = cache.find_grant(key, now)
+            {
+                if !is_directory_inode(inode) && !cache.client.is_file_open(inode) {
+                    return drop(join_all(cache.recall_grant(key)).await);
+                }
+                cache.runtime.sleep(RETRY_DELAY).await;
+            }
+        }))
+    }
+
+    fn recall_grant(self: &Rc<Self>, key: LeaseKey) -> Option<LocalBoxFuture<'static, ()>> {
         let Grant { subject, end_time } = self.find_grant(key, self.runtime.get_monotonic_time())?;
         match subject {
             Subject::Directory => return Some(self.sleep_until(end_time)),
             Subject::Attributes(inode) if self.notifications.expire_attributes(inode.0).is_ok() => {
+                self.inode_numbers.set_end_time(inode, end_time.min(self.runtime.get_monotonic_time()));
                 self.remove_grant(key, end_time);
                 return None;
             }
@@ -267,7 +330,7 @@ impl KernelCache {
         let mut delay = RETRY_DELAY;
         while self.runtime.get_monotonic_time() < end_time + RECALL_TIME {
             let result = match &subject {
-                Subject::Dentry(Dentry { location, .. }) if self.busy_nodes.borrow().contains_key(&location.0) => {
+                Subject::Dentry(Dentry { location, .. }) if self.is_busy(location.0) => {
                     if self.runtime.get_monotonic_time() > end_time {
                         self.contended_until.borrow_mut().insert(location.0, end_time + CONTENTION_TIME);
                     }
@@ -297,7 +360,7 @@ impl KernelCache {
     }
 
     fn insert_dentry(&self, key: LeaseKey, dentry: Dentry, end_time: Duration) {
-        self.generations.borrow_mut()[0].dentry_keys.insert(dentry.inode, (key, Vec::new()));
+        self.generations.borrow_mut()[0].dentry_keys.insert(get_owner_key(dentry.inode).lease, (key, Vec::new()));
         self.insert_grant(get_access_key(dentry.parent).lease, Subject::Directory, end_time);
         self.insert_grant(key, Subject::Dentry(dentry), end_time);
     }

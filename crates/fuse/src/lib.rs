@@ -1,8 +1,8 @@
 //! Mounts the tree through FUSE.
 //!
 //! One thread reads the kernel's requests and queues them for the client's event loop, which runs them concurrently
-//! and writes the replies. The kernel caches names and attributes for as long as the client's leases allow. It checks no
-//! permission: nodes and the client's cache do, with the credentials that each request carries.
+//! and writes the replies. The kernel caches names and attributes for as long as the client's leases allow. It checks
+//! permissions against those attributes, as for a local disk. Nodes check again, with the credentials of each request.
 
 mod adapter;
 mod attributes;
@@ -16,6 +16,7 @@ mod errno;
 mod files;
 mod filesystem;
 mod handles;
+mod inode_numbers;
 mod interrupt;
 mod kernel_cache;
 mod lookup;
@@ -26,7 +27,8 @@ mod notifications;
 mod page_versions;
 mod read_ahead;
 mod reply;
-mod system_call;
+mod revalidation;
+mod splices;
 mod timeouts;
 mod xattrs;
 

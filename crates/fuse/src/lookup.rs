@@ -15,12 +15,12 @@ use crate::context::Context;
 use crate::errno::Failure;
 use crate::nodes::{FoundDirectory, Location, NodeId, get_file_alias};
 use crate::reply::DeferredValue;
-use crate::system_call::cannot_retry_lookup;
 use crate::timeouts::TimedAttributes;
 
 /// A collision between two threads only hides a race.
 const SLOT_COUNT: usize = 1 << 14;
 
+#[derive(Clone)]
 pub(crate) struct Lookup {
     thread_id: u32,
     parent: Inode,
@@ -71,6 +71,11 @@ impl Context {
         inode
     }
 
+    /// For a request that the kernel can send between the lookups of a system call and its main request.
+    pub fn keep_previous_lookup(&self) {
+        self.previous_lookup.iter().for_each(|lookup| self.mount.last_lookups.record_lookup(lookup.clone()));
+    }
+
     /// The directory nodes that the kernel may mark as deleted if this request removes or replaces `location`.
     pub fn list_removed_nodes(&self, location: &Location) -> Vec<NodeId> {
         let looked_up = self.find_own_lookup(location).and_then(|lookup| lookup.inode);
@@ -81,7 +86,7 @@ impl Context {
     pub fn find_resolved_directory(&self, location: &Location) -> Option<Inode> {
         match self.find_own_lookup(location) {
             Some(lookup) => lookup.inode.filter(|&inode| self.mount.nodes.borrow().has_node(inode)),
-            None => self.mount.nodes.borrow().find_live_inode(location),
+            None => self.mount.nodes.borrow().find_live_node(location).map(|(_, inode)| inode),
         }
     }
 
@@ -102,14 +107,14 @@ impl Context {
         self,
         parent: INodeNo,
         name: Bytes,
-        find_entry: impl AsyncFnOnce(Self, Inode, Bytes) -> Result<Attributes, Failure>,
+        find_entry: impl AsyncFnOnce(&Self, Inode, Bytes) -> Result<Attributes, Failure>,
     ) -> Result<DeferredValue<TimedAttributes>, Failure> {
         let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
         let rename_count = mount.nodes.borrow().get_rename_count();
-        let attributes = find_entry(self, parent_inode, name.clone()).await?;
-        let needs_splice = mount.nodes.borrow().has_other_parent(attributes.inode, parent.0);
-        let needs_alias = mount.last_lookups.has_moved(thread_id)
-            || needs_splice && cannot_retry_lookup(mount.client.get_runtime(), thread_id).await;
+        let attributes = find_entry(&self, parent_inode, name.clone()).await?;
+        let old_parent = mount.nodes.borrow().find_parent(attributes.inode).filter(|&node| node != parent.0);
+        let needs_alias =
+            mount.last_lookups.has_moved(thread_id) || old_parent.is_some_and(|node| self.is_splice_contended(node));
         Ok(Box::new(move || {
             let (mut nodes, location) = (mount.nodes.borrow_mut(), (parent.0, name));
             let node = if attributes.kind == FileKind::Directory {
@@ -130,11 +135,11 @@ impl Context {
         }))
     }
 
-    pub async fn look_up_name(self, parent: Inode, name: Bytes) -> Result<Attributes, Failure> {
+    pub async fn look_up_name(&self, parent: Inode, name: Bytes) -> Result<Attributes, Failure> {
         let (thread_id, result) = (self.thread_id, self.client.lookup_component(parent, &name).await);
         let inode = result.as_ref().ok().map(|attributes| attributes.inode);
         // After a revalidation that fails or finds another inode, the kernel looks the same name up again.
-        let source = match self.previous_lookup {
+        let source = match self.previous_lookup.clone() {
             Some(previous) if (previous.parent, &previous.name) == (parent, &name) => previous.source,
             previous => previous.and_then(|previous| Some((previous.parent, previous.name, previous.inode?))),
         };

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::adapter::{Adapter, Job};
 use crate::context::MountState;
+use crate::inode_numbers::InodeNumbers;
 use crate::kernel_cache::KernelCache;
 use crate::notifications::Notifications;
 use crate::read_ahead::raise_read_ahead;
@@ -31,6 +32,9 @@ pub struct MountFlags {
     /// Makes each call ask a node. That is several times slower, but the mount then relies on no clock and never delays a
     /// writer. Set it on a host that is often paused. See `journal/cache-coherence.md`.
     pub is_uncached: bool,
+    /// Fits inode numbers, directory offsets and the counts of `statfs` into 32 bits, for programs without large file
+    /// support. It is off by default because two files can then have the same inode number. See `journal/old-hosts.md`.
+    pub is_32_bit: bool,
 }
 
 /// Mounts the site of `client` at `mountpoint`, and serves it until it is unmounted or the process receives SIGTERM or
@@ -53,7 +57,8 @@ pub async fn serve_mount(
     let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client, flags))?;
     on_mounted()?;
     let (runtime, mut unmounter) = (client.get_runtime().clone(), session.unmount_callable());
-    let kernel_cache = KernelCache::new(runtime.clone(), Notifications::new(session.as_fd().try_clone_to_owned()?));
+    let notifications = Notifications::new(session.as_fd().try_clone_to_owned()?);
+    let kernel_cache = KernelCache::new(client.clone(), notifications, InodeNumbers::new(flags.is_32_bit));
     if !flags.is_uncached {
         let kernel_cache = kernel_cache.clone();
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(move |key| kernel_cache.recall_key(key)));
@@ -104,6 +109,7 @@ fn create_config(client: &Client, flags: MountFlags) -> Config {
     config.mount_options = vec![
         MountOption::FSName(format!("pandofs:{site_name}")),
         MountOption::Subtype("pandofs".into()),
+        MountOption::DefaultPermissions,
         MountOption::NoAtime,
         MountOption::NoDev,
         MountOption::NoSuid,

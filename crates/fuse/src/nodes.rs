@@ -87,18 +87,23 @@ impl NodeTable {
         self.ids_by_inode.contains_key(&inode)
     }
 
-    pub fn find_live_inode(&self, location: &Location) -> Option<Inode> {
-        let node = &self.nodes[self.ids_by_location.get(location)?];
-        (!node.is_dead).then_some(node.inode)
+    pub fn find_live_node(&self, location: &Location) -> Option<(NodeId, Inode)> {
+        let id = *self.ids_by_location.get(location)?;
+        (!self.nodes[&id].is_dead).then(|| (id, self.nodes[&id].inode))
     }
 
     pub fn has_alias(&self, inode: Inode) -> bool {
         self.ids_by_inode.get(&inode).is_some_and(|&id| id != inode.0)
     }
 
-    /// Whether the kernel has the dentry of `inode` under another node than `parent`.
-    pub fn has_other_parent(&self, inode: Inode, parent: NodeId) -> bool {
-        self.ids_by_inode.get(&inode).is_some_and(|id| self.nodes[id].location.0 != parent)
+    /// The node under which the kernel has the dentry of `inode`.
+    pub fn find_parent(&self, inode: Inode) -> Option<NodeId> {
+        Some(self.nodes[self.ids_by_inode.get(&inode)?].location.0)
+    }
+
+    /// Whether only the next request on the node can tell where the kernel has its dentry.
+    pub fn is_splicing(&self, id: NodeId) -> bool {
+        self.nodes.get(&id).is_some_and(|node| node.splicing_thread.is_some())
     }
 
     /// The nodes that a system call can have found at `location`. `looked_up` is the result of its own lookup, if it has
@@ -145,8 +150,12 @@ impl NodeTable {
             }
             self.move_node(id, found.location).splicing_thread = needs_splice.then_some(found.thread_id);
         }
-        self.nodes.entry(id).and_modify(|node| node.lookup_count += 1);
+        self.count_lookup(id);
         id
+    }
+
+    pub fn count_lookup(&mut self, id: NodeId) {
+        self.nodes.entry(id).and_modify(|node| node.lookup_count += 1);
     }
 
     /// A lookup has found something other than a directory at `location`.
@@ -164,14 +173,16 @@ impl NodeTable {
         }
     }
 
-    pub fn forget_node(&mut self, id: NodeId, lookup_count: u64) {
-        let Some(node) = self.nodes.get_mut(&id) else { return };
+    /// Returns the directory if this has removed the node.
+    pub fn forget_node(&mut self, id: NodeId, lookup_count: u64) -> Option<Inode> {
+        let node = self.nodes.get_mut(&id)?;
         node.lookup_count = node.lookup_count.saturating_sub(lookup_count);
-        if node.lookup_count == 0 {
-            remove_if_equal(&mut self.ids_by_inode, &node.inode, id);
-            remove_if_equal(&mut self.ids_by_location, &node.location, id);
-            self.nodes.remove(&id);
+        if node.lookup_count > 0 {
+            return None;
         }
+        remove_if_equal(&mut self.ids_by_inode, &node.inode, id);
+        remove_if_equal(&mut self.ids_by_location, &node.location, id);
+        self.nodes.remove(&id).map(|node| node.inode)
     }
 
     fn insert_node(&mut self, FoundDirectory { inode, location, needs_alias, .. }: FoundDirectory) -> NodeId {

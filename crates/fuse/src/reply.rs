@@ -9,7 +9,6 @@ use pandofs_client::limits::MAX_NAME_BYTES;
 use pandofs_client::{FileLock, Statistics};
 use pandofs_runtime::disk::DiskUsage;
 
-use crate::convert::to_file_attr;
 use crate::errno::Failure;
 use crate::timeouts::TimedAttributes;
 
@@ -17,7 +16,7 @@ use crate::timeouts::TimedAttributes;
 pub(crate) const GENERATION: Generation = Generation(0);
 /// The kernel copies a reply on the thread that sends it. From this size on, that is worth a thread of its own.
 const BLOCKING_REPLY_BYTES: usize = 256 << 10;
-const STATFS_BLOCK_BYTES: u32 = 4096;
+const STATFS_BLOCK_BYTES: u64 = 4096;
 /// No practical limit applies, but tools take a count of 0 for a full file system.
 const FREE_INODE_COUNT: u64 = 1 << 40;
 
@@ -66,7 +65,7 @@ implement_reply!(ReplyData, |reply, data: Bytes| match data.len() {
 implement_reply!(ReplyIoctl, |reply, output: Bytes| reply.ioctl(output.len() as i32, &output));
 implement_reply!(ReplyWrite, |reply, byte_count: u32| reply.written(byte_count));
 implement_reply!(ReplyAttr, |reply, timed: TimedAttributes| {
-    reply.attr(&timed.attribute_timeout, &to_file_attr(&timed.attributes))
+    reply.attr(&timed.attribute_timeout, &timed.attributes)
 });
 implement_reply!(ReplyDirectory, |reply, (): ()| reply.ok());
 implement_reply!(ReplyDirectoryPlus, |reply, (): ()| reply.ok());
@@ -84,13 +83,19 @@ implement_reply!(ReplyLock, |reply, conflict: Option<FileLock>| match conflict {
 });
 
 implement_reply!(ReplyEntry, |reply, timed: TimedAttributes| {
-    reply.entry_with_ttls(&timed.attribute_timeout, &timed.entry_timeout, &to_file_attr(&timed.attributes), GENERATION)
+    reply.entry_with_ttls(&timed.attribute_timeout, &timed.entry_timeout, &timed.attributes, GENERATION)
 });
 
 implement_reply!(ReplyCreate, |reply, (timed, register): (TimedAttributes, Registration)| {
     let (handle, flags) = register();
-    let attributes = to_file_attr(&timed.attributes);
-    reply.created_with_ttls(&timed.attribute_timeout, &timed.entry_timeout, &attributes, GENERATION, handle, flags)
+    reply.created_with_ttls(
+        &timed.attribute_timeout,
+        &timed.entry_timeout,
+        &timed.attributes,
+        GENERATION,
+        handle,
+        flags,
+    )
 });
 
 // A buffer size of 0 asks for the size of the value.
@@ -100,9 +105,13 @@ implement_reply!(ReplyXattr, |reply, (value, buffer_size): (Bytes, u32)| match b
     _ => reply.data(&value),
 });
 
-implement_reply!(ReplyStatfs, |reply, (usage, statistics): (DiskUsage, Statistics)| {
-    let [total, free] = [usage.total_bytes, usage.available_bytes].map(|bytes| bytes / u64::from(STATFS_BLOCK_BYTES));
-    let inode_count = statistics.file_count + statistics.directory_count + FREE_INODE_COUNT;
-    let block_bytes = STATFS_BLOCK_BYTES;
-    reply.statfs(total, free, free, inode_count, FREE_INODE_COUNT, block_bytes, MAX_NAME_BYTES as u32, block_bytes)
+// With `is_narrow`, each count fits 32 bits.
+implement_reply!(ReplyStatfs, |reply, (usage, statistics, is_narrow): (DiskUsage, Statistics, bool)| {
+    let max_count = if is_narrow { i32::MAX as u64 } else { u64::MAX };
+    let block_bytes = usage.total_bytes.div_ceil(max_count).next_power_of_two().max(STATFS_BLOCK_BYTES);
+    let [total, free] = [usage.total_bytes, usage.available_bytes].map(|bytes| bytes / block_bytes);
+    let free_inode_count = FREE_INODE_COUNT.min(max_count / 2);
+    let inode_count = (statistics.file_count + statistics.directory_count + free_inode_count).min(max_count);
+    let block_bytes = block_bytes as u32;
+    reply.statfs(total, free, free, inode_count, free_inode_count, block_bytes, MAX_NAME_BYTES as u32, block_bytes)
 });

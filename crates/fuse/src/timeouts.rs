@@ -2,18 +2,33 @@
 
 use std::time::Duration;
 
+use fuser::{FileAttr, INodeNo};
 use pandofs_client::mode_bits::{SET_GID, SET_UID};
-use pandofs_client::{Attributes, Inode};
+use pandofs_client::{Attributes, FileKind};
 
-use crate::context::MountState;
+use crate::context::{Context, MountState};
+use crate::convert::to_file_attr;
 use crate::kernel_cache::Dentry;
 use crate::nodes::{Location, NodeId};
 
-/// Attributes whose `inode` is a node id, with the times for which the kernel may cache them and the name that led to them.
+/// Attributes, with the times for which the kernel may cache them and the name that led to them.
 pub(crate) struct TimedAttributes {
-    pub attributes: Attributes,
+    /// In the reply to a lookup or a creation, `ino` is the node id.
+    pub attributes: FileAttr,
     pub attribute_timeout: Duration,
     pub entry_timeout: Duration,
+}
+
+impl Context {
+    pub fn create_attribute_reply(&self, node: NodeId, attributes: Attributes) -> TimedAttributes {
+        let mut timed = self.mount.lease_attributes(node, attributes);
+        if let Some(number) =
+            self.mount.kernel_cache.inode_numbers.find_previous_number(attributes.inode, self.thread_id)
+        {
+            timed.attributes.ino = INodeNo(number);
+        }
+        timed
+    }
 }
 
 impl MountState {
@@ -22,10 +37,21 @@ impl MountState {
         // The kernel does not learn that a write has cleared the set-id bits, or that an alias has changed its original.
         let is_cacheable = attributes.mode & (SET_UID | SET_GID) == 0 || attributes.version.is_none();
         let is_sole_node = node == attributes.inode.0 && !self.nodes.borrow().has_alias(attributes.inode);
-        let lease =
-            if is_cacheable && is_sole_node { self.client.get_attribute_lease(&attributes) } else { Duration::ZERO };
+        let (numbers, now) = (&self.kernel_cache.inode_numbers, self.client.get_runtime().get_monotonic_time());
+        let number = attributes.get_inode_number();
+        let is_shared = attributes.kind != FileKind::Directory
+            || numbers.observe_number(attributes.inode, number, now) && !self.needs_request(node);
+        let is_leased = is_cacheable && is_sole_node && is_shared;
+        let lease = if is_leased { self.client.get_attribute_lease(&attributes) } else { Duration::ZERO };
         let attribute_timeout = self.kernel_cache.grant_attributes(attributes.inode, lease);
+        let attributes = FileAttr { ino: INodeNo(numbers.narrow_number(number)), ..to_file_attr(&attributes) };
         TimedAttributes { attributes, attribute_timeout, entry_timeout: Duration::ZERO }
+    }
+
+    /// Whether the kernel must not use the directory `node` without a request on it.
+    fn needs_request(&self, node: NodeId) -> bool {
+        self.nodes.borrow().is_splicing(node)
+            || self.denials.has_denial(node, self.client.get_runtime().get_monotonic_time())
     }
 
     /// For a reply that has found or created `node` at `location`.
@@ -35,13 +61,21 @@ impl MountState {
         let is_aliased = location.0 != parent.0
             || self.nodes.borrow().has_alias(parent)
             || attributes.version.is_some() && node != inode.0;
-        let lease = if is_aliased { Duration::ZERO } else { self.client.get_entry_lease(parent, &location.1, inode) };
-        TimedAttributes {
-            attributes: Attributes { inode: Inode(node), ..attributes },
-            attribute_timeout: self.lease_attributes(node, attributes).attribute_timeout,
-            entry_timeout: self
-                .kernel_cache
-                .grant_dentry(Dentry { location, parent, inode, version: attributes.version }, lease),
+        // The kernel decides `chmod`, `chown` and the sticky bit by the owner that it has, even if the attributes have expired.
+        let lease = match is_aliased || self.needs_request(node) {
+            true => Duration::ZERO,
+            false => {
+                self.client.get_entry_lease(parent, &location.1, inode).min(self.client.get_owner_lease(&attributes))
+            }
+        };
+        let mut timed = self.lease_attributes(node, attributes);
+        timed.entry_timeout =
+            self.kernel_cache.grant_dentry(Dentry { location, parent, inode, version: attributes.version }, lease);
+        // `fuser` sends the node id as the inode number too, so `stat` must ask for the right one.
+        if timed.attributes.ino.0 != node {
+            self.kernel_cache.expire_attributes(node);
+            (timed.attributes.ino, timed.attribute_timeout) = (INodeNo(node), Duration::ZERO);
         }
+        timed
     }
 }

@@ -42,7 +42,7 @@ struct HelperArguments {
     source: String,
     #[arg(value_name = "MOUNTPOINT")]
     mount_point: OsString,
-    /// cluster=DIR [default: /etc/pandofs], log_file=FILE, squash_root, no_cache, ro or noexec
+    /// cluster=DIR [default: /etc/pandofs], log_file=FILE, squash_root, no_cache, inode32, ro or noexec
     #[arg(short, value_delimiter = ',')]
     options: Vec<String>,
     /// Ignore unknown options
@@ -75,11 +75,12 @@ pub fn translate_arguments(arguments: Vec<OsString>) -> Result<Vec<OsString>, Er
             ("log_file", path) => format!("--log-file={path}"),
             ("squash_root", "") => "--squash-root".into(),
             ("no_cache", "") => "--no-cache".into(),
+            ("inode32", "") => "--inode32".into(),
             ("ro", "") => "--read-only".into(),
             ("noexec", "") => "--no-exec".into(),
             (name, _) if IGNORED_OPTIONS.contains(&name) || name.starts_with("x-") || helper.is_sloppy => continue,
             _ => {
-                let expected = "cluster=DIR, log_file=FILE, squash_root, no_cache, ro or noexec";
+                let expected = "cluster=DIR, log_file=FILE, squash_root, no_cache, inode32, ro or noexec";
                 return Err(refuse(format!("the option {option:?} is not supported; expected {expected}")));
             }
         });

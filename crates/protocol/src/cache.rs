@@ -85,6 +85,11 @@ pub fn get_inode_key(inode: Inode) -> CacheKey {
     }
 }
 
+/// The narrowest key that protects the owner of `inode`.
+pub fn get_owner_key(inode: Inode) -> CacheKey {
+    if is_directory_inode(inode) { get_access_key(inode) } else { get_inode_key(inode) }
+}
+
 pub fn get_file_lock(inode: Inode) -> LockId {
     LockId::new(3, inode.0, 0)
 }

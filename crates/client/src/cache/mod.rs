@@ -17,8 +17,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_protocol::cache::{CacheKey, LeasedValue, get_inode_key, get_name_key};
-use pandofs_protocol::{Call, Reply, ShardMap};
+use pandofs_protocol::cache::{CacheKey, LeasedValue, get_inode_key, get_name_key, get_owner_key};
+use pandofs_protocol::{Call, Ownership, Reply, ShardMap};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
 use pandofs_types::{LeaseKey, SessionId};
@@ -150,16 +150,40 @@ impl Client {
             .get_or_init(|| Rc::new(Cache::new(connection.router.clone(), connection.site, policy, recall_handler)));
     }
 
-    /// For how long `name` in `parent` stays `inode`, for every user, unless the key of the name or the access key of
-    /// `parent` is recalled.
+    /// For how long `name` in `parent` stays `inode`, unless the key of the name or the access key of `parent` is
+    /// recalled. It is zero unless [`Self::can_share_names`] holds.
     pub fn get_entry_lease(&self, parent: Inode, name: &[u8], inode: Inode) -> Duration {
         let get_lease = |cache: &Rc<Cache>| {
             let shard = self.shared.connection.get_entry_shard(parent, name);
             let ownership = cache.find_access(shard, parent, name)?;
             let target = cache.read_value(shard, get_name_key(parent, name), |value| value.get_target(name))??;
-            (ownership.mode & 0o111 == 0o111 && target.0 == inode).then(|| cache.get_sublease(shard))
+            (self.can_share_names(ownership) && target.0 == inode).then(|| cache.get_sublease(shard))
         };
         self.shared.connection.cache.get().and_then(get_lease).unwrap_or_default()
+    }
+
+    /// Whether a further cache that checks permissions, but does not squash root, may keep names of a directory.
+    pub fn can_share_names(&self, directory: Ownership) -> bool {
+        directory.mode & 0o111 == 0o111
+            || self.shared.connection.cache.get().is_some_and(|cache| cache.is_root_trusted.get())
+    }
+
+    /// For how long the inode keeps the owner in `attributes`, unless its owner key is recalled or this client changes it.
+    /// The owner of an open file has no lease.
+    pub fn get_owner_lease(&self, attributes: &Attributes) -> Duration {
+        let get_lease = |cache: &Rc<Cache>| {
+            let shard = cache.shard_map.get_home_shard(attributes.inode);
+            let uid = cache.read_value(shard, get_owner_key(attributes.inode), |value| match value {
+                Value::Access { ownership, .. } => Some(ownership.uid),
+                value => Some(value.get_attributes()?.uid),
+            })?;
+            (uid == attributes.uid && !self.is_file_open(attributes.inode)).then(|| cache.get_sublease(shard))
+        };
+        self.shared.connection.cache.get().and_then(get_lease).unwrap_or_default()
+    }
+
+    pub fn is_file_open(&self, inode: Inode) -> bool {
+        self.shared.files.get_state(inode).is_some()
     }
 
     /// Tries to get a lease on `name` in `parent`, even if its shard is not busy.

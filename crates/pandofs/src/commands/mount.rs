@@ -66,6 +66,10 @@ pub struct MountCommand {
     /// Cache no names or attributes. The mount then never delays a writer and relies on no clock, but is much slower
     #[arg(long)]
     no_cache: bool,
+    /// Fit inode numbers and directory offsets into 32 bits, for programs without large file support. Two files can then
+    /// have the same inode number
+    #[arg(long)]
+    inode32: bool,
     /// An existing directory
     #[arg(value_name = "MOUNTPOINT")]
     mount_point: PathBuf,
@@ -105,8 +109,12 @@ impl MountCommand {
         is_root_trusted: bool,
         mount_point: &Path,
     ) -> Result<()> {
-        let flags =
-            MountFlags { is_read_only: self.read_only, forbids_execution: self.no_exec, is_uncached: self.no_cache };
+        let flags = MountFlags {
+            is_read_only: self.read_only,
+            forbids_execution: self.no_exec,
+            is_uncached: self.no_cache,
+            is_32_bit: self.inode32,
+        };
         let identity = Identity::Client { site, is_root_trusted };
         run_with_router(cluster, identity, async |router| {
             follow_revocations(router.runtime.clone(), router.network.clone(), cluster, identity);
@@ -127,6 +135,7 @@ impl MountCommand {
             ("--read-only", self.read_only),
             ("--no-exec", self.no_exec),
             ("--no-cache", self.no_cache),
+            ("--inode32", self.inode32),
         ];
         let flags = flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag));
         let options = Vec::from_iter(["--site", &self.site].into_iter().chain(flags));

@@ -22,7 +22,7 @@ fn the_helper_mounts_with_its_options_and_refuses_unknown_ones() {
         findmnt --noheadings --raw --output source,fstype,vfs-options --mountpoint mnt"#;
     let expected = r#"error: mount.fuse.pandofs: the source is "austin"; expected pandofs:SITE
 2
-error: mount.fuse.pandofs: the option "suid" is not supported; expected cluster=DIR, log_file=FILE, squash_root, no_cache, ro or noexec
+error: mount.fuse.pandofs: the option "suid" is not supported; expected cluster=DIR, log_file=FILE, squash_root, no_cache, inode32, ro or noexec
 2
 content
 touch: cannot touch 'mnt/other': Read-only file system

@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use pandofs_protocol::Call;
 
+use crate::dependencies::Trigger;
 use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::file_table::Epoch;
@@ -46,7 +47,10 @@ impl Client {
         let is_superseded =
             attributes.version.is_some() && self.shared.files.has_changed_since(attributes.inode, epoch);
         match self.shared.files.get_state(attributes.inode) {
-            Some(state) => state.observe_attributes(attributes, is_superseded),
+            Some(state) => {
+                state.record_observer(self.thread);
+                state.observe_attributes(attributes, is_superseded)
+            }
             None => (!is_superseded).then_some(attributes),
         }
     }
@@ -70,11 +74,11 @@ impl Client {
                 && state.is_dirty()
                 && !state.is_unlinked.get()
             {
-                state.set_mtime(mtime);
-                self.commit_edits(&state).await?;
+                state.set_mtime(self.thread, mtime);
+                self.commit_edits(&state, Trigger::Call).await?;
                 return Ok(Attributes { inode, ..state.get_attributes() });
             }
-            self.commit_edits(&state).await?;
+            self.commit_edits(&state, Trigger::Call).await?;
         }
         let epoch = self.shared.files.get_epoch();
         let result = self.send_attribute_changes(self.shared.files.resolve_inode(inode), changes).await;
@@ -83,7 +87,7 @@ impl Client {
             (result, _) => result?,
         };
         if let (Some(state), Some(_)) = (self.shared.files.get_state(inode), changes.mtime) {
-            state.set_mtime(attributes.mtime);
+            state.set_mtime(self.thread, attributes.mtime);
         }
         Ok(Attributes { inode, ..self.complete_attributes(attributes, epoch).await })
     }

@@ -1,18 +1,19 @@
 //! The client and the state that its clones share.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
-use pandofs_protocol::{Call, Reply};
-use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
+use pandofs_protocol::{Call, Claimant, Reply};
+use pandofs_runtime::SharedRuntime;
 use pandofs_transport::{ShardRouter, SiteId};
 
 use crate::connection::{Connection, PendingCall};
+use crate::dependencies::{ProcessModel, ThreadId, Trigger};
 use crate::entries::KnownDirectory;
 use crate::file_table::FileTable;
 use crate::hints::InodeCache;
-use crate::{Credentials, Error, Inode};
+use crate::{Credentials, Error};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
 
@@ -23,12 +24,16 @@ pub struct Client {
     pub(crate) credentials: Credentials,
     /// See [`PendingCall::recalls_own_cache`].
     pub(crate) recalls_own_cache: bool,
+    pub(crate) thread: ThreadId,
 }
 
 pub(crate) struct Shared {
     pub connection: Connection,
     pub chunks: Rc<ChunkClient>,
     pub files: Rc<FileTable>,
+    pub process_model: OnceCell<Box<dyn ProcessModel>>,
+    /// Set by the first claim.
+    pub claimant: OnceCell<Claimant>,
     pub directories: RefCell<InodeCache<KnownDirectory>>,
     /// The number of this client's renames that changed a parent.
     pub move_count: Cell<u64>,
@@ -42,15 +47,22 @@ impl Client {
             connection: Connection::new(router, site),
             chunks: ChunkClient::new(runtime, network, layout, site, ChunkOptions::default()),
             files: Rc::default(),
+            process_model: OnceCell::new(),
+            claimant: OnceCell::new(),
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
             move_count: Cell::new(0),
         };
-        Self { shared: Rc::new(shared), credentials, recalls_own_cache: false }
+        Self { shared: Rc::new(shared), credentials, recalls_own_cache: false, thread: ThreadId::UNKNOWN }
     }
 
     /// A clone whose calls are made as another user.
     pub fn with_credentials(&self, credentials: Credentials) -> Self {
-        Self { shared: self.shared.clone(), credentials, recalls_own_cache: self.recalls_own_cache }
+        Self {
+            shared: self.shared.clone(),
+            credentials,
+            recalls_own_cache: self.recalls_own_cache,
+            thread: self.thread,
+        }
     }
 
     pub fn get_site(&self) -> SiteId {
@@ -65,18 +77,15 @@ impl Client {
         self.shared.connection.get_runtime()
     }
 
-    /// `handler` is invoked when another client's version changes the bytes of an open file, so that a cache can drop
-    /// them. It must not call the client. It is not invoked if the cache learns of the change from a new size: the kernel
-    /// then drops its pages itself, and would ignore the attributes with that size if an invalidation overtook them.
-    ///
-    /// `handler` starts the invalidation, and returns a future of its completion, which only the taking of a lock awaits.
-    pub fn set_invalidation_handler(&self, handler: impl Fn(Inode) -> LocalBoxFuture<'static, ()> + 'static) {
-        self.shared.files.set_invalidation_handler(Box::new(handler));
-    }
-
     pub(crate) async fn send_call(&self, call: Call) -> Result<Reply, Error> {
+        // The calls of a revival are steps of a commit.
+        if call.is_mutation() && !self.recalls_own_cache {
+            let is_new_name = matches!(call, Call::Rename(_) | Call::Link { .. });
+            self.commit_earlier_edits(if is_new_name { Trigger::NewName } else { Trigger::Call }).await?;
+        }
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.recalls_own_cache = self.recalls_own_cache;
+        call.set_claimant(self.shared.claimant.get().copied());
         self.shared.connection.send_call(&mut call).await
     }
 }

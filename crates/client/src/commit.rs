@@ -12,23 +12,37 @@ use pandofs_chunks::Manifest;
 use pandofs_protocol::{Call, Commit, CommitOutcome, FileLocation, NewContent, OpenFile, Reply};
 use pandofs_runtime::probe;
 
-use crate::connection::{CALL_TIMEOUT, PendingCall};
+use crate::commit_group::GroupCall;
+use crate::connection::PendingCall;
+use crate::dependencies::Trigger;
 use crate::error::expect_reply;
 use crate::file_state::{EditMark, FileState};
 use crate::revival::Revival;
 use crate::{AccessMask, Client, Error, Inode, NamespaceError, TimeUpdate};
 
-/// The maximum delay before a stale commit is repeated grows by this much with each attempt.
-const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
 /// How long an edit can stay uncommitted while the site is available.
 const COMMIT_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) struct PendingCommit {
-    /// A [`Call::Commit`], or with `revival` the [`Call::Create`] that has replaced it.
-    call: PendingCall,
-    revival: Option<Revival>,
+    pub call: CommitCall,
+    pub flush: Flush,
+}
+
+pub(crate) enum CommitCall {
+    /// A [`Call::Commit`].
+    Single(PendingCall),
+    /// A [`Call::CommitGroup`], and the index of this file in it.
+    Member(Rc<GroupCall>, usize),
+    /// The [`Call::Create`] that has replaced the commit of a deleted file.
+    Revival(PendingCall, Revival),
+}
+
+/// The content of a commit.
+pub(crate) struct Flush {
     manifest: Manifest,
     mark: EditMark,
+    /// The number of the client's latest edit.
+    last_number: u64,
 }
 
 /// `manifest` is the result of the last flush of `state`.
@@ -46,14 +60,6 @@ fn get_purged_location(state: &FileState) -> FileLocation {
 }
 
 impl Client {
-    /// Saves all edits that were made before the call. After an error they are kept, and a later call can save them.
-    pub(crate) async fn commit_edits(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        if !state.is_dirty() {
-            return Ok(());
-        }
-        self.commit_locked(state, &mut *state.version_lock.lock().await).await
-    }
-
     /// Commits `state` at intervals while it has edits, so that a slowly growing log is visible, and counts as lag.
     pub(crate) fn start_commit_timer(&self, state: &Rc<FileState>) {
         if state.has_commit_timer.replace(true) {
@@ -67,10 +73,10 @@ impl Client {
                 if !state.is_dirty() || state.is_unlinked.get() || state.check_not_fenced().is_err() {
                     return state.has_commit_timer.set(false);
                 }
-                let mut unresolved = state.version_lock.lock().await;
                 // The holder of the lock may have been a failed `close`, whose edits are discarded.
+                drop(state.version_lock.lock().await);
                 if state.writer_count.get() > 0
-                    && let Err(error) = client.commit_locked(&state, &mut unresolved).await
+                    && let Err(error) = client.commit_edits(&state, Trigger::Timer).await
                 {
                     tracing::warn!(inode = ?state.get_inode(), %error, "a periodic commit failed");
                 }
@@ -78,81 +84,64 @@ impl Client {
         });
     }
 
-    /// `unresolved` is the value that the version lock guards.
-    async fn commit_locked(&self, state: &Rc<FileState>, unresolved: &mut Option<PendingCommit>) -> Result<(), Error> {
-        let writer = self.with_credentials(state.writer.borrow().clone());
-        if unresolved.is_some() {
-            writer.send_commit(state, unresolved).await?;
-        }
-        let (runtime, mut deadline, mut attempt_count) = (self.get_runtime(), None, 0);
-        while state.is_dirty() {
-            state.check_not_fenced()?;
-            if state.is_unlinked.get() {
-                // No version is needed, but the edits must not accumulate in memory.
-                if state.editor.needs_commit() {
-                    state.editor.mark_committed(state.editor.flush().await?);
-                }
-                break;
-            }
-            *unresolved = Some(writer.prepare_commit(state).await?);
-            if writer.send_commit(state, unresolved).await? {
-                break;
-            }
-            let now = runtime.get_monotonic_time();
-            if now >= *deadline.get_or_insert(now + CALL_TIMEOUT) {
-                return Err(Error::Contended);
-            }
-            if attempt_count > 0 {
-                runtime.sleep_with_jitter(REBASE_DELAY_STEP * attempt_count).await;
-            }
-            attempt_count += 1;
-        }
-        Ok(())
-    }
-
-    async fn prepare_commit(&self, state: &FileState) -> Result<PendingCommit, Error> {
-        let mark = state.get_last_edit();
+    /// Includes the edits up to its first poll.
+    pub(crate) async fn flush_edits(&self, state: &FileState) -> Result<(Commit, Flush), Error> {
+        let (mark, last_number) = (state.get_last_edit(), self.shared.files.get_last_number());
         let manifest = state.editor.flush().await?;
         state.check_not_fenced()?;
-        let call = Call::Commit(Commit {
+        let commit = Commit {
             inode: state.get_inode(),
             base: state.get_base_version(),
             content: describe_content(state, &manifest, mark),
             rebase_on_remote: false,
             opened_at: state.opened_at.get(),
             lock_holder: state.locks.get_registration(),
-        });
-        Ok(PendingCommit { call: PendingCall::new(self.credentials.clone(), call), revival: None, manifest, mark })
+        };
+        Ok((commit, Flush { manifest, mark, last_number }))
     }
 
-    /// Returns whether the edits were saved. `unresolved` is cleared once the outcome is known.
-    async fn send_commit(&self, state: &Rc<FileState>, unresolved: &mut Option<PendingCommit>) -> Result<bool, Error> {
+    /// Returns whether the edits were saved. `unresolved`, which the version lock guards, is cleared once the outcome is
+    /// known.
+    pub(crate) async fn send_commit(
+        &self,
+        state: &Rc<FileState>,
+        unresolved: &mut Option<PendingCommit>,
+    ) -> Result<bool, Error> {
+        let (writer, connection) = (self.with_credentials(state.writer.borrow().clone()), &self.shared.connection);
         while let Some(pending) = unresolved {
-            let result = self.shared.connection.send_call(&mut pending.call).await;
-            if let Err(error @ Error::OutcomeUnknown { .. }) = result {
+            let result = match &mut pending.call {
+                CommitCall::Single(call) | CommitCall::Revival(call, _) => Some(connection.send_call(call).await),
+                CommitCall::Member(group, index) => group.get_result(connection, *index).await,
+            };
+            if let Some(Err(error @ Error::OutcomeUnknown { .. })) = result {
                 return Err(error);
             }
-            let PendingCommit { revival, manifest, mark, .. } = unresolved.take().expect("the loop has matched it");
-            let outcome = match (revival, result) {
-                (Some(revival), result) => self.finish_revival(revival, result).await.map(CommitOutcome::Committed),
-                (None, Err(Error::Namespace(NamespaceError::StaleInode))) => {
+            let PendingCommit { call, flush } = unresolved.take().expect("the loop has matched it");
+            let outcome = match (call, result) {
+                (_, None) => break,
+                (CommitCall::Revival(_, revival), Some(result)) => {
+                    writer.finish_revival(revival, result).await.map(CommitOutcome::Committed)
+                }
+                (_, Some(Err(Error::Namespace(NamespaceError::StaleInode)))) => {
                     Ok(CommitOutcome::Deleted(get_purged_location(state)))
                 }
-                (None, result) => result.and_then(|reply| expect_reply!(reply, Commit)),
+                (_, Some(result)) => result.and_then(|reply| expect_reply!(reply, Commit)),
             };
             match outcome {
                 Ok(CommitOutcome::Committed(attributes)) => {
-                    return state.mark_committed(attributes, manifest, mark).map(|()| true);
+                    return state
+                        .mark_committed(attributes, flush.manifest, flush.mark, flush.last_number)
+                        .map(|()| true);
                 }
                 Ok(CommitOutcome::Stale { attributes, content }) => {
                     probe!("client.commit_rebased");
-                    state.rebase(attributes, content)?;
+                    self.rebase_state(state, attributes, content).await?;
                 }
                 Ok(CommitOutcome::Deleted(location)) if location.is_local_unlink => state.is_unlinked.set(true),
                 Ok(CommitOutcome::Deleted(location)) => {
-                    let content = describe_content(state, &manifest, mark);
-                    let (call, revival) = self.prepare_revival(state, location, content).await?;
-                    *unresolved = Some(PendingCommit { call, revival: Some(revival), manifest, mark });
+                    let content = describe_content(state, &flush.manifest, flush.mark);
+                    let (call, revival) = writer.prepare_revival(state, location, content).await?;
+                    *unresolved = Some(PendingCommit { call: CommitCall::Revival(call, revival), flush });
                 }
                 // Another writer has brought the file back first, or its parent has just been deleted.
                 Err(Error::Namespace(NamespaceError::AlreadyRevived | NamespaceError::NotFound)) => {}
@@ -175,10 +164,17 @@ impl Client {
         state: &Rc<FileState>,
         mask: AccessMask,
     ) -> Result<Option<OpenFile>, Error> {
+        self.move_base(state, mask).await.inspect(|current| state.is_diverged.set(current.is_some()))
+    }
+
+    async fn move_base(&self, state: &Rc<FileState>, mask: AccessMask) -> Result<Option<OpenFile>, Error> {
         let mut unresolved = state.version_lock.lock().await;
         let mut current = self.fetch_file(state.get_inode(), mask, true).await?;
         if current.content.version != state.get_base_version() && state.is_dirty() {
-            self.commit_locked(state, &mut unresolved).await?;
+            drop(unresolved);
+            self.commit_edits(state, Trigger::Edit).await?;
+            unresolved = state.version_lock.lock().await;
+            self.send_commit(state, &mut unresolved).await?;
             current = self.fetch_file(state.get_inode(), mask, true).await?;
         }
         state.is_outdated.set(false);
@@ -192,7 +188,7 @@ impl Client {
         let successor = if is_read_only { Some(current.clone()) } else { self.fetch_successor(state).await? };
         let Some(OpenFile { attributes, content, .. }) = successor else { return Ok(Some(current)) };
         let is_current = content.version >= current.content.version;
-        state.rebase(attributes, content)?;
+        self.rebase_state(state, attributes, content).await?;
         Ok((!is_current).then_some(current))
     }
 

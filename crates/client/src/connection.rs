@@ -48,6 +48,10 @@ impl PendingCall {
         Self { request, slot: None, needs_topology: false, may_have_executed: false, recalls_own_cache: false }
     }
 
+    pub fn set_claimant(&mut self, claimant: Option<pandofs_protocol::Claimant>) {
+        self.request.claimant = claimant;
+    }
+
     fn create_timeout_error(&self, shard: ShardId) -> Error {
         match self.may_have_executed {
             true => Error::OutcomeUnknown { shard },

@@ -1,20 +1,24 @@
 //! Open files, with close-to-open consistency.
 //!
 //! Opening a file fetches its current version. Edits are visible to all handles of this client at once, and to other
-//! clients after a commit: at `sync`, at `close`, a few seconds after an edit, and whenever
-//! [`COMMIT_INTERVAL_BYTES`] have been written.
+//! clients after a commit: at `sync`, at `close`, before a change that [depends](crate::dependencies) on them, a few
+//! seconds after an edit, and whenever [`COMMIT_INTERVAL_BYTES`] have been written.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
 use pandofs_protocol::{NewContent, NewFile, OpenFile};
 
+use crate::dependencies::{Health, ThreadId, Trigger};
 use crate::file_state::FileState;
 use crate::file_table::Epoch;
+use crate::mapping_claim::HeldClaim;
+use crate::page_cache::PageCache;
 use crate::{
-    AccessMask, Attributes, Capability, Client, Error, FileKind, FileTime, Inode, LockOwner, LockRange, NamespaceError,
+    AccessMask, Attributes, Capability, ChunkError, Client, Error, FileKind, FileTime, Inode, LockOwner, LockRange,
+    NamespaceError,
 };
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
@@ -35,7 +39,7 @@ impl OpenOptions {
     pub const WRITE: Self = Self { access: AccessMask::WRITE, ..Self::READ };
     pub const READ_WRITE: Self = Self { access: AccessMask::READ_WRITE, ..Self::READ };
 
-    fn get_required_access(self) -> AccessMask {
+    pub fn get_required_access(self) -> AccessMask {
         AccessMask(self.access.0 | if self.truncate { AccessMask::WRITE.0 } else { 0 })
     }
 }
@@ -47,6 +51,9 @@ pub struct File {
     pub(crate) access: AccessMask,
     /// The owners that have asked for a lock through this handle.
     pub(crate) lock_owners: RefCell<Vec<LockOwner>>,
+    pub(crate) write_through_cache: Option<Rc<dyn PageCache>>,
+    pub(crate) claim: Option<Rc<HeldClaim>>,
+    thread: Cell<ThreadId>,
     is_closed: bool,
 }
 
@@ -131,7 +138,19 @@ impl Client {
 
 impl File {
     fn new(client: Client, state: Rc<FileState>, access: AccessMask, truncate: bool) -> Result<Self, Error> {
-        let file = Self { client, state, access, lock_owners: RefCell::default(), is_closed: false };
+        let thread = Cell::new(client.thread);
+        let file = Self {
+            client,
+            state,
+            access,
+            lock_owners: RefCell::default(),
+            write_through_cache: None,
+            claim: None,
+            thread,
+            is_closed: false,
+        };
+        file.state.record_observer(file.client.thread);
+        file.state.handle_count.update(|count| count + 1);
         file.state.opened_at.set(file.client.get_router().clock.get_highest_timestamp());
         file.state.reader_count.update(|count| count + usize::from(file.is_readable()));
         if file.is_writable() {
@@ -141,9 +160,18 @@ impl File {
         }
         if truncate {
             file.state.editor.set_size(0)?;
-            file.record_edit();
+            file.record_edit(&file.client, 0);
         }
         Ok(file)
+    }
+
+    /// Makes the calls that start from now on those of `thread`, for a handle that several threads share.
+    pub fn set_thread(&self, thread: ThreadId) {
+        self.thread.set(thread);
+    }
+
+    pub(crate) fn get_caller(&self) -> Client {
+        self.client.with_thread(self.thread.get())
     }
 
     pub fn is_readable(&self) -> bool {
@@ -154,19 +182,29 @@ impl File {
         self.access.0 & AccessMask::WRITE.0 != 0
     }
 
-    /// Whether any handle of the same bytes is open for reading.
-    pub fn has_readers(&self) -> bool {
-        self.state.reader_count.get() > 0
-    }
-
     /// Whether any handle of the same bytes is open for writing, or has left edits that no version holds.
     pub fn has_writers(&self) -> bool {
         self.state.writer_count.get() > 0 || self.state.is_dirty()
     }
 
-    /// Whether other handles of this inode are on a concurrent version, and so read other bytes than this one.
-    pub fn is_diverged(&self) -> bool {
-        self.state.has_siblings()
+    /// Whether the file has a name at this site, as far as this client knows.
+    pub fn is_linked(&self) -> bool {
+        !self.state.is_unlinked.get()
+    }
+
+    /// Equal for the handles that share their bytes. Others of the same inode are on a concurrent version.
+    pub fn get_content_id(&self) -> u64 {
+        self.state.id
+    }
+
+    /// Whether a new handle of the file would share the bytes of this one, as of the last call.
+    pub fn is_joinable(&self) -> bool {
+        self.state.is_joinable()
+    }
+
+    /// A handle with the user and the access of this one, and the bytes of `other`.
+    pub fn join_handle(self, other: &Self) -> Result<Self, Error> {
+        Self::new(self.client.clone(), other.state.clone(), self.access, false)
     }
 
     /// The size that this handle reads. Sends nothing.
@@ -181,16 +219,20 @@ impl File {
 
     /// The current attributes. Later reads see the version that they describe.
     pub async fn get_attributes(&self) -> Result<Attributes, Error> {
-        let epoch = self.client.shared.files.get_epoch();
-        let current = match self.client.fetch_attributes(self.state.get_inode(), false).await {
+        let caller = self.get_caller();
+        let current = match caller.fetch_attributes(self.state.get_inode(), false).await {
             Err(error) if error.is_not_found() => Attributes { link_count: 0, ..self.get_known_attributes() },
             result => result?,
         };
-        let is_base = current.version == Some(self.state.get_base_version());
-        if !is_base && !self.state.is_dirty() && !self.client.shared.files.has_changed_since(current.inode, epoch) {
-            self.state.is_outdated.set(true);
+        self.follow_attributes(current).await
+    }
+
+    /// Moves to the version of `current`, which a call has just returned, or to a later one, unless that is a concurrent
+    /// version. Returns `current` with the size and the mtime of what this handle reads.
+    pub async fn follow_attributes(&self, current: Attributes) -> Result<Attributes, Error> {
+        if current.version != Some(self.state.get_base_version()) && self.state.check_not_fenced().is_ok() {
+            self.refresh_base().await?;
         }
-        self.refresh_if_outdated().await?;
         let Attributes { inode, size, allocated_bytes, mtime, version, .. } = self.get_known_attributes();
         Ok(Attributes { inode, size, allocated_bytes, mtime, version, ..current })
     }
@@ -206,34 +248,44 @@ impl File {
     }
 
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
-        self.prepare_edit().await?;
-        self.state.editor.write_at(offset, data).await?;
-        self.finish_edit().await
+        self.apply_edit(offset, async || Ok(self.state.editor.write_at(offset, data).await?)).await
     }
 
     /// Writes at the end of the file. `data` stays contiguous, and overwrites no append of another client of the site.
     pub async fn append(&self, data: &[u8]) -> Result<(), Error> {
-        self.prepare_edit().await?;
-        self.state.editor.append(data).await?;
-        self.finish_edit().await
+        self.append_part(data, false).await
+    }
+
+    /// Like [`Self::append`]. If `may_continue` is set, commits wait briefly for the next part, so that both are adjacent.
+    pub async fn append_part(&self, data: &[u8], may_continue: bool) -> Result<(), Error> {
+        let thread = self.thread.get();
+        self.apply_edit(u64::MAX, async || {
+            self.state.editor.append(data).await?;
+            let now = self.client.get_runtime().get_monotonic_time();
+            self.state.unfinished_append.set(may_continue.then_some((thread, now)));
+            Ok(())
+        })
+        .await
     }
 
     pub async fn set_size(&self, size: u64) -> Result<(), Error> {
-        self.prepare_edit().await?;
-        self.state.editor.set_size(size)?;
-        self.finish_edit().await
+        self.apply_edit(size, async || Ok(self.state.editor.set_size(size)?)).await
     }
 
     /// Makes a range read as zeros and frees its space. The size does not change.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
-        self.prepare_edit().await?;
-        self.state.editor.punch_hole(offset, length);
-        self.finish_edit().await
+        self.apply_edit(offset, async || {
+            self.state.editor.punch_hole(offset, length);
+            Ok(())
+        })
+        .await
     }
 
     /// Saves the edits of all handles. After an error they are kept, and a later call can save them.
     pub async fn sync(&self) -> Result<(), Error> {
-        self.client.commit_edits(&self.state).await
+        self.state.origins.synced_number.set(self.state.get_last_edit().number);
+        let result = self.get_caller().commit_edits(&self.state, Trigger::Call).await;
+        result.inspect_err(|_| self.state.origins.health.set(Health::FailureReported))
     }
 
     /// Saves the edits, if the handle is writable, and releases its locks. After an error they are discarded with the last handle.
@@ -244,51 +296,66 @@ impl File {
         released.and(saved)
     }
 
+    /// A cache would mix the pages that it has with those of the new version.
     async fn refresh_if_outdated(&self) -> Result<(), Error> {
-        if self.state.is_outdated.get()
-            && let Err(error) = self.client.refresh_state(&self.state, self.access).await
-            && !error.is_not_found()
-        {
-            return Err(error);
-        }
-        Ok(())
+        if self.state.is_outdated.get() && !self.state.pages.has_cache() { self.refresh_base().await } else { Ok(()) }
     }
 
-    async fn prepare_edit(&self) -> Result<(), Error> {
+    async fn refresh_base(&self) -> Result<(), Error> {
+        match self.client.refresh_state(&self.state, self.access).await {
+            Err(error) if !error.is_not_found() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// `offset` is the first one whose byte `edit` can change.
+    async fn apply_edit(&self, offset: u64, edit: impl AsyncFnOnce() -> Result<(), Error>) -> Result<(), Error> {
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
         }
-        self.state.check_not_fenced()?;
+        let (caller, state) = (self.get_caller(), &self.state);
+        let _running_edit = state.origins.start_edit(caller.get_runtime());
+        state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
-        if self.state.editor.needs_commit() { self.sync().await } else { Ok(()) }
-    }
-
-    async fn finish_edit(&self) -> Result<(), Error> {
-        self.record_edit();
-        // The commit clears the set-id bits, which must not outlast the write.
-        if !self.client.credentials.has_capability(Capability::Fsetid)
-            && self.state.get_attributes().mode & (SET_UID | SET_GID) != 0
+        let result = async {
+            if state.editor.needs_commit() {
+                caller.commit_edits(state, Trigger::Edit).await?;
+            }
+            let offset = offset.min(state.editor.get_size());
+            edit().await?;
+            self.record_edit(&caller, offset);
+            // The commit clears the set-id bits, which must not outlast the write.
+            if !caller.credentials.has_capability(Capability::Fsetid)
+                && state.get_attributes().mode & (SET_UID | SET_GID) != 0
+            {
+                caller.commit_edits(state, Trigger::Edit).await?;
+            }
+            Ok(())
+        };
+        result.await.inspect_err(|error: &Error| {
+            if *error != ChunkError::FileTooLarge.into() {
+                state.origins.health.set(Health::FailureReported);
+            }
+        })?;
+        if state.editor.get_dirty_bytes() >= COMMIT_INTERVAL_BYTES
+            && !state.is_unlinked.get()
+            && !state.has_background_commit.replace(true)
         {
-            return self.sync().await;
-        }
-        if self.state.editor.get_dirty_bytes() >= COMMIT_INTERVAL_BYTES
-            && !self.state.is_unlinked.get()
-            && !self.state.has_background_commit.replace(true)
-        {
-            self.start_commit();
+            self.start_commit(Trigger::Volume);
         }
         Ok(())
     }
 
-    fn record_edit(&self) {
-        self.state.record_edit(FileTime::from_nanoseconds(self.client.get_runtime().get_wall_time()));
-        self.client.start_commit_timer(&self.state);
+    fn record_edit(&self, caller: &Client, offset: u64) {
+        self.state.pages.start_invalidation(offset, self.get_size(), self.write_through_cache.as_ref());
+        self.state.record_edit(caller.thread, FileTime::from_nanoseconds(caller.get_runtime().get_wall_time()));
+        caller.start_commit_timer(&self.state);
     }
 
-    fn start_commit(&self) {
-        let (client, state) = (self.client.clone(), self.state.clone());
+    fn start_commit(&self, trigger: Trigger) {
+        let (client, state) = (self.get_caller(), self.state.clone());
         self.client.get_runtime().spawn(async move {
-            if let Err(error) = client.commit_edits(&state).await {
+            if let Err(error) = client.commit_edits(&state, trigger).await {
                 tracing::warn!(inode = ?state.get_inode(), %error, "a background commit failed");
             }
             state.has_background_commit.set(false);
@@ -298,13 +365,14 @@ impl File {
 
 impl Drop for File {
     fn drop(&mut self) {
+        self.state.handle_count.update(|count| count - 1);
         self.state.reader_count.update(|count| count - usize::from(self.is_readable()));
         self.state.writer_count.update(|count| count - usize::from(self.is_writable()));
         for owner in self.lock_owners.take() {
             self.start_unlock(owner, LockRange::WHOLE_FILE);
         }
         if self.is_writable() && !self.is_closed && self.state.is_dirty() {
-            self.start_commit();
+            self.start_commit(Trigger::Call);
         }
     }
 }

@@ -5,29 +5,35 @@
 //! handles get a separate state.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use pandofs_chunks::{FileEditor, Manifest};
-use pandofs_protocol::{Content, OpenFile, VersionId};
-use pandofs_runtime::LocalBoxFuture;
+use pandofs_protocol::{OpenFile, VersionId};
 use tokio::sync::Mutex;
 
 use crate::commit::PendingCommit;
+use crate::dependencies::{EditOrigins, ThreadId};
 use crate::file_table::FileTable;
 use crate::location::KnownPath;
 use crate::locks::LockState;
+use crate::mapping_claim::HeldClaim;
+use crate::page_cache::Pages;
 use crate::{AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate};
 
 /// Identifies the latest edit of a file.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct EditMark {
-    pub edit_count: u64,
+    /// Orders the edits of all files of a client.
+    pub number: u64,
     pub mtime: FileTime,
     ctime: FileTime,
 }
 
 pub(crate) struct FileState {
     table: Rc<FileTable>,
+    /// Orders the version locks of a client.
+    pub id: u64,
     /// The inode under which the file was opened.
     pub opened_inode: Inode,
     /// The client's highest timestamp after the last open.
@@ -37,11 +43,15 @@ pub(crate) struct FileState {
     base: Cell<Attributes>,
     base_version: Cell<VersionId>,
     last_edit: Cell<EditMark>,
-    committed_edit_count: Cell<u64>,
+    committed_number: Cell<u64>,
+    pub origins: EditOrigins,
+    /// The thread whose last append may be one part of a longer one, and the time at which it was made.
+    pub unfinished_append: Cell<Option<(ThreadId, Duration)>>,
     /// Held while the base can change: during a commit or a refresh. It guards a commit whose outcome is unknown.
     pub version_lock: Mutex<Option<PendingCommit>>,
     /// The user that last opened the file for writing, in whose name edits are committed.
     pub writer: RefCell<Credentials>,
+    pub handle_count: Cell<usize>,
     pub reader_count: Cell<usize>,
     pub writer_count: Cell<usize>,
     /// The last name was removed at this site, so edits are visible only to the remaining handles.
@@ -54,11 +64,10 @@ pub(crate) struct FileState {
     pub locks: LockState,
     /// The locks under which the file was used are gone, so its bytes can be neither trusted nor saved.
     is_fenced: Cell<bool>,
-    /// The base has changed, and no invalidation has started since.
-    has_stale_pages: Cell<bool>,
-    last_invalidation: Cell<Option<LocalBoxFuture<'static, ()>>>,
-    /// Shared by all states of one inode.
-    siblings: Rc<()>,
+    /// The last refresh has found a version that this state cannot follow.
+    pub is_diverged: Cell<bool>,
+    pub pages: Pages,
+    pub claim: RefCell<Weak<HeldClaim>>,
 }
 
 impl FileState {
@@ -72,15 +81,19 @@ impl FileState {
         }
         let state = Rc::new(Self {
             table: table.clone(),
+            id: table.allocate_number(),
             opened_inode: inode,
             opened_at: Cell::new(0),
             editor,
             base: Cell::new(file.attributes),
             base_version: Cell::new(file.content.version),
             last_edit: Cell::default(),
-            committed_edit_count: Cell::new(0),
+            committed_number: Cell::new(0),
+            origins: EditOrigins::default(),
+            unfinished_append: Cell::new(None),
             version_lock: Mutex::new(None),
             writer: RefCell::new(client.credentials.clone()),
+            handle_count: Cell::new(0),
             reader_count: Cell::new(0),
             writer_count: Cell::new(0),
             is_unlinked: Cell::new(false),
@@ -90,9 +103,9 @@ impl FileState {
             has_commit_timer: Cell::new(false),
             locks: LockState::default(),
             is_fenced: Cell::new(false),
-            has_stale_pages: Cell::new(false),
-            last_invalidation: Cell::new(None),
-            siblings: table.get_state(inode).map(|previous| previous.siblings.clone()).unwrap_or_default(),
+            is_diverged: Cell::new(false),
+            pages: Pages::default(),
+            claim: RefCell::default(),
         });
         table.insert_state(inode, &state);
         Ok(state)
@@ -110,24 +123,46 @@ impl FileState {
         self.last_edit.get()
     }
 
-    pub fn has_siblings(&self) -> bool {
-        Rc::strong_count(&self.siblings) > 1
+    /// Whether a new handle of the file would get this state, as far as is known.
+    pub fn is_joinable(self: &Rc<Self>) -> bool {
+        !self.is_diverged.get()
+            && self.table.get_state(self.get_inode()).is_some_and(|listed| Rc::ptr_eq(&listed, self))
     }
 
     /// Whether the file has bytes or an mtime that no version holds.
     pub fn is_dirty(&self) -> bool {
-        self.last_edit.get().edit_count != self.committed_edit_count.get()
+        self.last_edit.get().number != self.committed_number.get()
     }
 
-    pub fn record_edit(&self, now: FileTime) {
-        self.last_edit.update(|last| EditMark { edit_count: last.edit_count + 1, mtime: now, ctime: now });
+    /// Whether the file has edits that a commit would make visible to others.
+    pub fn is_savable(&self) -> bool {
+        self.is_dirty() && !self.is_unlinked.get() && !self.is_fenced.get()
+    }
+
+    pub fn record_edit(self: &Rc<Self>, thread: ThreadId, now: FileTime) {
+        self.set_last_edit(thread, now, now);
     }
 
     /// Sets the mtime of the uncommitted edits, if there are any.
-    pub fn set_mtime(&self, mtime: FileTime) {
+    pub fn set_mtime(self: &Rc<Self>, thread: ThreadId, mtime: FileTime) {
         if self.is_dirty() {
-            self.last_edit.update(|last| EditMark { edit_count: last.edit_count + 1, mtime, ..last });
+            self.set_last_edit(thread, mtime, self.last_edit.get().ctime);
         }
+    }
+
+    fn set_last_edit(self: &Rc<Self>, thread: ThreadId, mtime: FileTime, ctime: FileTime) {
+        let number = self.table.allocate_number();
+        if !self.is_dirty() {
+            self.origins.first_number.set(number);
+            self.table.insert_dirty_state(self);
+        }
+        self.origins.record_writer(thread, number);
+        self.last_edit.set(EditMark { number, mtime, ctime });
+    }
+
+    /// `thread` is about to learn of the uncommitted edits.
+    pub fn record_observer(&self, thread: ThreadId) {
+        self.origins.record_observer(thread, self.last_edit.get().number);
     }
 
     /// The last known attributes, with the uncommitted edits.
@@ -165,6 +200,7 @@ impl FileState {
     pub fn observe_attributes(&self, attributes: Attributes, is_superseded: bool) -> Option<Attributes> {
         if attributes.version == Some(self.get_base_version()) {
             self.base.set(attributes);
+            self.is_diverged.set(false);
         } else if !self.is_dirty() {
             if is_superseded {
                 return None;
@@ -174,38 +210,13 @@ impl FileState {
         Some(self.apply_edits(attributes))
     }
 
-    /// Makes another writer's version the base, and applies the uncommitted edits to it.
-    pub fn rebase(self: &Rc<Self>, attributes: Attributes, content: Content) -> Result<(), Error> {
-        let previous_size = self.editor.get_size();
-        self.editor.rebase(Manifest::decode(content.manifest)?);
-        self.set_base(attributes, content.version);
-        self.has_stale_pages.set(true);
-        if self.is_dirty() || self.editor.get_size() == previous_size {
-            self.start_invalidation();
-        }
-        Ok(())
-    }
-
-    /// Returns once the cache holds no bytes of an earlier base.
-    pub async fn drop_stale_pages(&self) {
-        self.start_invalidation();
-        if let Some(invalidation) = self.last_invalidation.take() {
-            invalidation.await;
-        }
-    }
-
-    fn start_invalidation(&self) {
-        if self.has_stale_pages.take() {
-            self.last_invalidation.set(self.table.invalidate_content(self.opened_inode));
-        }
-    }
-
     /// Fails the existing handles from now on. New ones get another state.
     pub fn fence_handles(&self) {
-        self.is_fenced.set(true);
+        if self.is_fenced.replace(true) {
+            return;
+        }
         self.unregister();
-        self.has_stale_pages.set(true);
-        self.start_invalidation();
+        self.pages.start_invalidation(0, 0, None);
     }
 
     pub fn check_not_fenced(&self) -> Result<(), Error> {
@@ -224,20 +235,27 @@ impl FileState {
         self.table.remove_state(self.get_inode(), self);
     }
 
-    /// Makes the version that holds `manifest` and the edits up to `mark` the base.
+    /// Makes the version that holds `manifest` and the edits up to `mark` the base. `last_number` was that of the
+    /// client's latest edit at the flush.
     pub fn mark_committed(
         self: &Rc<Self>,
         attributes: Attributes,
         manifest: Manifest,
         mark: EditMark,
+        last_number: u64,
     ) -> Result<(), Error> {
         self.set_base(attributes, attributes.version.ok_or(Error::UnexpectedReply)?);
         self.editor.mark_committed(manifest);
-        self.committed_edit_count.set(mark.edit_count);
+        self.committed_number.set(mark.number);
+        self.origins.mark_saved(last_number);
+        self.pages.mark_saved(mark.number);
+        if !self.is_dirty() {
+            self.table.remove_dirty_state(self);
+        }
         Ok(())
     }
 
-    fn set_base(self: &Rc<Self>, attributes: Attributes, version: VersionId) {
+    pub fn set_base(self: &Rc<Self>, attributes: Attributes, version: VersionId) {
         let previous_inode = self.base.replace(attributes).inode;
         self.base_version.set(version);
         self.table.record_change(attributes.inode);
@@ -260,6 +278,7 @@ impl Drop for FileState {
         if self.is_dirty() && !self.is_unlinked.get() {
             tracing::warn!(inode = ?self.get_inode(), "discarding edits that could not be committed");
         }
+        self.table.remove_dirty_state(self);
         self.unregister();
     }
 }

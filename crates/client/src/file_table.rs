@@ -1,10 +1,11 @@
 //! The open files of one client.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 
-use pandofs_runtime::{HashMap, LocalBoxFuture};
+use pandofs_runtime::HashMap;
 
 use crate::Inode;
 use crate::file_state::FileState;
@@ -18,15 +19,16 @@ const CHANGE_BUCKET_COUNT: usize = 1024;
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Epoch(u64);
 
-type InvalidationHandler = Box<dyn Fn(Inode) -> LocalBoxFuture<'static, ()>>;
-
 pub(crate) struct FileTable {
     /// The state that a new handle of each inode joins. A revived file is listed under its old and its new inode.
     states: RefCell<HashMap<Inode, Weak<FileState>>>,
+    /// The states with unsaved edits, by their ids.
+    dirty_states: RefCell<BTreeMap<u64, Weak<FileState>>>,
+    /// Numbers the edits, and the states.
+    last_number: Cell<u64>,
     epoch: Cell<Epoch>,
     /// The last change of any inode with this hash. A collision costs one repeated request.
     last_changes: Box<[Cell<Epoch>]>,
-    invalidation_handler: RefCell<Option<InvalidationHandler>>,
     pub is_tracking_locations: Cell<bool>,
 }
 
@@ -34,9 +36,10 @@ impl Default for FileTable {
     fn default() -> Self {
         Self {
             states: RefCell::default(),
+            dirty_states: RefCell::default(),
+            last_number: Cell::new(0),
             epoch: Cell::default(),
             last_changes: vec![Cell::default(); CHANGE_BUCKET_COUNT].into(),
-            invalidation_handler: RefCell::default(),
             is_tracking_locations: Cell::new(false),
         }
     }
@@ -77,6 +80,27 @@ impl FileTable {
         self.get_state(inode).map_or(inode, |state| state.get_inode())
     }
 
+    pub fn list_dirty_states(&self) -> Vec<Rc<FileState>> {
+        self.dirty_states.borrow().values().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn insert_dirty_state(&self, state: &Rc<FileState>) {
+        self.dirty_states.borrow_mut().insert(state.id, Rc::downgrade(state));
+    }
+
+    pub fn remove_dirty_state(&self, state: &FileState) {
+        self.dirty_states.borrow_mut().remove(&state.id);
+    }
+
+    pub fn get_last_number(&self) -> u64 {
+        self.last_number.get()
+    }
+
+    pub fn allocate_number(&self) -> u64 {
+        self.last_number.update(|number| number + 1);
+        self.last_number.get()
+    }
+
     pub fn get_epoch(&self) -> Epoch {
         self.epoch.get()
     }
@@ -92,13 +116,5 @@ impl FileTable {
 
     fn get_last_change(&self, inode: Inode) -> &Cell<Epoch> {
         &self.last_changes[self.states.borrow().hasher().hash_one(inode) as usize % CHANGE_BUCKET_COUNT]
-    }
-
-    pub fn set_invalidation_handler(&self, handler: InvalidationHandler) {
-        self.invalidation_handler.replace(Some(handler));
-    }
-
-    pub fn invalidate_content(&self, inode: Inode) -> Option<LocalBoxFuture<'static, ()>> {
-        self.invalidation_handler.borrow().as_ref().map(|handler| handler(inode))
     }
 }

@@ -17,6 +17,7 @@ use pandofs_transport::ShardId;
 use tokio::sync::{Mutex, Notify, oneshot};
 
 use crate::connection::{CALL_TIMEOUT, PendingCall};
+use crate::dependencies::Trigger;
 use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::lock_set::LockSet;
@@ -76,7 +77,7 @@ impl File {
         if !lock.range.is_valid() {
             return Err(NamespaceError::InvalidArgument.into());
         }
-        let (client, state, access) = (self.client.clone(), self.state.clone(), self.access);
+        let (client, state, access) = (self.get_caller(), self.state.clone(), self.access);
         let (sender, receiver) = oneshot::channel();
         self.client.get_runtime().spawn(async move {
             let _guard = state.locks.change_lock.lock().await;
@@ -151,7 +152,7 @@ impl File {
         if !self.state.locks.held.borrow().has_owner(owner) {
             return None;
         }
-        let (client, state, (sender, receiver)) = (self.client.clone(), self.state.clone(), oneshot::channel());
+        let (client, state, (sender, receiver)) = (self.get_caller(), self.state.clone(), oneshot::channel());
         self.client.get_runtime().spawn(async move {
             let _guard = state.locks.change_lock.lock().await;
             let saved = client.commit_or_fence(&state).await;
@@ -187,13 +188,18 @@ impl Client {
         if self.store_locks(state, locks).await?.is_some_and(|version| version != state.get_base_version()) {
             self.refresh_state(state, access).await?;
         }
-        state.drop_stale_pages().await;
+        state.pages.wait_for_invalidation().await;
         Ok(())
     }
 
     /// Edits that were made under a lock must not be committed after its release, so they are saved now or never.
+    /// The release also tells the next holder that the edits of other files are saved.
     async fn commit_or_fence(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        self.repeat_call(state, async || self.commit_edits(state).await).await.inspect_err(|_| state.fence_handles())
+        let commit = async || {
+            self.commit_earlier_edits(Trigger::Call).await?;
+            self.commit_edits(state, Trigger::Call).await
+        };
+        self.repeat_call(state, commit).await.inspect_err(|_| state.fence_handles())
     }
 
     /// Repeats `send` until it has an outcome. If it gets none, the locks are left to expire: unlike a release, the

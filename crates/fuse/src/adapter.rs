@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use fuser::{Errno, FileHandle, LockType, ReplyEmpty, Request, RequestId};
-use pandofs_client::{Credentials, FileLock};
+use pandofs_client::{Credentials, FileLock, ThreadId};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use tokio::sync::{mpsc, oneshot};
 
@@ -127,6 +127,7 @@ impl Adapter {
         self.queue_task(caller, async move |context, signals| {
             let work = async {
                 let file = context.mount.files.get(handle)?;
+                let file = context.use_file(&file);
                 let result = match lock_type {
                     LockType::Unlock => file.unlock_range(lock.owner, lock.range).await,
                     _ if is_blocking => file.wait_for_lock(lock).await,
@@ -149,6 +150,7 @@ impl Adapter {
             Box::pin(async move {
                 for (id, lookup_count) in nodes {
                     mount.forget_directory(id, lookup_count);
+                    mount.file_nodes.forget_node(id, lookup_count);
                 }
             })
         })));
@@ -158,8 +160,10 @@ impl Adapter {
     fn queue_task(&self, caller: Caller, task: impl AsyncFnOnce(Context, Signals) + Send + 'static) {
         let Caller { request_id, thread_id, credentials } = caller;
         drop(self.jobs.send(Box::new(move |mount| {
-            let (client, interrupt) =
-                (mount.client.with_credentials(credentials), mount.interrupts.register_request(request_id));
+            let (client, interrupt) = (
+                mount.client.with_credentials(credentials).with_thread(ThreadId(thread_id)),
+                mount.interrupts.register_request(request_id),
+            );
             let signals = Signals { runtime: client.get_runtime().clone(), thread_id, interrupt };
             Box::pin(async move {
                 let previous_lookup = mount.last_lookups.take_lookup(thread_id);

@@ -10,12 +10,12 @@ use crate::nodes::resolve_file_alias;
 use crate::timeouts::TimedAttributes;
 
 impl Context {
-    pub async fn get_attributes(&self, node: INodeNo, handle: Option<FileHandle>) -> Result<TimedAttributes, Failure> {
+    pub async fn get_attributes(&self, node: INodeNo) -> Result<TimedAttributes, Failure> {
         self.keep_previous_lookup();
         self.check_denial(node)?;
         let inode = resolve_file_alias(self.resolve_node(node));
-        let attributes = match handle {
-            Some(handle) => Attributes { inode, ..self.mount.files.get(handle)?.get_attributes().await? },
+        let attributes = match self.get_open_attributes(node.0).await? {
+            Some(attributes) => Attributes { inode, ..attributes },
             None => self.client.get_attributes(inode).await?,
         };
         Ok(self.create_attribute_reply(node.0, attributes))
@@ -28,7 +28,10 @@ impl Context {
         handle: Option<FileHandle>,
     ) -> Result<TimedAttributes, Failure> {
         let inode = self.resolve_node(node);
-        let attributes = self.apply_changes(inode, request, handle).await?;
+        let file = self.mount.file_nodes.find_handle(node.0);
+        let _guard = file.as_ref().filter(|_| request.size.is_some()).map(|file| file.node.truncation_lock.try_read());
+        let mut attributes = self.apply_changes(inode, request, handle).await?;
+        attributes.size = file.as_ref().map_or(attributes.size, |file| file.get_size());
         if attributes.kind == FileKind::Directory && !self.client.can_share_names(attributes.get_ownership()) {
             self.mount.kernel_cache.wait_for_dentries(inode).await;
         }
@@ -48,7 +51,7 @@ impl Context {
         let attributes = match handle {
             Some(handle) => {
                 let file = self.mount.files.get(handle)?;
-                file.set_size(size).await?;
+                self.use_file(&file).set_size(size).await?;
                 Attributes { inode, ..file.get_known_attributes() }
             }
             None => self.client.truncate_file(inode, size).await?,

@@ -2,27 +2,31 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use fuser::{INodeNo, Notifier};
 use futures_util::future::join_all;
-use pandofs_client::{Client, Error, Inode};
+use pandofs_client::{Client, Error};
 
 use crate::directories::OpenDirectory;
+use crate::file_nodes::FileNodes;
 use crate::files::OpenFile;
 use crate::handles::HandleTable;
 use crate::interrupt::Interrupts;
 use crate::kernel_cache::{KernelCache, RequestGuard};
 use crate::lookup::{LastLookups, Lookup};
 use crate::nodes::{NodeId, NodeTable};
+use crate::page_notifications::PageNotifications;
 use crate::page_versions::PageVersions;
+use crate::processes::Processes;
 use crate::revalidation::Denials;
 use crate::splices::LockUses;
 
 pub(crate) struct MountState {
     pub client: Client,
-    pub notifier: Notifier,
+    pub page_notifications: Arc<PageNotifications>,
     pub kernel_cache: Rc<KernelCache>,
     pub files: HandleTable<OpenFile>,
+    pub file_nodes: FileNodes,
     pub directories: HandleTable<OpenDirectory>,
     pub interrupts: Interrupts,
     pub last_lookups: LastLookups,
@@ -43,15 +47,11 @@ pub(crate) struct Context {
 }
 
 impl MountState {
-    pub fn new(client: Client, notifier: Notifier, kernel_cache: Rc<KernelCache>) -> Self {
-        let (handler_cache, handler_notifier) = (kernel_cache.clone(), notifier.clone());
-        client.set_invalidation_handler(move |inode| {
-            let notifier = handler_notifier.clone();
-            Box::pin(handler_cache.send_blocking_notification(move || invalidate_pages(&notifier, inode, 0)))
-        });
-        Self {
+    pub fn new(client: Client, page_notifications: PageNotifications, kernel_cache: Rc<KernelCache>) -> Rc<Self> {
+        let mount = Rc::new(Self {
             client,
-            notifier,
+            page_notifications: Arc::new(page_notifications),
+            file_nodes: FileNodes::default(),
             kernel_cache,
             files: HandleTable::default(),
             directories: HandleTable::default(),
@@ -61,7 +61,9 @@ impl MountState {
             lock_uses: LockUses::default(),
             nodes: RefCell::default(),
             page_versions: RefCell::default(),
-        }
+        });
+        mount.client.set_process_model(Box::new(Processes::new(&mount)));
+        mount
     }
 
     /// Has no effect for the node of a file.
@@ -79,13 +81,5 @@ impl MountState {
     pub async fn sync_open_files(&self) -> Result<(), Error> {
         let finish_file = async |file: Rc<OpenFile>| file.sync().await.and(file.release_locks().await);
         join_all(self.files.list_values().into_iter().map(finish_file)).await.into_iter().collect()
-    }
-}
-
-/// Drops the kernel's pages of `inode` from `offset` on. The kernel waits for reads of those pages, so this must not
-/// run on the event loop that answers them.
-pub(crate) fn invalidate_pages(notifier: &Notifier, inode: Inode, offset: u64) {
-    if let Err(error) = notifier.inval_inode(INodeNo(inode.0), offset as i64, 0) {
-        tracing::debug!(%inode, %error, "cannot invalidate the page cache");
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, OpenFlags, RenameFlags};
-use pandofs_client::{Error, FileKind, NamespaceError, Rename};
+use pandofs_client::{Error, FileKind, NamespaceError, PageCache, Rename};
 
 use crate::context::Context;
 use crate::convert::to_open_options;
@@ -21,9 +21,13 @@ impl Context {
     ) -> Result<(TimedAttributes, Registration), Failure> {
         let file =
             self.client.create_and_open(self.resolve_locked_node(parent), &name, mode, to_open_options(flags)).await?;
-        let attributes = file.get_known_attributes();
-        let entry = self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes);
-        Ok((entry, self.register_file(file, flags, true)))
+        let (inode, content_id) = (file.get_known_attributes().inode, file.get_content_id());
+        let node = self.mount.file_nodes.select_node(inode, |other| other.get_content_id() == content_id);
+        let file = self.attach_file(file, node, flags).await;
+        file.node.wait_for_invalidation().await;
+        let node = self.mount.file_nodes.record_lookup(inode, node);
+        let entry = self.mount.lease_entry((parent.0, name), node, file.get_known_attributes());
+        Ok((entry, self.register_file(file)))
     }
 
     pub async fn create_node(

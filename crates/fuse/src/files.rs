@@ -1,27 +1,41 @@
 //! Requests on open files.
 //!
-//! The page cache is write-through, and is dropped at each open of another version, so it keeps close-to-open consistency
-//! and allows `mmap` and `execve`. Three kinds of handle bypass it. With `O_APPEND`, the kernel would split a record at a
-//! page boundary, and its offset is only a guess. A handle on another version than the earlier handles of its inode cannot
-//! share their pages. And the kernel would cut reads short if it has an outdated size.
+//! The page cache is write-through, and holds one version: see [`crate::open_node`]. So `read`, `mmap`, `splice` and
+//! `execve` agree. Two kinds of handle bypass it, and the kernel refuses to map them shared. One that only appends cannot
+//! be mapped anyway, and its offsets are only guesses. One for reading and writing must not be mapped while another mount
+//! has claimed the file.
 
+use std::cell::Cell;
 use std::ops::Deref;
+use std::rc::Rc;
 
 use bytes::Bytes;
-use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenFlags, WriteFlags};
-use pandofs_client::{Attributes, File, LockOwner, VersionId};
+use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
+use pandofs_client::{File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
 
-use crate::context::{Context, invalidate_pages};
+use crate::context::Context;
+use crate::convert::to_open_options;
 use crate::errno::Failure;
+use crate::nodes::NodeId;
+use crate::open_node::OpenNode;
 use crate::reply::Registration;
+
+/// Divides the size of any page.
+const PAGE_BYTES: u64 = 4096;
+/// The kernel may have cut a write of this length short. Linux 4.18 sends at most 32 pages, of which two can be partial.
+const MIN_FULL_WRITE_BYTES: u64 = 30 * PAGE_BYTES;
 
 pub(crate) struct OpenFile {
     file: File,
+    pub node: Rc<OpenNode>,
+    pub opener: ThreadId,
     /// Whether the handle bypasses the page cache. If not, the kernel keeps pages locked while it waits for a write, and
-    /// invalidating them would deadlock.
+    /// waiting for their invalidation would deadlock.
     is_direct: bool,
-    /// Whether the mount checks for a new size before a read past the end, as the kernel does for the page cache.
-    checks_size: bool,
+    /// Whether the handle can be mapped shared and writable.
+    pub is_mappable: bool,
+    /// Whether a descriptor of the handle has been closed.
+    pub is_flushed: Cell<bool>,
     /// The version at the open, if the handle reads it through the page cache and no handle was writing.
     page_version: Option<VersionId>,
 }
@@ -42,28 +56,68 @@ impl Deref for OpenFile {
 }
 
 impl Context {
-    /// `is_created` tells that the reply carries the attributes too.
-    pub fn register_file(self, file: File, flags: OpenFlags, is_created: bool) -> Registration {
-        let Attributes { inode, version, .. } = file.get_known_attributes();
-        let is_size_known = is_created || self.is_size_known(inode, version);
-        let checks_size = file.is_readable() && !is_size_known && !file.is_diverged();
-        let is_direct = flags.0 & libc::O_APPEND != 0 || file.is_diverged() || checks_size;
-        let page_version = version.filter(|_| !is_direct && !file.has_writers());
-        let mut reply_flags = FopenFlags::empty();
-        reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
-        reply_flags
-            .set(FopenFlags::FOPEN_KEEP_CACHE, self.mount.page_versions.borrow_mut().open_file(inode, page_version));
-        Box::new(move || {
-            (self.mount.files.insert(OpenFile { file, is_direct, checks_size, page_version }), reply_flags)
-        })
+    /// Attributes the next call on `file` to the thread of this request.
+    pub fn use_file<'a>(&self, file: &'a OpenFile) -> &'a OpenFile {
+        file.set_thread(ThreadId(self.thread_id));
+        file
+    }
+
+    pub async fn open_file(self, node: INodeNo, flags: OpenFlags) -> Result<Registration, Failure> {
+        let options = to_open_options(flags);
+        let access = OpenOptions { access: options.get_required_access(), truncate: false, ..options };
+        let mut file = self.client.open_file(self.resolve_node(node), access).await?;
+        if let Some(other) = self.mount.file_nodes.find_handle(node.0)
+            && other.get_content_id() != file.get_content_id()
+        {
+            // The kernel repeats the call after a lookup, which returns another node. It repeats it on this node only for
+            // a path through `/proc/PID/fd`, which stands for the earlier handle.
+            if other.node.refused_thread.take() != Some(self.thread_id) {
+                other.node.refused_thread.set(Some(self.thread_id));
+                return Err(Errno::ESTALE.into());
+            }
+            file = file.join_handle(&other)?;
+        }
+        let file = self.attach_file(file, node.0, flags).await;
+        if options.truncate {
+            file.set_size(0).await?;
+        } else if self.mount.file_nodes.has_sent_other_size(node.0, file.get_size()) {
+            file.node.clone().start_invalidation(file.get_size(), file.get_size());
+        }
+        file.node.wait_for_invalidation().await;
+        Ok(self.register_file(file))
+    }
+
+    /// Makes `file` a handle of node `id`.
+    pub async fn attach_file(&self, mut file: File, id: NodeId, flags: OpenFlags) -> Rc<OpenFile> {
+        let is_read_write = flags.0 & libc::O_ACCMODE == libc::O_RDWR;
+        let is_mappable = is_read_write && file.claim_mapping().await.unwrap_or(false);
+        let is_direct = if is_read_write { !is_mappable } else { file.is_writable() && flags.0 & libc::O_APPEND != 0 };
+        let node = self.mount.file_nodes.get_open_node(&self.mount, id, is_mappable);
+        file.attach_cache(node.clone(), !is_direct);
+        let page_version = file.get_known_attributes().version.filter(|_| !file.has_writers());
+        let (opener, is_flushed) = (ThreadId(self.thread_id), Cell::new(false));
+        let file = Rc::new(OpenFile { file, node, opener, is_direct, is_mappable, is_flushed, page_version });
+        file.node.add_handle(&file);
+        file
+    }
+
+    pub fn register_file(self, file: Rc<OpenFile>) -> Registration {
+        let keeps_pages = self.mount.page_versions.borrow_mut().open_file(file.node.id, file.page_version);
+        let mut flags = FopenFlags::empty();
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, file.is_direct);
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
+        Box::new(move || (self.mount.files.insert(file), flags))
     }
 
     pub async fn read_file(&self, handle: FileHandle, offset: u64, length: u32) -> Result<Bytes, Failure> {
         let file = self.mount.files.get(handle)?;
-        if file.checks_size && offset.saturating_add(length.into()) > file.get_size() {
-            file.get_attributes().await?;
+        // For the page cache, the kernel asks for the size before a read past the end.
+        if file.is_direct && offset.saturating_add(length.into()) > file.get_size() {
+            self.use_file(&file).get_attributes().await?;
         }
-        Ok(file.read_at(offset, length as usize).await?)
+        let data = file.read_at(offset, length as usize).await?;
+        file.node.has_pages.set(true);
+        Ok(data)
     }
 
     /// `flags` are the handle's current ones, which `fcntl` can have changed. The kernel syncs for `O_SYNC` itself only
@@ -72,29 +126,45 @@ impl Context {
         &self,
         handle: FileHandle,
         offset: u64,
-        data: &[u8],
+        data: Vec<u8>,
         write_flags: WriteFlags,
         flags: OpenFlags,
     ) -> Result<u32, Failure> {
-        let file = self.mount.files.get(handle)?;
-        let is_write_back = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
-        if flags.0 & libc::O_APPEND != 0 && !is_write_back {
-            file.append(data).await?;
+        let (file, length) = (self.mount.files.get(handle)?, data.len() as u64);
+        let (node, end) = (&file.node, offset.saturating_add(length));
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let _guard = node.write_back_lock.read().await;
+            node.write_back_count.update(|count| count + 1);
+            // The request names the thread that started the write-back, and not the one that wrote.
+            file.set_thread(file.opener);
+            return Ok(file.write_back_pages(offset, data).await.map(|()| length as u32)?);
+        }
+        if flags.0 & libc::O_APPEND == 0 {
+            self.use_file(&file).write_at(offset, &data).await?;
         } else {
-            file.write_at(offset, data).await?;
+            // The kernel also ends a request after a partial page that it has not cached.
+            let ends_at_page = !file.is_direct && !offset.is_multiple_of(PAGE_BYTES) && end.is_multiple_of(PAGE_BYTES);
+            self.use_file(&file).append_part(&data, ends_at_page || length >= MIN_FULL_WRITE_BYTES).await?;
+            if !file.is_direct && file.get_size() != end {
+                node.clone().start_invalidation(0, file.get_size());
+            }
         }
-        if file.is_direct && file.has_readers() && !is_write_back {
-            // A reader may have cached these pages. The last one is zero beyond the previous end of the file.
-            let (notifier, inode) = (self.mount.notifier.clone(), file.get_known_attributes().inode);
-            self.mount
-                .kernel_cache
-                .send_blocking_notification(move || invalidate_pages(&notifier, inode, offset))
-                .await;
+        node.has_pages.set(true);
+        if file.is_direct {
+            node.wait_for_invalidation().await;
+            if flags.0 & libc::O_DSYNC != 0 {
+                self.use_file(&file).sync().await?;
+            }
         }
-        if flags.0 & libc::O_DSYNC != 0 {
-            file.sync().await?;
-        }
-        Ok(data.len() as u32)
+        Ok(length as u32)
+    }
+
+    /// A commit can move the file to the version of another mount.
+    pub async fn sync_file(&self, handle: FileHandle) -> Result<(), Failure> {
+        let file = self.mount.files.get(handle)?;
+        self.use_file(&file).sync().await?;
+        file.node.wait_for_invalidation().await;
+        Ok(())
     }
 
     /// Space is not reserved: chunks are immutable, so each write needs new space anyway.
@@ -106,14 +176,14 @@ impl Context {
         mode: FallocateFlags,
     ) -> Result<(), Failure> {
         if !FallocateFlags::all().contains(mode) {
-            return Err(fuser::Errno::EOPNOTSUPP.into());
+            return Err(Errno::EOPNOTSUPP.into());
         }
         let (file, end) = (self.mount.files.get(handle)?, offset.saturating_add(length));
         if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
-            file.punch_hole(offset, length).await?;
+            self.use_file(&file).punch_hole(offset, length).await?;
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > file.get_size() {
-            file.set_size(end).await?;
+            self.use_file(&file).set_size(end).await?;
         }
         Ok(())
     }
@@ -121,20 +191,21 @@ impl Context {
     /// Serves `close`, which releases the `fcntl` locks of the calling process.
     pub async fn flush_file(&self, handle: FileHandle, owner: LockOwner) -> Result<(), Failure> {
         let file = self.mount.files.get(handle)?;
-        Ok(file.release_owner(owner).await.and(file.save_edits().await)?)
+        file.is_flushed.set(true);
+        let released = self.use_file(&file).release_owner(owner).await;
+        Ok(released.and(self.use_file(&file).save_edits().await)?)
     }
 
     /// Releases the locks of the open file description, and saves what was written through a mapping after `close`.
     /// The handle stays listed until then, so that an unmount waits for it.
     pub async fn release_file(&self, handle: FileHandle) -> Result<(), Failure> {
         let file = self.mount.files.get(handle)?;
+        file.node.write_back_count.update(|count| count + u64::from(file.is_mappable));
         let result = file.release_locks().await.and(file.save_edits().await);
         self.mount.files.remove(handle);
-        let Attributes { inode, version, .. } = file.get_known_attributes();
-        if let Some(version) =
-            version.filter(|_| version == file.page_version && !file.has_writers() && !file.is_diverged())
-        {
-            self.mount.page_versions.borrow_mut().insert(inode, version);
+        let version = file.get_known_attributes().version;
+        if let Some(version) = version.filter(|_| version == file.page_version && !file.has_writers()) {
+            self.mount.page_versions.borrow_mut().insert(file.node.id, version);
         }
         Ok(result?)
     }

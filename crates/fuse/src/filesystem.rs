@@ -18,7 +18,7 @@ use pandofs_client::LockOwner::{Fcntl, Flock};
 use pandofs_client::LockRange;
 
 use crate::adapter::{Adapter, Caller};
-use crate::convert::{copy_name, to_file_kind, to_file_lock, to_open_options};
+use crate::convert::{copy_name, to_file_kind, to_file_lock};
 use crate::negotiation::configure_kernel;
 use crate::reply::Deferred;
 use crate::xattrs::{copy_supported_name, join_names, to_xattr_mode};
@@ -49,10 +49,8 @@ impl Filesystem for Adapter {
         self.forget_nodes(nodes.iter().map(|node| (node.ino().0, node.nlookup())).collect());
     }
 
-    fn getattr(&self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        self.serve_request(Caller::new(request), reply, async move |context| {
-            context.get_attributes(node, handle).await
-        });
+    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.serve_request(Caller::new(request), reply, async move |context| context.get_attributes(node).await);
     }
 
     fn setattr(
@@ -186,8 +184,7 @@ impl Filesystem for Adapter {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _kill_suid_gid: bool, reply: ReplyOpen) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            let file = context.client.open_file(context.resolve_node(inode), to_open_options(flags)).await?;
-            Ok(context.register_file(file, flags, false))
+            context.open_file(inode, flags).await
         });
     }
 
@@ -221,7 +218,7 @@ impl Filesystem for Adapter {
     ) {
         let data = data.to_vec();
         self.serve_request(Caller::new(request), reply, async move |context| {
-            context.write_file(handle, offset, &data, write_flags, flags).await
+            context.write_file(handle, offset, data, write_flags, flags).await
         });
     }
 
@@ -241,9 +238,7 @@ impl Filesystem for Adapter {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _is_data_only: bool, reply: ReplyEmpty) {
-        self.serve_request(Caller::new(request), reply, async move |context| {
-            Ok(context.mount.files.get(handle)?.sync().await?)
-        });
+        self.serve_request(Caller::new(request), reply, async move |context| context.sync_file(handle).await);
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {

@@ -18,10 +18,10 @@ impl<T> Default for HandleTable<T> {
 }
 
 impl<T> HandleTable<T> {
-    pub fn insert(&self, value: T) -> FileHandle {
+    pub fn insert(&self, value: impl Into<Rc<T>>) -> FileHandle {
         self.last_number.update(|number| number + 1);
         let handle = FileHandle(self.last_number.get());
-        self.values.borrow_mut().insert(handle, Rc::new(value));
+        self.values.borrow_mut().insert(handle, value.into());
         handle
     }
 

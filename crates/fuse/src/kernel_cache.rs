@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use pandofs_client::{
-    Client, Inode, LeaseKey, VersionId, get_access_key, get_inode_key, get_name_key, get_owner_key, is_directory_inode,
+    Client, Inode, LeaseKey, get_access_key, get_inode_key, get_name_key, get_owner_key, is_directory_inode,
 };
 use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
 use tokio::sync::{Semaphore, oneshot};
@@ -47,8 +47,6 @@ pub(crate) struct Dentry {
     pub location: Location,
     pub parent: Inode,
     pub inode: Inode,
-    /// That of the attributes with which the name was sent.
-    pub version: Option<VersionId>,
 }
 
 #[derive(Clone)]
@@ -218,11 +216,6 @@ impl KernelCache {
         let (mut generations, key) = (self.generations.borrow_mut(), get_owner_key(inode).lease);
         let (_, thread_ids) = generations.iter_mut().find_map(|generation| generation.dentry_keys.get_mut(&key))?;
         (!thread_ids.contains(&thread_id)).then(|| thread_ids.push(thread_id)).and(Some((parent, name)))
-    }
-
-    /// The version with which the kernel got its latest cached name of `inode`.
-    pub fn find_version(&self, inode: Inode) -> Option<VersionId> {
-        self.find_dentry(inode, self.runtime.get_monotonic_time())?.version
     }
 
     fn find_dentry(&self, inode: Inode, time: Duration) -> Option<Dentry> {

@@ -9,7 +9,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use pandofs_client::{Attributes, FileKind, Inode, VersionId};
+use pandofs_client::{Attributes, FileKind, Inode};
 
 use crate::context::Context;
 use crate::errno::Failure;
@@ -63,7 +63,7 @@ impl Context {
     /// The inode of a node that this request names.
     pub fn resolve_node(&self, INodeNo(id): INodeNo) -> Inode {
         let mut nodes = self.mount.nodes.borrow_mut();
-        let inode = nodes.get_inode(id);
+        let inode = self.mount.file_nodes.find_inode(id).unwrap_or_else(|| nodes.get_inode(id));
         self.request.mark_busy(id);
         if self.previous_lookup.as_ref().is_some_and(|previous| previous.inode == Some(inode)) {
             nodes.confirm_splice(id, self.thread_id);
@@ -95,13 +95,6 @@ impl Context {
         self.previous_lookup.as_ref().filter(|lookup| lookup.parent == parent && lookup.name == name)
     }
 
-    /// Whether the kernel has been told the size of `version`, or of one that was current when this system call started.
-    /// If not, it asks before a read, but drops the reply if a write or an invalidation overtakes it.
-    pub fn is_size_known(&self, inode: Inode, version: Option<VersionId>) -> bool {
-        self.previous_lookup.as_ref().is_some_and(|previous| previous.inode == Some(inode))
-            || self.mount.kernel_cache.find_version(inode) == version
-    }
-
     /// The reply to a lookup or `mkdir` of `name`, which `find_entry` performs. Its `inode` is the node id.
     pub async fn create_entry_reply(
         self,
@@ -111,7 +104,7 @@ impl Context {
     ) -> Result<DeferredValue<TimedAttributes>, Failure> {
         let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
         let rename_count = mount.nodes.borrow().get_rename_count();
-        let attributes = find_entry(&self, parent_inode, name.clone()).await?;
+        let attributes = mount.follow_lookup(find_entry(&self, parent_inode, name.clone()).await?).await?;
         let old_parent = mount.nodes.borrow().find_parent(attributes.inode).filter(|&node| node != parent.0);
         let needs_alias =
             mount.last_lookups.has_moved(thread_id) || old_parent.is_some_and(|node| self.is_splice_contended(node));
@@ -128,7 +121,11 @@ impl Context {
                 nodes.record_lookup(found, mount.client.get_runtime().get_monotonic_time())
             } else {
                 nodes.clear_location(&location);
-                if needs_alias { get_file_alias(attributes.inode) } else { attributes.inode.0 }
+                if needs_alias {
+                    get_file_alias(attributes.inode)
+                } else {
+                    mount.file_nodes.look_up_node(attributes.inode)
+                }
             };
             drop(nodes);
             mount.lease_entry(location, node, attributes)

@@ -4,7 +4,6 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::pin::pin;
-use std::rc::Rc;
 use std::time::Duration;
 
 use fuser::{Config, MountOption, Session, SessionACL};
@@ -19,6 +18,7 @@ use crate::context::MountState;
 use crate::inode_numbers::InodeNumbers;
 use crate::kernel_cache::KernelCache;
 use crate::notifications::Notifications;
+use crate::page_notifications::PageNotifications;
 use crate::read_ahead::raise_read_ahead;
 
 /// How long a detached mount keeps serving the processes that still use it.
@@ -63,7 +63,8 @@ pub async fn serve_mount(
         let kernel_cache = kernel_cache.clone();
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(move |key| kernel_cache.recall_key(key)));
     }
-    let state = Rc::new(MountState::new(client, session.notifier(), kernel_cache));
+    let page_notifications = PageNotifications::new(session.notifier(), session.as_fd().try_clone_to_owned()?);
+    let state = MountState::new(client, page_notifications, kernel_cache);
 
     let (result_sender, mut session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse".into()).spawn(move || result_sender.send(session.run()))?;

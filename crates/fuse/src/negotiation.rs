@@ -17,8 +17,7 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) {
         | InitFlags::FUSE_DO_READDIRPLUS
         | InitFlags::FUSE_READDIRPLUS_AUTO
         | InitFlags::FUSE_CACHE_SYMLINKS
-        | InitFlags::FUSE_PARALLEL_DIROPS
-        | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
+        | InitFlags::FUSE_PARALLEL_DIROPS;
     config.add_capabilities(capabilities & config.capabilities()).expect("the kernel offers the capabilities");
     config.set_max_write(MAX_WRITE_BYTES).expect("MAX_WRITE_BYTES fits the session's buffer");
     config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("MAX_BACKGROUND_REQUESTS is positive");

@@ -1,35 +1,37 @@
-//! The version of each file to which all of its pages in the kernel belong, so that an open of that version can keep them.
+//! The version of each node to which all of its pages in the kernel belong, so that an open of that version can keep them.
 //!
 //! A version is recorded when a handle is released that has read only that version. An open would be too early: the kernel
 //! drops the older pages only after the reply, and a second open could overtake that.
 
-use pandofs_client::{Inode, VersionId};
+use pandofs_client::VersionId;
 use pandofs_runtime::HashMap;
+
+use crate::nodes::NodeId;
 
 const GENERATION_SIZE: usize = 1 << 16;
 
 /// Two generations. A version that is not recorded again for a whole generation is forgotten.
 #[derive(Default)]
 pub(crate) struct PageVersions {
-    current: HashMap<Inode, VersionId>,
-    previous: HashMap<Inode, VersionId>,
+    current: HashMap<NodeId, VersionId>,
+    previous: HashMap<NodeId, VersionId>,
 }
 
 impl PageVersions {
     /// Returns whether the pages can be kept for a handle that reads `version`. `None` stands for any other handle.
-    pub fn open_file(&mut self, inode: Inode, version: Option<VersionId>) -> bool {
-        let is_kept = version.is_some() && self.current.get(&inode).or(self.previous.get(&inode)) == version.as_ref();
+    pub fn open_file(&mut self, node: NodeId, version: Option<VersionId>) -> bool {
+        let is_kept = version.is_some() && self.current.get(&node).or(self.previous.get(&node)) == version.as_ref();
         if !is_kept {
-            self.current.remove(&inode);
-            self.previous.remove(&inode);
+            self.current.remove(&node);
+            self.previous.remove(&node);
         }
         is_kept
     }
 
-    pub fn insert(&mut self, inode: Inode, version: VersionId) {
+    pub fn insert(&mut self, node: NodeId, version: VersionId) {
         if self.current.len() >= GENERATION_SIZE {
             self.previous = std::mem::take(&mut self.current);
         }
-        self.current.insert(inode, version);
+        self.current.insert(node, version);
     }
 }

@@ -34,6 +34,7 @@ impl Context {
 impl MountState {
     /// For the reply to a request on `node`.
     pub fn lease_attributes(&self, node: NodeId, attributes: Attributes) -> TimedAttributes {
+        self.file_nodes.record_size(node, attributes.size);
         // The kernel does not learn that a write has cleared the set-id bits, or that an alias has changed its original.
         let is_cacheable = attributes.mode & (SET_UID | SET_GID) == 0 || attributes.version.is_none();
         let is_sole_node = node == attributes.inode.0 && !self.nodes.borrow().has_alias(attributes.inode);
@@ -60,6 +61,7 @@ impl MountState {
         // A change through one node of a directory would leave the dentries of its other nodes in place.
         let is_aliased = location.0 != parent.0
             || self.nodes.borrow().has_alias(parent)
+            || self.file_nodes.has_writer(node)
             || attributes.version.is_some() && node != inode.0;
         // The kernel decides `chmod`, `chown` and the sticky bit by the owner that it has, even if the attributes have expired.
         let lease = match is_aliased || self.needs_request(node) {
@@ -69,8 +71,7 @@ impl MountState {
             }
         };
         let mut timed = self.lease_attributes(node, attributes);
-        timed.entry_timeout =
-            self.kernel_cache.grant_dentry(Dentry { location, parent, inode, version: attributes.version }, lease);
+        timed.entry_timeout = self.kernel_cache.grant_dentry(Dentry { location, parent, inode }, lease);
         // `fuser` sends the node id as the inode number too, so `stat` must ask for the right one.
         if timed.attributes.ino.0 != node {
             self.kernel_cache.expire_attributes(node);

@@ -48,6 +48,10 @@ impl FileLocks {
         Ok(Self { inode, holdings: value.map(|value| decode_stored(&value)).unwrap_or_default() })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.holdings.is_empty()
+    }
+
     pub fn check_holder(&self, holder: LockHolder) -> Result<(), Error> {
         self.holdings.iter().any(|each| each.holder == holder).then_some(()).ok_or(Error::LocksLost)
     }

@@ -23,6 +23,7 @@ mod import;
 mod latency;
 mod locks;
 mod maintenance;
+mod mapping_claims;
 mod merge;
 mod mutation;
 mod permissions;

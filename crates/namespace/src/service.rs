@@ -17,6 +17,8 @@ use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_ser
 
 use crate::application::NodeState;
 use crate::file_locks::{Leases, validate_locks};
+use crate::mapping_claims::MappingClaims;
+use crate::mutation::validate_group;
 use crate::permissions::User;
 use crate::query::Listings;
 
@@ -59,13 +61,15 @@ pub(crate) struct NamespaceService {
     pub state: Rc<NodeState>,
     pub listings: RefCell<Listings>,
     pub leases: RefCell<Leases>,
+    pub mapping_claims: RefCell<MappingClaims>,
 }
 
 impl NamespaceService {
     pub fn register(store: Rc<Store>, state: Rc<NodeState>) {
         let router = store.router.clone();
         let listings = RefCell::new(Listings::new(router.runtime.generate_random()));
-        let service = Rc::new(Self { store, state, listings, leases: RefCell::default() });
+        let service =
+            Rc::new(Self { store, state, listings, leases: RefCell::default(), mapping_claims: RefCell::default() });
         router.runtime.spawn(service.clone().pin_stable_cycles());
         register_shard_service(&router, Service::Namespace, move |request| {
             service.clone().serve_request(request).map_err(StoreError::to_route_error)
@@ -80,9 +84,10 @@ impl NamespaceService {
         if let Call::SetLocks(request) = &body.call {
             self.renew_lease(request.holder);
         }
+        self.wait_for_mapped_writes(shard, &body).await;
         let user = User::new(body.credentials, caller.role);
         let start_time = self.store.router.runtime.get_monotonic_time();
-        let response = match (body.request_id, &body.cache) {
+        let mut response = match (body.request_id, &body.cache) {
             (_, Some(CacheRequest::Read(session))) if body.call.can_lease() => {
                 Box::pin(self.serve_leased_query(shard, &user, &body.call, *session)).await
             }
@@ -93,7 +98,11 @@ impl NamespaceService {
             }
             (None, _) => Err(StoreError::InvalidRequest),
         };
-        let is_call = !matches!(body.call, Call::PollLease { .. }) && matches!(caller.role, Role::Client { .. });
+        if let Ok(response) = &mut response {
+            self.hide_claimed_files(shard, body.claimant, response);
+        }
+        let is_call = !matches!(body.call, Call::PollLease { .. } | Call::ClaimMapping(_))
+            && matches!(caller.role, Role::Client { .. });
         if is_call && matches!(response, Ok(Response::Reply(_) | Response::Error(_) | Response::Leased(..))) {
             let latency = self.store.router.runtime.get_monotonic_time() - start_time;
             self.state.latencies.borrow_mut().record_call(body.call.is_mutation(), latency);
@@ -138,6 +147,7 @@ impl NamespaceService {
                 return Err(Error::InvalidArgument);
             }
             Call::LeaseNames { parent, names } => names.iter().try_for_each(|name| validate_location(parent, name))?,
+            Call::CommitGroup(commits) => validate_group(commits)?,
             Call::SetLocks(request) => validate_locks(&request.locks)?,
             Call::Peer { .. } if !matches!(role, Role::Node(_)) => return Err(Error::NotPermitted),
             _ => {}

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, AttributeChanges, ChangeToken, Credentials, FileKind, FileLock, Inode, ListingId, LockHolder,
-    LockRegistration, NameHash, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
+    AccessMask, AttributeChanges, ChangeToken, Claimant, Credentials, FileKind, FileLock, Inode, ListingId, LockHolder,
+    LockRegistration, MappingClaim, NameHash, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,11 +20,13 @@ pub struct Request {
     pub request_id: Option<RequestId>,
     pub call: Call,
     pub cache: Option<CacheRequest>,
+    /// A read does not wait for the claims of its own client.
+    pub claimant: Option<Claimant>,
 }
 
 impl Request {
     pub fn new(credentials: Credentials, request_id: Option<RequestId>, call: Call) -> Self {
-        Self { protocol_version: PROTOCOL_VERSION, credentials, request_id, call, cache: None }
+        Self { protocol_version: PROTOCOL_VERSION, credentials, request_id, call, cache: None, claimant: None }
     }
 }
 
@@ -72,12 +74,16 @@ pub enum Call {
     RemoveXattr { inode: Inode, name: Bytes },
     /// `Commit`.
     Commit(Commit),
+    /// `CommitGroup`. Commits different files in one transaction, each in the name of its own user.
+    CommitGroup(Vec<(Credentials, Commit)>),
     /// `Locks`.
     SetLocks(SetLocks),
     /// `ConflictingLock`, of a holder other than `holder`.
     TestLock { inode: Inode, holder: Option<LockHolder>, lock: FileLock },
     /// `Done`. Renews the lease of `holder`.
     RenewLocks { inode: Inode, holder: LockHolder },
+    /// `Claim`.
+    ClaimMapping(MappingClaim),
     /// `Page`.
     ListDirectory(ListDirectory),
     /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path. A name is
@@ -211,6 +217,7 @@ impl Call {
                 | Self::SetXattr { .. }
                 | Self::RemoveXattr { .. }
                 | Self::Commit(_)
+                | Self::CommitGroup(_)
                 | Self::SetLocks(_)
         )
     }
@@ -246,6 +253,9 @@ impl Call {
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
             Self::PollLease { shard, .. } => *shard,
+            Self::CommitGroup(commits) => {
+                commits.first().map_or(ShardId::TOPOLOGY, |(_, commit)| shards.get_home_shard(commit.inode))
+            }
             Self::GetAttributes { inode, .. }
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }
@@ -260,6 +270,7 @@ impl Call {
             | Self::SetLocks(SetLocks { inode, .. })
             | Self::TestLock { inode, .. }
             | Self::RenewLocks { inode, .. }
+            | Self::ClaimMapping(MappingClaim { inode, .. })
             | Self::ListDirectory(ListDirectory { directory: inode, .. }) => shards.get_home_shard(*inode),
             Self::GetStatistics { shard } | Self::ListRetainedVersions { shard, .. } | Self::Peer { shard, .. } => {
                 *shard

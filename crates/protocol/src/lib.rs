@@ -11,6 +11,7 @@ mod credentials;
 mod error;
 mod file_lock;
 pub mod limits;
+mod mapping_claim;
 mod reply;
 mod routing;
 
@@ -21,11 +22,13 @@ pub use call::{Call, Commit, Create, DeletedFile, ListDirectory, NewContent, New
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use error::Error;
 pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks};
+pub use mapping_claim::{CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimOutcome, Claimant, MappingClaim};
 pub use pandofs_crdt::{FileKind, FileTime, Inode, Ownership};
 pub use pandofs_types::RequestId;
 pub use reply::{
-    CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation, ListingId,
-    OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, RetainedVersion, RetainedVersionPage, Statistics,
+    CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation,
+    GroupOutcome, ListingId, OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, RetainedVersion,
+    RetainedVersionPage, Statistics,
 };
 pub use routing::{NameHash, ShardMap, compose_inode, is_directory_inode};
 

@@ -5,7 +5,9 @@ use pandofs_types::LeaseRenewal;
 use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;
-use crate::{Attributes, Content, Error, FileKind, FileLock, FileTime, Inode, LockOutcome, NameHash, VersionId};
+use crate::{
+    Attributes, ClaimOutcome, Content, Error, FileKind, FileLock, FileTime, Inode, LockOutcome, NameHash, VersionId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
@@ -33,8 +35,10 @@ pub enum Reply {
     File(OpenFile),
     Removed(Option<RemovedLink>),
     Commit(CommitOutcome),
+    CommitGroup(GroupOutcome),
     Locks(LockOutcome),
     ConflictingLock(Option<FileLock>),
+    Claim(ClaimOutcome),
     Xattr(Bytes),
     XattrNames(Vec<Bytes>),
     Page(DirectoryPage),
@@ -84,6 +88,14 @@ pub enum CommitOutcome {
     Stale { attributes: Attributes, content: Content },
     /// Nothing changed, because the file has no name left.
     Deleted(FileLocation),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupOutcome {
+    /// One element for each commit, as in [`CommitOutcome::Committed`].
+    Committed(Vec<Attributes>),
+    /// Nothing changed. Each element is the index of a commit that cannot take effect, and the result that it has alone.
+    Refused(Vec<(usize, Result<CommitOutcome, Error>)>),
 }
 
 /// One name of a file, or the last one if it is deleted.

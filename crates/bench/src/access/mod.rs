@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use mount::Mount;
-use pandofs_client::{AccessMask, AttributeChanges, Attributes, Client, Error, File, Inode, OpenOptions, Rename};
+use pandofs_client::{
+    AccessMask, AttributeChanges, Attributes, Client, Error, File, Inode, OpenOptions, Rename, ThreadId,
+};
 
 use crate::outcome::{DIRECTORY_MODE, FILE_MODE};
 
@@ -114,7 +116,11 @@ impl Access<'_> {
     /// Opens the file for reading or for writing, not both.
     pub async fn open_file(self, inode: Inode, location: Location, options: OpenOptions) -> Result<Handle, Error> {
         match self {
-            Self::Library(client) => client.open_file(inode, options).await.map(Handle::Library),
+            Self::Library(client) => {
+                // Each handle stands for another process.
+                let thread = ThreadId(client.get_runtime().generate_random() as u32);
+                client.with_thread(thread).open_file(inode, options).await.map(Handle::Library)
+            }
             Self::Mount(mount) => Ok(Handle::Mount(mount.clone(), mount.open_file(location, options).await?.into())),
         }
     }

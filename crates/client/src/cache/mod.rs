@@ -87,6 +87,10 @@ impl Cache {
         }
     }
 
+    pub fn get_holder(&self) -> u64 {
+        self.holder.get()
+    }
+
     /// `None` if `call` leases nothing, or `shard` has no session that is being polled.
     pub fn start_read(&self, shard: ShardId, call: &Call) -> Option<LeasedRead> {
         let session = &self.get_shard(shard).borrow().session;

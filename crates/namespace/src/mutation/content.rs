@@ -1,5 +1,7 @@
 //! Calls that give a file content: its creation, and the commit of a new version.
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use pandofs_chunks::{ChunkEpochs, Manifest};
 use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, Inode, Location, Plan, Stamp};
@@ -13,7 +15,7 @@ use pandofs_transport::ShardId;
 use super::attributes::{append_file_update, take_file};
 use super::entries::Slot;
 use super::{CallResult, Mutation};
-use crate::permissions::resolve_time;
+use crate::permissions::{User, resolve_time};
 use crate::revival::HandleTarget;
 
 impl Mutation<'_, '_> {
@@ -91,6 +93,20 @@ impl Mutation<'_, '_> {
     }
 
     pub(super) fn commit_content(&mut self, commit: &Commit) -> CallResult<CommitOutcome> {
+        match self.check_commit(commit, self.user)? {
+            ControlFlow::Break(outcome) => Ok(outcome),
+            ControlFlow::Continue((inode, call)) => {
+                Ok(CommitOutcome::Committed(take_file(self.execute_call(&call)?, inode).get_attributes()))
+            }
+        }
+    }
+
+    /// Writes nothing. Continues with the inode that `commit` changes, and the call that does so.
+    pub(super) fn check_commit(
+        &mut self,
+        commit: &Commit,
+        user: &User,
+    ) -> CallResult<ControlFlow<CommitOutcome, (Inode, Call)>> {
         if is_directory_inode(commit.inode) {
             return Err(Error::IsDirectory.into());
         }
@@ -105,16 +121,16 @@ impl Mutation<'_, '_> {
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());
         }
-        self.user.check_handle_access(file.get_ownership(), AccessMask::WRITE)?;
+        user.check_handle_access(file.get_ownership(), AccessMask::WRITE)?;
         let deletion = file.record.is_deleted().then(|| file.get_location(site));
         match (deletion, target.find_successor(commit.base, site, commit.rebase_on_remote)) {
             // After a remote unlink, the file comes back with what the other writers of this site had saved.
             (Some(location), successor) if location.is_local_unlink || successor.is_none() => {
-                return Ok(CommitOutcome::Deleted(location));
+                return Ok(ControlFlow::Break(CommitOutcome::Deleted(location)));
             }
             (_, Some(version)) => {
                 let (attributes, content) = (file.get_version_attributes(version), file.get_content(version));
-                return Ok(CommitOutcome::Stale { attributes, content });
+                return Ok(ControlFlow::Break(CommitOutcome::Stale { attributes, content }));
             }
             (_, None) => {}
         }
@@ -122,10 +138,9 @@ impl Mutation<'_, '_> {
         let epoch = if base.is_none() { commit.content.epochs.added } else { commit.content.epochs.all };
         self.check_chunk_epochs(self.state.shards.get_home_shard(inode), &commit.content, epoch)?;
         let copy_inode = self.allocate_inode(self.state.shards.get_home_shard(inode), false)?;
-        let ownership = self.user.get_ownership_after_write(file.get_ownership());
+        let ownership = user.get_ownership_after_write(file.get_ownership());
         let attributes = ownership.map(|_| AttributeUpdate { ownership, ..AttributeUpdate::default() });
-        let plan = self.execute_call(&Call::WriteFile { inode, base, content, mtime, copy_inode, attributes })?;
-        Ok(CommitOutcome::Committed(take_file(plan, inode).get_attributes()))
+        Ok(ControlFlow::Continue((inode, Call::WriteFile { inode, base, content, mtime, copy_inode, attributes })))
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod apply;
 mod attributes;
+mod commit_group;
 mod content;
 mod entries;
 mod excerpt;
@@ -23,6 +24,7 @@ use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
 use pandofs_transport::{Role, ShardId};
 use smallvec::SmallVec;
 
+pub(crate) use self::commit_group::validate_group;
 use self::excerpt::Excerpt;
 pub(crate) use self::excerpt::serve_excerpt;
 use self::view::LockedHeader;
@@ -44,6 +46,8 @@ struct Mutation<'a, 'b> {
     now: FileTime,
     /// Kept across runs, because the locks that a call needs depend on it.
     new_inode: &'a mut Option<Inode>,
+    /// The same for each commit of a group.
+    copy_inodes: &'a mut Vec<Option<Inode>>,
     headers: SmallVec<[LockedHeader; 4]>,
     /// The entries and records that the call's checks have read. The planner takes them over.
     checked_entries: SmallVec<[(Location, Option<Entry>); 2]>,
@@ -85,7 +89,7 @@ impl NamespaceService {
         request_id: RequestId,
         run: impl Fn(&mut Mutation) -> CallResult<Reply>,
     ) -> Result<Response, StoreError> {
-        let mut allocated_inode = None;
+        let (mut allocated_inode, mut copy_inodes) = (None, Vec::new());
         let body = |transaction: &mut Transaction| {
             let now = FileTime::from_nanoseconds(self.store.router.runtime.get_wall_time());
             let mut mutation = Mutation {
@@ -96,6 +100,7 @@ impl NamespaceService {
                 user,
                 now,
                 new_inode: &mut allocated_inode,
+                copy_inodes: &mut copy_inodes,
                 headers: SmallVec::new(),
                 checked_entries: SmallVec::new(),
                 checked_file: None,
@@ -137,6 +142,7 @@ impl Mutation<'_, '_> {
             Call::Link { inode, parent, name } => self.link_file(*inode, locate(parent, name)).map(Reply::Attributes),
             Call::Rename(rename) => self.rename_entry(rename).map(Reply::Removed),
             Call::Commit(commit) => self.commit_content(commit).map(Reply::Commit),
+            Call::CommitGroup(commits) => self.commit_group(commits).map(Reply::CommitGroup),
             Call::SetLocks(request) => self.set_locks(request).map(Reply::Locks),
             Call::SetAttributes { inode, changes } => {
                 let (user, now) = (self.user, self.now);

@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use pandofs_runtime::probe;
 use pandofs_transport::ShardId;
-use pandofs_types::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, POLL_TIME, SessionId};
+use pandofs_types::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
 
-use self::table::{LeaseEnd, LeaseTable, Session};
+use self::table::{LeaseEnd, LeaseTable, Recall, Session};
 use crate::read::Reads;
 use crate::shard::command::{Command, Effects, TransactionId};
 use crate::shard::leader::Leader;
@@ -81,6 +81,10 @@ impl Leader {
             }
             recalls
         };
+        self.wait_for_recalls(awaited_recalls).await;
+    }
+
+    async fn wait_for_recalls(&self, awaited_recalls: Vec<(Rc<Session>, Recall)>) {
         if let Some(end) = self.leases.inherited_end.get() {
             probe!("store.inherited_leases_awaited");
             self.runtime.sleep(end.saturating_sub(self.runtime.get_monotonic_time())).await;
@@ -105,6 +109,17 @@ impl Reads {
     /// Grants `key` ahead of a read. If this succeeds, the rows of `key` change only after it is recalled.
     pub fn grant_lease(&self, shard: ShardId, session: SessionId, key: LeaseKey) -> bool {
         self.shards.get_leader(shard).is_ok_and(|leader| leader.grant_lease(session, key))
+    }
+
+    /// Returns when no client other than `holder` uses what it had cached under `key` at the call.
+    pub async fn recall_key(&self, shard: ShardId, key: LeaseKey, holder: Option<u64>) -> Result<(), StoreError> {
+        let leader = self.shards.get_leader(shard)?;
+        let (writer, now) =
+            (holder.map(|holder| LeaseWriter { holder, keys: vec![key] }), leader.runtime.get_monotonic_time());
+        let locks = std::iter::once((key.lock, key.least_mode));
+        let recalls = leader.leases.table.borrow_mut().recall_keys(locks, writer.as_ref(), now);
+        leader.wait_for_recalls(recalls).await;
+        Ok(())
     }
 
     /// Returns `None` if the session is closed or unknown. The client must then drop what it has cached under it.

@@ -1,0 +1,248 @@
+//! Commits the edits that a call [depends on](crate::dependencies).
+//!
+//! If a program writes two files in turn, neither can be committed first: each has edits that depend on the other's. So
+//! the files are flushed at one instant, and committed in one transaction.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, try_join_all};
+use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
+use pandofs_protocol::{Call, CommitOutcome, GroupOutcome, Reply};
+use pandofs_runtime::probe;
+use tokio::sync::Mutex;
+
+use crate::commit::{CommitCall, PendingCommit};
+use crate::connection::{CALL_TIMEOUT, Connection, PendingCall};
+use crate::dependencies::{Barrier, Health, Trigger};
+use crate::error::expect_reply;
+use crate::file_state::FileState;
+use crate::{Client, Error};
+
+/// The maximum delay before a stale commit is repeated grows by this much with each attempt.
+const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
+/// A file that takes longer to lock or flush delays only the calls that evidently depend on it.
+const STALL_TIME: Duration = Duration::from_millis(500);
+/// How long a commit waits for the next part of an append.
+const APPEND_TIMEOUT: Duration = Duration::from_millis(100);
+const APPEND_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// After this many attempts, a group no longer grows by the files that were edited while it waited for its locks.
+const MAX_REGROUP_COUNT: u32 = 8;
+
+/// A [`Call::CommitGroup`], and its result once that is known. Any of its files can be the first to ask for it.
+pub(crate) struct GroupCall(Mutex<(PendingCall, Option<Result<GroupOutcome, Error>>)>);
+
+impl GroupCall {
+    /// The result of the commit at `index`, as if it had been sent alone. `None` if another one was refused.
+    pub async fn get_result(&self, connection: &Connection, index: usize) -> Option<Result<Reply, Error>> {
+        let (call, result) = &mut *self.0.lock().await;
+        if result.is_none() {
+            match connection.send_call(call).await {
+                Err(error @ Error::OutcomeUnknown { .. }) => return Some(Err(error)),
+                reply => *result = Some(reply.and_then(|reply| expect_reply!(reply, CommitGroup))),
+            }
+        }
+        let outcome = match result.as_ref()? {
+            Ok(GroupOutcome::Committed(files)) => {
+                files.get(index).map(|attributes| CommitOutcome::Committed(*attributes)).ok_or(Error::UnexpectedReply)
+            }
+            Ok(GroupOutcome::Refused(refusals)) => {
+                refusals.iter().find(|(refused, _)| *refused == index)?.1.clone().map_err(Error::from)
+            }
+            Err(error) => Err(*error),
+        };
+        Some(outcome.map(Reply::Commit))
+    }
+}
+
+enum Attempt {
+    Saved,
+    /// A node has refused a commit, which is now rebased.
+    Refused,
+    /// The group is not the one to commit any more.
+    Outdated,
+}
+
+impl Client {
+    /// Saves all edits of `state` that were made before the call, with their dependencies. After an error they are kept,
+    /// and a later call can save them.
+    pub(crate) async fn commit_edits(&self, state: &Rc<FileState>, trigger: Trigger) -> Result<(), Error> {
+        if !state.is_dirty() {
+            return Ok(());
+        }
+        self.wait_for_barrier(trigger, Some(state)).await?;
+        state.check_not_fenced()?;
+        if state.is_unlinked.get() && state.editor.needs_commit() {
+            // No version is needed, but the edits must not accumulate in memory.
+            let mut unresolved = state.version_lock.lock().await;
+            self.send_commit(state, &mut unresolved).await?;
+            state.editor.mark_committed(state.editor.flush().await?);
+        }
+        Ok(())
+    }
+
+    /// Saves the edits on which a change depends that this thread is about to make.
+    pub(crate) async fn commit_earlier_edits(&self, trigger: Trigger) -> Result<(), Error> {
+        self.wait_for_barrier(trigger, None).await.map_err(|error| match error {
+            // The change itself has not been sent.
+            Error::OutcomeUnknown { shard } => Error::Unavailable { shard },
+            error => error,
+        })
+    }
+
+    async fn wait_for_barrier(&self, trigger: Trigger, target: Option<&Rc<FileState>>) -> Result<(), Error> {
+        if let Some(model) = self.shared.process_model.get().filter(|_| trigger != Trigger::Edit) {
+            model.write_back_mappings(self.thread, target.map(|state| state.id)).await;
+        }
+        let barrier = Barrier { trigger, target, last_number: self.shared.files.get_last_number() };
+        let (runtime, mut deadline, mut attempt_count, mut regroup_count) = (self.get_runtime(), None, 0, 0);
+        loop {
+            let group = self.select_group(barrier);
+            if group.is_empty() {
+                return Ok(());
+            }
+            let numbers = Vec::from_iter(group.iter().map(|state| state.get_last_edit().number));
+            let result = Box::pin(self.commit_group(barrier, &group, regroup_count < MAX_REGROUP_COUNT)).await;
+            for (state, number) in group.iter().zip(numbers).filter(|(state, _)| !barrier.is_target(state)) {
+                let has_continued = state.get_last_edit().number > number || state.origins.running_edit_count.get() > 0;
+                state.origins.is_stream.update(|is_stream| is_stream || has_continued);
+            }
+            match result {
+                Ok(Attempt::Saved) => {}
+                Ok(Attempt::Outdated) => regroup_count += 1,
+                Ok(Attempt::Refused) => {
+                    let now = runtime.get_monotonic_time();
+                    if now >= *deadline.get_or_insert(now + CALL_TIMEOUT) {
+                        return Err(Error::Contended);
+                    }
+                    if attempt_count > 0 {
+                        runtime.sleep_with_jitter(REBASE_DELAY_STEP * attempt_count).await;
+                    }
+                    attempt_count += 1;
+                }
+                Err(error) if !self.release_stalled_files(barrier, &group) => return Err(error),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// The next files to commit, in the order of their locks.
+    fn select_group(&self, barrier: Barrier) -> Vec<Rc<FileState>> {
+        let mut dependencies = self.list_dependencies(barrier);
+        dependencies.sort_by_key(|state| (barrier.is_target(state), state.origins.first_number.get()));
+        let mut group: Vec<Rc<FileState>> = Vec::new();
+        for state in dependencies {
+            let is_same_file = |other: &Rc<FileState>| {
+                other.get_inode() == state.get_inode() || other.opened_inode == state.opened_inode
+            };
+            if group.len() == MAX_GROUP_COMMIT_COUNT || group.iter().any(is_same_file) {
+                break;
+            }
+            group.push(state);
+        }
+        group.sort_by_key(|state| state.id);
+        group
+    }
+
+    /// Marks the files of `group` as stalled. Returns whether `barrier` then no longer waits for one of them.
+    fn release_stalled_files(&self, barrier: Barrier, group: &[Rc<FileState>]) -> bool {
+        for state in group {
+            state.origins.health.update(|health| health.max(Health::Stalled));
+        }
+        let remaining = self.list_dependencies(barrier);
+        group.iter().any(|state| !contains_state(&remaining, state))
+    }
+
+    /// Drops `step` and returns `None` if it is slow, and `barrier` need not wait for all of `group`.
+    async fn run_step<T>(
+        &self,
+        barrier: Barrier<'_>,
+        group: &[Rc<FileState>],
+        step: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut step = pin!(step);
+        if group.iter().all(|state| barrier.is_target(state)) {
+            return Some(step.await);
+        }
+        match self.get_runtime().run_with_timeout(STALL_TIME, &mut step).await {
+            Ok(output) => Some(output),
+            Err(_) if self.release_stalled_files(barrier, group) => None,
+            Err(_) => Some(step.await),
+        }
+    }
+
+    async fn commit_group(
+        &self,
+        barrier: Barrier<'_>,
+        group: &[Rc<FileState>],
+        may_grow: bool,
+    ) -> Result<Attempt, Error> {
+        let lock_files = async {
+            let mut members = Vec::new();
+            for state in group {
+                members.push((state, state.version_lock.lock().await));
+            }
+            members
+        };
+        let Some(mut members) = self.run_step(barrier, group, lock_files).await else { return Ok(Attempt::Outdated) };
+        for (state, unresolved) in &mut members {
+            self.send_commit(state, unresolved).await?;
+        }
+        self.wait_for_appends(barrier, group).await;
+
+        // There is no suspension from here to the first poll of each flush.
+        let current = self.select_group(barrier);
+        members.retain(|(state, _)| contains_state(&current, state));
+        if members.is_empty() || may_grow && members.len() < current.len() {
+            return Ok(Attempt::Outdated);
+        }
+        let flush_files = try_join_all(members.iter().map(|(state, _)| self.flush_edits(state)));
+        let Some(flushes) = self.run_step(barrier, &current, flush_files).await else { return Ok(Attempt::Outdated) };
+        let (commits, flushes): (Vec<_>, Vec<_>) = flushes?.into_iter().unzip();
+
+        let mut commits = Vec::from_iter(members.iter().map(|(state, _)| state.writer.borrow().clone()).zip(commits));
+        let calls = if commits.len() == 1 {
+            let (credentials, commit) = commits.remove(0);
+            vec![CommitCall::Single(PendingCall::new(credentials, Call::Commit(commit)))]
+        } else {
+            probe!("client.files_committed_together");
+            let call = PendingCall::new(self.credentials.clone(), Call::CommitGroup(commits));
+            let call = Rc::new(GroupCall(Mutex::new((call, None))));
+            (0..members.len()).map(|index| CommitCall::Member(call.clone(), index)).collect()
+        };
+        for (((_, unresolved), call), flush) in members.iter_mut().zip(calls).zip(flushes) {
+            **unresolved = Some(PendingCommit { call, flush });
+        }
+        // Only the first member waits for the call, so that an unknown outcome costs one timeout.
+        let ((state, unresolved), others) = members.split_first_mut().expect("the group is not empty");
+        let first = self.send_commit(state, unresolved).await;
+        if let Err(error @ Error::OutcomeUnknown { .. }) = first {
+            return Err(error);
+        }
+        let others = join_all(others.iter_mut().map(|(state, unresolved)| self.send_commit(state, unresolved))).await;
+        let is_saved = others.into_iter().try_fold(first?, |is_saved, result| result.map(|other| is_saved && other))?;
+        Ok(if is_saved { Attempt::Saved } else { Attempt::Refused })
+    }
+
+    /// A commit between two parts of an append would let the append of another client in between.
+    async fn wait_for_appends(&self, barrier: Barrier<'_>, group: &[Rc<FileState>]) {
+        let runtime = self.get_runtime();
+        let deadline = runtime.get_monotonic_time() + APPEND_TIMEOUT;
+        let is_unfinished = |state: &Rc<FileState>| {
+            let now = runtime.get_monotonic_time();
+            state.unfinished_append.get().is_some_and(|(thread, time)| {
+                let has_returned =
+                    thread == self.thread && !matches!(barrier.trigger, Trigger::Timer | Trigger::Volume);
+                !has_returned && now < deadline.min(time + APPEND_TIMEOUT)
+            })
+        };
+        while group.iter().any(is_unfinished) {
+            runtime.sleep(APPEND_POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn contains_state(states: &[Rc<FileState>], state: &Rc<FileState>) -> bool {
+    states.iter().any(|other| Rc::ptr_eq(other, state))
+}

@@ -1,0 +1,157 @@
+//! The node ids by which the kernel knows regular files.
+//!
+//! The kernel has one size and one page cache for each node. A writer keeps its own bytes if another site replaces them,
+//! so a lookup then returns another node, an *alias*, and new handles use that. Otherwise the id is the inode number.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use pandofs_client::{Attributes, Inode, PageCache};
+use pandofs_runtime::HashMap;
+
+use crate::context::{Context, MountState};
+use crate::errno::Failure;
+use crate::files::OpenFile;
+use crate::nodes::NodeId;
+use crate::open_node::OpenNode;
+
+/// Odd, like the aliases of directories, and far above them.
+const FIRST_ALIAS_ID: NodeId = (3 << 62) + 1;
+/// A prime. A size is needed only from a lookup to the open of the same system call.
+const SIZE_SLOT_COUNT: usize = 4093;
+
+pub(crate) struct FileNodes {
+    open_nodes: RefCell<HashMap<NodeId, Weak<OpenNode>>>,
+    /// Those that have had a handle that can be mapped for writing.
+    mappable_nodes: RefCell<HashMap<NodeId, Weak<OpenNode>>>,
+    /// The inode and the lookup count of each alias that the kernel has.
+    aliases: RefCell<HashMap<NodeId, (Inode, u64)>>,
+    alias_ids: RefCell<HashMap<Inode, Vec<NodeId>>>,
+    alias_count: Cell<u64>,
+    /// The last size that was sent for a node.
+    sent_sizes: Box<[Cell<(NodeId, u64)>]>,
+}
+
+impl Default for FileNodes {
+    fn default() -> Self {
+        Self {
+            open_nodes: RefCell::default(),
+            mappable_nodes: RefCell::default(),
+            aliases: RefCell::default(),
+            alias_ids: RefCell::default(),
+            alias_count: Cell::new(0),
+            sent_sizes: vec![Cell::default(); SIZE_SLOT_COUNT].into(),
+        }
+    }
+}
+
+impl FileNodes {
+    pub fn find_inode(&self, alias: NodeId) -> Option<Inode> {
+        self.aliases.borrow().get(&alias).map(|(inode, _)| *inode)
+    }
+
+    /// Any handle of node `id`.
+    pub fn find_handle(&self, id: NodeId) -> Option<Rc<OpenFile>> {
+        self.find_open_node(id)?.find_handle(|_| true)
+    }
+
+    /// Whether node `id` can come to differ from the current version.
+    pub fn has_writer(&self, id: NodeId) -> bool {
+        self.find_handle(id).is_some_and(|file| file.has_writers())
+    }
+
+    pub fn get_open_node(&self, mount: &Rc<MountState>, id: NodeId, is_mappable: bool) -> Rc<OpenNode> {
+        let node = self.find_open_node(id).unwrap_or_else(|| OpenNode::new(mount.clone(), id));
+        self.open_nodes.borrow_mut().insert(id, Rc::downgrade(&node));
+        if is_mappable {
+            self.mappable_nodes.borrow_mut().insert(id, Rc::downgrade(&node));
+        }
+        node
+    }
+
+    pub fn remove_open_node(&self, node: &OpenNode) {
+        self.open_nodes.borrow_mut().remove(&node.id);
+        self.mappable_nodes.borrow_mut().remove(&node.id);
+    }
+
+    pub fn list_mappable_nodes(&self) -> Vec<Rc<OpenNode>> {
+        self.mappable_nodes.borrow().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// The node through which a new handle of `inode` is to be opened. `is_shared` tells whether it would share the bytes
+    /// of an existing handle.
+    pub fn select_node(&self, inode: Inode, is_shared: impl Fn(&OpenFile) -> bool) -> NodeId {
+        let ids = self.list_nodes(inode);
+        let shared = ids.clone().find(|&id| self.find_handle(id).is_some_and(|file| is_shared(&file)));
+        shared.or_else(|| ids.clone().find(|&id| self.find_handle(id).is_none())).unwrap_or_else(|| {
+            self.alias_count.update(|count| count + 1);
+            FIRST_ALIAS_ID + 2 * self.alias_count.get()
+        })
+    }
+
+    /// Counts the reference that the kernel gets from a reply with node `id`.
+    pub fn record_lookup(&self, inode: Inode, id: NodeId) -> NodeId {
+        if id != inode.0 {
+            let insert_alias = || {
+                self.alias_ids.borrow_mut().entry(inode).or_default().push(id);
+                (inode, 0)
+            };
+            self.aliases.borrow_mut().entry(id).or_insert_with(insert_alias).1 += 1;
+        }
+        id
+    }
+
+    /// The node for the reply to a lookup of `inode`.
+    pub fn look_up_node(&self, inode: Inode) -> NodeId {
+        self.record_lookup(inode, self.select_node(inode, |file| file.is_joinable()))
+    }
+
+    pub fn forget_node(&self, id: NodeId, lookup_count: u64) {
+        let (mut aliases, mut alias_ids) = (self.aliases.borrow_mut(), self.alias_ids.borrow_mut());
+        let Some((inode, count)) = aliases.remove(&id) else { return };
+        if count > lookup_count {
+            aliases.insert(id, (inode, count - lookup_count));
+        } else if let Some(mut ids) = alias_ids.remove(&inode).filter(|ids| ids.len() > 1) {
+            ids.retain(|other| *other != id);
+            alias_ids.insert(inode, ids);
+        }
+    }
+
+    pub fn record_size(&self, id: NodeId, size: u64) {
+        self.sent_sizes[id as usize % SIZE_SLOT_COUNT].set((id, size));
+    }
+
+    pub fn has_sent_other_size(&self, id: NodeId, size: u64) -> bool {
+        let (last_id, last_size) = self.sent_sizes[id as usize % SIZE_SLOT_COUNT].get();
+        last_id == id && last_size != size
+    }
+
+    fn list_nodes(&self, inode: Inode) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        std::iter::once(inode.0).chain(self.alias_ids.borrow().get(&inode).cloned().unwrap_or_default())
+    }
+
+    fn find_open_node(&self, id: NodeId) -> Option<Rc<OpenNode>> {
+        self.open_nodes.borrow().get(&id)?.upgrade()
+    }
+}
+
+impl MountState {
+    /// Moves the handles of a file that a lookup has found to its current version, if they can follow it.
+    pub async fn follow_lookup(&self, found: Attributes) -> Result<Attributes, Failure> {
+        let mut files = self.file_nodes.list_nodes(found.inode).filter_map(|id| self.file_nodes.find_handle(id));
+        let Some(file) = files.find(|file| file.is_joinable()) else { return Ok(found) };
+        let followed = file.follow_attributes(found).await?;
+        file.node.wait_for_invalidation().await;
+        Ok(if file.is_joinable() { Attributes { inode: found.inode, ..followed } } else { found })
+    }
+}
+
+impl Context {
+    /// The attributes of what the handles of `node` read, once the kernel has no other pages. `None` if it has no handle.
+    pub async fn get_open_attributes(&self, node: NodeId) -> Result<Option<Attributes>, Failure> {
+        let Some(file) = self.mount.file_nodes.find_handle(node) else { return Ok(None) };
+        let attributes = self.use_file(&file).get_attributes().await?;
+        file.node.wait_for_invalidation().await;
+        Ok(Some(attributes))
+    }
+}

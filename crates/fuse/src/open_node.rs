@@ -1,0 +1,136 @@
+//! A kernel inode that has open handles, and the upkeep of its pages.
+//!
+//! A reply that shows a new version is sent only after the pages of the old one are gone. An invalidation makes the kernel
+//! ignore the attributes in replies to earlier requests, so it also tells the kernel a larger size. The kernel learns of a
+//! smaller one from the next short read. See `journal/page-coherence.md`.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use pandofs_client::PageCache;
+use pandofs_runtime::LocalBoxFuture;
+use tokio::sync::{RwLock, watch};
+
+use crate::context::MountState;
+use crate::files::OpenFile;
+use crate::nodes::NodeId;
+
+/// Far longer than it takes a request from the device to the event loop.
+const DISPATCH_TIME: Duration = Duration::from_millis(3);
+/// Bounds the wait for the write-back of removed mappings, if others keep writing back.
+const MAX_DISPATCH_WAIT_COUNT: usize = 300;
+
+pub(crate) struct OpenNode {
+    pub id: NodeId,
+    mount: Rc<MountState>,
+    handles: RefCell<Vec<Weak<OpenFile>>>,
+    /// The offset and the size of the invalidation that has not started yet.
+    queued_invalidation: Cell<Option<(u64, u64)>>,
+    requested_count: Cell<u64>,
+    completed_count: watch::Sender<u64>,
+    /// Whether the kernel may have got pages since all were last dropped. Only those can be dirty.
+    pub has_pages: Cell<bool>,
+    /// Held shared by write-backs. It is fair, so a writer waits only for those that have started.
+    pub write_back_lock: RwLock<()>,
+    /// Counts the write-backs, and the releases of mappable handles.
+    pub write_back_count: Cell<u64>,
+    /// The kernel holds back the write-back of a file while it waits for its truncation.
+    pub truncation_lock: RwLock<()>,
+    /// The thread whose open has just been refused.
+    pub refused_thread: Cell<Option<u32>>,
+}
+
+impl OpenNode {
+    pub fn new(mount: Rc<MountState>, id: NodeId) -> Rc<Self> {
+        Rc::new(Self {
+            id,
+            mount,
+            handles: RefCell::default(),
+            queued_invalidation: Cell::new(None),
+            requested_count: Cell::new(0),
+            completed_count: watch::Sender::new(0),
+            has_pages: Cell::new(false),
+            write_back_lock: RwLock::new(()),
+            write_back_count: Cell::new(0),
+            truncation_lock: RwLock::new(()),
+            refused_thread: Cell::new(None),
+        })
+    }
+
+    pub fn add_handle(&self, file: &Rc<OpenFile>) {
+        let mut handles = self.handles.borrow_mut();
+        handles.retain(|handle| handle.strong_count() > 0);
+        handles.push(Rc::downgrade(file));
+    }
+
+    /// All handles of a node share their bytes.
+    pub fn find_handle(&self, is_match: impl Fn(&OpenFile) -> bool) -> Option<Rc<OpenFile>> {
+        self.handles.borrow().iter().filter_map(Weak::upgrade).find(|file| is_match(file))
+    }
+
+    pub fn list_handles(&self) -> Vec<Rc<OpenFile>> {
+        self.handles.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn is_being_invalidated(&self) -> bool {
+        *self.completed_count.borrow() < self.requested_count.get()
+    }
+
+    async fn send_invalidations(self: Rc<Self>) {
+        while let Some((offset, size)) = self.queued_invalidation.take() {
+            let (count, id, notifications) =
+                (self.requested_count.get(), self.id, self.mount.page_notifications.clone());
+            self.has_pages.update(|has_pages| has_pages && offset > 0);
+            let notify = move || notifications.invalidate_pages(id, offset, size);
+            if let Err(error) = self.mount.kernel_cache.send_blocking_notification(notify).await {
+                tracing::debug!(id, %error, "cannot invalidate the page cache");
+            }
+            self.completed_count.send_replace(count);
+        }
+    }
+}
+
+impl PageCache for OpenNode {
+    fn start_invalidation(self: Rc<Self>, offset: u64, size: u64) {
+        // The kernel drops the pages at the open of the next reader.
+        if self.find_handle(|file| file.is_readable()).is_none() {
+            return;
+        }
+        let is_running = self.is_being_invalidated();
+        self.requested_count.update(|count| count + 1);
+        self.queued_invalidation.update(|queued| Some((queued.map_or(offset, |queued| queued.0.min(offset)), size)));
+        if !is_running {
+            self.mount.client.get_runtime().spawn(self.clone().send_invalidations());
+        }
+    }
+
+    fn wait_for_invalidation(&self) -> LocalBoxFuture<'_, ()> {
+        let count = self.requested_count.get();
+        Box::pin(async move { drop(self.completed_count.subscribe().wait_for(|completed| *completed >= count).await) })
+    }
+
+    /// `munmap` and `exit` queue the pages before they return, and the release follows the last page.
+    fn wait_for_write_back(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async move {
+            // Without a `close`, a mapping cannot have outlived its descriptor, whose `close` saves the pages.
+            if self.find_handle(|file| file.is_mappable && file.is_flushed.get()).is_none() {
+                return;
+            }
+            for _ in 0..MAX_DISPATCH_WAIT_COUNT {
+                drop(self.write_back_lock.write().await);
+                let (count, is_idle) = (self.write_back_count.get(), !self.mount.page_notifications.has_requests());
+                self.mount.client.get_runtime().sleep(DISPATCH_TIME).await;
+                if is_idle && count == self.write_back_count.get() {
+                    return;
+                }
+            }
+        })
+    }
+}
+
+impl Drop for OpenNode {
+    fn drop(&mut self) {
+        self.mount.file_nodes.remove_open_node(self);
+    }
+}

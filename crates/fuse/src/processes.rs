@@ -1,0 +1,144 @@
+//! What the client needs to know about the calling processes to order their writes, which FUSE does not tell.
+
+use std::cell::{Cell, RefCell};
+use std::collections::hash_map::Entry;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use pandofs_client::{PageCache, ProcessModel, ThreadId};
+use pandofs_runtime::{HashMap, LocalBoxFuture};
+
+use crate::context::MountState;
+use crate::open_node::OpenNode;
+
+/// The kernel reuses a thread id only after it has gone through all the others.
+const LINEAGE_CACHE_TIME: Duration = Duration::from_secs(1);
+const MAX_LINEAGE_LENGTH: usize = 256;
+/// Opening `maps` waits for an `execve`, which can itself be waiting for the reply to a `close`.
+const MAPS_TIMEOUT: Duration = Duration::from_millis(20);
+
+pub(crate) struct Processes {
+    mount: Weak<MountState>,
+    lineages: RefCell<HashMap<ThreadId, Option<Rc<[u32]>>>>,
+    cleared_at: Cell<Duration>,
+}
+
+impl Processes {
+    pub fn new(mount: &Rc<MountState>) -> Self {
+        Self { mount: Rc::downgrade(mount), lineages: RefCell::default(), cleared_at: Cell::default() }
+    }
+
+    fn get_lineage(&self, thread: ThreadId) -> Option<Rc<[u32]>> {
+        let (now, mut lineages) =
+            (self.mount.upgrade()?.client.get_runtime().get_monotonic_time(), self.lineages.borrow_mut());
+        if now > self.cleared_at.get() + LINEAGE_CACHE_TIME {
+            self.cleared_at.set(now);
+            lineages.clear();
+        }
+        lineages.entry(thread).or_insert_with(|| read_lineage(thread)).clone()
+    }
+
+    /// The threads whose stores to a mapping of `node` `caller` can know of.
+    fn list_writers(&self, node: &OpenNode, caller: ThreadId) -> Vec<ThreadId> {
+        let handles = node.list_handles();
+        let openers = handles.iter().filter(|file| file.is_mappable).map(|file| file.opener);
+        let mut threads =
+            Vec::from_iter(openers.filter(|&opener| handles.len() > 1 || self.is_descendant(caller, opener)));
+        // A mapping is inherited only by descendants, and a descriptor usually is.
+        threads.extend((!threads.is_empty()).then_some(caller));
+        threads
+    }
+}
+
+impl ProcessModel for Processes {
+    fn is_descendant(&self, caller: ThreadId, writer: ThreadId) -> bool {
+        self.get_lineage(caller)
+            .zip(self.get_lineage(writer))
+            .is_none_or(|(caller, writer)| caller.contains(&writer[0]))
+    }
+
+    /// Only an invalidation makes the kernel write back, and it drops the clean pages too. So this checks first that the
+    /// file is mapped.
+    fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async move {
+            let Some(mount) = self.mount.upgrade() else { return };
+            let mut mappings = HashMap::<ThreadId, Option<Vec<u64>>>::default();
+            for node in mount.file_nodes.list_mappable_nodes() {
+                drop(node.write_back_lock.write().await);
+                let Some(file) = node.find_handle(|file| file.is_mappable) else { continue };
+                let (inode, is_saved) =
+                    (file.get_known_attributes().inode, Some(file.get_content_id()) == saved_content);
+                if is_saved || !file.is_linked() || !node.has_pages.get() && !node.is_being_invalidated() {
+                    continue;
+                }
+                // The kernel shows the number from its latest reply.
+                let numbers = [inode.0, mount.kernel_cache.inode_numbers.narrow_number(inode.0), node.id];
+                for thread in self.list_writers(&node, caller) {
+                    if let Entry::Vacant(entry) = mappings.entry(thread) {
+                        entry.insert(read_mapped_inodes(&mount, thread).await);
+                    }
+                    let is_mapped =
+                        mappings[&thread].as_ref().is_none_or(|ids| numbers.iter().any(|number| ids.contains(number)));
+                    if is_mapped && node.truncation_lock.try_write().is_ok() {
+                        node.clone().start_invalidation(0, file.get_size());
+                        node.wait_for_invalidation().await;
+                        break;
+                    }
+                }
+            }
+        })
+    }
+}
+
+/// The process of `thread`, and its ancestors. `None` if it has exited, or is in another PID namespace.
+fn read_lineage(thread: ThreadId) -> Option<Rc<[u32]>> {
+    let (mut lineage, mut next) = (Vec::new(), thread.0);
+    while lineage.is_empty() || next != 0 {
+        let status =
+            std::fs::read(format!("/proc/{next}/status")).ok().filter(|_| lineage.len() < MAX_LINEAGE_LENGTH)?;
+        let status = String::from_utf8_lossy(&status);
+        let parse_field = |label| status.lines().find_map(|line| line.strip_prefix(label))?.trim().parse().ok();
+        lineage.push(parse_field("Tgid:")?);
+        next = parse_field("PPid:")?;
+    }
+    Some(lineage.into())
+}
+
+/// The inode numbers of the shared mappings of `thread`, on any file system. `None` if they are unknown.
+async fn read_mapped_inodes(mount: &MountState, thread: ThreadId) -> Option<Vec<u64>> {
+    let runtime = mount.client.get_runtime();
+    let read_maps = runtime.run_blocking(move || {
+        std::fs::read(format!("/proc/{}/maps", thread.0))
+            .map(|maps| parse_shared_inodes(&String::from_utf8_lossy(&maps)))
+    });
+    runtime.run_with_timeout(MAPS_TIMEOUT, read_maps).await.ok()?.ok()
+}
+
+fn parse_shared_inodes(maps: &str) -> Vec<u64> {
+    let parse_line = |line: &str| {
+        let mut fields = line.split_ascii_whitespace();
+        fields.nth(1).filter(|permissions| permissions.ends_with('s'))?;
+        fields.nth(2)?.parse().ok()
+    };
+    maps.lines().filter_map(parse_line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_shared_mappings_are_listed() {
+        let maps =
+            "1000-2000 rw-s 00000000 00:2f 77   /a b\n2000-3000 rw-p 00000000 00:2f 78 /c\n3000-4000 r--s 0 0:1 79\n";
+        assert_eq!(parse_shared_inodes(maps), [77, 79]);
+    }
+
+    #[test]
+    fn a_lineage_starts_with_the_process_and_its_parent() {
+        let lineage = read_lineage(ThreadId(std::process::id())).unwrap();
+        assert_eq!(lineage[0], std::process::id());
+        assert_eq!(lineage.get(1).copied().unwrap_or(0), std::os::unix::process::parent_id());
+        assert_eq!(read_lineage(ThreadId::UNKNOWN), None);
+    }
+}

@@ -10,6 +10,7 @@
 mod access;
 mod catch_up;
 mod content;
+mod costs;
 mod cpu;
 mod data;
 mod deletes;
@@ -30,6 +31,7 @@ use anyhow::Result;
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_runtime_host::{Identity, run_with_router};
 
+pub use crate::costs::{Cost, measure_costs};
 pub use crate::deletes::{DeleteResults, LatencyComparison, ResourceSample};
 use crate::driver::Group;
 pub use crate::large_directory::SizeComparison;

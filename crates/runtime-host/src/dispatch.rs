@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use pandofs_runtime::HashMap;
+use pandofs_runtime::{HashMap, count};
 use pandofs_transport::{CallError, Caller, Handler, MAX_MESSAGE_BYTES, Request, Responder, Role, Service};
 
 use crate::frame::Reply;
@@ -26,6 +26,15 @@ impl Dispatcher {
         payload: Bytes,
         send_reply: Option<impl FnOnce(Reply) + 'static>,
     ) {
+        match service {
+            Service::Namespace => count!("requests.namespace"),
+            Service::Transaction => count!("requests.transaction"),
+            Service::Raft => count!("requests.raft"),
+            Service::Merge => count!("requests.merge"),
+            Service::Stream => count!("requests.stream"),
+            _ => count!("requests.other"),
+        }
+        count!("requests.bytes", payload.len());
         let responder: Responder = match send_reply {
             None => Box::new(drop),
             send_reply => {

@@ -11,6 +11,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker, ready};
 
+use pandofs_runtime::count;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -93,6 +94,7 @@ impl SharedSocket {
     fn poll_write(&self, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         loop {
             ready!(self.stream.poll_write_ready(context))?;
+            count!("socket.writes");
             match self.stream.try_write_vectored(slices) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
@@ -113,6 +115,7 @@ impl SharedSocket {
     /// does not accept returns to the owner, which waits for space or finds the error.
     pub fn write_delegated_output(&self) -> bool {
         let mut bytes = mem::take(&mut self.lock_output().bytes);
+        count!("socket.writes", !bytes.is_empty());
         let (was_full, written_count) = (bytes.len() >= OUTPUT_BYTES, self.stream.try_write(&bytes).unwrap_or(0));
         let is_complete = written_count == bytes.len();
         let mut output = self.lock_output();

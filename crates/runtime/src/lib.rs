@@ -6,6 +6,7 @@
 
 mod clock;
 pub mod codec;
+pub mod counters;
 pub mod disk;
 pub mod hash;
 pub mod probe;

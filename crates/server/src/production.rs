@@ -15,9 +15,11 @@ use std::{env, thread};
 use futures_util::future::{Either, select};
 use pandofs_cluster_config::{ClusterConfig, ClusterDirectory};
 use pandofs_runtime::SharedRuntime;
+use pandofs_runtime::codec::encode;
+use pandofs_runtime::counters::read_counters;
 use pandofs_runtime_host::{HostDisk, HostError, HostNetwork, LoopQueues, run_on_runtime, serve_revocations};
 use pandofs_storage::{LsmEngine, LsmOptions};
-use pandofs_transport::{LoopAddress, NodeId, Plane, Role};
+use pandofs_transport::{LoopAddress, NodeId, Plane, Request, Role, Service};
 use tokio::sync::{Barrier, SetOnce};
 
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
@@ -126,6 +128,8 @@ impl NodeHost<'_> {
         let resources = self.open_resources(runtime.clone(), Plane::Metadata, queues).await?;
         if is_first_loop {
             serve_revocations(runtime.clone(), resources.network.clone(), self.cluster, self.node);
+            let report_counters = |Request { responder, .. }| responder(Ok(encode(&read_counters())));
+            resources.network.register_handler(Service::Counters, Rc::new(report_counters));
         }
         let consensus = start_metadata_loop(resources, create_loop_options(self.cluster.get_config()))?;
         if is_first_loop {

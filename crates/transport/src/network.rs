@@ -59,6 +59,8 @@ pub enum Service {
     Leadership,
     /// The exchange of certificate revocation lists.
     Revocation,
+    /// The totals of the work that a process has done.
+    Counters,
     /// A call that the receiver passes on to another node of its site.
     Forward,
 }
@@ -84,7 +86,9 @@ impl Service {
             Self::Revocation => true,
             Self::Retirement | Self::Import => role == Role::Administrator,
             Self::AttachmentEpoch | Self::Forward => matches!(role, Role::Node(_)),
-            Self::Snapshot | Self::NodeStatus | Self::Membership => !matches!(role, Role::Client { .. }),
+            Self::Snapshot | Self::Counters | Self::NodeStatus | Self::Membership => {
+                !matches!(role, Role::Client { .. })
+            }
             Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {
                 matches!(role, Role::Node(_))
             }

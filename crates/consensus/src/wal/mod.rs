@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use frame::{Batch, FrameReader, encode_frame};
 pub use frame::{HardState, LogChange, Record};
+use pandofs_runtime::count;
 use pandofs_runtime::disk::{Disk, File};
 use pandofs_transport::{ShardId, SiteMap};
 
@@ -229,6 +230,8 @@ impl Wal {
         self.durable_position = written.position;
         self.written_bytes += written.byte_count;
         self.sync_count += 1;
+        count!("log.writes");
+        count!("log.bytes", written.byte_count);
         self.is_writing = false;
     }
 

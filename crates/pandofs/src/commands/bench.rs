@@ -7,6 +7,7 @@ use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, ValueEnum};
 use pandofs_bench::{DeleteParameters, Load, Machine, Mix, Settings, TreeSize, Workload, run_benchmark};
 
+use super::bench_costs::CostsCommand;
 use super::bench_report::format_report;
 use crate::arguments::{ClusterArgument, parse_seconds};
 use crate::output::{print_json, print_line};
@@ -24,6 +25,13 @@ Examples:
   pandofs bench metadata --cluster /tmp/demo --rate 30000 --duration 60 --json
   pandofs bench metadata --cluster /tmp/demo --rate 500 --duration 10 --directories 2000 --shared-entries 5000")]
 pub enum BenchCommand {
+    #[command(flatten)]
+    Workload(Box<WorkloadCommand>),
+    Costs(CostsCommand),
+}
+
+#[derive(Subcommand)]
+pub enum WorkloadCommand {
     /// Creates, unlinks, renames, moves and other namespace changes
     #[command(after_help = "Example:\n  pandofs bench metadata --cluster /tmp/demo --rate 3000 --duration 30")]
     Metadata {
@@ -209,7 +217,7 @@ fn parse_count(minimum: u64, maximum: u64) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(minimum..=maximum)
 }
 
-fn parse_duration(text: &str) -> Result<Duration, String> {
+pub(super) fn parse_duration(text: &str) -> Result<Duration, String> {
     Some(parse_seconds(text)?)
         .filter(|duration| !duration.is_zero())
         .ok_or_else(|| "expected more than 0 seconds".into())
@@ -235,6 +243,15 @@ impl From<TreeArguments> for TreeSize {
 
 impl BenchCommand {
     pub fn run(self) -> Result<()> {
+        match self {
+            Self::Workload(command) => command.run(),
+            Self::Costs(command) => command.run(),
+        }
+    }
+}
+
+impl WorkloadCommand {
+    fn run(self) -> Result<()> {
         let (workload, common) = self.into_workload();
 
         let settings = Settings {

@@ -2,6 +2,7 @@
 
 mod add_site;
 mod bench;
+mod bench_costs;
 mod bench_report;
 mod certificate;
 mod conflicts;

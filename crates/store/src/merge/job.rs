@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_runtime::HybridClock;
+use pandofs_runtime::{HybridClock, count};
 use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
@@ -82,10 +82,13 @@ impl JobStep {
 
     /// Waits until the job holds all requested locks. Returns false, and lets no other task run, if none was contended.
     pub async fn wait_for_locks(&mut self) -> Result<bool, JobAborted> {
-        let has_waited = !self.requests.is_empty();
+        let (has_waited, start) = (!self.requests.is_empty(), self.leader.runtime.get_monotonic_time());
         while let Some((lock, (mode, grant))) = self.requests.pop_first() {
             grant.await.map_err(|_| JobAborted)?;
             self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)?;
+        }
+        if self.leader.shard == ShardId::TOPOLOGY {
+            count!("merges.topology_lock_wait_us", time: self.leader.runtime.get_monotonic_time() - start);
         }
         Ok(has_waited)
     }
@@ -302,7 +305,13 @@ impl Merges {
             call_count: 0,
             thread_count: THREAD_THRESHOLDS.partition_point(|multiple| multiple * offloaded_bytes <= input_bytes),
         };
+        let (start, operation_count) = (leader.runtime.get_monotonic_time(), step.operations.len());
         worker.run_step(&mut step).await.map_err(|JobAborted| StoreError::Aborted)?;
+        count!("merges.operations", operation_count);
+        if leader.shard == ShardId::TOPOLOGY {
+            count!("merges.topology_operations", operation_count);
+            count!("merges.topology_steps_us", time: leader.runtime.get_monotonic_time() - start);
+        }
         leader.update_job(job.id, |state| {
             state.worker = Some(worker);
             state.writes.append(step.writes);

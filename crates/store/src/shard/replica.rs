@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use pandofs_runtime::codec::{encode, encode_into};
-use pandofs_runtime::{HashMap, HashSet, probe};
+use pandofs_runtime::{HashMap, HashSet, count, probe};
 use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
 use serde::Serialize;
@@ -158,7 +158,9 @@ impl Replica {
             timestamp,
             writes: writes.iter().map(|write| write.map(Bytes::copy_from_slice)).collect(),
         });
+        let mut row_count = 0u64;
         for write in writes.iter() {
+            row_count += 1;
             match write {
                 Write::Insert { key, value } => self.table.insert(key, value),
                 Write::Put { key, value } => self.table.put(key, value),
@@ -166,6 +168,7 @@ impl Replica {
                 Write::Delta { key, delta } => self.table.add_delta(key, delta),
             }
         }
+        count!("rows.applied", row_count);
         application.observe_writes(self.shard, &writes);
         observer(id, timestamp, &writes);
         if !items.is_empty() {

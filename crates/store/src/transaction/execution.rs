@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_runtime::probe;
+use pandofs_runtime::{count, probe};
 use pandofs_transport::ShardId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,6 +32,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_millis(300);
 const QUEUED_WAIT: LockWait = LockWait { timeout: Duration::from_millis(700), may_wait_for_job: true };
 /// The wait for a lock while others are held is between this value and twice it, so that one side of a deadlock wins.
 const BRIEF_WAIT_MICROS: u64 = 10_000;
+/// Only for a counter.
+const SLOW_CALL_TIME: Duration = Duration::from_millis(25);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The transactions of one coordinating shard that can wait for the first reply of one remote shard.
 const JOIN_WINDOW_SIZE: usize = 64;
@@ -94,8 +96,16 @@ impl TransactionManager {
             has_queued |= matches!(contention, Some(Contention::JoinWindow(_)));
             transaction.may_exceed_windows = has_queued || contention.is_some();
             match transaction.execute(request, contention.take(), &mut body).await {
-                Ok(value) => return Ok(value),
-                Err(Failure::Contended(cause)) => contention = Some(cause),
+                Ok(value) => {
+                    count!("calls");
+                    count!("calls.time_us", time: get_elapsed_time());
+                    count!("calls.slow", get_elapsed_time() > SLOW_CALL_TIME);
+                    return Ok(value);
+                }
+                Err(Failure::Contended(cause)) => {
+                    count!("calls.restarts");
+                    contention = Some(cause);
+                }
                 Err(Failure::Error(error @ (StoreError::InvalidRequest | StoreError::RequestExpired))) => {
                     return Err(error);
                 }
@@ -242,7 +252,8 @@ impl Transaction<'_> {
                 Effects { writes, items: items.into(), clock_lead, lease_writer: self.lease_writer.clone() },
             ))
         };
-        let branches = self.branches.drain(..).filter_map(take_effects).collect();
+        let branches: Vec<_> = self.branches.drain(..).filter_map(take_effects).collect();
+        count!("calls.shards", branches.len());
         self.manager.commit_branches(self.id, self.timestamp, branches).await
     }
 }

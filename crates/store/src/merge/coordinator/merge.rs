@@ -2,7 +2,7 @@
 
 use futures_util::future::join;
 use pandofs_runtime::codec::decode;
-use pandofs_runtime::probe;
+use pandofs_runtime::{count, probe};
 
 use super::Coordinator;
 use crate::flow_control::admission::divide_call_rate;
@@ -37,7 +37,9 @@ impl Coordinator {
             }
             let (has_backlog, time) = (!self.backlog.is_empty(), self.get_time() - start);
             self.pacing.record_merge(cut_bytes, time, has_backlog, has_priority);
-            tracing::debug!(has_backlog, cut_bytes, ?time, "ran a merge");
+            count!("merges");
+            count!("merges.with_backlog", has_backlog);
+            count!("merges.time_us", time: time);
         }
         // Without a backlog, a new poll gives a newer cut.
         self.next_reports.take_if(|_| self.backlog.is_empty());

@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use pandofs_runtime::count;
 use pandofs_transport::ShardId;
 
 use self::running_job::MIN_STEP_TIMEOUT;
@@ -164,6 +165,7 @@ impl Coordinator {
         if reports.len() < shard_count {
             return None;
         }
+        count!("merges.poll_us", time: self.get_time() - now);
         self.pacing.record_poll(self.get_time() - now);
         let site_watermark = reports.iter().map(|report| report.watermark).min()?;
         self.directive.site_watermark = self.directive.site_watermark.max(site_watermark);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use pandofs_runtime::codec::encode;
+use pandofs_runtime::count;
 use pandofs_transport::ShardId;
 
 use super::Coordinator;
@@ -96,7 +97,9 @@ impl RunningJob {
             self.run_step().await;
         }
         if self.result.is_ok() {
+            let start = self.leader.runtime.get_monotonic_time();
             self.result = self.commit().await.and(self.result);
+            count!("merges.commit_us", time: self.leader.runtime.get_monotonic_time() - start);
         }
         if let Err(error) = self.result {
             let JobDescription { id, kind, .. } = self.description;
@@ -122,7 +125,12 @@ impl RunningJob {
         };
         let replies = join_all(mailboxes.into_iter().map(call_shard)).await;
         let time = self.leader.runtime.get_monotonic_time() - start;
-        tracing::debug!(index, shard_count = replies.len(), ?time, "ran a step");
+        match index {
+            _ if self.description.kind == JobKind::Maintenance => count!("maintenance.steps_us", time: time),
+            0 => count!("merges.step_0_us", time: time),
+            1 => count!("merges.step_1_us", time: time),
+            _ => count!("merges.later_steps_us", time: time),
+        }
         if let Err(error) = self.leader.touch(self.description.id) {
             self.result = Err(error);
         }

@@ -46,8 +46,8 @@ rank, and its number matched one of the new rank. The two transfers then restart
 - A replica does not vote between its promotion and its admission, normally a few round trips.
 - The balancer counts replicas and leaders, and ignores their size and load.
 - A drain cannot be cancelled, and the certificate of a removed node stays valid.
-- A process keeps only its own site's map on disk. After a restart it needs one running node of each other site in its
-  cluster file.
+- A process keeps only its own site's map on disk. One that knows no running node of a site reads its cluster file again and
+  asks other sites. In a cluster of one site, that file must be current.
 - If the three founding holders of a shard all start with empty disks, and reach each other before any node with a newer map,
   they form an empty group until they learn that map.
 - The balancer's timers restart with each topology leader, which delays a rebuild.

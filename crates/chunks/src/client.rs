@@ -1,6 +1,6 @@
 //! Cached, verified reads and bounded uploads at one site.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::DiskUsage;
-use pandofs_transport::{Layout, NodeId, Service, SharedNetwork, SiteId};
+use pandofs_transport::{Layout, NodeId, OutageDetector, Service, SharedNetwork, SiteId, Target};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::cache::Cache;
@@ -76,6 +76,7 @@ pub struct ChunkClient {
     pub(crate) runtime: SharedRuntime,
     pub(crate) replicas: Rc<Replicas>,
     pub(crate) lease: Rc<Lease>,
+    pub(crate) outage_detector: OnceCell<Rc<OutageDetector>>,
     shipping_batcher: Rc<ShippingBatcher>,
     epoch: Cell<u64>,
     block_cache: RefCell<Cache<BlockRange, Bytes>>,
@@ -110,6 +111,7 @@ impl ChunkClient {
             lease: Lease::new(replicas.clone()),
             shipping_batcher: ShippingBatcher::new(replicas.clone()),
             replicas,
+            outage_detector: OnceCell::new(),
             epoch: Cell::new(0),
             block_cache: RefCell::new(Cache::new(options.cache_bytes)),
             page_cache: RefCell::new(Cache::new(PAGE_CACHE_BYTES)),
@@ -205,7 +207,8 @@ impl ChunkClient {
             return Ok(());
         }
         // The future is large, and most reads and writes never need it.
-        Box::pin(self.replicas.ensure_subtrees(subtrees, purpose, self.get_epoch())).await
+        let ensure = Box::pin(self.replicas.ensure_subtrees(subtrees, purpose, self.get_epoch()));
+        if purpose == Purpose::Commit { self.run_write(Target::ChunkCoordinators, ensure).await } else { ensure.await }
     }
 
     /// Appends the sources of `range` to `pieces`. Bytes beyond the end of the file are zeros.
@@ -324,7 +327,7 @@ impl ChunkClient {
         let (client, weight) = (self.clone(), message.payload.len().max(BLOCK_BYTES));
         self.uploading_bytes.set(self.uploading_bytes.get() + weight);
         TaskHandle::spawn(&self.runtime, async move {
-            let result = client.replicas.write_chunk(&message).await;
+            let result = client.write_chunk(&message).await;
             on_finish(result);
             client.uploading_bytes.set(client.uploading_bytes.get() - weight);
             client.upload_finished.notify_waiters();

@@ -40,6 +40,8 @@ const SWEEP_BATCH_LENGTH: usize = 8192;
 const MAX_LEASED_CHUNK_COUNT: usize = 1 << 22;
 /// A lease can refer to a page that was freed.
 const LEASED_PAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the time for which leases of pages that do not exist can hold up a round.
+const UNREADABLE_LEASED_PAGES_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A snapshot of the manifests that a site refers to, which can be scanned repeatedly.
 pub trait References {
@@ -190,12 +192,16 @@ impl Collector {
                 _ => return Err(ChunkError::NoQuorum),
             }
         }
-        let mut leased = BTreeSet::new();
+        let (runtime, mut leased, mut wasted_time) = (&self.replicas.runtime, BTreeSet::new(), Duration::ZERO);
         while let Some(subtree) = pending.pop_first().filter(|_| leased.len() < MAX_LEASED_CHUNK_COUNT) {
             leased.insert(subtree.chunk.get_fingerprint());
-            let children =
-                self.replicas.runtime.run_with_timeout(LEASED_PAGE_TIMEOUT, self.list_children(subtree)).await;
-            pending.extend(children.into_iter().flatten().flatten());
+            if wasted_time < UNREADABLE_LEASED_PAGES_TIMEOUT {
+                let start = runtime.get_monotonic_time();
+                match runtime.run_with_timeout(LEASED_PAGE_TIMEOUT, self.list_children(subtree)).await {
+                    Ok(Ok(children)) => pending.extend(children),
+                    _ => wasted_time += runtime.get_monotonic_time() - start,
+                }
+            }
         }
         Ok(leased)
     }

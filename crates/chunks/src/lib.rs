@@ -18,6 +18,7 @@ mod error;
 mod fence;
 mod lease;
 mod manifest;
+mod outage;
 mod placement;
 mod priority;
 mod protocol;

@@ -334,6 +334,8 @@ impl Replicas {
             if let Some(result) = self.send_command(node, payload.clone()).await? {
                 return Ok(result);
             }
+            // A node with too many requests answers at once.
+            self.runtime.sleep_with_jitter(RETRY_DELAY).await;
         }
     }
 

@@ -52,6 +52,7 @@ impl Client {
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
             move_count: Cell::new(0),
         };
+        shared.chunks.set_outage_detector(shared.connection.outage_detector.clone());
         Self { shared: Rc::new(shared), credentials, recalls_own_cache: false, thread: ThreadId::UNKNOWN }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use pandofs_protocol::cache::CacheRequest;
 use pandofs_protocol::{Call, Redirect, Reply, Request, Response, ShardMap};
 use pandofs_runtime::{SharedRuntime, probe};
-use pandofs_transport::{REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId};
+use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
 use tokio::sync::Semaphore;
 
 use crate::cache::{Cache, Mutation};
@@ -22,9 +22,6 @@ use crate::{Credentials, Error, Inode, NameHash, NamespaceError};
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A call that starts this soon after another timed out gets only [`ATTEMPT_TIMEOUT`]. The kernel repeats a failed lookup
-/// at once, and runs renames one after the other, either of which would multiply the time until a refusal.
-const REPEATED_CALL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// A rename can be redirected for each of its two parents, and then to the topology shard.
 const MAX_REDIRECT_COUNT: usize = 8;
@@ -60,15 +57,23 @@ impl PendingCall {
     }
 }
 
+/// Calls of one kind need the same quorums beside that of their own shard.
+fn classify_call(call: &Call) -> u8 {
+    match call {
+        Call::MakeDirectory { .. } | Call::RemoveDirectory { .. } => 3,
+        Call::Rename(_) | Call::Link { .. } => 2,
+        _ => call.is_mutation().into(),
+    }
+}
+
 pub(crate) struct Connection {
     pub router: Rc<ShardRouter>,
     pub site: SiteId,
     pub cache: OnceCell<Rc<Cache>>,
+    pub outage_detector: Rc<OutageDetector>,
     slots: Rc<SlotPool>,
     permits: Semaphore,
     split_directories: RefCell<InodeCache<()>>,
-    /// The end of the last [`REPEATED_CALL_INTERVAL`].
-    unavailable_until: Cell<Duration>,
     clock_recovery: Rc<ClockRecovery>,
     /// Set when a node has refused a start time, which shows that this host's wall time is far from the site's.
     is_wall_time_wrong: Cell<bool>,
@@ -82,7 +87,7 @@ impl Connection {
             slots: SlotPool::new(router.runtime.generate_random()),
             permits: Semaphore::new(MAX_CONCURRENT_CALLS),
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
-            unavailable_until: Cell::default(),
+            outage_detector: OutageDetector::new(router.runtime.clone()),
             clock_recovery: Rc::default(),
             is_wall_time_wrong: Cell::new(false),
             router,
@@ -133,8 +138,7 @@ impl Connection {
     async fn deliver_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let runtime = self.get_runtime();
         let (start, mut shard) = (runtime.get_monotonic_time(), self.select_shard(call));
-        let timeout = if start < self.unavailable_until.get() { ATTEMPT_TIMEOUT } else { CALL_TIMEOUT };
-        let Ok(_permit) = runtime.run_with_timeout(timeout, self.permits.acquire()).await else {
+        let Ok(_permit) = runtime.run_with_timeout(CALL_TIMEOUT, self.permits.acquire()).await else {
             return Err(call.create_timeout_error(shard));
         };
         for _ in 0..MAX_REDIRECT_COUNT {
@@ -146,7 +150,9 @@ impl Connection {
             if !call.request.call.is_mutation() {
                 call.request.cache = read.map(|(_, read)| CacheRequest::Read(read.session));
             }
-            match self.send_to_shard(call, shard, start + timeout).await? {
+            let target = Target::Shard { shard, kind: classify_call(&call.request.call) };
+            let attempts = async { self.send_to_shard(call, shard, start + CALL_TIMEOUT).await.transpose() };
+            match self.outage_detector.run_call(target, attempts, || self.wait_for_leader(shard)).await.transpose()? {
                 Some(Response::Leased(result, values)) => {
                     let (cache, read) = read.ok_or(Error::UnexpectedReply)?;
                     cache.wait_for_overtaken_leases().await;
@@ -166,14 +172,19 @@ impl Connection {
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
                 Some(Response::Redirect(Redirect::Topology)) => call.needs_topology = true,
-                None => {
-                    self.unavailable_until.set(runtime.get_monotonic_time() + REPEATED_CALL_INTERVAL);
-                    return Err(call.create_timeout_error(shard));
-                }
+                None => return Err(call.create_timeout_error(shard)),
             }
             shard = self.select_shard(call);
         }
         Err(Error::UnexpectedReply)
+    }
+
+    fn wait_for_leader(&self, shard: ShardId) -> impl Future<Output = ()> + use<> {
+        let (router, site) = (self.router.clone(), self.site);
+        async move {
+            let reply = router.call_with_retries(site, shard, Service::Leadership, &(), ATTEMPT_TIMEOUT, CALL_TIMEOUT);
+            let _: Result<(), RouteError> = reply.await;
+        }
     }
 
     /// This host's wall time stays out of the clock, which carries only timestamps of nodes.
@@ -207,7 +218,12 @@ impl Connection {
             // The timeout grows with the elapsed time, so that a leader that is merely slow gets to reply.
             // The last attempt gets enough time for a refusal, which would otherwise count as an unknown outcome.
             let timeout = ATTEMPT_TIMEOUT.max((now - start) / 2).min(deadline - now).max(ATTEMPT_TIMEOUT / 2);
-            match self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await {
+            // This future can be dropped while the attempt is in flight.
+            let earlier_may_have_executed = call.may_have_executed;
+            call.may_have_executed |= call.slot.is_some();
+            let result = self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await;
+            call.may_have_executed = earlier_may_have_executed;
+            match result {
                 Ok(response) => {
                     self.clock_recovery.cancel_recovery();
                     return Ok(Some(response));
@@ -215,7 +231,7 @@ impl Connection {
                 Err(RouteError::Rejected) if call.may_have_executed => return Ok(None),
                 Err(RouteError::Rejected) => return Err(Error::Rejected),
                 Err(RouteError::NoReply) => call.may_have_executed |= call.slot.is_some(),
-                Err(RouteError::NotLeader { .. }) => {}
+                Err(RouteError::NotLeader { .. } | RouteError::Overloaded) => {}
             }
             // Nodes that have not learnt this client's timestamp from each other by now have forgotten it.
             if self.router.is_timestamp_refused.take() && now - start >= ATTEMPT_TIMEOUT {

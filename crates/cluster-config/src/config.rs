@@ -103,9 +103,13 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    pub fn get_addresses(&self) -> NodeAddresses {
+        NodeAddresses { metadata: self.address.clone(), data: self.data_address.clone() }
+    }
+
     /// The request that registers this node with its site.
     pub fn create_addition(&self, node_index: u16) -> MapChange {
-        let addresses = NodeAddresses { metadata: self.address.clone(), data: self.data_address.clone() };
+        let addresses = self.get_addresses();
         MapChange::AddNode { node_index, name: self.name.clone(), addresses }
     }
 }

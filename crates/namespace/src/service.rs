@@ -13,7 +13,7 @@ use pandofs_protocol::{
     is_directory_inode,
 };
 use pandofs_store::{Interrupt, Store, StoreError};
-use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_service};
+use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_service_with_polls};
 
 use crate::application::NodeState;
 use crate::file_locks::{Leases, validate_locks};
@@ -71,7 +71,8 @@ impl NamespaceService {
         let service =
             Rc::new(Self { store, state, listings, leases: RefCell::default(), mapping_claims: RefCell::default() });
         router.runtime.spawn(service.clone().pin_stable_cycles());
-        register_shard_service(&router, Service::Namespace, move |request| {
+        let is_poll = |request: &Request| matches!(request.call, Call::PollLease { .. } | Call::RenewLocks { .. });
+        register_shard_service_with_polls(&router, Service::Namespace, is_poll, move |request| {
             service.clone().serve_request(request).map_err(StoreError::to_route_error)
         });
     }

@@ -1,6 +1,7 @@
 //! The production [`Network`]: the choice of a connection for each request.
 
 use std::cell::{Cell, RefCell};
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,7 +9,8 @@ use bytes::Bytes;
 use pandofs_cluster_config::{ClusterConfig, ClusterDirectory};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
 use pandofs_transport::{
-    CallError, Handler, LoopAddress, MAX_MESSAGE_BYTES, MapCache, Network, NodeId, Plane, Role, Service, SiteId,
+    CallError, Handler, LoopAddress, MAX_MESSAGE_BYTES, MapCache, Network, NodeAddresses, NodeId, Plane, Role, Service,
+    SiteId,
 };
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -73,6 +75,7 @@ enum Channel {
 
 /// Must be used within [`run_on_runtime`](crate::run_on_runtime). Dropping it closes its sockets.
 pub struct HostNetwork {
+    cluster_path: PathBuf,
     config: ClusterConfig,
     map_cache: MapCache,
     identity: Identity,
@@ -129,6 +132,7 @@ impl HostNetwork {
         let map_cache = MapCache::default();
         map_cache.set_listed_nodes(cluster.get_config().list_nodes().map(|(node, _)| node));
         Ok(Self {
+            cluster_path: cluster.get_path().into(),
             config: cluster.get_config().clone(),
             map_cache,
             identity,
@@ -250,6 +254,18 @@ impl Network for HostNetwork {
 
     fn get_map_cache(&self) -> &MapCache {
         &self.map_cache
+    }
+
+    fn load_listed_nodes(&self) -> LocalBoxFuture<'static, Vec<(NodeId, NodeAddresses)>> {
+        let (path, layout) = (self.cluster_path.clone(), self.config.to_layout());
+        // A file that is missing, half copied or of another cluster adds no node.
+        let load_nodes = move || {
+            let cluster =
+                ClusterDirectory::load(&path).ok().filter(|cluster| cluster.get_layout().is_extension_of(&layout))?;
+            let nodes = layout.list_sites().flat_map(|site| cluster.get_config().list_site_nodes(site));
+            Some(nodes.map(|(node, config)| (node, config.get_addresses())).collect())
+        };
+        Box::pin(async { tokio::task::spawn_blocking(load_nodes).await.ok().flatten().unwrap_or_default() })
     }
 
     fn get_certificate_expiry(&self) -> Option<u64> {

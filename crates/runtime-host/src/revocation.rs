@@ -12,7 +12,7 @@ use bytes::Bytes;
 use pandofs_cluster_config::{ClusterDirectory, RevocationList};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_transport::{CallError, NodeId, REPLICA_COUNT, Request, Service, SharedNetwork};
+use pandofs_transport::{CallError, Membership, NodeId, REPLICA_COUNT, Request, RequestLimit, Service, SharedNetwork};
 use tokio::sync::Mutex;
 
 use crate::Identity;
@@ -71,7 +71,7 @@ pub fn follow_revocations(
     let site = identity.get_site();
     let nodes = Vec::from_iter(cluster.get_config().list_nodes().map(|(node, _)| node));
     let local_nodes = Vec::from_iter(nodes.iter().copied().filter(|node| Some(node.site) == site));
-    let candidates = if matches!(identity, Identity::Client { .. }) { local_nodes.clone() } else { nodes };
+    let membership = Membership::new(runtime.clone(), network.clone(), Rc::new(cluster.get_layout().clone()));
     let (cluster, timer) = (cluster.clone(), runtime.clone());
     runtime.spawn(async move {
         let poll_node = async |node| {
@@ -84,6 +84,11 @@ pub fn follow_revocations(
         }
         loop {
             timer.sleep_with_jitter(POLL_INTERVAL).await;
+            // A mount can outlive all the nodes of its cluster file.
+            let candidates = match identity {
+                Identity::Client { site, .. } => &membership.list_sources(site),
+                _ => &nodes,
+            };
             poll_node(candidates[timer.generate_random() as usize % candidates.len()]).await;
         }
     });
@@ -95,9 +100,16 @@ pub fn serve_revocations(runtime: SharedRuntime, network: SharedNetwork, cluster
     let stored_list = Mutex::default();
     let server = Rc::new(RevocationServer { runtime: runtime.clone(), cluster: cluster.clone(), node, stored_list });
     runtime.spawn(server.clone().store_adopted_lists());
-    let handler = move |Request { payload, responder, .. }| {
+    let limit = RequestLimit::default();
+    let handler = move |Request { caller, payload, responder }| {
+        let Some(permit) = limit.try_admit_request(caller.role, payload.len()) else {
+            return responder(Err(CallError::NotSent));
+        };
         let server = server.clone();
-        runtime.spawn(async move { responder(server.handle_request(&payload).await) });
+        runtime.spawn(async move {
+            responder(server.handle_request(&payload).await);
+            drop(permit);
+        });
     };
     network.register_handler(Service::Revocation, Rc::new(handler));
 }

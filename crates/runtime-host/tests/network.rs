@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, select};
-use pandofs_cluster_config::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory};
+use pandofs_cluster_config::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory, NodeConfig};
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_runtime_host::{GatewayPreamble, HostNetwork, Identity, LoopQueues, run_on_runtime};
+use pandofs_runtime_host::{GatewayPreamble, HostNetwork, Identity, LoopQueues, create_router, run_on_runtime};
 use pandofs_transport::{
-    CallError, LoopAddress, MAX_MESSAGE_BYTES, Network, NodeId, Plane, Request, Role, Service, SiteId,
+    CallError, LoopAddress, MAX_MESSAGE_BYTES, Membership, Network, NodeId, Plane, Request, Role, Service, SiteId,
+    SiteMap,
 };
 use support::TestCluster;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
@@ -325,5 +326,22 @@ fn full_send_queue_refuses_requests_of_its_own_connection_only() {
         assert_eq!(join_all(replies).await, [Err(CallError::NotSent), Ok("x".into())]);
         transfer.await.unwrap();
         call_node(&sender, LOCAL, Service::RaftTransfer).await.unwrap();
+    });
+}
+
+#[test]
+fn a_process_whose_nodes_are_all_gone_finds_a_new_one_in_the_cluster_file() {
+    run_on_runtime(async |runtime| {
+        let (mut cluster, site) = (TestCluster::create(), LOCAL.site);
+        let client = create_router(runtime.clone(), &cluster.directory, CLIENT).unwrap();
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, data_address] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+        let config = NodeConfig { name: "austin-3".into(), address, data_address, data_directory: None };
+        let node = cluster.directory.append_node(site, &config).unwrap();
+        let network = HostNetwork::listen(&cluster.directory, node, Plane::Metadata).await.unwrap();
+        let server = Membership::new(runtime, network, client.layout.clone());
+        server.publish_map(site, Rc::new(SiteMap { version: 1, ..SiteMap::create_initial(&client.layout, site) }));
+        server.serve_map(site);
+        timeout(TEST_TIMEOUT, client.membership.wait_for_newer_map(site, 0)).await.unwrap();
     });
 }

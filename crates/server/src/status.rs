@@ -13,7 +13,7 @@ use pandofs_consensus::{Consensus, ConsensusStatus};
 use pandofs_namespace::CallLatencies;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::{Disk, DiskUsage};
-use pandofs_transport::{CallError, LoopAddress, NodeId, Request, Service, ShardRouter};
+use pandofs_transport::{CallError, LoopAddress, NodeId, Request, RequestLimit, Service, ShardRouter};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -65,15 +65,19 @@ pub(crate) struct StatusService {
 impl StatusService {
     pub fn register_handler(self) {
         let (network, start_time) = (self.router.network.clone(), self.router.runtime.get_monotonic_time());
-        let service = Rc::new(self);
-        let handler = move |Request { responder, .. }| {
+        let (service, limit) = (Rc::new(self), RequestLimit::default());
+        let handler = move |Request { caller, responder, .. }| {
             if service.address.loop_index > 0 {
                 return responder(Ok(encode(&service.get_loop_status())));
             }
+            let Some(permit) = limit.try_admit_request(caller.role, 0) else {
+                return responder(Err(CallError::NotSent));
+            };
             let (runtime, service) = (&service.router.runtime, service.clone());
-            runtime.spawn(
-                async move { responder(service.collect_status(start_time).await.map(|status| encode(&status))) },
-            );
+            runtime.spawn(async move {
+                responder(service.collect_status(start_time).await.map(|status| encode(&status)));
+                drop(permit);
+            });
         };
         network.register_handler(Service::NodeStatus, Rc::new(handler));
     }

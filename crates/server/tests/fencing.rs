@@ -172,3 +172,22 @@ fn a_node_that_has_lost_the_collection_epoch_accepts_it_from_a_client() {
         client.write_file(b"other", &[8; CHUNKED_LENGTH]).await.unwrap();
     });
 }
+
+#[test]
+fn an_idle_client_follows_its_site_through_the_replacement_of_all_nodes() {
+    for is_paused in [false, true] {
+        Simulation::run(6, async |simulation| {
+            // A paused client has only the nodes of the other site to ask.
+            let layout = Layout::create_uniform(&["austin", "munich"][..1 + usize::from(is_paused)], 3, 1);
+            let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+            let client = create_client(&cluster);
+            client.write_file(b"file", &[9; CHUNKED_LENGTH]).await.unwrap();
+            simulation.set_client_maps_frozen(SITE, is_paused);
+            add_nodes(&cluster, 3).await;
+            remove_nodes(&cluster, &[0, 1, 2]).await;
+            (0..3).for_each(|index| cluster.kill_node(get_node(index)));
+            simulation.set_client_maps_frozen(SITE, false);
+            assert!(client.read_file(b"file").await.unwrap() == [9; CHUNKED_LENGTH][..]);
+        });
+    }
+}

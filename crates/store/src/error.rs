@@ -49,7 +49,7 @@ impl From<NotLeader> for StoreError {
 impl From<RouteError> for StoreError {
     fn from(error: RouteError) -> Self {
         match error {
-            RouteError::NotLeader { .. } => Self::Aborted,
+            RouteError::NotLeader { .. } | RouteError::Overloaded => Self::Aborted,
             RouteError::NoReply => Self::OutcomeUnknown,
             RouteError::Rejected => Self::InvalidRequest,
         }

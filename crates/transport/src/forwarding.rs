@@ -15,7 +15,7 @@ use pandofs_runtime::codec::{decode_shared, encode, share_bytes};
 use pandofs_runtime::{LocalBoxFuture, probe};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallError, LoopAddress, NodeId, Request, Role, Service, ShardId, ShardRouter, SiteId};
+use crate::{CallError, LoopAddress, NodeId, Request, RequestLimit, Role, Service, ShardId, ShardRouter, SiteId};
 
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
 /// The pause after each check of the routes to one node.
@@ -49,7 +49,7 @@ impl ShardRouter {
     /// Lets this node, which belongs to `site`, use forwarders and serve as one.
     pub fn enable_forwarding(self: &Rc<Self>, site: SiteId) {
         self.forwarding.own_site.set(Some(site));
-        let router = Rc::downgrade(self);
+        let (router, limit) = (Rc::downgrade(self), RequestLimit::default());
         let handler = move |Request { caller, payload, responder }| {
             let Some(router) = router.upgrade() else { return };
             let is_local = matches!(caller.role, Role::Node(node) if node.site == site);
@@ -57,10 +57,16 @@ impl ShardRouter {
             let Some(call) = call.filter(|call| is_local && call.service.can_be_forwarded()) else {
                 return responder(Err(CallError::Rejected));
             };
+            let Some(permit) = limit.try_admit_request(caller.role, payload.len()) else {
+                return responder(Err(CallError::NotSent));
+            };
             let destination =
                 LoopAddress { node: NodeId { site, index: call.node_index }, loop_index: call.loop_index };
             let reply = router.network.call(destination, call.service, call.payload, call.timeout);
-            router.runtime.spawn(async move { responder(reply.await) });
+            router.runtime.spawn(async move {
+                responder(reply.await);
+                drop(permit);
+            });
         };
         self.network.register_handler(Service::Forward, Rc::new(handler));
     }
@@ -118,8 +124,9 @@ impl ShardRouter {
     async fn select_forwarder(&self, shard: ShardId, node: NodeId) -> Option<NodeId> {
         let destination = self.layout.get_shard_address(node, shard);
         // No map has a higher version, so the reply is empty.
-        let ping =
-            |forwarder| self.call_through(forwarder, destination, Service::SiteMap, encode(&u64::MAX), PING_TIMEOUT);
+        let ping = |forwarder| {
+            self.call_through(forwarder, destination, Service::SiteMap, encode(&(node.site, u64::MAX)), PING_TIMEOUT)
+        };
         let forwarder = match self.forwarding.find_forwarder(node, Service::SiteMap) {
             Some(current) if ping(Some(current)).await.is_ok() => current,
             _ => {

@@ -6,6 +6,8 @@ mod layout;
 mod map_polling;
 mod membership;
 mod network;
+mod outage;
+mod request_limit;
 mod router;
 mod site_map;
 
@@ -14,8 +16,12 @@ pub use membership::{ChangeError, MapCache, MapChange, Membership};
 pub use network::{
     CallError, Caller, Handler, MAX_MESSAGE_BYTES, Network, Plane, Request, Responder, Role, Service, SharedNetwork,
 };
+pub use outage::{OutageDetector, Target};
 pub use pandofs_types::{NodeId, ShardId, SiteId};
-pub use router::{Envelope, RouteError, ShardRequest, ShardRouter, register_shard_service};
+pub use request_limit::{MAX_CLIENT_REQUEST_COUNT, RequestLimit};
+pub use router::{
+    Envelope, RouteError, ShardRequest, ShardRouter, register_shard_service, register_shard_service_with_polls,
+};
 pub use site_map::{
     ChunkNodes, MAX_NODE_COUNT, NodeAddresses, NodeRecord, NodeState, Placement, Replica, ReplicaMove, SiteMap,
 };

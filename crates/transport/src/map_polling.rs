@@ -5,6 +5,9 @@
 //! asks those of the first shard that it has called, to which it needs connections anyway. Any other process picks them at
 //! random. While none answers it tries the others, so it follows the site while one node that it knows runs.
 //! That search backs off unless the nodes refuse at once: in an overloaded site, each new connection adds to the load.
+//!
+//! All nodes that it knows may have been replaced while it was paused or cut off. So each step of a search also reads the
+//! cluster file again, asks one node that only that file lists, and asks one node of another site for this site's map.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
@@ -60,6 +63,9 @@ pub(crate) async fn poll_map(
         } else if was_refused || round >= search_round + search_backoff {
             offset += SOURCE_COUNT;
             (search_round, search_backoff) = (round, (2 * search_backoff).clamp(2, MAX_SEARCH_BACKOFF));
+            if failure_count >= SOURCE_COUNT {
+                search_beyond_map(&membership, site, offset / SOURCE_COUNT);
+            }
         }
         if sources.is_empty() || failure_count >= SOURCE_COUNT {
             let nodes = membership.list_sources(site);
@@ -78,5 +84,14 @@ pub(crate) async fn poll_map(
             runtime.sleep(interval).await;
         }
         state.is_used.set(false);
+    }
+}
+
+fn search_beyond_map(membership: &Membership, site: SiteId, step: usize) {
+    membership.reload_listed_nodes();
+    for nodes in [membership.list_unmapped_nodes(site), membership.list_foreign_nodes(site)] {
+        if !nodes.is_empty() {
+            membership.request_map_of_site(nodes[step % nodes.len()].into(), site);
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! Every node answers [`Service::SiteMap`] from its own copy, with or without a quorum. A process polls a few nodes of
 //! each site that it uses (see `map_polling`), and asks any node that seems to know better.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,7 +29,10 @@ const CHANGE_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct MapCache {
     sites: RefCell<BTreeMap<SiteId, KnownSite>>,
     /// The nodes of the cluster file, which may include some that are in no known map.
-    listed_nodes: RefCell<Vec<NodeId>>,
+    listed_nodes: RefCell<BTreeSet<NodeId>>,
+    /// From the last time that the cluster file was read again.
+    listed_addresses: RefCell<BTreeMap<NodeId, NodeAddresses>>,
+    is_reloading: Cell<bool>,
     /// The event loops that [`Membership::request_map`] is waiting for.
     pending_sources: RefCell<BTreeSet<LoopAddress>>,
     changed: Notify,
@@ -46,7 +49,8 @@ impl MapCache {
     }
 
     pub fn find_addresses(&self, node: NodeId) -> Option<NodeAddresses> {
-        self.sites.borrow().get(&node.site)?.map.find_node(node.index)?.addresses.clone()
+        let find_in_map = || self.sites.borrow().get(&node.site)?.map.find_node(node.index)?.addresses.clone();
+        find_in_map().or_else(|| self.listed_addresses.borrow().get(&node).cloned())
     }
 }
 
@@ -127,7 +131,7 @@ impl Membership {
     /// Asks all nodes of `site`, and returns the newest known map when a majority has answered, or no more will.
     pub async fn refresh_map(&self, site: SiteId) -> Rc<SiteMap> {
         let fetches: FuturesUnordered<_> =
-            self.list_sources(site).into_iter().map(|node| self.fetch_map(node.into())).collect();
+            self.list_sources(site).into_iter().map(|node| self.fetch_map(node.into(), site)).collect();
         let majority = fetches.len() / 2 + 1;
         fetches.filter(|&has_answered| std::future::ready(has_answered)).take(majority).count().await;
         self.get_map(site)
@@ -135,11 +139,29 @@ impl Membership {
 
     /// Asks `source` for a newer map in the background.
     pub fn request_map(&self, source: LoopAddress) {
+        self.request_map_of_site(source, source.node.site);
+    }
+
+    /// `source` can be at another site than `site`.
+    pub(crate) fn request_map_of_site(&self, source: LoopAddress, site: SiteId) {
         if self.network.get_map_cache().pending_sources.borrow_mut().insert(source) {
             let membership = self.clone();
             self.runtime.spawn(async move {
-                membership.fetch_map(source).await;
+                membership.fetch_map(source, site).await;
                 membership.network.get_map_cache().pending_sources.borrow_mut().remove(&source);
+            });
+        }
+    }
+
+    /// Reads the cluster file again in the background.
+    pub(crate) fn reload_listed_nodes(&self) {
+        if !self.network.get_map_cache().is_reloading.replace(true) {
+            let network = self.network.clone();
+            self.runtime.spawn(async move {
+                let (nodes, cache) = (network.load_listed_nodes().await, network.get_map_cache());
+                cache.listed_nodes.borrow_mut().extend(nodes.iter().map(|(node, _)| *node));
+                cache.listed_addresses.borrow_mut().extend(nodes);
+                cache.is_reloading.set(false);
             });
         }
     }
@@ -162,40 +184,56 @@ impl Membership {
         }
     }
 
-    /// Serves the map of `site`. The request is the caller's version, and the reply is a newer map, if there is one.
+    /// Makes this process, a node of `site`, serve maps. The request is any site and the caller's version of its map. The
+    /// reply is a newer map, if there is one.
     pub fn serve_map(&self, site: SiteId) {
         self.access_site(site, |known| known.polling.source_shard.set(Some(ShardId::TOPOLOGY)));
         let membership = self.clone();
         let handler = move |Request { payload, responder, .. }| {
-            let map = membership.get_map(site);
-            let reply = decode(&payload).map(|version: u64| encode(&(map.version > version).then_some(&*map)));
-            responder(reply.map_err(|_| CallError::Rejected));
+            let request = decode::<(SiteId, u64)>(&payload).ok();
+            let reply =
+                request.filter(|(site, _)| site.to_index() < membership.layout.sites.len()).map(|(site, version)| {
+                    let map = membership.get_map(site);
+                    encode(&(map.version > version).then_some(&*map))
+                });
+            responder(reply.ok_or(CallError::Rejected));
         };
         self.network.register_handler(Service::SiteMap, Rc::new(handler));
     }
 
     /// Returns whether `source` has answered.
-    async fn fetch_map(&self, source: LoopAddress) -> bool {
-        let site = source.node.site;
+    async fn fetch_map(&self, source: LoopAddress, site: SiteId) -> bool {
+        let is_own_site = source.node.site == site;
         let start = self.runtime.get_monotonic_time();
         let version = self.peek_map(site).version;
-        let reply = self.network.call(source, Service::SiteMap, encode(&version), FETCH_TIMEOUT).await;
-        if self.runtime.get_monotonic_time() >= start + FETCH_TIMEOUT {
+        let reply = self.network.call(source, Service::SiteMap, encode(&(site, version)), FETCH_TIMEOUT).await;
+        if is_own_site && self.runtime.get_monotonic_time() >= start + FETCH_TIMEOUT {
             self.access_site(site, |known| known.polling.has_timeout.set(true));
         }
         let Some(newer) = reply.ok().and_then(|payload| decode::<Option<SiteMap>>(&payload).ok()) else { return false };
         newer.into_iter().for_each(|map| self.publish_map(site, Rc::new(map)));
-        self.access_site(site, |known| known.polling.has_answer.set(true));
+        self.access_site(site, |known| known.polling.has_answer.update(|has_answer| has_answer || is_own_site));
         true
     }
 
     /// The nodes that can be asked for the map of `site`.
-    pub(crate) fn list_sources(&self, site: SiteId) -> Vec<NodeId> {
-        let map = self.peek_map(site);
-        let listed_nodes = self.network.get_map_cache().listed_nodes.borrow();
-        let unknown_nodes =
-            listed_nodes.iter().copied().filter(|node| node.site == site && map.find_node(node.index).is_none());
-        map.list_members().map(|index| NodeId { site, index }).chain(unknown_nodes).collect()
+    pub fn list_sources(&self, site: SiteId) -> Vec<NodeId> {
+        self.peek_map(site)
+            .list_members()
+            .map(|index| NodeId { site, index })
+            .chain(self.list_unmapped_nodes(site))
+            .collect()
+    }
+
+    /// The nodes of `site` that are in the cluster file, but not in the known map.
+    pub(crate) fn list_unmapped_nodes(&self, site: SiteId) -> Vec<NodeId> {
+        let (map, listed_nodes) = (self.peek_map(site), self.network.get_map_cache().listed_nodes.borrow());
+        listed_nodes.iter().copied().filter(|node| node.site == site && map.find_node(node.index).is_none()).collect()
+    }
+
+    /// The nodes of the cluster file that are not at `site`.
+    pub(crate) fn list_foreign_nodes(&self, site: SiteId) -> Vec<NodeId> {
+        self.network.get_map_cache().listed_nodes.borrow().iter().copied().filter(|node| node.site != site).collect()
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pandofs_runtime::LocalBoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::{LoopAddress, MapCache, NodeId};
+use crate::{LoopAddress, MapCache, NodeAddresses, NodeId};
 
 /// The largest request or reply payload.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -147,6 +147,11 @@ pub trait Network {
 
     /// The site maps that this network's users have learned, which also hold the addresses of added nodes.
     fn get_map_cache(&self) -> &MapCache;
+
+    /// Reads the cluster file again, which can list nodes that were added since this process started.
+    fn load_listed_nodes(&self) -> LocalBoxFuture<'static, Vec<(NodeId, NodeAddresses)>> {
+        Box::pin(std::future::ready(Vec::new()))
+    }
 
     /// When the certificate that this network presents expires, in seconds since the Unix epoch.
     fn get_certificate_expiry(&self) -> Option<u64> {

@@ -16,14 +16,15 @@ use serde::{Deserialize, Serialize};
 use crate::failover::Probes;
 use crate::forwarding::Forwarding;
 use crate::{
-    CallError, Caller, Layout, Membership, NodeId, REPLICA_COUNT, Request, Role, Service, ShardId, SharedNetwork,
-    SiteId,
+    CallError, Caller, Layout, Membership, NodeId, REPLICA_COUNT, Request, RequestLimit, Role, Service, ShardId,
+    SharedNetwork, SiteId,
 };
 
 /// A timestamp from this value on (the year 2262) is rejected, so that no sender can overflow a clock.
 const TIMESTAMP_LIMIT: u64 = 1 << 63;
 /// How far a client's timestamp may raise a node's clock above its wall time, in nanoseconds.
 const MAX_CLIENT_LEAD: u64 = 10_000_000_000;
+const OVERLOAD_DELAY: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 
 /// A message body with its shard and the sender's highest timestamp.
@@ -43,6 +44,9 @@ pub enum RouteError {
     NoReply,
     #[error("the node rejected the request: it is malformed, too large, or not allowed for this certificate")]
     Rejected,
+    /// The request had no effect.
+    #[error("the leader has too many requests in progress")]
+    Overloaded,
 }
 
 /// Remembers the last known leader of each shard.
@@ -129,8 +133,11 @@ impl ShardRouter {
                 Err(CallError::NotSent) => Err(RouteError::NotLeader { leader_index: None }),
                 Err(CallError::NoReply) => Err(RouteError::NoReply),
             };
-            if let Err(error) = result {
-                router.replace_leader(shard, node, error);
+            match result {
+                // Every caller that repeats the request thereby backs off.
+                Err(RouteError::Overloaded) => router.runtime.sleep_with_jitter(OVERLOAD_DELAY).await,
+                Err(error) => router.replace_leader(shard, node, error),
+                Ok(_) => {}
             }
             result
         }
@@ -234,11 +241,29 @@ pub fn register_shard_service<Q, R, F>(
     R: Serialize,
     F: Future<Output = Result<R, RouteError>> + 'static,
 {
+    register_shard_service_with_polls(router, service, |_| false, handle);
+}
+
+/// Like [`register_shard_service`]. The long polls and renewals that `is_poll` selects have their own [`RequestLimit`].
+pub fn register_shard_service_with_polls<Q, R, F>(
+    router: &Rc<ShardRouter>,
+    service: Service,
+    is_poll: impl Fn(&Q) -> bool + 'static,
+    handle: impl Fn(ShardRequest<Q>) -> F + 'static,
+) where
+    Q: DeserializeOwned,
+    R: Serialize,
+    F: Future<Output = Result<R, RouteError>> + 'static,
+{
+    let (call_limit, poll_limit) = (RequestLimit::default(), RequestLimit::default());
     let (runtime, clock, last_shard) = (router.runtime.clone(), router.clock.clone(), router.layout.data_shard_count);
     let handler = move |Request { caller, payload, responder }| {
         let Envelope { shard, timestamp, body } = match decode_shared::<Envelope<Q>>(&payload) {
             Ok(envelope) if envelope.shard.0 <= last_shard && envelope.timestamp < TIMESTAMP_LIMIT => envelope,
             _ => return responder(Err(CallError::Rejected)),
+        };
+        let encode_error = |error| {
+            encode(&Envelope { shard, timestamp: clock.get_highest_timestamp(), body: Err::<R, RouteError>(error) })
         };
         // A correct client has its timestamp from a node, so this one will learn it from its peers. Serving the request
         // at a lower timestamp instead would break the client's causal order.
@@ -246,13 +271,17 @@ pub fn register_shard_service<Q, R, F>(
             && timestamp > clock.get_highest_timestamp()
             && timestamp > runtime.get_wall_time() + MAX_CLIENT_LEAD
         {
-            let body: Result<R, _> = Err(RouteError::NotLeader { leader_index: None });
-            return responder(Ok(encode(&Envelope { shard, timestamp: clock.get_highest_timestamp(), body })));
+            return responder(Ok(encode_error(RouteError::NotLeader { leader_index: None })));
         }
         clock.observe_timestamp(timestamp);
+        let limit = if is_poll(&body) { &poll_limit } else { &call_limit };
+        let Some(permit) = limit.try_admit_request(caller.role, payload.len()) else {
+            return responder(Ok(encode_error(RouteError::Overloaded)));
+        };
         let (reply, clock) = (handle(ShardRequest { caller, shard, body }), clock.clone());
         // An `async` block would hold `reply` twice: as a capture, and as the awaited future.
         let mut task = Box::pin(reply.map(move |body| {
+            drop(permit);
             responder(Ok(encode(&Envelope { shard, timestamp: clock.get_highest_timestamp(), body })));
         }));
         // Most requests of a transaction complete at once, and a task would cost as much as they do.

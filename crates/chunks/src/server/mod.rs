@@ -25,7 +25,7 @@ use futures_util::future::join_all;
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_storage::Database;
-use pandofs_transport::{CallError, Layout, NodeId, Role, Service, SharedNetwork};
+use pandofs_transport::{CallError, Layout, NodeId, RequestLimit, Role, Service, SharedNetwork};
 
 use self::announcement::Announcer;
 use self::balance::Balancer;
@@ -57,6 +57,9 @@ pub struct ChunkServer {
     balancer: Rc<Balancer>,
     announcer: Rc<Announcer>,
     leases: Leases,
+    local_request_limit: RequestLimit,
+    /// For the requests that wait for those of other nodes.
+    nested_request_limit: RequestLimit,
     incarnation: u64,
 }
 
@@ -95,6 +98,8 @@ impl ChunkServer {
             balancer,
             announcer,
             leases: Leases::default(),
+            local_request_limit: RequestLimit::default(),
+            nested_request_limit: RequestLimit::default(),
             incarnation,
         });
         for service in [Service::Chunk, Service::ChunkPeer] {
@@ -123,8 +128,18 @@ impl ChunkServer {
         let is_allowed = |request: &Request| service == Service::ChunkPeer || request.is_allowed_for_clients();
         let message = decode_message(&payload).filter(|(request, _)| is_allowed(request) && self.is_valid(request));
         let Some((request, body)) = message else { return responder(Err(CallError::Rejected)) };
+        let limit = match request {
+            // A node that is full must not appear to be down.
+            Request::Ping => return responder(Ok(encode_message(&Reply::Done, &[]))),
+            Request::Ensure { .. } | Request::Copy { .. } => &self.nested_request_limit,
+            _ => &self.local_request_limit,
+        };
+        let Some(permit) = limit.try_admit_request(caller.role, payload.len()) else {
+            return responder(Ok(encode_message(&Reply::Pending, &[])));
+        };
         let server = self.clone();
         self.runtime.spawn(async move {
+            let _permit = permit;
             let reply = server
                 .runtime
                 .run_with_timeout(PENDING_TIMEOUT, server.serve_request(caller.role, request, body))

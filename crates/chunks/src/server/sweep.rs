@@ -12,6 +12,8 @@ use crate::protocol::{Subtree, SweepBatch};
 const LEASE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The subtrees of all leases together. They fit one reply.
 const MAX_LEASED_SUBTREE_COUNT: usize = 1 << 20;
+/// A renewal takes time in proportion to this.
+const MAX_LEASE_COUNT: usize = 1 << 14;
 
 struct Lease {
     subtrees: Vec<Subtree>,
@@ -26,9 +28,12 @@ pub struct Leases {
 }
 
 impl Leases {
-    /// Replaces the lease of `client`. Returns false if the node has too many leased subtrees.
+    /// Replaces the lease of `client`. Returns false if the node has too many leases or leased subtrees.
     pub fn renew_lease(&self, client: u64, subtrees: Vec<Subtree>, now: Duration) -> bool {
         let mut leases = self.leases.borrow_mut();
+        if leases.len() >= MAX_LEASE_COUNT && !leases.contains_key(&client) {
+            return false;
+        }
         let others = leases.iter().filter(|(other, _)| **other != client);
         if others.map(|(_, lease)| lease.subtrees.len()).sum::<usize>() + subtrees.len() > MAX_LEASED_SUBTREE_COUNT {
             return false;

@@ -10,6 +10,7 @@ mod fixture;
 mod locks;
 mod namespace;
 mod open_files;
+mod outages;
 mod purged_files;
 mod remote_changes;
 mod revival;

@@ -263,3 +263,28 @@ fn down_then_up_keeps_everything() {
     assert_eq!(cluster.load_summary().sites[1].nodes.len(), 4);
     assert_same_tree(&cluster.assert_converged(), &expected, "the trees after and before the restart");
 }
+
+/// The threads queue for the kernel's lookup of the first directory, for the lock of the last, and for that of one file.
+#[test]
+fn system_calls_that_queue_in_the_kernel_are_refused_in_time() {
+    let cluster = TestCluster::start("--sites 1");
+    let directory = cluster.list_mounts()[0].join("level/".repeat(20));
+    fs::create_dir_all(&directory).unwrap();
+    let (handle, file) = (File::open(&directory).unwrap(), File::create(directory.join("file")).unwrap());
+    cluster.run_command("dev node kill DIR austin-1");
+    cluster.run_command("dev node pause DIR austin-2");
+    let start = Instant::now();
+    thread::scope(|scope| {
+        for index in 0..40 {
+            let (directory, handle, file) = (&directory, &handle, &file);
+            scope.spawn(move || fs::create_dir(directory.join(index.to_string())).unwrap_err());
+            scope.spawn(move || {
+                nix::sys::stat::mkdirat(handle, &*format!("relative-{index}"), nix::sys::stat::Mode::S_IRWXU)
+                    .unwrap_err()
+            });
+            scope.spawn(move || file.write_all_at(&generate_content(1), 0).and_then(|()| file.sync_all()).unwrap_err());
+        }
+    });
+    assert!(start.elapsed() <= REFUSAL_TIMEOUT, "the last call was refused after {:?}", start.elapsed());
+    cluster.run_command("dev node resume DIR austin-2");
+}

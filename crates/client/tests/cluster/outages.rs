@@ -1,0 +1,123 @@
+//! The time until a refusal, for calls that queue behind each other as they do for the kernel's locks.
+
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use pandofs_client::{Client, Credentials, Inode, OpenOptions};
+use pandofs_protocol::ShardMap;
+use pandofs_runtime_sim::{Simulation, select_seeds};
+use pandofs_server::{NodeOptions, SimulatedCluster};
+use pandofs_transport::{Layout, NodeId, ShardId};
+use tokio::sync::Mutex;
+
+use crate::fixture::AUSTIN;
+
+/// P1: a write without a quorum is refused within this time.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(15);
+const SECOND: Duration = Duration::from_secs(1);
+const CHUNKED_CONTENT: [u8; 6000] = [1; 6000];
+
+type Fault = fn(&SimulatedCluster, NodeId);
+
+const FAULTS: [Fault; 3] = [
+    |cluster, node| cluster.kill_node(node),
+    |cluster, node| cluster.get_process(node).pause(),
+    |cluster, node| cluster.get_process(node).set_blocking_delay(1_000_000 * SECOND),
+];
+
+/// Also returns directories that are spread over all shards.
+async fn start_site(simulation: &Simulation, node_count: u16) -> (std::rc::Rc<SimulatedCluster>, Client, Vec<Inode>) {
+    let layout = Layout::create_uniform(&["austin"], node_count, 12);
+    let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+    let client = Client::new(cluster.create_client_router(AUSTIN, true), AUSTIN, Credentials::ROOT);
+    let mut directories = Vec::new();
+    for index in 0..60 {
+        directories.push(client.create_directories(format!("{index}").as_bytes(), 0o755).await.unwrap());
+    }
+    (cluster, client, directories)
+}
+
+#[test]
+fn any_number_of_queued_calls_is_refused_in_time() {
+    for (seed, inject_fault) in select_seeds(0..9).zip(FAULTS.into_iter().cycle()) {
+        for starts_with_data in [false, true] {
+            Simulation::run(seed, async |simulation| {
+                let (cluster, client, directories) = start_site(simulation, 3).await;
+                let file = client.create_and_open(Inode::ROOT, b"file", 0o644, OpenOptions::WRITE).await.unwrap();
+                [1, 2].into_iter().for_each(|index| inject_fault(&cluster, NodeId { site: AUSTIN, index }));
+                let (start, first_lock, second_lock) = (simulation.get_time(), Mutex::new(()), Mutex::new(()));
+                let make_call = async |index: usize| {
+                    let directory = directories[index % directories.len()];
+                    let _first_guard = first_lock.lock().await;
+                    let _second_guard = second_lock.lock().await;
+                    if index.is_multiple_of(5) == starts_with_data {
+                        let _ = file.append(&CHUNKED_CONTENT).await;
+                        file.sync().await.unwrap_err();
+                    } else {
+                        let _ = client.lookup(directory, b"absent").await;
+                        client.create_file(directory, format!("{index}").as_bytes(), 0o644, b"").await.unwrap_err();
+                    }
+                };
+                // This call takes a lock of the queue before the first refusal.
+                let late_call = async {
+                    simulation.get_runtime().sleep_with_jitter(3 * SECOND).await;
+                    let _guard = second_lock.lock().await;
+                    client.create_file(Inode::ROOT, b"late", 0o644, b"").await.unwrap_err();
+                };
+                join(join_all((0..300).map(make_call)), late_call).await;
+                let elapsed = simulation.get_time() - start;
+                assert!(elapsed <= REFUSAL_TIMEOUT, "the last call was refused after {elapsed:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_call_that_starts_late_in_an_outage_fails_with_the_first() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, client, directories) = start_site(simulation, 3).await;
+        [1, 2].into_iter().for_each(|index| cluster.kill_node(NodeId { site: AUSTIN, index }));
+        let (start, client, directories) = (simulation.get_time(), &client, &directories);
+        let make_call = async |index: u32| {
+            simulation.sleep(index * SECOND).await;
+            client.create_file(directories[index as usize], b"file", 0o644, b"").await.unwrap_err();
+        };
+        join_all((0..12).map(make_call)).await;
+        assert!(simulation.get_time() - start <= REFUSAL_TIMEOUT);
+    });
+}
+
+#[test]
+fn a_shard_without_a_quorum_fails_no_call_of_another() {
+    Simulation::run(2, async |simulation| {
+        let (cluster, client, directories) = start_site(simulation, 6).await;
+        let (map, shards) = (cluster.get_map(AUSTIN), ShardMap::new(&cluster.layout));
+        let list_nodes = |shard: ShardId| map.get_placement(shard).list_voters();
+        let down = &list_nodes(shards.get_home_shard(directories[0]))[..2];
+        let is_unaffected = |directory: &&Inode| {
+            !list_nodes(shards.get_home_shard(**directory)).iter().any(|index| down.contains(index))
+        };
+        let unaffected = *directories.iter().find(is_unaffected).unwrap();
+        down.iter().for_each(|&index| cluster.kill_node(NodeId { site: AUSTIN, index }));
+        for round in 0..100 {
+            let name = format!("{round}");
+            client.create_file(directories[0], name.as_bytes(), 0o644, b"").await.unwrap_err();
+            client.create_file(unaffected, name.as_bytes(), 0o644, b"").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_client_that_retries_without_a_pause_notices_the_end_of_an_outage() {
+    Simulation::run(3, async |simulation| {
+        let (cluster, client, _) = start_site(simulation, 3).await;
+        [1, 2].into_iter().for_each(|index| cluster.kill_node(NodeId { site: AUSTIN, index }));
+        client.lookup(Inode::ROOT, b"0").await.unwrap_err();
+        cluster.restart_node(NodeId { site: AUSTIN, index: 1 });
+        let start = simulation.get_time();
+        while client.lookup(Inode::ROOT, b"0").await.is_err() {
+            simulation.sleep(SECOND / 100).await;
+        }
+        assert!(simulation.get_time() - start < 2 * SECOND);
+    });
+}

@@ -138,8 +138,12 @@ pub struct GroupStatus {
     pub leader_index: Option<u16>,
     /// Whether this replica accepts proposals.
     pub is_leading: bool,
-    /// False while a replica with an empty or old disk catches up, and for the extra node of a move.
+    /// False while a restarted replica or one with an empty disk catches up, and for the extra node of a move.
     pub is_voter: bool,
+    /// The nodes that this replica must hear before it can vote, because they may have writes that it lacks.
+    pub awaited_nodes: Vec<u16>,
+    /// Whether this replica's answer alone can admit the successor of the last move, in place of the predecessor's.
+    pub can_admit_successor: bool,
     /// The generation of this replica's placement.
     pub generation: u64,
     /// On the leader, the node index of a learner that keeps up with the log.

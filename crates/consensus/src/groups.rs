@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use pandofs_storage::Table;
-use pandofs_transport::{NodeState, SiteMap};
+use pandofs_transport::{NodeState, ShardId, SiteMap};
 
 use crate::group::{Event, Group, GroupLog};
 use crate::message::EntryId;
@@ -19,12 +19,25 @@ impl Node {
                 group.update_placement(placement, rank, &mut self.wal);
                 self.groups.push(group);
             } else {
-                self.dropped_group_events.extend(group.stop().map(|event| (group.shard, event)));
-                self.dropped_tables.push((group.shard, group.discard_replica(&mut self.wal)));
+                self.drop_group(group);
             }
         }
         self.map = map;
         self.create_groups();
+    }
+
+    fn drop_group(&mut self, mut group: Group) {
+        self.dropped_group_events.extend(group.stop().map(|event| (group.shard, event)));
+        self.dropped_tables.push((group.shard, group.discard_replica(&mut self.wal)));
+    }
+
+    /// Replaces the replica of `shard` by an empty one. The new session makes its peers forget what it has acknowledged.
+    pub fn discard_group(&mut self, shard: ShardId) {
+        if let Some(index) = self.groups.iter().position(|group| group.shard == shard) {
+            let group = self.groups.remove(index);
+            self.drop_group(group);
+            self.peers.replace_own_session();
+        }
     }
 
     /// Clears the tables of the dropped groups whose logs are durably discarded.

@@ -20,7 +20,7 @@
 //! | `consensus` | The public handle, the turn, and the tasks that wait for time, disk and network |
 //! | `node` | The synchronous state of all groups, back-pressure, checkpoints and trimming |
 //! | `groups` | The creation and removal of replicas |
-//! | `group` | One replica: Raft, read barriers, handover, admission, replacement and snapshot installation |
+//! | `group` | One replica: Raft, read barriers, handover, admission, verification, replacement and snapshot installation |
 //! | `peers` | Sessions, and the detection of old disks |
 //! | `transfer` | The sender of a snapshot |
 //! | `wal` | The log on disk |

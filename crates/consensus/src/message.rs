@@ -72,6 +72,8 @@ pub struct Packet {
     pub map_version: u64,
     /// Whether the sender may skip ticks before its next packet.
     pub is_quiet: bool,
+    /// The peers whose packets are overdue at the sender, each with the ticks since its last one.
+    pub silent_peers: Vec<(u16, usize)>,
     pub messages: Vec<Message>,
 }
 
@@ -110,6 +112,8 @@ pub enum Body {
         commit_index: u64,
         /// No replica needs the entries up to this index.
         replicated_index: u64,
+        /// The last committed entry of the group, if the leader knows it and hears the receiver.
+        committed: Option<EntryId>,
     },
     HeartbeatReply {
         can_lead: bool,
@@ -123,6 +127,8 @@ pub enum Body {
         is_pre_vote: bool,
         is_granted: bool,
     },
+    /// The sender has voted for the receiver, and will reply once that is durable.
+    VotePending,
     TimeoutNow,
     BarrierRequest {
         round: u64,
@@ -137,6 +143,8 @@ pub enum Body {
     LastEntryReply {
         last: EntryId,
         is_complete: bool,
+        /// The process that this answer alone may admit: see [`HardState`](crate::wal::HardState).
+        learner_session: Option<u64>,
     },
     /// `entries` follow `previous`, which is not before the commit index of the request.
     PredecessorReply {
@@ -144,6 +152,48 @@ pub enum Body {
         previous: EntryId,
         entries: Vec<Entry>,
     },
+    WitnessRequest {
+        /// Of the sender's process.
+        uptime_ticks: u64,
+        last: EntryId,
+    },
+    WitnessReply {
+        /// The `uptime_ticks` of the request.
+        request_ticks: u64,
+        /// The sender's last entry that is durable or committed.
+        last: EntryId,
+        /// Whether the sender is known to have everything that its rank has acknowledged.
+        is_intact: bool,
+        /// An entry that is not before any that was committed when the requesting process started.
+        witnessed_entry: Option<EntryId>,
+    },
+}
+
+impl Body {
+    /// `message` is no heartbeat, and no reply to one.
+    pub fn from_raft(message: &eraftpb::Message) -> Self {
+        let &eraftpb::Message { index, log_term, commit: commit_index, reject, .. } = message;
+        let entry = EntryId { term: log_term, index };
+        match message.msg_type {
+            MessageType::MsgAppend => {
+                let entries = message.entries.iter().map(Entry::from_raft).collect();
+                Self::Append { previous: entry, commit_index, entries }
+            }
+            MessageType::MsgAppendResponse if reject => {
+                Self::AppendRejected { index, hint: EntryId { term: log_term, index: message.reject_hint } }
+            }
+            MessageType::MsgAppendResponse => Self::AppendAccepted { index },
+            MessageType::MsgRequestPreVote => Self::VoteRequest { kind: VoteKind::PreVote, last: entry },
+            MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => {
+                Self::VoteRequest { kind: VoteKind::Transfer, last: entry }
+            }
+            MessageType::MsgRequestVote => Self::VoteRequest { kind: VoteKind::Election, last: entry },
+            MessageType::MsgRequestPreVoteResponse => Self::VoteReply { is_pre_vote: true, is_granted: !reject },
+            MessageType::MsgRequestVoteResponse => Self::VoteReply { is_pre_vote: false, is_granted: !reject },
+            MessageType::MsgTimeoutNow => Self::TimeoutNow,
+            other => unreachable!("Raft emitted a message of type {other:?}"),
+        }
+    }
 }
 
 impl Message {
@@ -152,8 +202,8 @@ impl Message {
         matches!(
             self.body,
             Body::AppendAccepted { .. }
-                | Body::VoteRequest { .. }
-                | Body::VoteReply { .. }
+                | Body::VoteRequest { kind: VoteKind::Election | VoteKind::Transfer, .. }
+                | Body::VoteReply { is_pre_vote: false, .. }
                 | Body::LastEntryReply { .. }
                 | Body::PredecessorReply { .. }
         )
@@ -173,33 +223,6 @@ impl Message {
         match &self.body {
             Body::Append { entries, .. } => entries.iter().map(|entry| entry.data.len()).sum(),
             _ => 0,
-        }
-    }
-
-    /// The last three parameters are the fields that heartbeats and their replies have in addition to Raft's.
-    pub fn convert_body(message: &eraftpb::Message, replicated_index: u64, can_lead: bool, is_disk_full: bool) -> Body {
-        let &eraftpb::Message { index, log_term, commit: commit_index, reject, .. } = message;
-        let entry = EntryId { term: log_term, index };
-        match message.msg_type {
-            MessageType::MsgAppend => {
-                let entries = message.entries.iter().map(Entry::from_raft).collect();
-                Body::Append { previous: entry, commit_index, entries }
-            }
-            MessageType::MsgAppendResponse if reject => {
-                Body::AppendRejected { index, hint: EntryId { term: log_term, index: message.reject_hint } }
-            }
-            MessageType::MsgAppendResponse => Body::AppendAccepted { index },
-            MessageType::MsgHeartbeat => Body::Heartbeat { commit_index, replicated_index },
-            MessageType::MsgHeartbeatResponse => Body::HeartbeatReply { can_lead, is_disk_full },
-            MessageType::MsgRequestPreVote => Body::VoteRequest { kind: VoteKind::PreVote, last: entry },
-            MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => {
-                Body::VoteRequest { kind: VoteKind::Transfer, last: entry }
-            }
-            MessageType::MsgRequestVote => Body::VoteRequest { kind: VoteKind::Election, last: entry },
-            MessageType::MsgRequestPreVoteResponse => Body::VoteReply { is_pre_vote: true, is_granted: !reject },
-            MessageType::MsgRequestVoteResponse => Body::VoteReply { is_pre_vote: false, is_granted: !reject },
-            MessageType::MsgTimeoutNow => Body::TimeoutNow,
-            other => unreachable!("Raft emitted a message of type {other:?}"),
         }
     }
 

@@ -168,7 +168,7 @@ impl Node {
         if !is_current || packet.receiver_session != self.peers.own_session || packet.position >= NUMBER_LIMIT {
             return;
         }
-        self.peers.observe_quietness(node_index, packet.is_quiet);
+        self.peers.observe_packet(node_index, packet.is_quiet, packet.silent_peers);
         self.wal.observe_peer_position(node_index, packet.position);
         let is_disk_keeping_up = self.is_disk_keeping_up();
         for message in packet.messages {
@@ -179,7 +179,7 @@ impl Node {
                 && group.get_log().cache_bytes > self.options.entry_cache_bytes + self.options.max_uncommitted_bytes;
             probe!("consensus.append_dropped" if !is_disk_keeping_up && message.get_entry_bytes() > 0);
             if (is_disk_keeping_up && !is_overloaded) || message.get_entry_bytes() == 0 {
-                group.handle_message(node_index, self.peers.own_session, message);
+                group.handle_message(node_index, &self.peers, message);
             }
         }
     }
@@ -213,7 +213,7 @@ impl Node {
         }
         for group in &mut self.groups {
             if change != SessionChange::Unchanged {
-                group.handle_new_session(node_index);
+                group.handle_new_session(node_index, &self.peers);
             }
             if change == SessionChange::Replaced {
                 group.handle_peer_exit(node_index);
@@ -237,7 +237,11 @@ impl Node {
             DISK_STALL_TICKS.. => DiskState::Stalled,
             _ => DiskState::Healthy,
         };
-        self.groups.iter_mut().for_each(|group| group.handle_tick(disk_state));
+        self.groups.iter_mut().for_each(|group| group.handle_tick(disk_state, &self.peers));
+        while let Some(group) = self.groups.iter().find(|group| group.is_given_up) {
+            tracing::warn!("{} has continued without this node, which therefore copies it again", group.shard);
+            self.discard_group(group.shard);
+        }
         self.release_space_if_idle();
     }
 

@@ -1,5 +1,6 @@
 //! The queries behind a report. All sites are asked at once, so the time does not grow with the number that are down.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -119,6 +120,7 @@ impl SiteAnswers {
             directory_count: self.statistics.map(|statistics| statistics.directory_count),
             potential_loss: find_smallest_lag(&lag).or_else(|| self.estimate_loss(&peers, now)),
             lag,
+            awaited_nodes: self.list_awaited_nodes(),
             degraded_shards: layout.list_shards().filter(is_degraded).collect(),
             unavailable_shards,
             silent_sites: list_names(|position| &position.silent_sites),
@@ -133,6 +135,15 @@ impl SiteAnswers {
         let positions = peers.iter().filter_map(|peer| peer.progress.position.as_ref());
         let newest = positions.map(|position| position.complete.get(self.site)).max().filter(|&time| time > 0)?;
         Some(LossReport { seconds: Duration::from_nanos(now.checked_sub(newest)?).as_secs_f64(), bytes: None })
+    }
+
+    /// Omits the replicas that wait for two nodes, which have no quorum in any case.
+    fn list_awaited_nodes(&self) -> Vec<String> {
+        let groups = self.statuses.iter().flatten().flat_map(|status| &status.consensus.groups);
+        let waiting = groups
+            .filter(|group| group.awaited_nodes.len() == 1 && self.progress.unavailable_shards.contains(&group.shard));
+        let indexes = BTreeSet::from_iter(waiting.map(|group| group.awaited_nodes[0]));
+        indexes.into_iter().filter_map(|index| Some(self.map.find_node(index)?.name.clone())).collect()
     }
 
     fn has_all_voters(&self, shard: ShardId) -> bool {

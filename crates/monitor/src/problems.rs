@@ -150,6 +150,14 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
             "Start the nodes that are down. A shard needs two of three, and a new site all of its nodes.",
         ));
     }
+    if let Some(name) = site.awaited_nodes.first() {
+        let names = format_names(&site.awaited_nodes);
+        let description = format!("restarted nodes cannot rule out that their disks are old, so they wait for {names}");
+        let action = format!(
+            "Start {names}. Only for a node that will not return, run `pandofs node accept-loss --cluster DIR {name}`."
+        );
+        problems.push(create_problem(Unavailable, description, &action));
+    }
     if let Some(shards) = format_shards(&site.degraded_shards) {
         // While a replica moves, its successor does not vote yet, although no node has a problem.
         let severity = if site.healthy { Healthy } else { Degraded };

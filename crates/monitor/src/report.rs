@@ -47,6 +47,8 @@ pub struct SiteReport {
     pub potential_loss: Option<LossReport>,
     pub lag: Vec<LagReport>,
     pub unavailable_shards: Vec<ShardId>,
+    /// The nodes that restarted replicas of the unavailable shards must hear before they vote.
+    pub awaited_nodes: Vec<String>,
     /// The shards that have a leader, but would lose it with one more replica.
     pub degraded_shards: Vec<ShardId>,
     /// The sites from which no message has arrived directly for some seconds.

@@ -32,6 +32,7 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
             potential_loss: find_smallest_lag(&lag),
             lag,
             unavailable_shards: Vec::new(),
+            awaited_nodes: Vec::new(),
             degraded_shards: Vec::new(),
             silent_sites: Some(Vec::new()),
             blocking_sites: Some(Vec::new()),

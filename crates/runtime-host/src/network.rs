@@ -268,6 +268,12 @@ impl Network for HostNetwork {
         Box::pin(async { tokio::task::spawn_blocking(load_nodes).await.ok().flatten().unwrap_or_default() })
     }
 
+    fn is_refusing(&self, destination: LoopAddress) -> bool {
+        let is_refusing =
+            |channel| self.peers.borrow().get(&(destination, channel)).is_some_and(|peer| peer.is_refusing());
+        is_refusing(Channel::Metadata) || is_refusing(Channel::RaftTransfer)
+    }
+
     fn get_certificate_expiry(&self) -> Option<u64> {
         self.handshaker.key.get_expiry()
     }

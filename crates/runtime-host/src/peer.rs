@@ -9,7 +9,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{Either, select};
 use pandofs_transport::{CallError, LoopAddress};
@@ -27,6 +27,8 @@ use crate::send_queue::SendQueue;
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const MINIMUM_BACKOFF: Duration = Duration::from_millis(10);
 const MAXIMUM_BACKOFF: Duration = Duration::from_millis(200);
+/// A refused connection counts until the next attempt should have ended.
+const REFUSAL_LIFETIME: Duration = MAXIMUM_BACKOFF.saturating_add(Duration::from_millis(100));
 
 pub(crate) struct Route {
     pub destination: LoopAddress,
@@ -45,6 +47,8 @@ pub(crate) struct Peer {
     is_unreachable: Cell<bool>,
     has_refused_request: Cell<bool>,
     was_used: Cell<bool>,
+    /// When the last attempt to connect ended, if the machine refused it.
+    refusal_time: Cell<Option<Instant>>,
 }
 
 impl Peer {
@@ -53,6 +57,10 @@ impl Peer {
         self.was_used.set(true);
         self.has_refused_request.set(self.is_unreachable.get());
         !self.is_unreachable.get() && !self.queue.is_full()
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.refusal_time.get().is_some_and(|time| time.elapsed() <= REFUSAL_LIFETIME)
     }
 
     /// Never returns.
@@ -66,6 +74,8 @@ impl Peer {
                 poll_fn(|context| self.queue.poll_frames(context)).await;
             }
             let attempt = timeout(CONNECT_TIMEOUT, open_stream(&handshaker, &route)).await;
+            let is_refused = matches!(&attempt, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused);
+            self.refusal_time.set(is_refused.then(Instant::now));
             match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(stream) => {
                     (backoff, last_error_kind) = (MINIMUM_BACKOFF, None);

@@ -63,6 +63,8 @@ pub enum Service {
     Counters,
     /// A call that the receiver passes on to another node of its site.
     Forward,
+    /// The decision to continue without a node. The request is its index, and the reply lists the shards that continue.
+    LossAcceptance,
 }
 
 impl Service {
@@ -84,7 +86,7 @@ impl Service {
             Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap | Self::Leadership => true,
             // A list carries the signature of the authority.
             Self::Revocation => true,
-            Self::Retirement | Self::Import => role == Role::Administrator,
+            Self::Retirement | Self::Import | Self::LossAcceptance => role == Role::Administrator,
             Self::AttachmentEpoch | Self::Forward => matches!(role, Role::Node(_)),
             Self::Snapshot | Self::Counters | Self::NodeStatus | Self::Membership => {
                 !matches!(role, Role::Client { .. })
@@ -151,6 +153,12 @@ pub trait Network {
     /// Reads the cluster file again, which can list nodes that were added since this process started.
     fn load_listed_nodes(&self) -> LocalBoxFuture<'static, Vec<(NodeId, NodeAddresses)>> {
         Box::pin(std::future::ready(Vec::new()))
+    }
+
+    /// Whether the machine of `destination` has just refused a connection. Unlike a timeout, that proves that the node has
+    /// no process. The answer is current only while requests are being sent to `destination`.
+    fn is_refusing(&self, _destination: LoopAddress) -> bool {
+        false
     }
 
     /// When the certificate that this network presents expires, in seconds since the Unix epoch.

@@ -1,8 +1,9 @@
-//! The requests of peers. Only nodes of this site are served, and each request schedules a turn.
+//! The requests of the nodes of this site, and an administrator's acceptance of a loss. Each one schedules a turn.
 
 use std::rc::Rc;
 
 use bytes::Bytes;
+use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{CallError, Request, Role, Service};
 
 use super::Consensus;
@@ -12,6 +13,14 @@ impl Consensus {
     pub(super) fn register_handlers(self: &Rc<Self>) {
         self.register_handler(Service::Raft, Self::handle_packet);
         self.register_handler(Service::RaftTransfer, Self::handle_call);
+        let consensus = Rc::downgrade(self);
+        let accept_loss = move |Request { payload, responder, .. }| {
+            let Some(consensus) = consensus.upgrade() else { return };
+            responder(
+                decode(&payload).map(|index| encode(&consensus.accept_loss(index))).map_err(|_| CallError::Rejected),
+            );
+        };
+        self.router.network.register_handler(Service::LossAcceptance, Rc::new(accept_loss));
     }
 
     /// `handle` receives the node index of the authenticated caller, and returns the reply.
@@ -34,7 +43,9 @@ impl Consensus {
         if packet.map_version > self.node.borrow().map.version {
             self.router.membership.request_map(self.get_peer_address(node_index));
         }
-        self.node.borrow_mut().handle_packet(node_index, packet);
+        let node = &mut *self.node.borrow_mut();
+        self.update_uptime(node);
+        node.handle_packet(node_index, packet);
         Some(Bytes::new())
     }
 

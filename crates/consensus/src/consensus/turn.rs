@@ -57,6 +57,7 @@ impl Consensus {
             node.apply_map(map);
         }
         if is_tick {
+            self.observe_refusals(node);
             node.handle_tick();
         }
         if node.groups.iter().any(Group::has_proposals) && self.admit_batch(&self.pacing.last_append_time) {
@@ -168,7 +169,9 @@ impl Consensus {
             let payload = encode_versioned(&Call::Greeting { session: node.peers.own_session });
             let timeout = self.options.tick_interval * GREETING_TIMEOUT_TICKS;
             let reply = self.router.network.call(self.get_peer_address(index), Service::RaftTransfer, payload, timeout);
+            let consensus = self.clone();
             self.spawn_task(reply, move |node, reply| {
+                consensus.observe_refusals(node);
                 if reply == Err(CallError::NotSent) {
                     node.handle_refused_greeting(index);
                 }

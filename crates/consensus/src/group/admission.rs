@@ -19,6 +19,9 @@
 //! The answer of the rank's predecessor, which has durably stopped, replaces both others, and includes the end of its
 //! log. So a planned move survives the loss of a peer. That answer is valid only for the rank's first admission, which
 //! the map ensures by naming the one process that may use it. A later process may too, if it has that one's disk intact.
+//!
+//! So does the answer of one peer that has stored, in this generation, that it has all entries which were committed in
+//! earlier ones. The balancer drops the predecessor of an unadmitted successor only when both peers have.
 
 use std::mem;
 
@@ -63,6 +66,7 @@ impl Group {
 
     pub(super) fn can_vote_for(&self, candidate_last: EntryId) -> bool {
         match self.admission {
+            _ if self.find_floor().is_none_or(|floor| candidate_last < floor) => false,
             Admission::Querying { .. } => false,
             Admission::CatchingUp { target, is_incomplete } => {
                 !is_incomplete.contains(&true) && candidate_last >= target
@@ -73,11 +77,12 @@ impl Group {
 
     /// For a disk that was detected as old.
     pub fn revoke_admission(&mut self) {
-        self.learner_session = None;
+        (self.learner_session, self.verification) = (None, None);
         self.restart_admission();
     }
 
     pub(super) fn restart_admission(&mut self) {
+        self.forget_promotion();
         self.admission = Admission::default();
         self.raft.become_follower(self.raft.term, INVALID_ID);
         self.raft.msgs.clear();
@@ -91,7 +96,36 @@ impl Group {
         }
     }
 
-    fn is_successor(&self, id: u64) -> bool {
+    /// Lets this replica's answer alone admit the successor. `has_committed_entries` means that both of the successor's
+    /// peers are in this generation and term, and that this log has all entries that were committed until then.
+    pub(super) fn record_promotion_if(&mut self, has_committed_entries: bool) {
+        if let Some(ReplicaMove::Promoting { successor_session, .. }) = self.placement.replica_move
+            && has_committed_entries
+            && self.is_intact()
+            && !self.is_successor(self.raft.id)
+        {
+            self.learner_session = Some(successor_session);
+        }
+    }
+
+    pub(super) fn forget_promotion(&mut self) {
+        if self.is_voter() {
+            self.learner_session = None;
+        }
+    }
+
+    pub(super) fn is_admission_blocked_by(&self, id: u64) -> bool {
+        matches!(self.admission, Admission::Querying { answers } if self.raft.id != EXTRA_ID && answers[get_rank(id)].is_none())
+    }
+
+    /// Whether a peer other than `id` has answered that it has lost nothing.
+    pub(super) fn has_complete_answer_without(&self, id: u64) -> bool {
+        let Admission::Querying { answers } = self.admission else { return false };
+        self.list_peer_ids()
+            .any(|other| other != id && answers[get_rank(other)].is_some_and(|answer| answer.is_complete))
+    }
+
+    pub(super) fn is_successor(&self, id: u64) -> bool {
         matches!(self.placement.replica_move, Some(ReplicaMove::Promoting { rank, .. }) if get_id(rank.into()) == id)
     }
 
@@ -116,16 +150,20 @@ impl Group {
         let last = self.get_last_entry();
         let body = match self.admission {
             Admission::Voter if self.is_predecessor() && self.is_started && self.is_successor(from) => {
-                let (previous, entries) = self.get_log().read_suffix(commit_index, MAX_APPEND_BYTES);
-                Body::PredecessorReply { last, previous, entries }
+                let Some(floor) = self.find_floor() else { return };
+                let byte_count = if last >= floor { MAX_APPEND_BYTES } else { 0 };
+                let (previous, entries) = self.get_log().read_suffix(commit_index, byte_count);
+                Body::PredecessorReply { last: last.max(floor), previous, entries }
             }
             _ if self.raft.id == EXTRA_ID => return,
-            Admission::Voter => Body::LastEntryReply { last, is_complete: true },
-            Admission::CatchingUp { target, is_incomplete } => {
-                Body::LastEntryReply { last: last.max(target), is_complete: !is_incomplete.contains(&true) }
-            }
+            Admission::Voter => Body::LastEntryReply { last, is_complete: true, learner_session: self.learner_session },
+            Admission::CatchingUp { target, is_incomplete } => Body::LastEntryReply {
+                last: last.max(target),
+                is_complete: !is_incomplete.contains(&true),
+                learner_session: None,
+            },
             Admission::Querying { .. } if self.placement.get_generation() == 0 => {
-                Body::LastEntryReply { last, is_complete: false }
+                Body::LastEntryReply { last, is_complete: false, learner_session: None }
             }
             // A former learner could reach an incomplete target by itself, and then elect a leader that lacks entries.
             Admission::Querying { .. } => return,
@@ -133,10 +171,20 @@ impl Group {
         self.send_message(from, self.raft.term, body);
     }
 
-    pub(super) fn handle_query_reply(&mut self, from: u64, answer: Answer) {
+    /// `learner_session` is the process that `answer` alone may admit.
+    pub(super) fn handle_query_reply(&mut self, from: u64, answer: Answer, learner_session: Option<u64>) {
         if from == EXTRA_ID || self.raft.id == EXTRA_ID {
             return;
         }
+        let is_querying = matches!(self.admission, Admission::Querying { .. });
+        if is_querying && self.is_started && learner_session.is_some() && learner_session == self.learner_session {
+            probe!("consensus.successor_admitted_by_one_peer");
+            return self.start_catching_up(answer.term, answer.last, Default::default());
+        }
+        self.record_admission_answer(from, answer);
+    }
+
+    pub(super) fn record_admission_answer(&mut self, from: u64, answer: Answer) {
         match &mut self.admission {
             Admission::Querying { answers } => {
                 answers[get_rank(from)] = Some(answer);

@@ -1,7 +1,7 @@
 //! A replica whose table is unreadable, while its log is intact.
 //!
 //! The log is useless without the table, so the replica starts like one with an empty disk. But it still knows its term, its
-//! vote and its last entry, so it needs no answers from its peers, and votes at once for a candidate that has that entry.
+//! vote and its last entry, so after the verification of any restart, it votes for a candidate that has that entry.
 //! One intact and current replica thus restores both others. That knowledge is lost if the process restarts again first.
 
 use pandofs_runtime::probe;
@@ -10,6 +10,7 @@ use pandofs_transport::{Placement, REPLICA_COUNT, ShardId};
 
 use super::admission::Admission;
 use super::install::Install;
+use super::verification::Verification;
 use super::{Group, GroupLog};
 use crate::message::EntryId;
 use crate::wal::{HardState, LogChange, Record, Wal};
@@ -32,6 +33,7 @@ impl Group {
         group.install = Some(Install::await_leader(discard_position));
         if let Some(target) = log.find_last_entry().filter(|_| previous.is_voter && rank < REPLICA_COUNT) {
             group.admission = Admission::CatchingUp { target, is_incomplete: Default::default() };
+            group.verification = Some(Verification::default());
         }
         group
     }

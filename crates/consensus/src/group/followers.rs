@@ -95,6 +95,11 @@ impl Group {
         reachable.map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
     }
 
+    /// Whether this is a leader that has heard from the follower `id` within a lease.
+    pub(super) fn is_in_contact(&self, id: u64) -> bool {
+        self.is_raft_leader() && self.followers[get_rank(id)].silent_ticks <= LEASE_TICKS
+    }
+
     fn is_reachable(&self, id: u64) -> bool {
         self.followers[get_rank(id)].silent_ticks <= UNREACHABLE_TICKS
     }

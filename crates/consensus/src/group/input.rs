@@ -4,25 +4,22 @@ use raft::eraftpb::MessageType;
 
 use super::admission::Answer;
 use super::{DiskState, EXTRA_ID, Group, get_rank};
-use crate::message::{Body, Message, NUMBER_LIMIT, VoteKind};
+use crate::message::{Body, EntryId, Message, NUMBER_LIMIT, VoteKind};
+use crate::peers::Peers;
 
 impl Group {
-    pub fn handle_tick(&mut self, disk_state: DiskState) {
+    pub fn handle_tick(&mut self, disk_state: DiskState, peers: &Peers) {
         self.disk_state = disk_state;
         self.query_peers();
-        if self.can_campaign() {
-            self.raft.tick();
-            self.campaign_at_start();
-            self.campaign_after_exit();
-        } else {
-            self.raft.election_elapsed += 1;
-        }
+        self.continue_verification(peers);
+        self.tick_coverage(peers);
+        self.tick_election();
         self.tick_followers();
         self.tick_leadership();
     }
 
     /// The peer has restarted, perhaps with another disk, so nothing that it acknowledged earlier counts any more.
-    pub fn handle_new_session(&mut self, node_index: u16) {
+    pub fn handle_new_session(&mut self, node_index: u16, peers: &Peers) {
         let Some(id) = self.find_peer_id(node_index) else { return };
         self.raft.msgs.retain(|message| message.to != id);
         self.outbox.retain(|(to, _)| *to != id);
@@ -31,20 +28,42 @@ impl Group {
             self.raft.send_append(id);
         }
         self.query_peers();
+        self.continue_verification(peers);
     }
 
-    pub fn handle_message(&mut self, node_index: u16, own_session: u64, message: Message) {
+    pub fn handle_message(&mut self, node_index: u16, peers: &Peers, message: Message) {
         let is_valid = message.term < NUMBER_LIMIT && message.generation == self.placement.get_generation();
         let Some(from) = self.find_peer_id(node_index).filter(|_| is_valid) else { return };
-        if self.is_learner() {
-            self.learner_session = Some(own_session);
+        self.is_given_up |= self.is_given_up_in(message.term);
+        if self.is_given_up {
+            return;
         }
+        let &Peers { own_session, uptime_ticks, .. } = peers;
+        if self.is_learner() {
+            (self.learner_session, self.verification) = (Some(own_session), None);
+        }
+        self.coverage.unseal(uptime_ticks);
         let (term, log) = (message.term, &self.raft.raft_log);
         let (last_index, is_durable) = (log.last_index(), log.persisted == log.last_index());
         match message.body {
             Body::LastEntryRequest { commit_index } => return self.answer_query(from, commit_index),
-            Body::LastEntryReply { last, is_complete } if last.is_valid() => {
-                return self.handle_query_reply(from, Answer { term, last, is_complete });
+            Body::LastEntryReply { last, is_complete, learner_session } if last.is_valid() => {
+                return self.handle_query_reply(from, Answer { term, last, is_complete }, learner_session);
+            }
+            Body::WitnessRequest { uptime_ticks: request_ticks, last } => {
+                self.answer_witness_request(from, request_ticks, uptime_ticks);
+                return self.campaign_if_ahead(last);
+            }
+            Body::WitnessReply { request_ticks, last, is_intact, witnessed_entry }
+                if from != EXTRA_ID
+                    && request_ticks <= uptime_ticks
+                    && last.is_valid()
+                    && witnessed_entry.is_none_or(EntryId::is_valid) =>
+            {
+                if is_intact {
+                    self.cover_by_answer(from, request_ticks, last, peers);
+                }
+                return self.record_answer(from, term, last, witnessed_entry);
             }
             Body::PredecessorReply { last, previous, entries } if from == EXTRA_ID && last.is_valid() => {
                 let answer = Answer { term, last, is_complete: true };
@@ -57,7 +76,9 @@ impl Group {
             }
             Body::BarrierReply { round } => return self.handle_barrier_reply(term, round),
             Body::VoteRequest { last, .. } if !self.can_vote_for(last) => return,
+            Body::VoteRequest { kind: VoteKind::PreVote, .. } if self.has_unsynced_vote() => return,
             Body::VoteRequest { kind: VoteKind::PreVote, last } => self.campaign_if_ahead(last),
+            Body::VotePending => return self.handle_pending_vote(from, term),
             Body::TimeoutNow if !self.can_campaign() => return,
             // Raft asserts that a new leader's log is durable, and that a follower has only the leader's entries.
             Body::VoteReply { is_pre_vote: false, is_granted: true } if !is_durable => return,
@@ -65,9 +86,19 @@ impl Group {
             Body::Append { previous, .. } if previous.index == 0 && term >= self.raft.term && !self.abort_install() => {
                 return;
             }
-            Body::Heartbeat { replicated_index, .. } => self.replicated_index = replicated_index,
+            Body::Heartbeat { replicated_index, committed, .. } => {
+                self.replicated_index = replicated_index;
+                if let Some(committed) = committed.filter(|committed| term >= self.raft.term && committed.is_valid()) {
+                    self.cover_by_heartbeat(from, committed, peers);
+                    self.record_promotion_if(term == self.raft.term && self.get_last_entry() >= committed);
+                }
+            }
             Body::HeartbeatReply { can_lead, is_disk_full } => {
                 self.followers[get_rank(from)].handle_heartbeat_reply(can_lead, is_disk_full);
+                if self.is_raft_leader() && term == self.raft.term && from != EXTRA_ID {
+                    self.cover_by_heartbeat(from, self.find_committed_entry().unwrap_or_default(), peers);
+                    self.record_promotion_if(!self.is_successor(from));
+                }
             }
             _ => {}
         }

@@ -4,6 +4,7 @@
 //! instead of through `RawNode`, which applies an entry only when it is durable locally, and delays every message of a
 //! follower until the end of the current write.
 
+mod accepted_loss;
 mod admission;
 mod barrier;
 mod damage;
@@ -17,6 +18,8 @@ mod retention;
 mod succession;
 #[cfg(test)]
 mod tests;
+mod verification;
+mod witness;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -34,6 +37,8 @@ use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 pub use retention::{get_replicated_keys, load_applied_entry};
 use succession::get_election_ticks;
+use verification::Verification;
+use witness::Coverage;
 
 use crate::message::{Body, Entry, EntryId, Message};
 use crate::peers::Peers;
@@ -77,17 +82,24 @@ pub struct Group {
     /// The state in the last record of this group, and that record's log position.
     recorded_state: HardState,
     recorded_position: u64,
+    /// The log position of the record with the last change of the term or vote, until it is durable.
+    unsynced_vote_position: Option<u64>,
     /// For each record with entries that is not yet durable: its log position and last entry.
     unsynced_appends: VecDeque<(u64, EntryId)>,
     /// Messages that are not part of Raft, with the Raft ids of their receivers.
     outbox: Vec<(u64, Message)>,
     admission: Admission,
+    /// `Some` from a restart until the log is known to be complete.
+    verification: Option<Verification>,
+    coverage: Coverage,
+    /// Set when the peers have continued without this replica's history, which the node must then discard.
+    pub is_given_up: bool,
     /// See [`HardState::learner_session`].
     learner_session: Option<u64>,
     /// False until both peers have had the opportunity to report that this node's disk is old.
     is_started: bool,
     has_seen_leader: bool,
-    /// Set in the first successor from the exit of the leader's process until a leader is known or an election starts.
+    /// Set in a replica that need not wait for its election timeout, until a leader is known or an election starts.
     is_campaigning: bool,
     disk_state: DiskState,
     leadership: Option<Leadership>,
@@ -170,9 +182,13 @@ impl Group {
             has_backlog: false,
             recorded_state,
             recorded_position: 0,
+            unsynced_vote_position: None,
             unsynced_appends: VecDeque::new(),
             outbox: Vec::new(),
             admission: if state.is_voter { Admission::Voter } else { Admission::default() },
+            verification: (state.is_voter || state.learner_session.is_some()).then(Verification::default),
+            coverage: Coverage::default(),
+            is_given_up: false,
             learner_session: state.learner_session,
             is_started: false,
             has_seen_leader: false,
@@ -191,6 +207,9 @@ impl Group {
         }
         if has_stale_entries {
             group.write_record(LogChange::Discard, wal);
+        } else if !group.is_verified() {
+            // Each peer that this process asks then knows a position above that of any copy of the stopped node.
+            group.write_record(LogChange::None, wal);
         }
         Ok(group)
     }
@@ -213,6 +232,11 @@ impl Group {
         self.placement.find_rank(node_index).map(get_id).filter(|&id| id != self.raft.id)
     }
 
+    /// The node that holds the rank of `id`, which is not [`EXTRA_ID`].
+    fn get_holder_index(&self, id: u64) -> u16 {
+        self.placement.replicas[get_rank(id)].node_index
+    }
+
     fn is_raft_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
     }
@@ -221,12 +245,14 @@ impl Group {
     fn is_participating(&self) -> bool {
         match self.raft.id {
             EXTRA_ID => self.has_learner(),
-            _ => self.is_started && !matches!(self.admission, Admission::Querying { .. }),
+            _ => {
+                self.is_started && !matches!(self.admission, Admission::Querying { .. }) && self.find_floor().is_some()
+            }
         }
     }
 
     fn can_campaign(&self) -> bool {
-        self.is_started && self.is_voter() && !self.is_predecessor() && self.install.is_none()
+        self.is_started && self.is_intact() && self.install.is_none()
     }
 
     pub fn get_leader_index(&self) -> Option<u16> {
@@ -247,7 +273,9 @@ impl Group {
             term: self.raft.term,
             leader_index: self.get_leader_index(),
             is_leading: self.is_accepting_proposals(),
-            is_voter: self.is_voter() && !self.is_predecessor(),
+            is_voter: self.is_intact(),
+            awaited_nodes: self.list_awaited_nodes(),
+            can_admit_successor: self.is_voter() && self.learner_session.is_some(),
             generation: self.placement.get_generation(),
             ready_learner_index: self.find_ready_learner(),
             last_index: self.raft.raft_log.last_index(),
@@ -272,7 +300,7 @@ impl Group {
     }
 
     pub fn start_if_ready(&mut self, peers: &Peers) {
-        let was_consulted = |id| peers.was_consulted(self.placement.replicas[get_rank(id)].node_index);
+        let was_consulted = |id| peers.was_consulted(self.get_holder_index(id));
         if !self.is_started && self.list_peer_ids().all(was_consulted) {
             self.is_started = true;
             self.campaign_at_start();
@@ -291,8 +319,12 @@ impl Group {
     }
 
     fn write_record(&mut self, change: LogChange, wal: &mut Wal) {
+        let has_new_vote = self.has_unrecorded_vote();
         self.recorded_state = self.get_hard_state();
         self.recorded_position = wal.append_record(Record { shard: self.shard, state: self.recorded_state, change });
+        if has_new_vote {
+            self.unsynced_vote_position = Some(self.recorded_position);
+        }
     }
 
     fn write_entries(&mut self, first_index: u64, entries: Vec<Entry>, wal: &mut Wal) {
@@ -305,6 +337,7 @@ impl Group {
         while let Some((_, last)) = self.unsynced_appends.pop_front_if(|(position, _)| *position <= durable_position) {
             self.raft.on_persist_entries(last.index, last.term);
         }
+        self.unsynced_vote_position.take_if(|position| *position <= durable_position);
         self.continue_install(durable_position);
     }
 
@@ -312,6 +345,7 @@ impl Group {
     pub fn flush_output(&mut self, wal: &mut Wal, peers: &mut Peers, transfers: &mut Vec<Transfer>) {
         self.flush_leadership();
         self.promote_if_caught_up();
+        self.verify_if_caught_up();
         let unstable = self.raft.raft_log.unstable_entries();
         if let Some(first) = unstable.first() {
             let last = self.get_last_entry();
@@ -331,17 +365,33 @@ impl Group {
             } else if message.msg_type == MessageType::MsgSnapshot {
                 transfers.extend(self.start_transfer(message.to));
             } else {
-                let is_disk_full = self.disk_state == DiskState::Full;
-                let body = Message::convert_body(&message, self.get_replicated_index(), self.can_lead(), is_disk_full);
-                self.send_message(message.to, message.term, body);
+                self.send_message(message.to, message.term, self.convert_body(&message));
             }
         }
         self.raft.msgs = raft_messages;
+        let request_position = if self.is_verified() { 0 } else { self.recorded_position };
         for (to, message) in self.outbox.drain(..) {
             let position = if message.requires_durability() { self.recorded_position } else { 0 };
+            let position =
+                if matches!(message.body, Body::WitnessRequest { .. }) { request_position } else { position };
             if let Some(node_index) = self.placement.list_nodes().nth(get_rank(to)) {
                 peers.queue_message(node_index, message, position, wal.durable_position);
             }
+        }
+    }
+
+    /// Heartbeats and their replies have more fields than Raft's.
+    fn convert_body(&self, message: &eraftpb::Message) -> Body {
+        match message.msg_type {
+            MessageType::MsgHeartbeat => Body::Heartbeat {
+                commit_index: message.commit,
+                replicated_index: self.get_replicated_index(),
+                committed: self.find_committed_entry().filter(|_| self.is_in_contact(message.to)),
+            },
+            MessageType::MsgHeartbeatResponse => {
+                Body::HeartbeatReply { can_lead: self.can_lead(), is_disk_full: self.disk_state == DiskState::Full }
+            }
+            _ => Body::from_raft(message),
         }
     }
 

@@ -87,6 +87,7 @@ impl Group {
         if previous.get_generation() != placement.get_generation() {
             self.is_started = false;
             self.restart_queries();
+            self.forget_promotion();
         }
         for id in (1..=EXTRA_ID).filter(|&id| id != get_id(rank) && is_replaced(id)) {
             self.reset_follower(id);

@@ -46,11 +46,11 @@ impl Replica {
 
     /// Receives and applies `entry_count` entries of `term`. Applying an entry stores a row with its index.
     fn receive_entries(&mut self, term: u64, previous: EntryId, entry_count: usize, commit_index: u64) {
-        self.group.admission = Admission::Voter;
+        (self.group.admission, self.group.verification) = (Admission::Voter, None);
         let entries = vec![Entry { term, data: Bytes::new() }; entry_count];
         self.group.handle_message(
             1,
-            0,
+            &Peers::new(0),
             Message { shard: SHARD, generation: 0, term, body: Body::Append { previous, commit_index, entries } },
         );
         self.group.flush_output(&mut self.wal, &mut Peers::new(0), &mut Vec::new());
@@ -125,7 +125,7 @@ fn generate_entry_id(simulation: &Simulation, last: EntryId) -> EntryId {
 fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
     let (id, index) = (generate_entry_id(simulation, last), generate_number(simulation, last.index));
     let generate_bool = || simulation.generate_random_below(2) == 0;
-    match simulation.generate_random_below(14) {
+    match simulation.generate_random_below(17) {
         0..3 => {
             let entry = Entry { term: generate_number(simulation, term), data: Bytes::from_static(b"invalid") };
             let entries = vec![entry; simulation.generate_random_below(3) as usize];
@@ -133,7 +133,7 @@ fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
         }
         3 => Body::AppendAccepted { index },
         4 => Body::AppendRejected { index, hint: id },
-        5 => Body::Heartbeat { commit_index: index, replicated_index: id.index },
+        5 => Body::Heartbeat { commit_index: index, replicated_index: id.index, committed: Some(id) },
         6 => Body::HeartbeatReply { can_lead: generate_bool(), is_disk_full: false },
         7 => {
             let kinds = [VoteKind::PreVote, VoteKind::Election, VoteKind::Transfer];
@@ -143,7 +143,15 @@ fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
         10 => Body::TimeoutNow,
         11 => Body::BarrierRequest { round: index },
         12 => Body::BarrierReply { round: index },
-        _ => Body::LastEntryReply { last: id, is_complete: generate_bool() },
+        13 => Body::VotePending,
+        14 => Body::WitnessRequest { uptime_ticks: index, last: id },
+        15 => Body::WitnessReply {
+            request_ticks: index,
+            last: id,
+            is_intact: generate_bool(),
+            witnessed_entry: Some(last),
+        },
+        _ => Body::LastEntryReply { last: id, is_complete: generate_bool(), learner_session: None },
     }
 }
 
@@ -153,11 +161,15 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
     for seed in 0..500 {
         let simulation = &Simulation::new(seed);
         let Replica { mut group, mut wal, .. } = Replica::create(simulation);
+        let mut peers = Peers::new(0);
         for _ in 0..1000 {
             let node_index = simulation.generate_random_below(4) as u16;
             let (term, last) = (generate_number(simulation, group.raft.term), group.get_last_entry());
             match simulation.generate_random_below(40) {
-                0 => group.handle_tick(DiskState::Healthy),
+                0 => {
+                    peers.uptime_ticks += 1;
+                    group.handle_tick(DiskState::Healthy, &peers);
+                }
                 1 => _ = group.propose(Bytes::new()),
                 2 => {
                     let applied = generate_entry_id(simulation, last);
@@ -177,7 +189,7 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
                 }
                 _ => group.handle_message(
                     node_index,
-                    0,
+                    &peers,
                     Message { shard: SHARD, generation: 0, term, body: generate_body(simulation, term, last) },
                 ),
             }

@@ -62,7 +62,8 @@ pub struct HardState {
     /// A lower bound: a change of the commit index alone is not written.
     pub commit_index: u64,
     pub is_voter: bool,
-    /// The process that was the learner, until the replica is admitted or loses writes.
+    /// Without `is_voter`: the process that was the learner, until the replica is admitted or loses writes.
+    /// With it: the learner whose promotion started this generation, once this log has all entries committed before that.
     pub learner_session: Option<u64>,
 }
 

@@ -6,3 +6,4 @@ mod moves;
 mod random_faults;
 mod recovery;
 mod replication;
+mod rollback;

@@ -161,6 +161,29 @@ fn a_promotion_survives_a_restart_of_the_successor_and_the_loss_of_a_disk() {
 }
 
 #[test]
+fn a_successor_that_was_declared_dead_is_admitted_after_the_loss_of_a_disk() {
+    for wiped_index in [0, 1] {
+        Simulation::run(6, async |simulation| {
+            let mut cluster = start_cluster(simulation).await;
+            cluster.add_learner().await;
+            cluster.commit_command(0, 8).await;
+            simulation.sleep(from_millis(500)).await;
+            let session = cluster.get_status(3).sessions[0];
+            cluster.kill_node(3);
+            cluster.commit_placement(|placement| placement.promote_learner(session)).await;
+            cluster.run_load(8, from_millis(1000)).await;
+            // The balancer drops the predecessor, which leaves node 3 with a rank but without admission.
+            cluster.commit_placement(|placement| placement.replica_move = None).await;
+            simulation.wait_until(from_millis(5000), || !cluster.has_replica(2)).await;
+            (0..3).for_each(|index| cluster.cut_power(index));
+            cluster.wipe_node(wiped_index);
+            cluster.start_stopped_nodes();
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+#[test]
 fn a_wiped_successor_does_not_rely_on_its_predecessor() {
     Simulation::run(4, async |simulation| {
         let mut cluster = start_cluster(simulation).await;

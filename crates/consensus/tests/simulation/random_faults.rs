@@ -18,7 +18,7 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
     let (simulation, node_count) = (cluster.simulation, cluster.storages.len());
     let generate_index = || simulation.generate_random_below(node_count as u64) as usize;
     let index = generate_index();
-    match simulation.generate_random_below(16) {
+    match simulation.generate_random_below(18) {
         0 | 1 => cluster.cut_power(index),
         2 => cluster.kill_node(index),
         3 => (0..node_count).for_each(|index| cluster.cut_power(index)),
@@ -40,6 +40,25 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
             }
             cluster.wipe_node(index);
             cluster.start_node(index);
+        }
+        16 | 17 if cluster.are_all_voters() => {
+            let stale_index = (index + 1 + generate_index() % (node_count - 1)) % node_count;
+            cluster.kill_node(index);
+            let old_storage = cluster.storages[index].create_copy();
+            match simulation.generate_random_below(3) {
+                0 => cluster.kill_node(stale_index),
+                1 => simulation.isolate_node(get_node_id(stale_index)),
+                _ => simulation.cut_link(get_node_id(index), get_node_id(stale_index)),
+            }
+            cluster.start_node(index);
+            simulation.sleep(from_millis(simulation.generate_random_below(3000))).await;
+            (0..node_count).filter(|&other| other != stale_index).for_each(|other| cluster.kill_node(other));
+            cluster.replace_storage(index, old_storage);
+            cluster.start_node(index);
+            simulation.heal_network();
+            if !cluster.is_running(stale_index) {
+                cluster.start_node(stale_index);
+            }
         }
         10 | 11 => simulation.heal_network(),
         _ => cluster.start_stopped_nodes(),

@@ -226,6 +226,9 @@ fn a_power_loss_is_not_mistaken_for_an_old_disk() {
             let index = simulation.generate_random_below(2) as usize;
             cluster.cut_power(index);
             cluster.start_node(index);
+            // Two restarted replicas would wait for node 2 as well.
+            let is_verified = || cluster.get_status(index).groups.iter().all(|group| group.is_voter);
+            simulation.wait_until(from_millis(1000), is_verified).await;
         }
     });
 }

@@ -105,6 +105,45 @@ fn an_election_needs_both_votes_on_disk() {
 }
 
 #[test]
+fn an_election_succeeds_at_any_disk_latency() {
+    let latency_pairs = [[1400, 1400], [1, 3000], [3000, 1], [6000, 6000], [60_000, 2000], [60_000, 60_000]];
+    for (seed, latencies) in (0..48).zip(latency_pairs.into_iter().cycle()) {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            (1..3).for_each(|index| cluster.get_process(index).set_blocking_delay(from_millis(latencies[index - 1])));
+            cluster.load_bytes.set(8);
+            cluster.load_interval.set(from_millis(200));
+            let term = cluster.get_group_status(0).term;
+            if seed < 24 {
+                cluster.kill_node(0)
+            } else {
+                cluster.get_process(0).pause()
+            }
+            // Two votes and the first entry are written in turn, and each can wait for an earlier write.
+            let timeout = from_millis(2000 + 6 * latencies[0].max(latencies[1]));
+            simulation.wait_until(timeout, || cluster.history.borrow().last_terms[&SHARD] > term).await;
+            assert_eq!(cluster.history.borrow().last_terms[&SHARD], term + 1);
+            let command_count = cluster.get_command_count();
+            simulation.wait_until(4 * timeout, || cluster.get_command_count() > command_count + 5).await;
+        });
+    }
+}
+
+#[test]
+fn a_candidate_that_waits_for_a_stalled_voter_accepts_the_vote_of_a_returning_peer() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+        cluster.get_process(2).set_blocking_delay(from_millis(1_000_000_000));
+        cluster.cut_power(0);
+        simulation.sleep(from_millis(5000)).await;
+        cluster.start_node(0);
+        simulation
+            .wait_until(from_millis(2000), || (0..2).any(|index| cluster.get_group_status(index).is_leading))
+            .await;
+    });
+}
+
+#[test]
 fn writes_resume_after_a_leader_dies_and_leadership_returns_without_loss() {
     for seed in 0..20 {
         Simulation::run(seed, async |simulation| {

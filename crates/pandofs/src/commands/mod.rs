@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod accept_loss;
 mod add_site;
 mod bench;
 mod bench_costs;

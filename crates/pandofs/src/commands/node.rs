@@ -10,6 +10,7 @@ use pandofs_cluster_config::{ClusterDirectory, NodeConfig};
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_transport::{MapChange, NodeId, ShardRouter, SiteMap};
 
+use super::accept_loss::AcceptLossCommand;
 use super::ok_to_stop::OkToStopCommand;
 use crate::arguments::{ClusterArgument, parse_seconds};
 use crate::output::print_line;
@@ -31,6 +32,7 @@ pub enum NodeCommand {
     #[command(after_help = "Example:\n  pandofs node remove --cluster /etc/pandofs austin-1")]
     Remove(DrainArguments),
     OkToStop(OkToStopCommand),
+    AcceptLoss(AcceptLossCommand),
 }
 
 /// Append a node to the cluster file, issue its certificate, and register it with its site
@@ -75,6 +77,7 @@ impl NodeCommand {
         match self {
             Self::Add(command) => command.run(),
             Self::OkToStop(command) => command.run(),
+            Self::AcceptLoss(command) => command.run(),
             Self::Drain(arguments) => {
                 arguments.drain_node()?;
                 print_line(format_args!("Drained {}. `pandofs node remove` removes it.", arguments.name))

@@ -233,6 +233,43 @@ fn a_wiped_node_catches_up_and_then_replaces_another() {
 }
 
 #[test]
+fn an_old_disk_and_a_stale_peer_wait_until_the_third_node_returns_or_its_loss_is_accepted() {
+    let cluster = TestCluster::start("--sites 1 --shards 2 --loops 2");
+    let (path, directory) = (cluster.list_mounts()[0].join("file"), cluster.get_directory());
+    let control_nodes = |action: &str, indexes: &[usize]| {
+        indexes.iter().for_each(|index| drop(cluster.run_command(&format!("dev node {action} DIR austin-{index}"))));
+    };
+    let wait_for_verdict = |verdict: &str| wait_until(verdict, || cluster.query_json("status")["verdict"] == verdict);
+    let roll_back_write = |content: &[u8]| {
+        control_nodes("kill", &[0]);
+        assert!(create_shell(&directory, "cp -a data/austin-0 backup").status().unwrap().success());
+        control_nodes("kill", &[1]);
+        control_nodes("start", &[0]);
+        save_file(&path, content).unwrap();
+        control_nodes("kill", &[0, 2]);
+        assert!(create_shell(&directory, "rm -r data/austin-0 && mv backup data/austin-0").status().unwrap().success());
+        control_nodes("start", &[0, 1]);
+        wait_until("the nodes wait", || cluster.query_json("status")["sites"][0]["awaited_nodes"][0] == "austin-2");
+    };
+    roll_back_write(b"kept");
+    assert!(cluster.query_json("status")["problems"].to_string().contains("node accept-loss --cluster DIR austin-2"));
+    cluster.assert_failure("node accept-loss --cluster DIR austin-1", 1, "austin-1 answers");
+    control_nodes("start", &[2]);
+    wait_for_verdict("healthy");
+    assert_eq!(fs::read(&path).unwrap(), b"kept");
+
+    cluster.run_command("node ok-to-stop --cluster DIR austin-2");
+    roll_back_write(b"lost");
+    cluster.run_command("node accept-loss --cluster DIR austin-2");
+    wait_for_verdict("degraded");
+    cluster.assert_failure("node accept-loss --cluster DIR austin-2", 1, "no shard waits");
+    control_nodes("start", &[2]);
+    wait_for_verdict("healthy");
+    control_nodes("kill", &[0]);
+    assert_eq!(cluster.assert_converged()[Path::new("file")].content.as_deref(), Some(&b"kept"[..]));
+}
+
+#[test]
 fn down_then_up_keeps_everything() {
     let cluster = TestCluster::start("--sites 2 --nodes 4 --loops 3");
     let mounts = cluster.list_mounts();

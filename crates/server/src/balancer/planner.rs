@@ -124,7 +124,12 @@ impl Planner<'_> {
                 }
             }
             ReplicaMove::Promoting { .. } => {
-                if self.is_voter(holder_index, shard) || (is_lost(holder_index) && self.are_others_voters(shard, rank))
+                // A lost successor may return when the predecessor is gone and one of its peers has lost its disk.
+                let can_admit = |index| {
+                    self.find_group(index, shard).is_some_and(|group| group.is_voter && group.can_admit_successor)
+                };
+                if self.is_voter(holder_index, shard)
+                    || (is_lost(holder_index) && self.list_other_nodes(shard, rank).all(can_admit))
                 {
                     placement.replica_move = None;
                 }

@@ -28,6 +28,8 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
             leader_index: None,
             is_leading: false,
             is_voter: placement.find_rank(node_index)? < placement.replicas.len(),
+            awaited_nodes: Vec::new(),
+            can_admit_successor: true,
             generation: placement.get_generation(),
             ready_learner_index: placement
                 .replica_move
@@ -103,6 +105,19 @@ fn a_dead_node_is_emptied_only_if_there_is_a_spare() {
     let map = run_until_stable(apply_change(&map, &create_addition(3), None).unwrap(), &[1]);
     assert!(map.is_vacant(1));
     assert_eq!(compute_loads(&run_until_stable(map, &[])), [18; 4]);
+}
+
+#[test]
+fn a_predecessor_is_kept_until_each_peer_can_admit_its_dead_successor() {
+    let mut map = create_map(4);
+    map.placements[0].replica_move = Some(ReplicaMove::Learning { rank: 2, node_index: 3 });
+    map.placements[0].promote_learner(0);
+    for can_admit_successor in [false, true] {
+        let mut observations = Vec::from_iter((0..4).map(|index| observe_node(&map, index, index == 3)));
+        observations[1].status.as_mut().unwrap().groups[0].can_admit_successor = can_admit_successor;
+        let planned = plan_map(&create_layout(4), &map, &observations, 0);
+        assert_eq!(planned.placements[0].replica_move.is_none(), can_admit_successor);
+    }
 }
 
 #[test]

@@ -1,0 +1,250 @@
+//! Old disks that no reachable peer can detect, and the ordinary restarts that resemble them.
+
+use pandofs_consensus::ConsensusOptions;
+use pandofs_runtime_sim::Simulation;
+
+use crate::cluster::{Cluster, SHARD, create_tiny_options, from_millis, get_node_id};
+
+/// Why a node does not hear its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Absence {
+    Stopped,
+    Paused,
+    Isolated,
+    /// It is stopped, and its machine does not answer.
+    Destroyed,
+}
+
+const ABSENCES: [Absence; 4] = [Absence::Stopped, Absence::Paused, Absence::Isolated, Absence::Destroyed];
+
+impl Cluster<'_> {
+    fn begin_absence(&mut self, index: usize, absence: Absence) {
+        if matches!(absence, Absence::Isolated | Absence::Destroyed) {
+            self.simulation.isolate_node(get_node_id(index));
+        }
+        match absence {
+            Absence::Stopped | Absence::Destroyed => self.cut_power(index),
+            Absence::Paused => self.get_process(index).pause(),
+            Absence::Isolated => {}
+        }
+    }
+
+    fn end_absence(&mut self, index: usize) {
+        self.simulation.heal_network();
+        if self.is_running(index) { self.get_process(index).resume() } else { self.start_node(index) }
+    }
+
+    /// Waits until one of the nodes `indexes` has committed a command for [`SHARD`].
+    async fn commit_on_any(&self, indexes: [usize; 2], timeout_millis: u64) {
+        let find_leader = || indexes.into_iter().find(|&index| self.get_group_status(index).is_leading);
+        let are_voters = || indexes.iter().all(|&index| self.get_group_status(index).is_voter);
+        self.simulation.wait_until(from_millis(timeout_millis), || are_voters() && find_leader().is_some()).await;
+        self.commit_command(find_leader().unwrap(), 100).await;
+    }
+
+    async fn assert_no_commit(&self) {
+        let command_count = self.get_command_count();
+        self.run_load(100, from_millis(10_000)).await;
+        assert_eq!(self.get_command_count(), command_count);
+    }
+
+    /// While `stale` is absent, `old` and `third` commit. Then `third` stops, and `old` restarts from an earlier copy.
+    async fn roll_back_beside(&mut self, [old, stale, third]: [usize; 3], absence: Absence) {
+        self.kill_node(old);
+        let old_storage = self.storages[old].create_copy();
+        self.begin_absence(stale, absence);
+        self.start_node(old);
+        self.commit_on_any([old, third], 5000).await;
+        self.kill_node(third);
+        self.replace_storage(old, old_storage);
+        self.start_node(old);
+    }
+}
+
+const ROLE_ORDERS: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+
+#[test]
+fn an_old_disk_and_a_stale_peer_wait_for_the_third_replica() {
+    for (seed, roles @ [old, stale, third]) in (0..).zip(ROLE_ORDERS) {
+        for absence in ABSENCES {
+            Simulation::run(seed, async |simulation| {
+                let mut cluster = Cluster::start(simulation, create_tiny_options()).await;
+                cluster.run_load(100, from_millis(500)).await;
+                cluster.roll_back_beside(roles, absence).await;
+                cluster.end_absence(stale);
+                // A further restart must not make either node forget that it waits.
+                for index in [old, stale] {
+                    cluster.assert_no_commit().await;
+                    assert_eq!(cluster.get_group_status(old).awaited_nodes, [third as u16], "{roles:?} {absence:?}");
+                    cluster.kill_node(index);
+                    cluster.start_node(index);
+                }
+                cluster.start_node(third);
+                cluster.check_convergence().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_waits_beside_a_lagging_peer_that_hears_only_the_leader() {
+    Simulation::run(1, async |simulation| {
+        let options = ConsensusOptions { max_uncommitted_bytes: 4 << 10, ..create_tiny_options() };
+        let mut cluster = Cluster::start(simulation, options).await;
+        // Node 2 drops appends until its disk has caught up.
+        simulation.cut_link(get_node_id(1), get_node_id(2));
+        cluster.get_process(2).set_blocking_delay(from_millis(20_000));
+        for _ in 0..10 {
+            cluster.commit_command(0, 4 << 10).await;
+        }
+        cluster.kill_node(1);
+        let old_storage = cluster.storages[1].create_copy();
+        cluster.start_node(1);
+        cluster.commit_command(0, 100).await;
+        simulation.sleep(from_millis(200)).await;
+        assert!(cluster.get_group_status(2).last_index < cluster.get_group_status(0).commit_index);
+
+        cluster.kill_node(0);
+        cluster.replace_storage(1, old_storage);
+        cluster.get_process(2).set_blocking_delay(from_millis(1));
+        simulation.sleep(from_millis(1000)).await;
+        simulation.heal_network();
+        cluster.start_node(1);
+        for _ in 0..3 {
+            cluster.assert_no_commit().await;
+        }
+        cluster.start_node(0);
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn an_old_disk_is_harmless_if_no_peer_has_logged_its_position() {
+    for seed in 0..20 {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            simulation.sleep(from_millis(500)).await;
+            cluster.cut_power(2);
+            let old_storage = cluster.storages[0].create_copy();
+            cluster.commit_command(0, 100).await;
+            cluster.cut_power(1);
+            cluster.replace_storage(0, old_storage);
+            cluster.start_stopped_nodes();
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+#[test]
+fn a_restart_beside_a_running_peer_does_not_wait_for_the_third_replica() {
+    for (seed, [restarted, running, third]) in (0..).zip(ROLE_ORDERS) {
+        for absence in ABSENCES {
+            for downtime_millis in [0, 400, 5000] {
+                Simulation::run(seed, async |simulation| {
+                    let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+                    cluster.begin_absence(third, absence);
+                    // The pair may be in an election, busy or quiet.
+                    for uptime_millis in [0, 300, 600, 900, 3000] {
+                        simulation.sleep(from_millis(uptime_millis)).await;
+                        cluster.cut_power(restarted);
+                        simulation.sleep(from_millis(downtime_millis)).await;
+                        cluster.start_node(restarted);
+                        let timeout_millis = if absence == Absence::Stopped { 1200 } else { 2500 };
+                        cluster.commit_on_any([restarted, running], timeout_millis).await;
+                    }
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn a_reboot_does_not_wait_for_a_long_absent_replica() {
+    for (seed, [rebooted, running, third]) in (0..).zip(ROLE_ORDERS) {
+        for absence in ABSENCES {
+            Simulation::run(seed, async |simulation| {
+                let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+                cluster.begin_absence(third, absence);
+                simulation.sleep(from_millis(5000)).await;
+                cluster.kill_node(rebooted);
+                simulation.sleep(from_millis(1000)).await;
+                simulation.cut_link(get_node_id(rebooted), get_node_id(running));
+                cluster.get_process(running).pause();
+                simulation.sleep(from_millis(60_000)).await;
+                cluster.get_process(running).resume();
+                simulation.heal_network();
+                simulation.isolate_node(get_node_id(third));
+                cluster.start_node(rebooted);
+                cluster.commit_on_any([rebooted, running], 2500).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn after_a_power_loss_two_replicas_continue_once_the_loss_of_the_third_is_accepted() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, create_tiny_options()).await;
+        cluster.run_load(100, from_millis(1000)).await;
+        (0..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_node(1);
+        simulation.sleep(from_millis(1000)).await;
+        assert_eq!(cluster.get_group_status(1).awaited_nodes, [0, 2]);
+        assert_eq!(cluster.get_machine(1).consensus.accept_loss(0), []);
+
+        cluster.start_node(2);
+        cluster.assert_no_commit().await;
+        assert_eq!(cluster.get_machine(1).consensus.accept_loss(2), []);
+        (1..3).for_each(|index| assert_eq!(cluster.get_machine(index).consensus.accept_loss(0).len(), 3));
+        cluster.commit_on_any([1, 2], 1500).await;
+        cluster.start_node(0);
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn a_replica_whose_loss_was_accepted_discards_its_diverged_history() {
+    for (seed, roles @ [old, stale, third]) in (0..).zip(ROLE_ORDERS) {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            simulation.sleep(from_millis(500)).await;
+            let commands = cluster.history.borrow().commands.clone();
+            cluster.roll_back_beside(roles, Absence::Stopped).await;
+            cluster.start_node(stale);
+            cluster.assert_no_commit().await;
+
+            let lost_commands = std::mem::replace(&mut cluster.history.borrow_mut().commands, commands);
+            [old, stale]
+                .into_iter()
+                .for_each(|index| drop(cluster.get_machine(index).consensus.accept_loss(third as u16)));
+            cluster.commit_on_any([old, stale], 1500).await;
+            simulation.sleep(from_millis(2000)).await;
+            // The node replays its own history before it reaches a peer.
+            let commands = std::mem::replace(&mut cluster.history.borrow_mut().commands, lost_commands);
+            simulation.isolate_node(get_node_id(third));
+            cluster.start_node(third);
+            simulation.sleep(from_millis(100)).await;
+            assert_ne!(cluster.get_machine(third).read_commands(SHARD), commands[&SHARD]);
+            cluster.history.borrow_mut().commands = commands;
+            simulation.heal_network();
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+#[test]
+fn an_empty_disk_copies_the_only_remaining_replica_once_the_loss_of_the_third_is_accepted() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, create_tiny_options()).await;
+        cluster.run_load(100, from_millis(1000)).await;
+        cluster.check_convergence().await;
+        cluster.kill_node(2);
+        cluster.wipe_node(1);
+        cluster.start_node(1);
+        cluster.assert_no_commit().await;
+        assert_eq!(cluster.get_machine(1).consensus.accept_loss(2).len(), 3);
+        cluster.commit_on_any([0, 1], 5000).await;
+        cluster.start_node(2);
+        cluster.check_convergence().await;
+    });
+}

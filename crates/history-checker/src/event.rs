@@ -163,6 +163,8 @@ pub enum FaultKind {
     Rollback,
     /// At least two nodes of a three-node site are stopped.
     QuorumLoss,
+    /// One node runs from an old disk beside a peer that has missed the lost writes, and the third node is stopped.
+    StaleQuorum,
     Partition,
     Cut,
     MountPause,

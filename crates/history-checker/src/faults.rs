@@ -4,6 +4,7 @@
 //! next node fault waits until `status` shows all of its nodes as up: two disks are never empty or old at the same time.
 //! The seed fixes each thread's sequence of faults, but not their interleaving.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Mutex;
 
@@ -19,8 +20,14 @@ use crate::flag::{FLAG_ROUND_PERIOD, FLAG_SET_DELAY};
 use crate::observer::Observer;
 use crate::parallel::{map_in_parallel, run_both};
 
-const NODE_FAULTS: [FaultKind; 5] =
-    [FaultKind::Kill, FaultKind::QuorumLoss, FaultKind::Pause, FaultKind::Wipe, FaultKind::Rollback];
+const NODE_FAULTS: [FaultKind; 6] = [
+    FaultKind::Kill,
+    FaultKind::QuorumLoss,
+    FaultKind::StaleQuorum,
+    FaultKind::Pause,
+    FaultKind::Wipe,
+    FaultKind::Rollback,
+];
 /// Longer than the 15 s within which a call must be refused.
 const QUORUM_LOSS_DURATION: Microseconds = 18 * SECOND;
 const MOUNT_PAUSE_DURATION: Microseconds = 2 * SECOND;
@@ -131,10 +138,12 @@ impl Injector<'_> {
         while self.wait_for_next_fault(&mut random) {
             let mut nodes: Vec<_> = site.nodes.iter().collect();
             nodes.shuffle(&mut random);
-            nodes.truncate(if kind == FaultKind::QuorumLoss { random.random_range(2..=3) } else { 1 });
-            if kind == FaultKind::Rollback {
+            if kind == FaultKind::StaleQuorum {
+                self.run_stale_quorum(site, [nodes[0], nodes[1], nodes[2]], &mut random)?;
+            } else if kind == FaultKind::Rollback {
                 self.run_rollback(site, nodes[0], &mut random)?;
             } else {
+                nodes.truncate(if kind == FaultKind::QuorumLoss { random.random_range(2..=3) } else { 1 });
                 let wipe_disk = || self.control_nodes("wipe", &nodes).map(drop);
                 let change_disk = || if kind == FaultKind::Wipe { wipe_disk() } else { Ok(()) };
                 self.stop_nodes_temporarily(kind, site, &nodes, &mut random, change_disk)?;
@@ -146,17 +155,49 @@ impl Injector<'_> {
 
     /// Copies the disk of the stopped node, lets the node acknowledge more writes, and then restores the copy.
     fn run_rollback(&self, site: &LocalSite, node: &LocalNode, random: &mut Pcg64) -> Result<()> {
-        let backup = self.cluster.directory.join(format!("backup-{}", node.name));
-        let copy_disk = || run_command(Command::new("cp").arg("-aT").arg(&node.data_directory).arg(&backup));
-        self.stop_nodes_temporarily(FaultKind::Kill, site, &[node], random, copy_disk)?;
+        self.stop_nodes_temporarily(FaultKind::Kill, site, &[node], random, || self.copy_disk(node))?;
         sleep_until(self.end.min(get_time() + random.random_range(SECOND..8 * SECOND)));
-        self.stop_nodes_temporarily(FaultKind::Rollback, site, &[node], random, || {
-            std::fs::remove_dir_all(&node.data_directory)?;
-            Ok(std::fs::rename(&backup, &node.data_directory)?)
-        })
+        self.stop_nodes_temporarily(FaultKind::Rollback, site, &[node], random, || self.restore_disk(node))
     }
 
-    /// Stops `nodes`, calls `change_disk`, restarts them after a delay, waits for their recovery and logs the fault.
+    /// `old` and `third` acknowledge writes while `stale` is stopped or paused. Then `old` returns from an earlier copy
+    /// together with `stale`, some seconds before `third`.
+    fn run_stale_quorum(
+        &self,
+        site: &LocalSite,
+        [old, stale, third]: [&LocalNode; 3],
+        random: &mut Pcg64,
+    ) -> Result<()> {
+        let (stop_action, repair_action) =
+            if random.random_bool(0.5) { ("pause", "resume") } else { ("kill", "start") };
+        let start = self.control_nodes("kill", &[old])?;
+        self.copy_disk(old)?;
+        self.control_nodes(stop_action, &[stale])?;
+        self.control_nodes("start", &[old])?;
+        sleep_until(self.end.min(get_time() + random.random_range(3 * SECOND..6 * SECOND)));
+        self.control_nodes("kill", &[third, old])?;
+        let injected = get_time();
+        self.restore_disk(old)?;
+        self.control_nodes("start", &[old])?;
+        self.control_nodes(repair_action, &[stale])?;
+        sleep_until(get_time() + random.random_range(3 * SECOND..8 * SECOND));
+        self.repair_nodes(FaultKind::StaleQuorum, site, &[third], "start", [start, injected])
+    }
+
+    fn get_backup_path(&self, node: &LocalNode) -> PathBuf {
+        self.cluster.directory.join(format!("backup-{}", node.name))
+    }
+
+    fn copy_disk(&self, node: &LocalNode) -> Result<()> {
+        run_command(Command::new("cp").arg("-aT").arg(&node.data_directory).arg(self.get_backup_path(node)))
+    }
+
+    fn restore_disk(&self, node: &LocalNode) -> Result<()> {
+        std::fs::remove_dir_all(&node.data_directory)?;
+        Ok(std::fs::rename(self.get_backup_path(node), &node.data_directory)?)
+    }
+
+    /// Stops `nodes`, calls `change_disk`, and repairs them after a delay.
     fn stop_nodes_temporarily(
         &self,
         kind: FaultKind,
@@ -174,6 +215,18 @@ impl Injector<'_> {
         let injected = get_time();
         change_disk()?;
         sleep_until(self.end.min(injected + duration));
+        self.repair_nodes(kind, site, nodes, repair_action, [start, injected])
+    }
+
+    /// Runs `repair_action` on `nodes`, waits for the recovery of `site` and logs the fault.
+    fn repair_nodes(
+        &self,
+        kind: FaultKind,
+        site: &LocalSite,
+        nodes: &[&LocalNode],
+        repair_action: &str,
+        [start, injected]: [Microseconds; 2],
+    ) -> Result<()> {
         let repair_start = get_time();
         let recovery = self.control_nodes(repair_action, nodes).and_then(|_| self.wait_until_healthy(site));
         let targets = nodes.iter().map(|node| node.name.clone()).collect();

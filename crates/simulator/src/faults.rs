@@ -1,10 +1,12 @@
 //! Random faults and repairs.
 //!
 //! Any number of nodes may crash, pause or be cut off at once. Only the loss of durable data is limited, to what three
-//! replicas are documented to survive: one node of each site loses its disks or has corrupted bytes, it returns with an old or
-//! corrupted log only while it can reach its peers, and none of this happens in a site with spare nodes, where a replica
-//! may be moving.
+//! replicas are documented to survive: one node of each site has empty, old or corrupted disks. It returns with a corrupted
+//! log, or from a copy that was made while it ran, only while it can reach its peers.
 
+mod sequences;
+
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use pandofs_runtime::disk::Disk;
 use pandofs_runtime::probe;
 use pandofs_runtime_sim::{Endpoint, LinkConditions, SimulatedDisk, Simulation};
 use pandofs_server::{NodeStorage, SimulatedCluster};
-use pandofs_transport::{NodeId, REPLICA_COUNT, ShardId, SiteId};
+use pandofs_transport::{NodeId, ShardId, SiteId};
 
 use crate::random::Random;
 use crate::recorder::Recorder;
@@ -53,12 +55,15 @@ enum Fault {
     FillDisk,
     WipeDisks,
     RollBackDisks,
+    RollBackBesideStalePeer,
+    RestartBesideRunningPeer,
+    FailOverOnSlowDisks,
     CorruptChunks,
     CorruptLog,
     CorruptTables,
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 23] = [
+const FAULT_WEIGHTS: &[(Fault, usize)] = &[
     (Fault::CrashNode, 2),
     (Fault::CutNodePower, 3),
     (Fault::CutSitePower, 2),
@@ -79,6 +84,9 @@ const FAULT_WEIGHTS: [(Fault, usize); 23] = [
     (Fault::FillDisk, 1),
     (Fault::WipeDisks, 2),
     (Fault::RollBackDisks, 1),
+    (Fault::RollBackBesideStalePeer, 2),
+    (Fault::RestartBesideRunningPeer, 1),
+    (Fault::FailOverOnSlowDisks, 1),
     (Fault::CorruptChunks, 2),
     (Fault::CorruptLog, 1),
     (Fault::CorruptTables, 2),
@@ -101,12 +109,22 @@ pub struct FaultInjector<'a> {
     backups: BTreeMap<SiteId, (NodeId, NodeStorage)>,
     /// The blocked directions between sites. They last longer than those within a site, so that relaying starts.
     blocked_site_links: Vec<(SiteId, SiteId)>,
+    /// How long a disk operation that is in progress can still take.
+    longest_disk_delay: Cell<Duration>,
 }
 
 impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a SimulatedCluster, scenario: &'a Scenario, recorder: &'a Recorder) -> Self {
         let (simulation, backups, blocked_site_links) = (&cluster.simulation, BTreeMap::new(), Vec::new());
-        Self { cluster, simulation, scenario, recorder, backups, blocked_site_links }
+        Self {
+            cluster,
+            simulation,
+            scenario,
+            recorder,
+            backups,
+            blocked_site_links,
+            longest_disk_delay: Cell::default(),
+        }
     }
 
     /// Returns at about `end_time`, with everything repaired but the clocks.
@@ -117,7 +135,7 @@ impl<'a> FaultInjector<'a> {
             self.backups.insert(site, (node, self.cluster.get_storage(node).create_copy()));
         }
         self.repair_all();
-        let mix = simulation.generate_mix(&FAULT_WEIGHTS);
+        let mix = simulation.generate_mix(FAULT_WEIGHTS);
         // Faults that overlap in one site find more than the same number spread over all sites.
         let target_sites = if simulation.generate_bool(50) { vec![simulation.choose(&sites)] } else { sites };
         // With rare repairs, a site can be without a majority until its clients' calls time out.
@@ -183,7 +201,9 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::FreezeClientMaps => simulation.set_client_maps_frozen(site, true),
             Fault::SlowDisk => {
-                cluster.get_process(node).set_blocking_delay(Duration::from_millis(simulation.choose(&[100, 1000])));
+                let delay = Duration::from_millis(simulation.choose(&[100, 1000, 4000]));
+                cluster.get_process(node).set_blocking_delay(delay);
+                self.longest_disk_delay.update(|longest| longest.max(delay));
             }
             Fault::FillDisk => {
                 let storage = cluster.get_storage(node);
@@ -191,17 +211,14 @@ impl<'a> FaultInjector<'a> {
                 let usage = disk.get_usage().expect("a simulated disk reports its usage");
                 disk.set_capacity(usage.total_bytes - usage.available_bytes);
             }
-            Fault::WipeDisks
-            | Fault::RollBackDisks
-            | Fault::CorruptChunks
-            | Fault::CorruptLog
-            | Fault::CorruptTables
-                if self.list_nodes(site).count() > REPLICA_COUNT => {}
             Fault::WipeDisks => cluster.wipe_and_restart_node(self.backups[&site].0),
             Fault::RollBackDisks => {
                 let (node, backup) = self.backups[&site].clone();
                 self.replace_storage(node, |_| backup).await;
             }
+            Fault::RollBackBesideStalePeer => self.roll_back_beside_stale_peer(self.backups[&site].0).await,
+            Fault::RestartBesideRunningPeer => self.check_restart_beside_running_peer(node).await,
+            Fault::FailOverOnSlowDisks => self.check_failover_on_slow_disks(node).await,
             Fault::CorruptChunks => {
                 let disk = cluster.get_storage(self.backups[&site].0).chunks.disk;
                 (0..simulation.choose(&[1, 4, 16])).for_each(|_| corrupt_random_byte(simulation, &disk));

@@ -29,7 +29,7 @@ pub fn check_availability(history: &History, report: &mut Report) {
         let operations = operations.iter().copied().filter(|operation| overlaps_fault(operation, fault));
         match fault.kind {
             FaultKind::Partition | FaultKind::Cut => check_network_fault(history, fault, operations, report),
-            FaultKind::QuorumLoss => check_quorum_loss(history, fault, operations, report),
+            FaultKind::QuorumLoss | FaultKind::StaleQuorum => check_quorum_loss(history, fault, operations, report),
             FaultKind::MountPause => check_mount_pause(history, fault, operations, report),
             _ => check_failover(fault, operations, report),
         }

@@ -1,0 +1,100 @@
+//! Faults of several steps, whose order independent faults rarely produce.
+
+use std::time::Duration;
+
+use pandofs_runtime::probe;
+use pandofs_transport::{NodeId, REPLICA_COUNT, Service, SiteId};
+
+use super::FaultInjector;
+use crate::random::Random;
+
+/// Enough for a restarted node to be verified beside a silent peer, and for an election.
+const RESTART_TIMEOUT: Duration = Duration::from_millis(3000);
+const SLOW_DISK_DELAYS: [Duration; 2] = [Duration::from_millis(1500), Duration::from_millis(4000)];
+/// The log writes that an election can wait for: two votes and an entry, each after a write that was in progress.
+const ELECTION_WRITE_COUNT: u32 = 6;
+
+impl FaultInjector<'_> {
+    /// `node` and its peers commit while one of them is absent. Then the others stop, and `node` returns from a copy
+    /// that lacks those commits, beside the stale peer.
+    pub(super) async fn roll_back_beside_stale_peer(&mut self, node: NodeId) {
+        let (cluster, simulation, site) = (self.cluster, self.simulation, node.site);
+        let mut peers = Vec::from_iter(self.list_nodes(site).filter(|&peer| peer != node));
+        let stale_peer = peers.swap_remove(simulation.generate_index(peers.len()));
+        self.repair_nodes(site);
+        simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT / 4)).await;
+        cluster.kill_node(node);
+        let backup = cluster.get_storage(node).create_copy();
+        match simulation.generate_index(4) {
+            0 => cluster.get_process(stale_peer).pause(),
+            1 => simulation.isolate_node(stale_peer),
+            2 => simulation.cut_link(node, stale_peer),
+            _ => cluster.kill_node(stale_peer),
+        }
+        self.repair_node(node);
+        simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT)).await;
+        peers.into_iter().for_each(|peer| cluster.kill_node_with_power_loss(peer));
+        cluster.kill_node(node);
+        cluster.restart_node_with_storage(node, backup);
+        self.repair_local_networks();
+        self.repair_node(stale_peer);
+        probe!("simulator.rolled_back_beside_stale_peer");
+        simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT / 2)).await;
+    }
+
+    /// With `stopped` down, a restart of another node must not wait for it.
+    pub(super) async fn check_restart_beside_running_peer(&mut self, stopped: NodeId) {
+        let (cluster, simulation) = (self.cluster, self.simulation);
+        if self.prepare_availability_check(stopped.site).await {
+            let restarted =
+                simulation.choose(&Vec::from_iter(self.list_nodes(stopped.site).filter(|&node| node != stopped)));
+            for node in [stopped, restarted] {
+                cluster.kill_node_with_power_loss(node);
+                simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT / 3)).await;
+            }
+            self.repair_node(restarted);
+            self.assert_leaders(stopped.site, RESTART_TIMEOUT).await;
+            probe!("simulator.restarted_beside_running_peer");
+        }
+    }
+
+    /// The shards that `node` leads must find new leaders, although all log writes exceed the election timeout.
+    pub(super) async fn check_failover_on_slow_disks(&mut self, node: NodeId) {
+        if self.prepare_availability_check(node.site).await {
+            let delay = self.simulation.choose(&SLOW_DISK_DELAYS);
+            self.list_nodes(node.site).for_each(|node| self.cluster.get_process(node).set_blocking_delay(delay));
+            self.cluster.kill_node(node);
+            self.assert_leaders(node.site, RESTART_TIMEOUT + delay * ELECTION_WRITE_COUNT).await;
+            probe!("simulator.elected_on_slow_disks");
+            self.longest_disk_delay.set(delay);
+            self.repair_nodes(node.site);
+        }
+    }
+
+    /// Repairs everything, unless `site` can lose a replica by itself, to a move or to latent corruption.
+    async fn prepare_availability_check(&mut self, site: SiteId) -> bool {
+        let storage = self.cluster.get_storage(self.backups[&site].0);
+        let is_stable = self.list_nodes(site).count() == REPLICA_COUNT
+            && self.scenario.replacing_site != Some(site)
+            && !storage.list_disks().iter().any(|disk| disk.is_corrupted());
+        if is_stable {
+            self.repair_all();
+            self.cluster.wait_for_voters().await;
+            self.assert_leaders(site, 4 * RESTART_TIMEOUT).await;
+            // Writes that started on a slow disk end, and each replica hears its leader.
+            self.simulation.sleep(self.longest_disk_delay.take() + RESTART_TIMEOUT / 6).await;
+        }
+        is_stable
+    }
+
+    async fn assert_leaders(&self, site: SiteId, timeout: Duration) {
+        let deadline = self.simulation.get_time() + timeout;
+        for shard in self.cluster.layout.list_shards() {
+            let (router, remaining) =
+                (&self.cluster.administrator, deadline.saturating_sub(self.simulation.get_time()));
+            let reply: Result<(), _> =
+                router.call_with_retries(site, shard, Service::Leadership, &(), timeout, remaining).await;
+            assert!(reply.is_ok(), "{shard} of {site:?} has no leader after {timeout:?}");
+        }
+    }
+}

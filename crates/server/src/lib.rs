@@ -4,6 +4,7 @@
 //! [`start_data_plane`] and [`start_metadata_loop`] build them from injected interfaces,
 //! so `run_node` and `SimulatedCluster` run the same code.
 
+mod accepted_loss;
 mod balancer;
 #[cfg(feature = "production")]
 mod data_directory;
@@ -21,6 +22,7 @@ mod status;
 use std::io;
 use std::path::PathBuf;
 
+pub use accepted_loss::{AcceptedLoss, accept_loss};
 pub use balancer::BalancerOptions;
 pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;

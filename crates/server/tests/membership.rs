@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Credentials, Inode, NamespaceError};
 use pandofs_runtime_sim::{Simulation, select_seeds};
-use pandofs_server::{NodeOptions, SimulatedCluster, get_node_status};
+use pandofs_server::{NodeOptions, SimulatedCluster, accept_loss, get_node_status};
 use pandofs_transport::{ChangeError, Layout, NodeId, NodeState, SiteId};
 
 const AUSTIN: SiteId = SiteId(0);
@@ -60,10 +60,14 @@ fn run_under_load(seed: u64, node_count: u16, scenario: impl AsyncFnOnce(&Simula
         };
         let (files, ()) = join(join_all(SITES.map(write_files)), scenario).await;
 
-        let running =
-            Vec::from_iter(cluster.list_nodes().into_iter().filter(|&node| cluster.get_process(node).is_alive()));
+        let (running, stopped): (Vec<_>, Vec<_>) =
+            cluster.list_nodes().into_iter().partition(|&node| cluster.get_process(node).is_alive());
         running.iter().for_each(|&node| cluster.kill_node_with_power_loss(node));
         running.iter().for_each(|&node| cluster.restart_node(node));
+        for node in stopped {
+            simulation.sleep(SECOND).await;
+            accept_loss(&cluster.administrator, node, SECOND).await;
+        }
         cluster.wait_for_replication().await;
         // Each site must hold all data by itself.
         simulation.partition_sites(&[&[AUSTIN], &[SITES[1]]]);

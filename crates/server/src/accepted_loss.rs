@@ -1,0 +1,36 @@
+//! The caller of [`Service::LossAcceptance`].
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_transport::{LoopAddress, NodeId, Service, ShardId, ShardRouter};
+
+#[derive(Debug)]
+pub struct AcceptedLoss {
+    /// The shards in which a replica has stopped waiting.
+    pub shards: BTreeSet<ShardId>,
+    /// The nodes that share a shard with the lost one, and did not answer.
+    pub silent_nodes: BTreeSet<NodeId>,
+}
+
+/// Lets the replicas that wait only for `lost` continue without it. `router` must have the administrator's certificate.
+pub async fn accept_loss(router: &ShardRouter, lost: NodeId, timeout: Duration) -> AcceptedLoss {
+    let map = router.membership.refresh_map(lost.site).await;
+    let mut addresses = BTreeSet::new();
+    for shard in router.layout.list_shards() {
+        let voters = map.get_placement(shard).list_voters();
+        let peers = voters.into_iter().filter(|&index| index != lost.index && voters.contains(&lost.index));
+        addresses.extend(peers.map(|index| router.layout.get_shard_address(NodeId { index, ..lost }, shard)));
+    }
+    let send_decision = async |address: LoopAddress| {
+        let reply = router.network.call(address, Service::LossAcceptance, encode(&lost.index), timeout).await;
+        reply.ok().and_then(|payload| decode::<Vec<ShardId>>(&payload).ok()).ok_or(address.node)
+    };
+    let replies = join_all(addresses.into_iter().map(&send_decision)).await;
+    AcceptedLoss {
+        shards: replies.iter().flatten().flatten().copied().collect(),
+        silent_nodes: replies.into_iter().filter_map(Result::err).collect(),
+    }
+}

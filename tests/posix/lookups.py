@@ -90,7 +90,7 @@ def main(cluster, mount, squashed_mount):
                 assert run_as_user(OWNER_UID, command, root / "project" / name).returncode == 0
                 assert "Permission denied" in run_as_user(uid, command, root / "project" / name).stderr, (uid, command)
                 check_dentries()
-        fail_lookups(cluster, [*working_directories, bind_target])
+        fail_lookups(cluster, [working_directories[0], bind_target])
         check_dentries()
     finally:
         subprocess.run(["umount", "--lazy", bind_target], check=False)

@@ -29,6 +29,7 @@ NAMES = ["f0", "f1", "p", "s", "l", "new"]
 PATHS = DIRECTORIES + [f"{directory}/{name}" for directory in DIRECTORIES for name in NAMES]
 
 libc = ctypes.CDLL(None, use_errno=True)
+open_files = {}
 User = collections.namedtuple("User", "uid groups capabilities mapped_ids", defaults=[(), (), None])
 ROOT = User(0, capabilities=None)
 USERS = [
@@ -58,6 +59,22 @@ def open_file(path, flags, mode=0):
 def write_file(path):
     with open(os.open(path, os.O_WRONLY | os.O_NONBLOCK), "wb", buffering=0) as file:
         file.write(b"x")
+
+
+def keep_file_open(path):
+    """Replaces the descriptor that this user has in this tree."""
+    if stat.S_ISREG(os.stat(path).st_mode):
+        open_files[os.path.basename(os.getcwd()), is_in_mount()] = open(os.open(path, os.O_RDWR), "r+b", buffering=0)
+
+
+def write_open_file():
+    if file := open_files.get((os.path.basename(os.getcwd()), is_in_mount())):
+        file.write(b"x")
+        os.fsync(file.fileno())
+
+
+def is_in_mount():
+    return not os.getcwd().startswith(f"{sys.argv[3]}/permissions-")
 
 
 def bind_socket(path):
@@ -114,7 +131,7 @@ def generate_call(generator, path):
         (open_file, path, open_flags, mode), (open_file, path, open_flags, mode), (write_file, path),
         (os.truncate, path, 1), (execute_file, path), (os.access, path, generator.getrandbits(3)),
         (describe_inode, path), (list_directory, path), (os.chdir, path), (os.readlink, path),
-        (connect_socket, path), (watch_path, path),
+        (keep_file_open, path), (write_open_file,), (connect_socket, path), (watch_path, path),
         (os.chmod, path, mode), (os.chmod, path, mode), (set_times, path, choose([False, True])),
         (os.lchown, path, choose(IDS), -1), (os.lchown, path, choose([-1, *IDS]), choose([-1, *IDS])),
         (os.getxattr, path, xattr_name), (list_xattrs, path),

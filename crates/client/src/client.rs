@@ -53,6 +53,8 @@ impl Client {
             move_count: Cell::new(0),
         };
         shared.chunks.set_outage_detector(shared.connection.outage_detector.clone());
+        let files = shared.files.clone();
+        shared.connection.tokens.add_use_check(move |inode| files.get_state(inode).is_some());
         Self { shared: Rc::new(shared), credentials, recalls_own_cache: false, thread: ThreadId::UNKNOWN }
     }
 

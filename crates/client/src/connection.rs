@@ -17,14 +17,15 @@ use crate::cache::{Cache, Mutation};
 use crate::clock_recovery::ClockRecovery;
 use crate::hints::InodeCache;
 use crate::slots::{Slot, SlotPool};
+use crate::tokens::TokenTable;
 use crate::{Credentials, Error, Inode, NameHash, NamespaceError};
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
-/// A rename can be redirected for each of its two parents, and then to the topology shard.
-const MAX_REDIRECT_COUNT: usize = 8;
+/// A rename can be redirected for each of its two parents, lack their tokens, and then go to the topology shard.
+const MAX_REDIRECT_COUNT: usize = 10;
 /// Further calls wait, which bounds the number of request slots.
 const MAX_CONCURRENT_CALLS: usize = 4096;
 const SPLIT_CACHE_GENERATION_SIZE: usize = 8192;
@@ -71,6 +72,7 @@ pub(crate) struct Connection {
     pub site: SiteId,
     pub cache: OnceCell<Rc<Cache>>,
     pub outage_detector: Rc<OutageDetector>,
+    pub tokens: TokenTable,
     slots: Rc<SlotPool>,
     permits: Semaphore,
     split_directories: RefCell<InodeCache<()>>,
@@ -84,6 +86,7 @@ impl Connection {
         Self {
             site,
             cache: OnceCell::new(),
+            tokens: TokenTable::default(),
             slots: SlotPool::new(router.runtime.generate_random()),
             permits: Semaphore::new(MAX_CONCURRENT_CALLS),
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
@@ -119,7 +122,9 @@ impl Connection {
         if body.can_lease() {
             cache.record_reads(shard, 1);
         }
-        if let Some(result) = cache.answer_call(shard, credentials, body) {
+        if let Some(result) = cache.answer_call(shard, credentials, body)
+            && !result.as_ref().is_ok_and(|reply| self.tokens.lacks_token(reply))
+        {
             probe!("client.cache_hit");
             return Ok(result?);
         }
@@ -146,6 +151,7 @@ impl Connection {
                 let acquire_slot = || self.slots.acquire_slot(shard, self.get_start_time());
                 call.request.request_id = Some(call.slot.get_or_insert_with(acquire_slot).request_id);
             }
+            call.request.tokens = self.tokens.list_tokens(&call.request.call);
             let read = self.cache.get().and_then(|cache| Some((cache, cache.start_read(shard, &call.request.call)?)));
             if !call.request.call.is_mutation() {
                 call.request.cache = read.map(|(_, read)| CacheRequest::Read(read.session));
@@ -171,6 +177,13 @@ impl Connection {
                 }
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
+                Some(Response::WithTokens(..)) => return Err(Error::UnexpectedReply),
+                Some(Response::MissingToken(inode)) => match self.request_token(&call.request.credentials, inode).await
+                {
+                    Ok(()) => continue,
+                    Err(_) if call.may_have_executed => return Err(call.create_timeout_error(shard)),
+                    Err(error) => return Err(error),
+                },
                 Some(Response::Redirect(Redirect::Topology)) => call.needs_topology = true,
                 None => return Err(call.create_timeout_error(shard)),
             }
@@ -226,7 +239,7 @@ impl Connection {
             match result {
                 Ok(response) => {
                     self.clock_recovery.cancel_recovery();
-                    return Ok(Some(response));
+                    return Ok(Some(self.tokens.take_tokens(response)));
                 }
                 Err(RouteError::Rejected) if call.may_have_executed => return Ok(None),
                 Err(RouteError::Rejected) => return Err(Error::Rejected),

@@ -43,6 +43,7 @@ mod paths;
 mod revival;
 mod site;
 mod slots;
+mod tokens;
 
 pub use cache::{LeasePolicy, RecallHandler};
 pub use client::Client;

@@ -6,7 +6,7 @@ use pandofs_crdt::{
     AccessRegister, DirectoryRecord, DirectoryState, Entry as StoredEntry, FileKind, FileRecord, Inode, Location,
     Version,
 };
-use pandofs_namespace::rows::{AccessRace, Header, LoggedMove, RowKey};
+use pandofs_namespace::rows::{AccessRace, Header, LoggedMove, RowKey, TokenSecret};
 use pandofs_protocol::ShardMap;
 use pandofs_protocol::limits::validate_name;
 use pandofs_runtime::codec::{DecodeError, decode, encode};
@@ -130,6 +130,7 @@ impl SiteChecker {
                 self.move_logs.entry(shard).or_default().slots.insert(slot);
                 decode::<LoggedMove>(value)?;
             }
+            RowKey::TokenSecret => decode::<TokenSecret>(value).map(drop)?,
             RowKey::LoggedMoveCount => self.move_logs.entry(shard).or_default().move_count = decode(value)?,
             RowKey::Entry(location) => self.add_entry(shard, StoredEntry::decode_value(location, value)?, value),
             RowKey::Header(inode) => {

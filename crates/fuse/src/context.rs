@@ -63,6 +63,10 @@ impl MountState {
             page_versions: RefCell::default(),
         });
         mount.client.set_process_model(Box::new(Processes::new(&mount)));
+        let weak_mount = Rc::downgrade(&mount);
+        mount
+            .client
+            .add_use_check(move |inode| weak_mount.upgrade().is_some_and(|mount| mount.nodes.borrow().has_node(inode)));
         mount
     }
 

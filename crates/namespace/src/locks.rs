@@ -20,6 +20,9 @@ pub(crate) const COUNTS_LOCK: LockId = compose_lock(0, Inode::ROOT, 0);
 
 pub(crate) const MOVE_LOG_LOCK: LockId = compose_lock(6, Inode::ROOT, 0);
 
+/// Held by the transaction that creates the `TokenSecret` row.
+pub(crate) const TOKEN_SECRET_LOCK: LockId = compose_lock(6, Inode::ROOT, 1);
+
 pub(crate) const DIRECTORY_LOCK_KIND: u8 = 2;
 
 pub(crate) fn get_directory_lock(inode: Inode) -> LockId {

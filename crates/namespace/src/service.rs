@@ -1,6 +1,6 @@
 //! `Service::Namespace`: the validation and dispatch of requests.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use futures_util::TryFutureExt;
@@ -21,6 +21,8 @@ use crate::mapping_claims::MappingClaims;
 use crate::mutation::validate_group;
 use crate::permissions::User;
 use crate::query::Listings;
+use crate::query::tokens::{attach_tokens, find_missing_token};
+use crate::rows::TokenSecret;
 
 /// Why a call has no [`Reply`]. `E` is [`Interrupt`] in the body of a transaction or read, and [`StoreError`] outside.
 pub(crate) enum Failure<E> {
@@ -60,6 +62,7 @@ pub(crate) struct NamespaceService {
     pub store: Rc<Store>,
     pub state: Rc<NodeState>,
     pub listings: RefCell<Listings>,
+    pub token_secret: OnceCell<TokenSecret>,
     pub leases: RefCell<Leases>,
     pub mapping_claims: RefCell<MappingClaims>,
 }
@@ -68,8 +71,14 @@ impl NamespaceService {
     pub fn register(store: Rc<Store>, state: Rc<NodeState>) {
         let router = store.router.clone();
         let listings = RefCell::new(Listings::new(router.runtime.generate_random()));
-        let service =
-            Rc::new(Self { store, state, listings, leases: RefCell::default(), mapping_claims: RefCell::default() });
+        let service = Rc::new(Self {
+            store,
+            state,
+            listings,
+            token_secret: OnceCell::new(),
+            leases: RefCell::default(),
+            mapping_claims: RefCell::default(),
+        });
         router.runtime.spawn(service.clone().pin_stable_cycles());
         let is_poll = |request: &Request| matches!(request.call, Call::PollLease { .. } | Call::RenewLocks { .. });
         register_shard_service_with_polls(&router, Service::Namespace, is_poll, move |request| {
@@ -81,6 +90,11 @@ impl NamespaceService {
         let ShardRequest { caller, shard, body } = request;
         if let Err(error) = self.validate_request(caller.role, shard, &body) {
             return Ok(Response::Error(error));
+        }
+        let is_squashed = caller.role == Role::Client { is_root_trusted: false };
+        let secret = if is_squashed { Some(self.get_token_secret().await?) } else { None };
+        if let Some(inode) = secret.and_then(|secret| find_missing_token(secret, &body)) {
+            return Ok(Response::MissingToken(inode));
         }
         if let Call::SetLocks(request) = &body.call {
             self.renew_lease(request.holder);
@@ -108,7 +122,10 @@ impl NamespaceService {
             let latency = self.store.router.runtime.get_monotonic_time() - start_time;
             self.state.latencies.borrow_mut().record_call(body.call.is_mutation(), latency);
         }
-        response
+        match secret {
+            Some(secret) => Ok(attach_tokens(secret, &body.call, response?)),
+            None => response,
+        }
     }
 
     /// The checks that need no rows.

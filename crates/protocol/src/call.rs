@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, AttributeChanges, ChangeToken, Claimant, Credentials, FileKind, FileLock, Inode, ListingId, LockHolder,
-    LockRegistration, MappingClaim, NameHash, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
+    AccessMask, AttributeChanges, ChangeToken, Claimant, Credentials, FileKind, FileLock, Inode, InodeToken, ListingId,
+    LockHolder, LockRegistration, MappingClaim, NameHash, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate,
+    VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,13 +21,23 @@ pub struct Request {
     pub request_id: Option<RequestId>,
     pub call: Call,
     pub cache: Option<CacheRequest>,
+    /// For [`Call::list_protected_inodes`], up to the first whose token the client lacks.
+    pub tokens: Vec<InodeToken>,
     /// A read does not wait for the claims of its own client.
     pub claimant: Option<Claimant>,
 }
 
 impl Request {
     pub fn new(credentials: Credentials, request_id: Option<RequestId>, call: Call) -> Self {
-        Self { protocol_version: PROTOCOL_VERSION, credentials, request_id, call, cache: None, claimant: None }
+        Self {
+            protocol_version: PROTOCOL_VERSION,
+            credentials,
+            request_id,
+            call,
+            tokens: Vec::new(),
+            cache: None,
+            claimant: None,
+        }
     }
 }
 
@@ -104,6 +115,8 @@ pub enum Call {
     PollLease { shard: ShardId, poll: LeasePoll },
     /// `Done`. Leases the entries and the attributes of those `names` that are on the shard of the first.
     LeaseNames { parent: Inode, names: Vec<Bytes> },
+    /// `Done`, with the token of `inode` if the user may search all directories above it. The cost grows with its depth.
+    RequestToken { inode: Inode },
     /// `Peer`. One partition's share of a call that another node serves. Needs a node certificate.
     Peer { shard: ShardId, payload: Bytes },
 }
@@ -261,6 +274,7 @@ impl Call {
             | Self::Open { inode, .. }
             | Self::CheckVersion { inode, .. }
             | Self::LocateFile { inode }
+            | Self::RequestToken { inode }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }
             | Self::ListXattrs { inode }

@@ -14,6 +14,7 @@ pub mod limits;
 mod mapping_claim;
 mod reply;
 mod routing;
+mod token;
 
 pub use attributes::{
     AccessMask, AttributeChanges, Attributes, ChangeToken, Content, TimeUpdate, VersionId, mode_bits,
@@ -31,6 +32,7 @@ pub use reply::{
     RetainedVersionPage, Statistics,
 };
 pub use routing::{NameHash, ShardMap, compose_inode, is_directory_inode};
+pub use token::InodeToken;
 
 /// The version of the wire format. A node refuses a request with another version.
 pub const PROTOCOL_VERSION: u8 = 1;

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;
 use crate::{
-    Attributes, ClaimOutcome, Content, Error, FileKind, FileLock, FileTime, Inode, LockOutcome, NameHash, VersionId,
+    Attributes, ClaimOutcome, Content, Error, FileKind, FileLock, FileTime, Inode, InodeToken, LockOutcome, NameHash,
+    VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +17,10 @@ pub enum Response {
     Redirect(Redirect),
     /// The result of a read with [`CacheRequest::Read`](crate::cache::CacheRequest::Read), and what it has leased.
     Leased(Result<Reply, Error>, Vec<LeasedValue>),
+    /// Another response, with the tokens of the inodes that it has revealed.
+    WithTokens(Box<Response>, Vec<(Inode, InodeToken)>),
+    /// The request had no effect, because it lacks a valid token of this inode.
+    MissingToken(Inode),
 }
 
 /// The request had no effect, and belongs on another shard.

@@ -7,6 +7,7 @@ mod data_collection;
 mod faults;
 mod field_cases;
 mod fixture;
+mod guessed_inodes;
 mod locks;
 mod namespace;
 mod open_files;

@@ -8,6 +8,7 @@ mod leased;
 mod listing;
 mod peer;
 mod point;
+pub(crate) mod tokens;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
@@ -39,6 +40,7 @@ impl NamespaceService {
             }
             Call::ListDirectory(request) => Box::pin(self.list_directory(shard, user, request)).await.map(Reply::Page),
             Call::GetPath { directory } => Box::pin(self.get_path(user, *directory)).await.map(Reply::Path),
+            Call::RequestToken { inode } => Box::pin(self.check_path(shard, user, *inode)).await,
             Call::GetParent { directory } => Box::pin(self.get_parent(*directory)).await.map(Reply::Parent),
             Call::ListConflicts { directory, cursor } => {
                 Box::pin(self.list_conflicts(user, *directory, cursor)).await.map(Reply::Conflicts)

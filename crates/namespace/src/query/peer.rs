@@ -22,6 +22,10 @@ const SCAN_PAGE: ScanLimit = ScanLimit { row_count: 4096, byte_count: 1 << 20 };
 pub(super) enum PeerRequest {
     /// `Header`.
     ReadHeader(Inode),
+    /// `TokenSecret`.
+    LoadTokenSecret,
+    /// `Option<Vec<Inode>>`.
+    ListAncestors(Inode),
     /// `SnapshotId`.
     OpenSnapshot(KeyRange),
     /// `bool`: whether the snapshot has a row. Otherwise it is closed.
@@ -66,6 +70,8 @@ impl NamespaceService {
             PeerRequest::ReadHeader(directory) => encode_result(self.read_header(shard, directory).await),
             PeerRequest::OpenSnapshot(range) => encode_result(store.reads.open_snapshot(shard, range).await),
             PeerRequest::SealSnapshot(id, timestamp) => encode_result(self.seal_part(shard, id, timestamp).await),
+            PeerRequest::LoadTokenSecret => encode_result(self.load_token_secret().await),
+            PeerRequest::ListAncestors(directory) => encode_result(self.list_ancestors(directory).await),
             PeerRequest::CloseSnapshot(id) => {
                 store.reads.close_snapshot(shard, id);
                 encode_result(Ok(()))

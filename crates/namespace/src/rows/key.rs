@@ -25,7 +25,8 @@ const MOVE_COUNT: u8 = 15;
 const PARTITION: u8 = 16;
 const REVIVAL: u8 = 17;
 const ACCESS_RACE: u8 = 24;
-const LAST_TAG: u8 = ACCESS_RACE;
+const TOKEN_SECRET: u8 = 28;
+const LAST_TAG: u8 = TOKEN_SECRET;
 
 const HEADER: u8 = 0;
 const ENTRY: u8 = 1;
@@ -56,6 +57,7 @@ pub enum RowKey {
     SplitRequest(Inode),
     LoggedMove { slot: u64 },
     LoggedMoveCount,
+    TokenSecret,
     Inactive(Inode),
     Revival(Inode),
     AccessRace(Inode),
@@ -93,6 +95,7 @@ impl RowKey {
             ]),
             Self::SplitRequest(inode) => encode_prefix(&[SPLIT_REQUEST], *inode, &[]),
             Self::LoggedMove { slot } => join_fields([&[MOVE_LOG], &slot.to_be_bytes()]),
+            Self::TokenSecret => join_fields([&[TOKEN_SECRET]]),
             Self::LoggedMoveCount => join_fields([&[MOVE_COUNT]]),
             Self::Inactive(inode) => encode_prefix(&[INACTIVE], *inode, &[]),
             Self::Revival(inode) => encode_prefix(&[REVIVAL], *inode, &[]),
@@ -107,6 +110,7 @@ impl RowKey {
         let decode_inode = |rest: &[u8]| Some(Inode(u64::from_be_bytes(rest.try_into().ok()?)));
         match tag {
             COUNTS => return key.is_empty().then_some(Self::Counts),
+            TOKEN_SECRET => return key.is_empty().then_some(Self::TokenSecret),
             MOVE_COUNT => return key.is_empty().then_some(Self::LoggedMoveCount),
             MOVE_LOG => return Some(Self::LoggedMove { slot: u64::from_be_bytes(key.try_into().ok()?) }),
             EXPIRY => return Some(Self::Expiry { changed_at: key.try_get_u64().ok()?, inode: decode_inode(key)? }),
@@ -287,6 +291,7 @@ mod tests {
             RowKey::AccessRace(inode),
             RowKey::LoggedMove { slot: 3 },
             RowKey::LoggedMoveCount,
+            RowKey::TokenSecret,
             RowKey::Version { inode, timestamp },
             RowKey::Expiry { changed_at: 9, inode },
             RowKey::Retained { inode, timestamp },

@@ -21,6 +21,7 @@
 //! | `Incomplete` | `0C` origin timestamp inode of an incomplete `Retained` row | empty | the inode's home |
 //! | `SplitRequest` | `0D` directory that has grown too large | empty | the directory's home |
 //! | `LoggedMove` | `0E` slot | [`LoggedMove`] (see `merge::move_log`) | the moved record's |
+//! | `TokenSecret` | `1C` | [`TokenSecret`] | topology |
 //! | `LoggedMoveCount` | `0F` | the number of moves ever logged | every shard |
 //! | `Revival` | `11` inode of a deleted file | its new inode, and the base version of that | the home of both |
 //! | `AccessRace` | `18` inode whose concurrent ownerships differ | [`AccessRace`] | the inode's home |
@@ -62,6 +63,9 @@ impl LoggedMove {
     /// The capacity of a shard's log.
     pub const SLOT_COUNT: u64 = 16_384;
 }
+
+/// The key of the site's inode tokens.
+pub type TokenSecret = [u8; 32];
 
 /// Lists an inode whose concurrent changes of owner, group or mode differ. A deleted file has none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -77,6 +77,27 @@ fn creation_sets_attributes_and_the_parent_mtime() {
 }
 
 #[test]
+fn a_token_is_valid_for_one_inode() {
+    run_test(async |cluster, root| {
+        let user = Session::open_as(cluster, 0, 10, false);
+        let (first, second) =
+            (root.create_file(ROOT, "a", "").await.unwrap(), root.create_file(ROOT, "b", "").await.unwrap());
+        let lookup = user.create_request(Call::Lookup { parent: ROOT, name: to_bytes("a") });
+        let response = user.send_unchanged_request(user.get_shard(&lookup.call), &lookup).await;
+        let Response::WithTokens(_, tokens) = response else { panic!("{response:?} has no token") };
+        for inode in [first, second] {
+            let request = Request { tokens: vec![tokens[0].1], ..user.create_request(Call::ListXattrs { inode }) };
+            let expected = if inode == first {
+                Response::Reply(Reply::XattrNames(Vec::new()))
+            } else {
+                Response::MissingToken(inode)
+            };
+            assert_eq!(user.send_unchanged_request(user.get_shard(&request.call), &request).await, expected);
+        }
+    });
+}
+
+#[test]
 fn nodes_check_permissions() {
     run_test(async |cluster, root| {
         let [owner, mut other, squashed] = [10, 11, 0].map(|uid| Session::open_as(cluster, 0, uid, false));

@@ -95,7 +95,25 @@ impl Session {
         Request::new(self.credentials.clone(), Some(id), call)
     }
 
+    /// Requests the tokens that a squashed session needs.
     pub async fn send_request(&self, shard: ShardId, request: &Request) -> Response {
+        let mut request = request.clone();
+        loop {
+            match self.send_unchanged_request(shard, &request).await {
+                Response::WithTokens(response, _) => return *response,
+                Response::MissingToken(inode) => {
+                    let token_request = self.create_request(Call::RequestToken { inode });
+                    match self.send_unchanged_request(self.get_shard(&token_request.call), &token_request).await {
+                        Response::WithTokens(_, tokens) => request.tokens.push(tokens[0].1),
+                        response => return response,
+                    }
+                }
+                response => return response,
+            }
+        }
+    }
+
+    pub async fn send_unchanged_request(&self, shard: ShardId, request: &Request) -> Response {
         let (attempt_timeout, total_timeout) = (Duration::from_secs(1), Duration::from_secs(60));
         let response = self.router.call_with_retries(
             self.site,
@@ -115,7 +133,9 @@ impl Session {
             shard = match self.send_request(shard, &request).await {
                 Response::Reply(reply) => return Ok(reply),
                 Response::Error(error) => return Err(error),
-                Response::Leased(..) => panic!("the request has asked for no lease"),
+                response @ (Response::Leased(..) | Response::WithTokens(..) | Response::MissingToken(_)) => {
+                    panic!("unexpected {response:?}")
+                }
                 Response::Redirect(Redirect::Topology) => ShardId::TOPOLOGY,
                 Response::Redirect(Redirect::SplitDirectory(inode)) => {
                     assert!(self.split_directories.borrow_mut().insert(inode), "a redirect was repeated");

@@ -1,0 +1,120 @@
+//! Issues and verifies the [`InodeToken`]s of clients whose root is squashed.
+//!
+//! The secret is a row of the topology shard, so tokens outlast restarts. It is created at its first use, and never changes.
+
+use pandofs_protocol::cache::LeasedValue;
+use pandofs_protocol::{
+    AccessMask, Call, CommitOutcome, Error, FileKind, Inode, InodeToken, Reply, Request, Response, is_directory_inode,
+};
+use pandofs_runtime::codec::encode;
+use pandofs_store::{StoreError, Write, WriteBatch};
+use pandofs_transport::ShardId;
+
+use super::QueryResult;
+use super::peer::PeerRequest;
+use crate::file::File;
+use crate::locks::TOKEN_SECRET_LOCK;
+use crate::permissions::User;
+use crate::rows::{RowKey, TokenSecret, decode_stored};
+use crate::service::NamespaceService;
+
+/// A file with more links gets a token without a lookup only through one of the first.
+const MAX_CHECKED_LINK_COUNT: usize = 8;
+
+fn compute_token(secret: &TokenSecret, inode: Inode) -> InodeToken {
+    let hash = blake3::keyed_hash(secret, &inode.0.to_le_bytes());
+    InodeToken(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+}
+
+/// The first inode of `request` without a valid token.
+pub(crate) fn find_missing_token(secret: &TokenSecret, request: &Request) -> Option<Inode> {
+    let mut tokens = request.tokens.iter();
+    request.call.list_protected_inodes().into_iter().find(|&inode| tokens.next() != Some(&compute_token(secret, inode)))
+}
+
+/// Adds the tokens of the inodes to which `call` has led. A listing gives none, because it needs no search permission.
+pub(crate) fn attach_tokens(secret: &TokenSecret, call: &Call, response: Response) -> Response {
+    let (reply, values) = match &response {
+        Response::Reply(reply) => (Some(reply), &[][..]),
+        Response::Leased(result, values) => (result.as_ref().ok(), &values[..]),
+        _ => return response,
+    };
+    let replied = reply.and_then(|reply| match (call, reply) {
+        (Call::RequestToken { inode }, _) => Some(*inode),
+        (_, Reply::Entry(entry)) => Some(entry.inode),
+        (_, Reply::File(file)) => Some(file.attributes.inode),
+        (_, Reply::Location(location) | Reply::Commit(CommitOutcome::Deleted(location))) => Some(location.inode),
+        (
+            _,
+            Reply::Attributes(attributes)
+            | Reply::Commit(CommitOutcome::Committed(attributes) | CommitOutcome::Stale { attributes, .. }),
+        ) => Some(attributes.inode),
+        _ => None,
+    });
+    let leased = values.iter().filter_map(|value| match value {
+        LeasedValue::Name { target: Some((inode, _)), .. } if Some(*inode) != replied => Some(*inode),
+        _ => None,
+    });
+    let inodes = replied.filter(|inode| !call.list_protected_inodes().contains(inode)).into_iter().chain(leased);
+    let tokens = Vec::from_iter(inodes.map(|inode| (inode, compute_token(secret, inode))));
+    if tokens.is_empty() { response } else { Response::WithTokens(Box::new(response), tokens) }
+}
+
+impl NamespaceService {
+    pub async fn get_token_secret(&self) -> Result<&TokenSecret, StoreError> {
+        if let Some(secret) = self.token_secret.get() {
+            return Ok(secret);
+        }
+        let secret = Box::pin(self.call_peer(ShardId::TOPOLOGY, &PeerRequest::LoadTokenSecret)).await?;
+        Ok(self.token_secret.get_or_init(|| secret))
+    }
+
+    /// This node must lead the topology shard.
+    pub(super) async fn load_token_secret(&self) -> Result<TokenSecret, StoreError> {
+        let key = RowKey::TokenSecret.encode();
+        if let Some(value) = self.store.reads.read(ShardId::TOPOLOGY, |view| view.get(TOKEN_SECRET_LOCK, &key)).await? {
+            return Ok(decode_stored(&value));
+        }
+        let transaction = self.store.transactions.begin_shard_transaction(ShardId::TOPOLOGY).await?;
+        if !transaction.try_lock(TOKEN_SECRET_LOCK)? || transaction.get_table().get(&key).is_some() {
+            return Err(StoreError::Aborted);
+        }
+        let secret: TokenSecret = std::array::from_fn(|_| self.store.router.runtime.generate_random() as u8);
+        let mut writes = WriteBatch::default();
+        writes.push(Write::Put { key, value: encode(&secret) });
+        transaction.commit(writes).await?;
+        Ok(secret)
+    }
+
+    /// Checks that `user` may search all directories on a path to `inode`, whose home is `shard`.
+    pub(super) async fn check_path(&self, shard: ShardId, user: &User, inode: Inode) -> QueryResult<Reply> {
+        let is_directory = is_directory_inode(inode);
+        for directory in if is_directory { vec![inode] } else { self.list_file_parents(shard, inode).await? } {
+            let request = PeerRequest::ListAncestors(directory);
+            let ancestors: Option<Vec<Inode>> = self.call_peer(ShardId::TOPOLOGY, &request).await?;
+            let ancestors = ancestors.ok_or(Error::StaleInode)?.into_iter().skip(usize::from(is_directory));
+            let mut ownerships = self.read_ownerships(ancestors.collect()).await?.into_values();
+            if ownerships.all(|each| user.check_access(each, FileKind::Directory, AccessMask::EXECUTE).is_ok()) {
+                return Ok(Reply::Done);
+            }
+        }
+        Err(Error::AccessDenied.into())
+    }
+
+    /// From `directory` up to the root. This node must lead the topology shard.
+    pub(super) async fn list_ancestors(&self, directory: Inode) -> Result<Option<Vec<Inode>>, StoreError> {
+        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        let topology = self.state.topology.borrow();
+        let ancestors = Vec::from_iter(std::iter::successors(Some(directory), |&inode| topology.get_parent(inode)));
+        Ok((ancestors.last() == Some(&Inode::ROOT)).then_some(ancestors))
+    }
+
+    /// For a deleted file, its last parent.
+    async fn list_file_parents(&self, shard: ShardId, inode: Inode) -> QueryResult<Vec<Inode>> {
+        let file = self.store.reads.read(shard, |view| File::load(inode, view)).await?.ok_or(Error::StaleInode)?;
+        let link_count = if file.is_copy { 1 } else { MAX_CHECKED_LINK_COUNT };
+        let others =
+            file.record.list_visible_links().into_iter().take(link_count).skip(1).map(|link| link.location.parent);
+        Ok([file.get_location(self.store.site).parent].into_iter().chain(others).collect())
+    }
+}

@@ -1,0 +1,59 @@
+//! Proofs that a client has reached an inode by a permitted path.
+//!
+//! Inode numbers can be guessed, so a node serves a client whose root is squashed only with a token for each inode that
+//! the call names. It sends a token with each inode that a lookup or a creation returns. A token stays valid if an ancestor
+//! is moved or made private, as a descriptor or a working directory does.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Call, Commit, Create, Inode, ListDirectory, MappingClaim, Rename, SetLocks};
+
+/// A message authentication code of an inode number, under a secret of the site's nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InodeToken(pub u128);
+
+impl Call {
+    /// The inodes that need a token, in the order of [`Request::tokens`](crate::Request::tokens).
+    pub fn list_protected_inodes(&self) -> Vec<Inode> {
+        let mut inodes = match self {
+            Self::Lookup { parent: inode, .. }
+            | Self::LeaseNames { parent: inode, .. }
+            | Self::MakeDirectory { parent: inode, .. }
+            | Self::Unlink { parent: inode, .. }
+            | Self::UnlinkUnchanged { parent: inode, .. }
+            | Self::RemoveDirectory { parent: inode, .. }
+            | Self::GetAttributes { inode, .. }
+            | Self::CheckAccess { inode, .. }
+            | Self::Open { inode, .. }
+            | Self::CheckVersion { inode, .. }
+            | Self::LocateFile { inode }
+            | Self::SetAttributes { inode, .. }
+            | Self::GetXattr { inode, .. }
+            | Self::ListXattrs { inode }
+            | Self::SetXattr { inode, .. }
+            | Self::RemoveXattr { inode, .. }
+            | Self::Commit(Commit { inode, .. })
+            | Self::ClaimMapping(MappingClaim { inode, .. })
+            | Self::SetLocks(SetLocks { inode, .. })
+            | Self::TestLock { inode, .. }
+            | Self::RenewLocks { inode, .. }
+            | Self::ListDirectory(ListDirectory { directory: inode, .. })
+            | Self::GetPath { directory: inode }
+            | Self::GetParent { directory: inode }
+            | Self::ListConflicts { directory: inode, .. } => vec![*inode],
+            Self::Create(Create { parent, revives, .. }) => {
+                [*parent].into_iter().chain(revives.map(|deleted| deleted.inode)).collect()
+            }
+            Self::CommitGroup(commits) => commits.iter().map(|(_, commit)| commit.inode).collect(),
+            Self::Link { inode, parent, .. } => vec![*inode, *parent],
+            Self::Rename(Rename { source_parent, target_parent, .. }) => vec![*source_parent, *target_parent],
+            Self::RequestToken { .. }
+            | Self::ListRetainedVersions { .. }
+            | Self::GetStatistics { .. }
+            | Self::PollLease { .. }
+            | Self::Peer { .. } => Vec::new(),
+        };
+        inodes.retain(|&inode| inode != Inode::ROOT);
+        inodes
+    }
+}

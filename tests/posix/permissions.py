@@ -96,8 +96,20 @@ def watch_path(path):
 
 
 def execute_file(path):
-    """No file of the tree is a program, so a permitted call fails with ENOEXEC."""
-    os.execv(path, [path])
+    """No file of the tree is a program, so a permitted call fails too."""
+    try:
+        os.execv(path, [path])
+    except OSError as error:
+        if error.errno not in (errno.ENOEXEC, errno.ETXTBSY):
+            raise
+
+
+def create_device(path, mode):
+    """Removes it again, because only the mounts refuse to open devices."""
+    os.mknod(path, stat.S_IFBLK | mode, os.makedev(240, 1))
+    description = describe_inode(path)
+    os.unlink(path)
+    return description
 
 
 def describe_inode(path):
@@ -136,7 +148,7 @@ def generate_call(generator, path):
         (os.lchown, path, choose(IDS), -1), (os.lchown, path, choose([-1, *IDS]), choose([-1, *IDS])),
         (os.getxattr, path, xattr_name), (list_xattrs, path),
         (os.setxattr, path, xattr_name, b"value"), (os.removexattr, path, xattr_name),
-        (os.mkdir, path, mode), (os.mknod, path, mode | choose([stat.S_IFIFO, stat.S_IFBLK]), os.makedev(240, 1)),
+        (os.mkdir, path, mode), (os.mkfifo, path, mode), (create_device, path, mode),
         (os.link, path, f"{choose(DIRECTORIES)}/new"), (os.rename, path, other_path), (os.unlink, path), (os.rmdir, path),
     ])
 
@@ -162,9 +174,7 @@ def serve_calls(user, connection):
         try:
             connection.send(function(*arguments))
         except OSError as error:
-            # nodev refuses to open a device, which the local directory would try.
-            is_device = error.errno == errno.ENXIO and stat.S_ISBLK(os.stat(arguments[0]).st_mode)
-            connection.send("EACCES" if is_device else errno.errorcode[error.errno])
+            connection.send(errno.errorcode[error.errno])
 
 
 def start_user(user):

@@ -1,6 +1,6 @@
 //! Requests that read and change attributes.
 
-use fuser::{FileHandle, INodeNo, SetAttr};
+use fuser::{Errno, FileHandle, INodeNo, SetAttr};
 use pandofs_client::{AttributeChanges, Attributes, FileKind, Inode};
 
 use crate::context::Context;
@@ -30,7 +30,15 @@ impl Context {
         let inode = self.resolve_node(node);
         let file = self.mount.file_nodes.find_handle(node.0);
         let _guard = file.as_ref().filter(|_| request.size.is_some()).map(|file| file.node.truncation_lock.try_read());
-        let mut attributes = self.apply_changes(inode, request, handle).await?;
+        // The kernel sends an empty request for `chown(-1, -1)`, and before a write to a file with set-id bits, which any
+        // writer may make. The commit of that write clears the bits.
+        let may_precede_write = request.size.is_none()
+            && to_attribute_changes(&request) == AttributeChanges::default()
+            && self.mount.file_nodes.has_writer(node.0);
+        let mut attributes = match self.apply_changes(inode, request, handle).await {
+            Err(Failure(Errno::EPERM)) if may_precede_write => self.client.get_attributes(inode).await?,
+            result => result?,
+        };
         attributes.size = file.as_ref().map_or(attributes.size, |file| file.get_size());
         if attributes.kind == FileKind::Directory && !self.client.can_share_names(attributes.get_ownership()) {
             self.mount.kernel_cache.wait_for_dentries(inode).await;

@@ -107,7 +107,12 @@ impl User {
                 }
             }
         }
-        let is_ownership_assigned = changes.mode.is_some() || changes.uid.is_some() || changes.gid.is_some();
+        // Empty `changes` are `chown(-1, -1)`, which clears the set-id bits too.
+        let clears_set_id = *changes == AttributeChanges::default()
+            && kind != FileKind::Directory
+            && self.clear_set_id_bits(current) != current.mode;
+        let is_ownership_assigned =
+            changes.mode.is_some() || changes.uid.is_some() || changes.gid.is_some() || clears_set_id;
         Ok(AttributeUpdate {
             ownership: is_ownership_assigned.then(|| self.change_ownership(current, kind, changes)).transpose()?,
             atime: changes.atime.map(|update| resolve_time(update, now)).transpose()?,

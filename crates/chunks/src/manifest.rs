@@ -8,7 +8,8 @@
 //! | 1, tree manifest | the file's size and the root's entries |
 //! | 2, page | its entries; a page is stored as a chunk |
 //!
-//! The entries of a root or page are sorted, disjoint and of one height. Ranges that no extent covers are holes.
+//! The entries of a root or page are sorted, disjoint and of one height, except that extents can follow the pages of a
+//! root. Ranges that no extent covers are holes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -119,6 +120,16 @@ fn are_valid_siblings(entries: &[Entry]) -> bool {
         && entries.is_sorted_by(|left, right| left.end <= right.start && left.get_height() == right.get_height())
 }
 
+/// The entries that refer to pages, and the extents that follow them.
+pub(crate) fn split_root(root: &[Entry]) -> (&[Entry], &[Entry]) {
+    root.split_at(root.iter().take_while(|entry| entry.get_height() > 0).count())
+}
+
+fn is_valid_root(root: &[Entry]) -> bool {
+    let (pages, tail) = split_root(root);
+    are_valid_siblings(pages) && are_valid_siblings(tail) && root.is_sorted_by(|left, right| left.end <= right.start)
+}
+
 fn add_header(kind: u8, body: &[u8]) -> Bytes {
     [&[FORMAT_VERSION, kind], body].concat().into()
 }
@@ -171,7 +182,7 @@ impl Manifest {
                 let is_valid = |(size, root): &(u64, Vec<Entry>)| {
                     (1..=MAX_FILE_BYTES).contains(size)
                         && root.len() <= MAX_ROOT_ENTRY_COUNT
-                        && are_valid_siblings(root)
+                        && is_valid_root(root)
                         && root.last().is_none_or(|entry| entry.end <= *size)
                 };
                 let (size, root) = decode(body).ok().filter(is_valid).ok_or(ChunkError::MalformedManifest)?;
@@ -253,6 +264,7 @@ mod tests {
             (200, vec![create_extent(0, 0..0)]),
             (200, vec![create_extent(0, 0..10), create_extent(9, 0..10)]),
             (200, vec![create_extent(0, 0..10), page]),
+            (200, vec![page, create_extent(59, 0..10)]),
             (u64::MAX, vec![]),
         ] {
             let encoded = Manifest::create_tree(size, root).to_bytes();

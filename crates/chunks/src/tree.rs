@@ -2,6 +2,9 @@
 //!
 //! The tree is a B+ tree keyed by file offset. An update rewrites only the pages on the paths to its changes. Pages
 //! split when they overflow and disappear when they are empty; they are never merged.
+//!
+//! The extents after the last page stay in the root, as its *tail*, until they fill half of it. So an append usually
+//! rewrites no page, and another site fetches only its chunk, in one round trip.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -11,7 +14,7 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use pandofs_runtime::LocalBoxFuture;
 
 use crate::chunk::ChunkId;
-use crate::manifest::{Entry, encode_page};
+use crate::manifest::{Entry, encode_page, split_root};
 use crate::protocol::PutMessage;
 use crate::single_flight::TaskHandle;
 use crate::{ChunkClient, ChunkError};
@@ -19,18 +22,20 @@ use crate::{ChunkClient, ChunkError};
 /// The children of one page that are rewritten at a time.
 const REWRITE_CONCURRENCY: usize = 8;
 
-/// The extents below `entries` that overlap `range`, in order and not clipped.
+/// The extents below `root` that overlap `range`, in order and not clipped.
 pub async fn find_extents(
     client: &Rc<ChunkClient>,
-    entries: &[Entry],
+    root: &[Entry],
     range: &Range<u64>,
 ) -> Result<Vec<Entry>, ChunkError> {
-    let mut level = select_overlapping(entries, range).to_vec();
+    let (pages, tail) = split_root(select_overlapping(root, range));
+    let mut level = pages.to_vec();
     while level.first().is_some_and(|entry| entry.get_height() > 0) {
         for parent in std::mem::take(&mut level) {
             level.extend_from_slice(select_overlapping(&client.read_page(&parent).await?, range));
         }
     }
+    level.extend_from_slice(tail);
     Ok(level)
 }
 
@@ -100,10 +105,19 @@ impl<'a> TreeWriter<'a> {
 
     /// Applies the sorted, disjoint `changes`, and returns the new root once the new pages are durable.
     pub async fn update_root(self, root: &[Entry], changes: &[Change]) -> Result<Vec<Entry>, ChunkError> {
-        let mut root = self.update_entries(root, changes).await?;
-        while root.len() > self.client.options.root_entry_count {
+        let (pages, tail) = split_root(root);
+        let (max_count, tail_start) = (self.client.options.root_entry_count, pages.last().map_or(0, |page| page.end));
+        let mut tail = merge_extents(tail, &clip_changes(changes, &(tail_start..u64::MAX)));
+        let mut changes = clip_changes(changes, &(0..tail_start));
+        if tail.len() > if pages.is_empty() { max_count } else { max_count / 2 } {
+            changes
+                .extend(tail.drain(..).map(|extent| Change { range: extent.start..extent.end, extent: Some(extent) }));
+        }
+        let mut root = self.update_entries(pages, &changes).await?;
+        while root.len() > max_count.div_ceil(2) {
             root = self.write_pages(&root).await;
         }
+        root.append(&mut tail);
         for upload in self.uploads.into_inner() {
             upload.join().await?;
         }

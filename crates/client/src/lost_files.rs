@@ -1,28 +1,32 @@
 //! Makes the files whose data was lost with a retired site fall back to their last complete version.
 //!
 //! One client does it, by ordinary commits at one survivor, so all survivors get the same result and no conflict copy.
-//! That survivor lacks the data of every lost version, and so has retained it, with each version since its own last
-//! complete one. The newest of those that any survivor holds is the fallback. Repeating the procedure is harmless.
+//! The newest content of the path that any survivor holds in full is the fallback. Repeating the procedure is harmless.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use pandofs_chunks::Manifest;
+use futures_util::{StreamExt, stream};
 use pandofs_progress::{
     Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, get_site_position, list_active_sites, wait_for_merges,
     wait_for_replication,
 };
-use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, RetainedVersion, VersionId};
-use pandofs_transport::{ShardId, ShardRouter, SiteId};
+use pandofs_protocol::limits::MAX_NAME_BYTES;
+use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, NewFile, Ownership};
+use pandofs_transport::{ShardRouter, SiteId};
 use pandofs_types::VersionVector;
 
 use crate::error::expect_reply;
-use crate::{AccessMask, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate};
+use crate::fallback::{CompleteVersion, Fallback, ignore_inaccessible};
+use crate::incomplete_files::{IncompleteFile, join_path};
+use crate::{
+    AccessMask, AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate,
+};
 
 const FILE_CONCURRENCY: usize = 32;
+/// The files whose fallbacks are looked up together.
+const BATCH_SIZE: usize = 4096;
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -34,13 +38,8 @@ pub struct LostFile {
     /// The size and mtime of the version that the file has now. `None` if no version with content was complete, so that
     /// the file is empty.
     pub fallback: Option<(u64, FileTime)>,
-}
-
-/// The current version of a file, whose data no survivor holds.
-struct AbsentContent {
-    inode: Inode,
-    version: VersionId,
-    size: u64,
+    /// A new file with a second complete version, if the path and the inode had different ones.
+    pub alternative_path: Option<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -99,70 +98,41 @@ async fn check_positions(
 impl Client {
     async fn restore_files(&self, survivors: &[SiteId], report: impl Fn(LostFile)) -> Result<(), RecoveryError> {
         let router = self.get_router();
+        let site_clients =
+            Vec::from_iter(survivors.iter().map(|&site| Client::new(router.clone(), site, Credentials::ROOT)));
         for shard in router.layout.list_shards() {
-            let retained = self.list_retained_versions(shard).await?;
-            let candidates = retained.iter().flat_map(|(&inode, versions)| {
-                let copies = versions.iter().filter_map(|version| version.copy_inode);
-                BTreeSet::from_iter(copies.chain([inode])).into_iter().map(move |inode| (inode, versions))
-            });
-            let find_file = async |(inode, versions)| {
-                Ok::<_, Error>(self.find_absent_content(inode, survivors).await?.map(|absent| (absent, versions)))
-            };
-            let files = stream::iter(candidates).map(find_file).buffer_unordered(FILE_CONCURRENCY);
-            let files: Vec<_> = files.try_filter_map(async |file| Ok(file)).try_collect().await?;
-            if files.is_empty() {
-                continue;
+            for files in self.list_shard_files(shard, Inode::ROOT, survivors).await?.chunks(BATCH_SIZE) {
+                // A survivor frees the data that it has overwritten. Once that write is merged here, the commit is refused.
+                wait_for_merges(router, survivors, self.get_site(), ROUND_TIMEOUT).await?;
+                let history = self.load_history(files, &site_clients).await?;
+                let restore_file = async |file| {
+                    let fallback = self.find_fallback(file, &history, survivors).await?;
+                    self.restore_file(file, fallback).await.map(|file| file.into_iter().for_each(&report))
+                };
+                // An error must not cancel the other files, whose changes would go unreported.
+                let results = stream::iter(files).map(restore_file).buffer_unordered(FILE_CONCURRENCY);
+                results.fold(Ok(()), async |outcome, result| outcome.and(result)).await?;
             }
-            // A survivor frees the data that it has overwritten. Once that write is merged here, the commit is refused.
-            wait_for_merges(router, survivors, self.get_site(), ROUND_TIMEOUT).await?;
-            let restore_file = async |(absent, versions): (AbsentContent, &Vec<RetainedVersion>)| {
-                self.restore_file(absent, versions, survivors).await.map(|file| file.into_iter().for_each(&report))
-            };
-            // An error must not cancel the other files, whose changes would go unreported.
-            let results = stream::iter(files).map(restore_file).buffer_unordered(FILE_CONCURRENCY);
-            results.fold(Ok(()), async |outcome, result| outcome.and(result)).await?;
         }
         Ok(())
     }
 
-    /// The versions of each file are sorted from the oldest to the newest.
-    async fn list_retained_versions(&self, shard: ShardId) -> Result<BTreeMap<Inode, Vec<RetainedVersion>>, Error> {
-        let (mut files, mut next_cursor) = (BTreeMap::<_, Vec<_>>::new(), Some(Bytes::new()));
-        while let Some(cursor) = next_cursor {
-            let page =
-                expect_reply!(self.send_call(Call::ListRetainedVersions { shard, cursor }).await?, RetainedVersions)?;
-            page.versions.into_iter().for_each(|(inode, version)| files.entry(inode).or_default().push(version));
-            next_cursor = page.next_cursor;
-        }
-        Ok(files)
-    }
-
-    async fn find_absent_content(&self, inode: Inode, survivors: &[SiteId]) -> Result<Option<AbsentContent>, Error> {
-        let file = match self.fetch_file(inode, AccessMask::READ, false).await {
-            Err(error) if error.is_not_found() => return Ok(None),
-            result => result?,
+    async fn restore_file(&self, file: &IncompleteFile, fallback: Fallback) -> Result<Option<LostFile>, Error> {
+        let IncompleteFile { inode, version: base, size: lost_size, .. } = *file;
+        let current = match ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)? {
+            Some(current) if current.content.version == base => current.attributes,
+            // A user has overwritten or deleted the file meanwhile.
+            _ => return Ok(None),
         };
-        let is_absent =
-            self.shared.chunks.is_content_lost(&Manifest::decode(file.content.manifest)?, survivors).await?;
-        Ok(is_absent.then_some(AbsentContent { inode, version: file.content.version, size: file.attributes.size }))
-    }
-
-    async fn restore_file(
-        &self,
-        AbsentContent { inode, version: base, size: lost_size }: AbsentContent,
-        versions: &[RetainedVersion],
-        survivors: &[SiteId],
-    ) -> Result<Option<LostFile>, Error> {
-        let (mut content, mut fallback) = (NewContent::EMPTY, None);
-        for version in versions.iter().rev() {
-            let manifest = Manifest::decode(version.manifest.clone())?;
-            if !self.shared.chunks.is_content_lost(&manifest, survivors).await? {
-                let epochs = self.shared.chunks.get_epochs();
-                self.shared.chunks.retain_content(&manifest).await?;
-                content =
-                    NewContent { manifest: version.manifest.clone(), mtime: TimeUpdate::At(version.mtime), epochs };
-                fallback = Some((manifest.get_size(), version.mtime)).filter(|&(size, _)| size > 0);
-                break;
+        let (mut content, mut alternative_path) = (NewContent::EMPTY, None);
+        if let Some(alternative) = &fallback.alternative {
+            alternative_path = Some(self.save_alternative(file, &current, alternative).await?);
+        }
+        if let Some(complete) = &fallback.content {
+            content = self.retain_version(complete).await?;
+            let changes = restrict_access(&current, complete);
+            if (changes.uid, changes.gid, changes.mode) != (Some(current.uid), Some(current.gid), Some(current.mode)) {
+                self.send_attribute_changes(inode, changes).await?;
             }
         }
         let commit = Commit { inode, base, content, rebase_on_remote: true, opened_at: u64::MAX, lock_holder: None };
@@ -171,14 +141,50 @@ impl Client {
             // The next round protects the chunks in that epoch.
             self.shared.chunks.raise_epochs(required);
         }
-        // Otherwise a user has overwritten or deleted the file meanwhile.
-        let CommitOutcome::Committed(_) = expect_reply!(result?, Commit)? else {
-            return Ok(None);
-        };
+        let CommitOutcome::Committed(_) = expect_reply!(result?, Commit)? else { return Ok(None) };
+        // The commit has given a conflict copy its own name.
         let location = self.locate_file(inode).await?;
-        let mut names: Vec<_> =
-            self.get_path(location.parent).await?.into_iter().map(|component| component.name).collect();
-        names.push(location.name);
-        Ok(Some(LostFile { path: names.join(&b'/').into(), lost_size, fallback }))
+        let path = join_path(&self.get_path(location.parent).await?, &location.name);
+        let fallback = fallback.content.map(|complete| (complete.manifest.get_size(), complete.version.mtime));
+        Ok(Some(LostFile { path, lost_size, fallback, alternative_path }))
     }
+
+    /// Brings the data of `complete` to this site.
+    async fn retain_version(&self, complete: &CompleteVersion) -> Result<NewContent, Error> {
+        let epochs = self.shared.chunks.get_epochs();
+        self.shared.chunks.retain_content(&complete.manifest).await?;
+        Ok(NewContent { manifest: complete.manifest.to_bytes(), mtime: TimeUpdate::At(complete.version.mtime), epochs })
+    }
+
+    /// Creates a file beside `file`, unless an earlier round has, and returns its path.
+    async fn save_alternative(
+        &self,
+        file: &IncompleteFile,
+        current: &Attributes,
+        alternative: &CompleteVersion,
+    ) -> Result<Bytes, Error> {
+        let suffix = format!(".recovered-{}", file.inode);
+        let name = [&file.name[..file.name.len().min(MAX_NAME_BYTES - suffix.len())], suffix.as_bytes()].concat();
+        let content = self.retain_version(alternative).await?;
+        let created =
+            self.create_entry(file.parent, &name, 0, NewFile::Regular(content), Some(AccessMask::READ)).await?;
+        if created.content.manifest == alternative.version.manifest {
+            self.send_attribute_changes(created.attributes.inode, restrict_access(current, alternative)).await?;
+        }
+        Ok(join_path(&file.ancestors, &name))
+    }
+}
+
+/// The owner, group and mode for `complete` at the path of `current`. They grant nobody more than its former ones, and
+/// undo no later restriction.
+fn restrict_access(current: &Attributes, complete: &CompleteVersion) -> AttributeChanges {
+    let Ownership { mut uid, mut gid, mode } = complete.version.ownership;
+    let mut mode = mode as u16 & current.mode;
+    match complete.former_occupant {
+        None => (uid, gid) = (current.uid, current.gid),
+        // Its directory may have been private.
+        Some(occupant) if occupant.is_in_former_directory && uid != current.uid => mode &= 0o700,
+        Some(_) => {}
+    }
+    AttributeChanges { uid: Some(uid), gid: Some(gid), mode: Some(mode), ..AttributeChanges::default() }
 }

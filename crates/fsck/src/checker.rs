@@ -125,7 +125,10 @@ impl SiteChecker {
                 }
             }
             RowKey::Version { inode, .. } => self.version_rows.entry(inode).or_default().push(decode(value)?),
-            RowKey::Retained { .. } | RowKey::Incomplete { .. } | RowKey::SplitRequest(_) => {}
+            RowKey::Displaced { .. }
+            | RowKey::Retained { .. }
+            | RowKey::Incomplete { .. }
+            | RowKey::SplitRequest(_) => {}
             RowKey::LoggedMove { slot } => {
                 self.move_logs.entry(shard).or_default().slots.insert(slot);
                 decode::<LoggedMove>(value)?;

@@ -8,6 +8,8 @@ use std::time::Duration;
 use std::{iter, mem};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::join;
 use pandofs_crdt::{
     DirectoryRecord, DirectoryState, FileRecord, FileTime, Inode, NameGroup, Stamp, Timestamp, Topology,
 };
@@ -17,7 +19,7 @@ use pandofs_storage::{DeltaCombiner, KeyRange, ScanLimit, Table};
 use pandofs_store::{
     Application, Attachment, JobKind, JobWorker, PendingValues, Row, StableTimestamps, Store, Write, WriteBatch,
 };
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_transport::ShardId;
 
 use crate::collection::directory_index::DirectoryIndex;
 use crate::collection::files::purge_files;
@@ -26,6 +28,7 @@ use crate::import;
 use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
 use crate::mutation::serve_excerpt;
+use crate::retention::release_displacements;
 use crate::rows::{Header, HeaderDelta, RowKey, combine_deltas, decode_stored, ranges};
 use crate::{CallLatencies, NamespaceOptions};
 
@@ -158,10 +161,6 @@ impl NodeState {
 
     pub fn get_stable_timestamps(&self, shard: ShardId) -> StableTimestamps {
         self.store.upgrade().map(|store| store.shards.get_stable_timestamps(shard)).unwrap_or_default()
-    }
-
-    pub fn get_complete_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
-        self.store.upgrade().map_or(0, |store| store.attachments.get_complete_timestamp(shard, origin))
     }
 
     pub fn get_monotonic_time(&self) -> Duration {
@@ -307,9 +306,11 @@ impl Application for NamespaceApplication {
     }
 
     fn create_leader_task(&self, shard: ShardId) -> LocalBoxFuture<'static, ()> {
-        match self.state.store.upgrade().filter(|_| shard != ShardId::TOPOLOGY) {
-            Some(store) => Box::pin(purge_files(self.state.clone(), store, shard)),
-            None => Box::pin(std::future::ready(())),
+        let store = self.state.store.upgrade().expect("the store is the caller");
+        let release = release_displacements(self.state.clone(), store.clone(), shard);
+        match shard {
+            ShardId::TOPOLOGY => Box::pin(release),
+            _ => Box::pin(join(release, purge_files(self.state.clone(), store, shard)).map(drop)),
         }
     }
 

@@ -1,18 +1,19 @@
-//! The manifests that operations and rows carry, as the store's attachments.
+//! The manifests that operations and rows carry, as the store's attachments. Their subject is the file.
 
 use std::rc::Rc;
 
 use bytes::Bytes;
-use pandofs_chunks::{ChunkClient, Manifest};
+use pandofs_chunks::{ChunkClient, ChunkError, Manifest, Priority};
+use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Version};
 use pandofs_runtime::LocalBoxFuture;
-use pandofs_storage::{ScanLimit, Table};
-use pandofs_store::{AttachmentData, AttachmentUnavailable};
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_storage::Table;
+use pandofs_store::{AttachmentData, FetchError, NeededVersion, Subject, SubjectNeeds};
+use pandofs_transport::SiteId;
 
 use crate::application::NodeState;
-use crate::collection::retention::list_replacements;
-use crate::import;
-use crate::rows::ranges;
+use crate::file::load_record;
+use crate::rows::RowKey;
+use crate::stream::peek_operation;
 
 pub(crate) struct FileData {
     pub state: Rc<NodeState>,
@@ -20,38 +21,78 @@ pub(crate) struct FileData {
 }
 
 impl AttachmentData for FileData {
-    fn list_row_replacements(&self, table: &Table, key: &[u8]) -> Option<Vec<Bytes>> {
-        import::list_row_replacements(table, key)
+    fn fetch_attachment(&self, source: SiteId, descriptor: Bytes) -> LocalBoxFuture<'static, Result<(), FetchError>> {
+        let chunks = self.chunks.clone();
+        chunks.raise_epoch(self.state.store.upgrade().map_or(0, |store| store.attachments.get_epoch()));
+        Box::pin(async move {
+            let manifest = Manifest::decode(descriptor).map_err(|_| FetchError::Unavailable)?;
+            let priority = Priority::for_version(manifest.get_allocated_bytes());
+            chunks.ensure_content_local(&manifest, source, priority).await.map_err(|error| match error {
+                ChunkError::NoSpace => FetchError::NoSpace,
+                _ => FetchError::Unavailable,
+            })
+        })
     }
 
-    fn was_attachment_complete(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> bool {
-        let range = ranges::get_incomplete_range(origin, timestamp, timestamp);
-        self.state.get_table(shard).scan(&range, ScanLimit::with_row_count(1)).is_empty()
+    fn identify_operation(&self, payload: &[u8]) -> Option<Subject> {
+        let operation = peek_operation(payload)?;
+        // A pin moves a version to the record of its conflict copy.
+        let related_id = match operation.change {
+            Change::File(FileChange::Write { copy_inode, .. }) => Some(copy_inode.0),
+            _ => None,
+        };
+        Some(Subject { id: operation.inode.0, related_id })
     }
 
-    fn list_replacements(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> Option<Vec<Bytes>> {
-        let is_origin_retired = self.state.store.upgrade()?.shards.is_retired(shard, origin);
-        list_replacements(&self.state.get_table(shard), origin, timestamp, is_origin_retired)
+    fn identify_row(&self, key: &[u8]) -> Option<Subject> {
+        match RowKey::decode(key)? {
+            RowKey::File(inode) | RowKey::Tombstone(inode) | RowKey::Version { inode, .. } => {
+                Some(Subject { id: inode.0, related_id: None })
+            }
+            _ => None,
+        }
+    }
+
+    fn list_needs(&self, mut table: &Table, id: u64, related_ids: &[u64], is_origin_retired: bool) -> SubjectNeeds {
+        let (mut needs, mut is_live) = (SubjectNeeds::default(), false);
+        for &id in [id].iter().chain(related_ids) {
+            let Ok(record) = load_record(Inode(id), &mut table);
+            let Some(record) = record else { continue };
+            let copy_inodes = record.versions.iter().filter_map(|version| version.copy_inode);
+            needs.related_ids.extend(copy_inodes.map(|inode| inode.0).chain([id]));
+            needs.versions.extend(list_needed_versions(&record, is_origin_retired).filter_map(describe_version));
+            needs.deleted_at = needs.deleted_at.max(Some(record.changed_at));
+            is_live |= !record.is_deleted();
+        }
+        needs.deleted_at.take_if(|_| is_live);
+        needs
+    }
+
+    fn is_attachment_missing(&self, descriptor: Bytes, site: SiteId) -> LocalBoxFuture<'static, bool> {
+        let (chunks, manifest) = (self.chunks.clone(), Manifest::decode(descriptor));
+        Box::pin(async move { async { chunks.is_content_lost(&manifest?, &[site]).await }.await == Ok(true) })
     }
 
     fn is_attachment_lost(&self, descriptor: Bytes, sites: Vec<SiteId>) -> LocalBoxFuture<'static, bool> {
         let (chunks, manifest) = (self.chunks.clone(), Manifest::decode(descriptor));
         Box::pin(async move { async { chunks.is_content_absent(&manifest?, &sites).await }.await == Ok(true) })
     }
+}
 
-    fn fetch_attachment(
-        &self,
-        origin: SiteId,
-        descriptor: Bytes,
-    ) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>> {
-        let chunks = self.chunks.clone();
-        chunks.raise_epoch(self.state.store.upgrade().map_or(0, |store| store.attachments.get_epoch()));
-        Box::pin(async move {
-            let manifest = Manifest::decode(descriptor).map_err(|_| AttachmentUnavailable)?;
-            chunks
-                .ensure_content_local(&manifest, origin, pandofs_chunks::Priority::for_version(manifest.get_size()))
-                .await
-                .map_err(|_| AttachmentUnavailable)
-        })
+/// Hidden versions count, like deleted files until they are purged, because a concurrent rename can reveal them. Those
+/// that a live file hides do not count if `is_origin_retired`: nothing would replace their lost data.
+fn list_needed_versions(record: &FileRecord, is_origin_retired: bool) -> impl Iterator<Item = &Version> {
+    let mut versions = Vec::from_iter(&record.versions);
+    if is_origin_retired && !record.is_deleted() {
+        let copies = record.list_copies().into_iter().map(|(_, version)| version);
+        versions = copies.chain(record.get_head_version()).collect();
     }
+    versions.into_iter()
+}
+
+/// `None` if the version has no chunks.
+fn describe_version(Version { timestamp, content, .. }: &Version) -> Option<NeededVersion> {
+    let manifest = Manifest::decode(content.data.clone()).ok().filter(Manifest::has_chunks)?;
+    let (descriptor, byte_count) = (manifest.to_bytes(), manifest.get_allocated_bytes());
+    Some(NeededVersion { writer: timestamp.origin, timestamp: timestamp.time, descriptor, byte_count })
 }

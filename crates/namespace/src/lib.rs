@@ -9,7 +9,7 @@
 //! | What each replica keeps in memory | `application` |
 //! | Requests | `service`, `permissions`, `xattrs`, `file`, `file_locks` |
 //! | Calls that read, and calls that write | `query`, `mutation` |
-//! | Fetching chunks, and freeing those that no row refers to | `attachment`, `content_collector` |
+//! | Fetching chunks, and freeing those that no row refers to | `attachment`, `retention`, `content_collector` |
 //! | Site-wide jobs | `merge`, `maintenance`, `split`, `collection` |
 //! | Starting an added site | `import` |
 
@@ -28,6 +28,7 @@ mod merge;
 mod mutation;
 mod permissions;
 mod query;
+mod retention;
 mod revival;
 pub mod rows;
 mod service;

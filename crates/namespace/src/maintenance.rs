@@ -9,7 +9,7 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::application::NodeState;
-use crate::collection::{directories, retention};
+use crate::collection::directories;
 use crate::rows::decode_stored;
 use crate::split::{self, SplitMessage};
 
@@ -24,8 +24,7 @@ pub(crate) fn needs_maintenance(state: &NodeState, shard: ShardId) -> bool {
     if shard == ShardId::TOPOLOGY {
         return directories::has_due_work(state);
     }
-    let table = state.get_table(shard);
-    state.get_split_candidate(shard).is_some() || retention::has_due_work(state, shard, &table)
+    state.get_split_candidate(shard).is_some()
 }
 
 pub(crate) struct MaintenanceWorker {
@@ -39,7 +38,6 @@ impl MaintenanceWorker {
         if shard == ShardId::TOPOLOGY {
             return directories::collect_directories(state, step).await;
         }
-        retention::release_versions(state, shard, step).await?;
         match state.get_split_candidate(shard) {
             Some(directory) => split::distribute_entries(state, step, directory).await,
             None => Ok(()),

@@ -46,7 +46,7 @@ fn find_superseded_attachment(operation: &Operation, files: &[FileUpdate]) -> Op
     Some(SupersededAttachment { timestamp: version.timestamp.time, byte_count: manifest.get_allocated_bytes() })
 }
 
-pub(crate) fn create_attachment(operation: &Operation) -> Option<Attachment> {
+fn create_attachment(operation: &Operation) -> Option<Attachment> {
     if matches!(operation.change, Change::File(FileChange::Create { kind, .. }) if kind != FileKind::Regular) {
         return None;
     }
@@ -60,6 +60,11 @@ pub(crate) fn attach_manifest(manifest: Manifest) -> Attachment {
 /// The first field of what [`decode_operation`] returns.
 pub(crate) fn peek_inode(item: &RemoteOperations) -> Option<Inode> {
     decode_prefix(item.payload.get(1..)?)
+}
+
+/// The operation of a `payload` of any version.
+pub(crate) fn peek_operation(payload: &[u8]) -> Option<Operation> {
+    decode_prefix(payload.get(1..)?)
 }
 
 /// An operation cannot be skipped, so one that this build cannot read stops merging until the node is upgraded.

@@ -2,15 +2,15 @@
 
 use bytes::Bytes;
 use pandofs_chunks::ChunkEpochs;
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteId};
 use pandofs_types::LeasePoll;
 use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, AttributeChanges, ChangeToken, Claimant, Credentials, FileKind, FileLock, Inode, InodeToken, ListingId,
-    LockHolder, LockRegistration, MappingClaim, NameHash, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate,
-    VersionId,
+    AccessMask, AttributeChanges, ChangeToken, Claimant, Credentials, DisplacementFilter, FileKind, FileLock, Inode,
+    InodeToken, ListingId, LockHolder, LockRegistration, MappingClaim, NameHash, PROTOCOL_VERSION, RequestId, SetLocks,
+    ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,8 +107,10 @@ pub enum Call {
     /// `Location`. Unless the file is deleted already, its record is not purged for [`crate::limits::HANDLE_LEASE_TIME`],
     /// as long as the shard keeps its leader.
     LocateFile { inode: Inode },
-    /// `RetainedVersions`, by inode and then from the oldest. The first cursor is empty. Needs a trusted root.
-    ListRetainedVersions { shard: ShardId, cursor: Bytes },
+    /// `Displacements`: those that `filter` selects, and whose content the user may read. The first cursor is empty.
+    ListDisplacements { shard: ShardId, filter: DisplacementFilter, cursor: Bytes },
+    /// `PendingFiles`: those with versions from `origin`. The first cursor is 0.
+    ListPendingFiles { shard: ShardId, origin: SiteId, cursor: u64 },
     /// `Statistics`. The sum over all shards describes the site.
     GetStatistics { shard: ShardId },
     /// `Lease`.
@@ -286,9 +288,10 @@ impl Call {
             | Self::RenewLocks { inode, .. }
             | Self::ClaimMapping(MappingClaim { inode, .. })
             | Self::ListDirectory(ListDirectory { directory: inode, .. }) => shards.get_home_shard(*inode),
-            Self::GetStatistics { shard } | Self::ListRetainedVersions { shard, .. } | Self::Peer { shard, .. } => {
-                *shard
-            }
+            Self::GetStatistics { shard }
+            | Self::ListDisplacements { shard, .. }
+            | Self::ListPendingFiles { shard, .. }
+            | Self::Peer { shard, .. } => *shard,
         }
     }
 }

@@ -9,6 +9,7 @@ pub mod cache;
 mod call;
 mod credentials;
 mod error;
+mod fallback;
 mod file_lock;
 pub mod limits;
 mod mapping_claim;
@@ -22,14 +23,16 @@ pub use attributes::{
 pub use call::{Call, Commit, Create, DeletedFile, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use error::Error;
+pub use fallback::{
+    DisplacedVersion, Displacement, DisplacementFilter, DisplacementPage, PendingFile, PendingFilePage,
+};
 pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks};
 pub use mapping_claim::{CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimOutcome, Claimant, MappingClaim};
-pub use pandofs_crdt::{FileKind, FileTime, Inode, Ownership};
+pub use pandofs_crdt::{FileKind, FileTime, Inode, Location, Ownership};
 pub use pandofs_types::RequestId;
 pub use reply::{
     CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation,
-    GroupOutcome, ListingId, OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, RetainedVersion,
-    RetainedVersionPage, Statistics,
+    GroupOutcome, ListingId, OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
 };
 pub use routing::{NameHash, ShardMap, compose_inode, is_directory_inode};
 pub use token::InodeToken;

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;
 use crate::{
-    Attributes, ClaimOutcome, Content, Error, FileKind, FileLock, FileTime, Inode, InodeToken, LockOutcome, NameHash,
-    VersionId,
+    Attributes, ClaimOutcome, Content, DisplacementPage, Error, FileKind, FileLock, Inode, InodeToken, LockOutcome,
+    NameHash, PendingFilePage, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub enum Reply {
     Path(Vec<PathComponent>),
     Conflicts(ConflictPage),
     Location(FileLocation),
-    RetainedVersions(RetainedVersionPage),
+    Displacements(DisplacementPage),
     Statistics(Statistics),
     /// The renewal is `None` if the session is closed.
     Lease {
@@ -59,6 +59,7 @@ pub enum Reply {
     },
     Peer(Bytes),
     Parent(Inode),
+    PendingFiles(PendingFilePage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,23 +114,6 @@ pub struct FileLocation {
     pub is_deleted: bool,
     /// The file is deleted, and this site removed its last link.
     pub is_local_unlink: bool,
-}
-
-/// A version whose data the site may lack, or the last one before it whose data the site holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetainedVersion {
-    pub manifest: Bytes,
-    pub mtime: FileTime,
-    /// The inode of the version's conflict copy, if it has or gets one.
-    pub copy_inode: Option<Inode>,
-    pub is_complete: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetainedVersionPage {
-    pub versions: Vec<(Inode, RetainedVersion)>,
-    /// `None` after the last page.
-    pub next_cursor: Option<Bytes>,
 }
 
 /// Identifies the snapshot of a listing.

@@ -48,7 +48,8 @@ impl Call {
             Self::Link { inode, parent, .. } => vec![*inode, *parent],
             Self::Rename(Rename { source_parent, target_parent, .. }) => vec![*source_parent, *target_parent],
             Self::RequestToken { .. }
-            | Self::ListRetainedVersions { .. }
+            | Self::ListDisplacements { .. }
+            | Self::ListPendingFiles { .. }
             | Self::GetStatistics { .. }
             | Self::PollLease { .. }
             | Self::Peer { .. } => Vec::new(),

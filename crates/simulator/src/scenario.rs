@@ -58,13 +58,18 @@ impl Scenario {
         let mut layout = Layout::create_uniform(&SITE_NAMES[..site_count], node_count, data_shard_count);
         layout.event_loop_count = random.choose(&[1, 1, 2, 3]).min(data_shard_count as u8 + 1);
         layout.sites[site_count - 1].is_added = site_change == Some(SiteChange::Addition);
+        let mut options = generate_options(random);
+        // The check of a lost site needs its updates to be shorter than this.
+        if site_change != Some(SiteChange::Loss) {
+            options.store.retention_time = Duration::from_secs(1);
+        }
         let choose_lasting_site =
             || SiteId(random.generate_index(site_count - usize::from(site_change.is_some())) as u16);
         Self {
             layout,
             site_change,
             register_site: random.generate_bool(30).then(choose_lasting_site),
-            options: generate_options(random),
+            options,
             lan: LinkConditions::with_delay(lan_delay, 2 * lan_delay),
             wan: LinkConditions::with_delay(wan_delay, wan_delay / 4),
             disk_delay: choose_millis(&[1, 2, 10, 20]),

@@ -10,7 +10,7 @@ use pandofs_store::import::import_site;
 
 use crate::random::Random;
 use crate::scenario::{Scenario, SiteChange};
-use crate::workload::Workloads;
+use crate::workload::{Updates, Workloads};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -48,6 +48,7 @@ pub async fn retire_last_site(cluster: &SimulatedCluster, scenario: &Scenario) {
     let retirements = retire_sites(router, &lost_sites, RETIREMENT_TIMEOUT).await.expect("the survivors agree");
     let report_file = |file| {
         tracing::info!("{file:?}");
+        Updates::check_lost_file(&file);
         probe!("simulator.lost_file_restored");
     };
     recover_lost_files(router, &retirements, RETIREMENT_TIMEOUT, report_file).await.expect("the survivors recover");

@@ -230,7 +230,8 @@ fn a_new_leader_does_not_wait_for_data_that_its_site_has_fetched_and_freed() {
             austin.create_directories(directory.as_bytes(), 0o755).await.unwrap();
             austin.write_file(path.as_bytes(), &fixture.generate_bytes(MIB)).await.unwrap();
             cluster.simulation.sleep(Duration::from_secs(2)).await;
-            austin.write_file(path.as_bytes(), b"inline").await.unwrap();
+            // What a remote write displaces would be kept for as long as any earlier data is missing.
+            fixture.create_client(MUNICH).write_file(path.as_bytes(), b"inline").await.unwrap();
         }
         assert!(fixture.measure_collected_mib(MUNICH).await.iter().all(|&mib| mib < 4));
 

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use pandofs_chunks::ChunkClient;
 use pandofs_client::{Client, Credentials, File, Inode, OpenOptions, Rename};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
@@ -22,8 +23,12 @@ pub fn run_test(seed: u64, test: impl AsyncFnOnce(Fixture)) {
 }
 
 pub fn run_test_with_options(seed: u64, options: NodeOptions, test: impl AsyncFnOnce(Fixture)) {
+    run_test_with_sites(seed, &["austin", "munich"], options, test);
+}
+
+pub fn run_test_with_sites(seed: u64, site_names: &[&str], options: NodeOptions, test: impl AsyncFnOnce(Fixture)) {
     Simulation::run(seed, async |simulation| {
-        let layout = Layout::create_uniform(&["austin", "munich"], 3, DATA_SHARD_COUNT);
+        let layout = Layout::create_uniform(site_names, 3, DATA_SHARD_COUNT);
         test(Fixture { cluster: SimulatedCluster::start(simulation, layout, options).await }).await;
     });
 }
@@ -31,6 +36,17 @@ pub fn run_test_with_options(seed: u64, options: NodeOptions, test: impl AsyncFn
 impl Fixture {
     pub fn create_client(&self, site: SiteId) -> Client {
         Client::new(self.cluster.create_client_router(site, true), site, Credentials::ROOT)
+    }
+
+    pub fn create_chunk_client(&self, site: SiteId) -> Rc<ChunkClient> {
+        let router = &self.cluster.administrator;
+        ChunkClient::new(
+            router.runtime.clone(),
+            router.network.clone(),
+            router.layout.clone(),
+            site,
+            Default::default(),
+        )
     }
 
     /// Waits for replication, and returns the names and contents in the directory at `path`, which both sites share.

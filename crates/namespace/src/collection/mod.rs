@@ -8,7 +8,6 @@ pub(crate) mod directories;
 pub(crate) mod directory_index;
 pub(crate) mod files;
 pub(crate) mod leases;
-pub(crate) mod retention;
 
 /// An operation that is concurrent with a file's last change arrives within one generation after it.
 const FILE_GRACE_GENERATIONS: usize = 2;

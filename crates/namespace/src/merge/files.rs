@@ -17,11 +17,11 @@ use super::NotPrefetched;
 use super::message::Outbox;
 use super::move_log::append_moves;
 use crate::application::NodeState;
-use crate::collection::retention::Retention;
 use crate::file::{RowSource, load_record};
 use crate::locks::get_file_lock;
+use crate::retention::DisplacementLog;
 use crate::rows::RowKey;
-use crate::stream::{create_attachment, peek_inode};
+use crate::stream::peek_inode;
 use crate::writes::{FileSummary, FileTotals, write_file};
 
 pub(super) async fn apply_operations(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
@@ -46,13 +46,12 @@ pub(super) async fn apply_operations(state: &NodeState, shard: ShardId, step: &m
             step.yield_if_due().await?;
             let load = || load_record(operations[0].inode, &mut step.get_table());
             let Ok(stored) = if needs_read(operations) { load() } else { Ok(None) };
-            let mut retention = Retention::new(state, shard);
-            let observe = |record: &_, operation: &_| retention.observe_operation(step, record, operation);
-            output.apply_record(stored, operations, observe, &mut outbox);
+            output.apply_record(stored, operations, &mut outbox);
         }
         step.lock_all(output.changed_copies.into_iter().map(|copy| (get_file_lock(copy), LockMode::Exclusive))).await?;
         output.totals.write_rows(&mut |write| output.writes.push(write));
         step.write_all(output.writes);
+        output.displacements.write_rows(step);
         step.send_all(messages);
         discarded_moves.extend(output.discarded_moves);
     }
@@ -124,18 +123,19 @@ struct Output {
     totals: FileTotals,
     changed_copies: Vec<Inode>,
     discarded_moves: Vec<DiscardedMove>,
+    displacements: DisplacementLog,
     /// Empty between records.
     claim_changes: Vec<ClaimChange>,
 }
 
 impl Output {
     fn new(timestamp: u64, xattr_horizon: u64) -> Self {
-        let (writes, changed_copies, discarded_moves, claim_changes) = Default::default();
+        let (writes, changed_copies, discarded_moves, displacements, claim_changes) = Default::default();
         let totals = FileTotals::new(timestamp);
-        Self { xattr_horizon, writes, totals, changed_copies, discarded_moves, claim_changes }
+        Self { xattr_horizon, writes, totals, changed_copies, discarded_moves, displacements, claim_changes }
     }
 
-    /// Returns the operations of the records that need more than `values`: a tombstone, version rows, or retention.
+    /// Returns the operations of the records that need more than `values`: a tombstone, or version rows.
     fn apply_prefetched(
         &mut self,
         operations: &[Operation],
@@ -146,23 +146,14 @@ impl Output {
         for operations in group_by_record(operations) {
             let mut load = || load_record(operations[0].inode, &mut rows.next().expect("the row was read"));
             match if needs_read(operations) { load() } else { Ok(None) } {
-                Ok(stored) if operations.iter().all(|operation| create_attachment(operation).is_none()) => {
-                    self.apply_record(stored, operations, |_, _| (), outbox);
-                }
-                _ => deferred.extend_from_slice(operations),
+                Ok(stored) => self.apply_record(stored, operations, outbox),
+                Err(NotPrefetched) => deferred.extend_from_slice(operations),
             }
         }
         deferred
     }
 
-    /// `observe` gets each operation before it is applied to the record.
-    fn apply_record(
-        &mut self,
-        stored: Option<FileRecord>,
-        operations: &[Operation],
-        mut observe: impl FnMut(&FileRecord, &Operation),
-        outbox: &mut Outbox,
-    ) {
+    fn apply_record(&mut self, stored: Option<FileRecord>, operations: &[Operation], outbox: &mut Outbox) {
         let inode = operations[0].inode;
         let creates_record = matches!(
             operations[0].change,
@@ -176,7 +167,7 @@ impl Output {
         let (mut record, mut has_move) = (stored.unwrap_or_default(), false);
         for operation in operations {
             let Change::File(change) = &operation.change else { continue };
-            observe(&record, operation);
+            self.displacements.observe_file_change(&record, operation, change);
             record.apply_change(operation.stamp, change);
             has_move |= matches!(change, FileChange::Link { .. });
         }

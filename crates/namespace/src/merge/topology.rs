@@ -16,6 +16,7 @@ use super::message::{Message, Outbox, decode_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::locks::{DIRECTORY_LOCK_KIND, get_directory_lock, get_token_lock};
+use crate::retention::DisplacementLog;
 use crate::rows::{Counts, HeaderDelta};
 use crate::writes::{write_counts, write_directory};
 
@@ -99,12 +100,15 @@ fn list_difference<'a, T: PartialEq>(
 async fn draft_records(state: &NodeState, step: &mut JobStep, operations: &[Operation]) -> Result<Draft, JobAborted> {
     lock_expected_directories(state, step, operations).await?;
     let (mut records, mut new_directories) = (HashMap::default(), Vec::new());
+    let mut displacements = DisplacementLog::default();
     for (operation, change) in list_changes(operations) {
         step.yield_if_due().await?;
         let record = records.entry(operation.inode).or_insert_with(|| load_record(state, operation.inode));
         new_directories.extend(record.placements.is_empty().then_some(operation.inode));
+        displacements.observe_directory_change(record, operation, change);
         record.apply_change(operation.stamp.timestamp, change);
     }
+    displacements.write_rows(step);
     let mut records = Vec::from_iter(records);
     records.sort_unstable_by_key(|&(inode, _)| inode);
     let effects = evaluate_records(state, step, &records).await?;

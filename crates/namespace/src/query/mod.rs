@@ -3,6 +3,7 @@
 mod ancestry;
 mod conflicts;
 mod directory_paths;
+mod fallbacks;
 mod file_locks;
 mod leased;
 mod listing;
@@ -10,23 +11,20 @@ mod peer;
 mod point;
 pub(crate) mod tokens;
 
-use bytes::Bytes;
 use futures_util::future::try_join_all;
 pub(crate) use listing::Listings;
 use pandofs_protocol::cache::{LeasedValue, get_inode_key};
 use pandofs_protocol::{
-    Call, DirectoryPage, Error, Inode, ListDirectory, NameHash, Reply, Response, RetainedVersionPage,
-    is_directory_inode,
+    Call, DirectoryPage, Error, Inode, ListDirectory, NameHash, Reply, Response, is_directory_inode,
 };
 use pandofs_store::{SessionId, StoreError};
 use pandofs_transport::ShardId;
 
 use self::leased::LeaseReader;
-use self::peer::{PeerRequest, RowPage};
+use self::peer::PeerRequest;
 use self::point::PointReader;
-use crate::collection::retention::decode_retained_row;
 use crate::permissions::User;
-use crate::rows::{Header, ranges};
+use crate::rows::Header;
 use crate::service::{Failure, NamespaceService, create_response};
 
 type QueryResult<T> = Result<T, Failure<StoreError>>;
@@ -45,8 +43,11 @@ impl NamespaceService {
             Call::ListConflicts { directory, cursor } => {
                 Box::pin(self.list_conflicts(user, *directory, cursor)).await.map(Reply::Conflicts)
             }
-            Call::ListRetainedVersions { cursor, .. } => {
-                Box::pin(self.list_retained_versions(shard, user, cursor)).await.map(Reply::RetainedVersions)
+            Call::ListDisplacements { filter, cursor, .. } => {
+                Ok(Reply::Displacements(Box::pin(self.list_displacements(shard, user, filter, cursor)).await?))
+            }
+            Call::ListPendingFiles { origin, cursor, .. } => {
+                Ok(Reply::PendingFiles(Box::pin(self.list_pending_files(shard, *origin, *cursor)).await?))
             }
             Call::TestLock { inode, holder, lock } => Box::pin(self.test_lock(shard, *inode, *holder, *lock)).await,
             Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,
@@ -125,22 +126,6 @@ impl NamespaceService {
     async fn read_header(&self, shard: ShardId, directory: Inode) -> Result<Header, StoreError> {
         let shards = self.state.shards;
         self.store.reads.read(shard, |view| PointReader { view, shards, shard }.read_current_header(directory)).await
-    }
-
-    async fn list_retained_versions(
-        &self,
-        shard: ShardId,
-        user: &User,
-        cursor: &Bytes,
-    ) -> QueryResult<RetainedVersionPage> {
-        if !user.is_root() {
-            return Err(Error::NotPermitted.into());
-        }
-        let mut range = ranges::get_retained_range(None);
-        range.start = range.start.max(cursor.clone());
-        let RowPage { rows, rest } = self.scan_rows(shard, range).await?;
-        let versions = rows.iter().map(decode_retained_row).map(|(inode, _, version)| (inode, version)).collect();
-        Ok(RetainedVersionPage { versions, next_cursor: rest.map(|rest| rest.start) })
     }
 
     async fn combine_partitions(&self, home: ShardId, directory: Inode) -> QueryResult<Reply> {

@@ -26,7 +26,8 @@ const PARTITION: u8 = 16;
 const REVIVAL: u8 = 17;
 const ACCESS_RACE: u8 = 24;
 const TOKEN_SECRET: u8 = 28;
-const LAST_TAG: u8 = TOKEN_SECRET;
+const DISPLACED: u8 = 40;
+const LAST_TAG: u8 = DISPLACED;
 
 const HEADER: u8 = 0;
 const ENTRY: u8 = 1;
@@ -54,6 +55,7 @@ pub enum RowKey {
     Expiry { changed_at: u64, inode: Inode },
     Retained { inode: Inode, timestamp: Timestamp },
     Incomplete { timestamp: Timestamp, inode: Inode },
+    Displaced { origin: SiteId, time: u64, serial: u64 },
     SplitRequest(Inode),
     LoggedMove { slot: u64 },
     LoggedMoveCount,
@@ -93,6 +95,9 @@ impl RowKey {
                 &encode_timestamp(*timestamp),
                 &inode.0.to_be_bytes(),
             ]),
+            Self::Displaced { origin, time, serial } => {
+                join_fields([&[DISPLACED], &origin.0.to_be_bytes(), &time.to_be_bytes(), &serial.to_be_bytes()])
+            }
             Self::SplitRequest(inode) => encode_prefix(&[SPLIT_REQUEST], *inode, &[]),
             Self::LoggedMove { slot } => join_fields([&[MOVE_LOG], &slot.to_be_bytes()]),
             Self::TokenSecret => join_fields([&[TOKEN_SECRET]]),
@@ -114,6 +119,10 @@ impl RowKey {
             MOVE_COUNT => return key.is_empty().then_some(Self::LoggedMoveCount),
             MOVE_LOG => return Some(Self::LoggedMove { slot: u64::from_be_bytes(key.try_into().ok()?) }),
             EXPIRY => return Some(Self::Expiry { changed_at: key.try_get_u64().ok()?, inode: decode_inode(key)? }),
+            DISPLACED => {
+                let (origin, time) = (SiteId(key.try_get_u16().ok()?), key.try_get_u64().ok()?);
+                return Some(Self::Displaced { origin, time, serial: u64::from_be_bytes(key.try_into().ok()?) });
+            }
             INCOMPLETE => {
                 let (timestamp, inode) = key.get(2..)?.split_at_checked(TIMESTAMP_BYTES)?;
                 return Some(Self::Incomplete { timestamp: decode_timestamp(timestamp)?, inode: decode_inode(inode)? });
@@ -245,20 +254,24 @@ pub(crate) mod ranges {
         KeyRange::new(vec![EXPIRY], RowKey::Expiry { changed_at: through.saturating_add(1), inode: Inode(0) }.encode())
     }
 
-    /// The `Retained` rows of `inode`, or with `None` of all files.
-    pub fn get_retained_range(inode: Option<Inode>) -> KeyRange {
-        KeyRange::with_prefix(inode.map_or(vec![RETAINED], |inode| encode_prefix(&[RETAINED], inode, &[]).into_vec()))
+    pub fn get_retained_range() -> KeyRange {
+        KeyRange::with_prefix([RETAINED])
     }
 
-    /// The `Incomplete` rows of the operations that `origin` ran from `first` through `last`.
-    pub fn get_incomplete_range(origin: SiteId, first: u64, last: u64) -> KeyRange {
-        let encode_bound = |time: u64| [&[INCOMPLETE][..], &origin.0.to_be_bytes(), &time.to_be_bytes()].concat();
-        KeyRange::new(encode_bound(first), encode_bound(last.saturating_add(1)))
+    pub fn get_incomplete_range() -> KeyRange {
+        KeyRange::with_prefix([INCOMPLETE])
+    }
+
+    /// The `Displaced` rows of one origin up to a timestamp, or with `None` all of them.
+    pub fn get_displaced_range(limit: Option<(SiteId, u64)>) -> KeyRange {
+        let Some((origin, through)) = limit else { return KeyRange::with_prefix([DISPLACED]) };
+        let encode_bound = |time| RowKey::Displaced { origin, time, serial: 0 }.encode();
+        KeyRange::new(encode_bound(0), encode_bound(through.saturating_add(1)))
     }
 
     /// The key ranges of a data shard that hold every row for which [`crate::rows::list_row_manifests`] is not empty.
     pub fn list_manifest_ranges() -> Vec<KeyRange> {
-        [FILE, TOMBSTONE, VERSION, RETAINED].map(|tag| KeyRange::with_prefix([tag])).into()
+        [FILE, TOMBSTONE, VERSION, RETAINED, DISPLACED].map(|tag| KeyRange::with_prefix([tag])).into()
     }
 
     /// The rows that only a newer build writes.
@@ -294,6 +307,7 @@ mod tests {
             RowKey::TokenSecret,
             RowKey::Version { inode, timestamp },
             RowKey::Expiry { changed_at: 9, inode },
+            RowKey::Displaced { origin: SiteId(3), time: 9, serial: 4 },
             RowKey::Retained { inode, timestamp },
             RowKey::Incomplete { timestamp, inode },
         ];

@@ -17,8 +17,8 @@
 //! | `Counts` | `08` | [`Counts`] | every shard |
 //! | `Version` | `09` inode timestamp | [`Version`] other than the head, which the record's row holds | the inode's home |
 //! | `Expiry` | `0A` timestamp, a distinguishing inode | the inodes whose `Tombstone` was written at that timestamp | their home |
-//! | `Retained` | `0B` inode timestamp | [`RetainedVersion`] | the inode's home |
-//! | `Incomplete` | `0C` origin timestamp inode of an incomplete `Retained` row | empty | the inode's home |
+//! | `Displaced` | `28` origin, timestamp, serial | a list of [`Displacement`] | that of the displaced records |
+//! | `Retained`, `Incomplete` | `0B`, `0C` | only in data of version 1; a leader converts them to `Displaced` rows | the inode's home |
 //! | `SplitRequest` | `0D` directory that has grown too large | empty | the directory's home |
 //! | `LoggedMove` | `0E` slot | [`LoggedMove`] (see `merge::move_log`) | the moved record's |
 //! | `TokenSecret` | `1C` | [`TokenSecret`] | topology |
@@ -46,7 +46,7 @@ use pandofs_chunks::Manifest;
 use pandofs_crdt::{
     DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Timestamp, Version,
 };
-use pandofs_protocol::RetainedVersion;
+use pandofs_protocol::Displacement;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
@@ -129,7 +129,11 @@ pub fn list_row_manifests(key: &[u8], value: &[u8]) -> Vec<Manifest> {
             versions.into_iter().filter(|_| kind == FileKind::Regular).map(|version| version.content.data).collect()
         }
         Some(RowKey::Version { .. }) => vec![decode_stored::<Version>(value).content.data],
-        Some(RowKey::Retained { .. }) => vec![decode_stored::<RetainedVersion>(value).manifest],
+        Some(RowKey::Displaced { .. }) => {
+            let displacements: Vec<Displacement> = decode_stored(value);
+            displacements.into_iter().filter_map(|each| Some(each.version?.manifest)).collect()
+        }
+        Some(RowKey::Retained { .. }) => vec![decode_stored::<crate::retention::RetainedVersion>(value).manifest],
         _ => Vec::new(),
     };
     encoded.into_iter().filter_map(|each| Manifest::decode(each).ok()).filter(Manifest::has_chunks).collect()

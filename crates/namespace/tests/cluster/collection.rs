@@ -35,10 +35,10 @@ async fn list_rows(cluster: &SimulatedCluster, site: SiteId) -> Vec<Row> {
     rows
 }
 
-/// The rows of the namespace, other than those that an empty tree has and the bounded log of moves.
+/// The rows of the namespace, other than those that an empty tree has, the bounded log of moves and displacements.
 async fn list_variable_keys(cluster: &SimulatedCluster, site: SiteId) -> Vec<RowKey> {
     let keys = list_rows(cluster, site).await.into_iter().filter_map(|(key, _)| RowKey::decode(&key));
-    keys.filter(|key| !matches!(key, RowKey::LoggedMove { .. } | RowKey::LoggedMoveCount))
+    keys.filter(|key| !matches!(key, RowKey::LoggedMove { .. } | RowKey::LoggedMoveCount | RowKey::Displaced { .. }))
         .filter(|key| !matches!(key, RowKey::Counts | RowKey::Header(Inode::ROOT) | RowKey::Split(Inode::ROOT)))
         .collect()
 }
@@ -49,6 +49,11 @@ pub async fn assert_collected(cluster: &SimulatedCluster) {
     for site in cluster.layout.list_sites() {
         assert_eq!(list_variable_keys(cluster, site).await, [], "{site:?}");
         assert_eq!(Session::open(cluster, site.0).get_statistics().await.tombstone_count, 0);
+    }
+    cluster.simulation.sleep(NodeOptions::default().store.retention_time).await;
+    for site in cluster.layout.list_sites() {
+        let mut keys = list_rows(cluster, site).await.into_iter().filter_map(|(key, _)| RowKey::decode(&key));
+        assert_eq!(keys.find(|key| matches!(key, RowKey::Displaced { .. })), None, "{site:?}");
     }
 }
 

@@ -63,10 +63,16 @@ impl RetireCommand {
     }
 }
 
-fn format_lost_file(LostFile { path, lost_size, fallback }: &LostFile) -> String {
+fn format_lost_file(LostFile { path, lost_size, fallback, alternative_path }: &LostFile) -> String {
     let outcome = match fallback {
         Some((size, mtime)) => format!("reverted to {} with mtime @{}", HumanBytes(*size), mtime.seconds),
         None => "now empty".into(),
     };
-    format!("/{}: lost a version of {}; {outcome}", escape_path(path), HumanBytes(*lost_size))
+    let alternative = alternative_path.as_ref().map(|path| format!("; another version is in /{}", escape_path(path)));
+    format!(
+        "/{}: lost a version of {}; {outcome}{}",
+        escape_path(path),
+        HumanBytes(*lost_size),
+        alternative.unwrap_or_default()
+    )
 }

@@ -8,6 +8,7 @@ mod races;
 mod register;
 mod revivals;
 mod tree;
+mod updates;
 
 use std::time::Duration;
 
@@ -26,9 +27,10 @@ use self::observers::Observers;
 use self::races::Races;
 use self::register::Register;
 use self::revivals::Revivals;
+pub use self::updates::Updates;
 use crate::random::Random;
 use crate::recorder::Recorder;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, SiteChange};
 
 const SETUP_TIMEOUT: Duration = Duration::from_secs(30);
 const FILE_MODE: u16 = 0o644;
@@ -46,6 +48,7 @@ pub struct Workloads {
     revivals: Revivals,
     observers: Observers,
     register: Option<Register>,
+    updates: Option<Updates>,
 }
 
 impl Workloads {
@@ -71,11 +74,13 @@ impl Workloads {
         .await;
         let observers = Observers::create(&simulation, &clients).await;
         let register = OptionFuture::from(scenario.register_site.map(|site| Register::create(cluster, site))).await;
+        let is_site_lost = scenario.site_change == Some(SiteChange::Loss);
+        let updates = OptionFuture::from(is_site_lost.then(|| Updates::create(&simulation, &clients[0]))).await;
         let sites = Vec::from_iter(scenario.list_lasting_sites());
         wait_for_replication(&cluster.administrator, &sites, &sites, SETUP_TIMEOUT)
             .await
             .expect("no fault is injected yet");
-        Self { simulation, clients, ledgers, contention, appends, races, revivals, observers, register }
+        Self { simulation, clients, ledgers, contention, appends, races, revivals, observers, register, updates }
     }
 
     /// Starts no step after `end_time`.
@@ -110,6 +115,10 @@ impl Workloads {
         let client = Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT);
         let schedule = Schedule::new(&self.simulation, end_time.max(self.simulation.get_time()), 24);
         // A site that is lost then usually has file data in transit.
+        let update_files = async |updates: &Updates| {
+            self.simulation.sleep(end_time.saturating_sub(self.simulation.get_time() + LAST_WRITES_TIME)).await;
+            updates.run(&client, end_time).await;
+        };
         let write_last_versions = async {
             self.simulation.sleep(end_time.saturating_sub(self.simulation.get_time() + LAST_WRITES_TIME)).await;
             for version in (0u8..).take_while(|_| self.simulation.get_time() < end_time) {
@@ -118,7 +127,8 @@ impl Workloads {
                 self.simulation.sleep(LAST_WRITES_TIME / 8).await;
             }
         };
-        join(schedule.run_steps(|| self.contention.run_step(&client, false)), write_last_versions).await;
+        let last_writes = join(write_last_versions, OptionFuture::from(self.updates.as_ref().map(update_files)));
+        join(schedule.run_steps(|| self.contention.run_step(&client, false)), last_writes).await;
     }
 
     /// Reads every file at each of `sites` through a new client, and checks the tree against what was acknowledged.
@@ -133,6 +143,7 @@ impl Workloads {
         self.appends.check_final_files(&trees[0]);
         self.races.check_final_files(&trees[0]);
         self.revivals.check_final_files(&trees[0]);
+        Updates::check_final_files(&trees[0]);
     }
 }
 

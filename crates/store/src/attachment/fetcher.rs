@@ -1,37 +1,81 @@
-//! Fetches the attachments of received operations. The inbox is the queue, so a backlog costs no memory.
+//! Fetches the attachments that one origin has published on one shard.
 //!
-//! Data that was overwritten before it was shipped can be gone at its origin. An unavailable attachment therefore counts
-//! as complete once the site holds the data that has replaced it.
+//! One task serves all pending versions of a subject. Once they are merged, it fetches only what the subject's rows need
+//! now, which completes all of them. So the transfers follow the live data, not the number of versions.
 
-use std::collections::VecDeque;
+use std::cell::{Cell, RefCell};
+use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::future::{Either, select, try_join_all};
-use futures_util::stream::FuturesOrdered;
+use pandofs_runtime::probe;
 use pandofs_transport::SiteId;
+use tokio::sync::{Mutex, Notify, Semaphore, SemaphorePermit};
 
-use super::AttachmentData;
+use super::queue::{EntryKey, Queue};
+use super::{AttachmentData, AttachmentProgress, FetchError, NeededVersion};
 use crate::Store;
-use crate::replication::log::{Item, read_segment};
 use crate::shard::leader::Leader;
 
-const MAX_FETCHES_IN_FLIGHT: usize = 128;
-const SCAN_BYTES: usize = 128 << 10;
-/// Until then the site keeps the file's last complete version, for an operator who retires the origin.
-const MIN_LOSS_AGE: Duration = Duration::from_secs(600);
-const ATTEMPTS_PER_LOSS_CHECK: u32 = 10;
+/// The greatest byte count of each size class, and the number of its fetches in flight. 2,048 files of 16 KiB fill a link
+/// of 1 Gbit/s and 250 ms from one shard.
+const SIZE_CLASSES: [(u64, usize); 3] = [(1 << 20, 2048), (64 << 20, 128), (u64::MAX, 32)];
+/// The data of a deleted subject is fetched only if its rows outlast this, as they do while any site is cut off.
+const PURGE_TIMEOUT: Duration = Duration::from_secs(5);
+const PURGE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How often a running fetch checks that its versions are still needed.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A small version is checked only if it is older than [`OLD_VERSION_AGE`]. It is then part of a backlog, and the origin
+/// may have freed it, which takes longer to find out than its transfer would.
+const SMALL_RECHECK_INTERVAL: Duration = Duration::from_millis(200);
+const OLD_VERSION_AGE: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The fetches that are repeated per [`RETRY_DELAY`] while none of them succeeds.
+const RETRY_COUNT: usize = 128;
+const ATTEMPTS_PER_LOSS_CHECK: u32 = 10;
 
-#[derive(Clone)]
-struct Fetch {
-    timestamp: u64,
-    descriptor: Bytes,
-    /// Set if the attachment is that of an imported row rather than of an operation.
-    row_key: Option<Bytes>,
+pub(super) struct SizeClass {
+    pub queue: RefCell<Queue>,
+    slots: Semaphore,
+}
+
+impl SizeClass {
+    pub fn find_index(byte_count: u64) -> usize {
+        SIZE_CLASSES.partition_point(|&(max_byte_count, _)| max_byte_count < byte_count)
+    }
+
+    async fn acquire_slot(&self) -> SemaphorePermit<'_> {
+        self.slots.acquire().await.expect("the semaphore is never closed")
+    }
+}
+
+/// What completes the items of an entry up to the timestamp `through`.
+pub(super) struct Plan {
+    pub through: u64,
+    pub versions: Vec<NeededVersion>,
+    /// Suffices as well, if `versions` replace the origin's last version with those of other sites.
+    alternative: Option<Vec<NeededVersion>>,
+    is_purge_expected: bool,
+}
+
+impl Plan {
+    fn find_class_index(&self) -> usize {
+        SizeClass::find_index(self.versions.iter().map(|version| version.byte_count).max().unwrap_or(0))
+    }
+}
+
+enum Attempt {
+    Completed {
+        through: u64,
+    },
+    /// The caller repeats it at once.
+    Postponed,
+    /// The versions that it was fetching have been replaced.
+    Abandoned,
+    Failed,
 }
 
 pub(super) struct Fetcher {
@@ -39,88 +83,287 @@ pub(super) struct Fetcher {
     pub data: Rc<dyn AttachmentData>,
     pub leader: Rc<Leader>,
     pub origin: SiteId,
+    /// The items up to here stand for imported rows rather than for operations.
+    pub imported: u64,
+    pub classes: [SizeClass; SIZE_CLASSES.len()],
+    /// The table is certain to reflect the merges up to here.
+    applied: Cell<u64>,
+    confirmation: Mutex<()>,
+    retry_slots: Semaphore,
+    retry_succeeded: Notify,
 }
 
 impl Fetcher {
-    pub async fn run(self) {
-        let (leader, origin) = (&self.leader, self.origin);
-        let log = leader.streams.get_log(origin);
-        // The first poll tells how far earlier leaders got.
-        while leader.streams.directive.borrow().epoch == (0, 0) {
-            log.changed.notified().await;
+    pub fn new(store: Rc<Store>, data: Rc<dyn AttachmentData>, leader: Rc<Leader>, origin: SiteId) -> Self {
+        let imported = store.shards.get_replica(leader.shard).borrow().state.imported.get(origin);
+        let create_class = |(_, slot_count)| SizeClass { queue: RefCell::default(), slots: Semaphore::new(slot_count) };
+        Self {
+            store,
+            data,
+            leader,
+            origin,
+            imported,
+            classes: SIZE_CLASSES.map(create_class),
+            applied: Cell::new(0),
+            confirmation: Mutex::new(()),
+            retry_slots: Semaphore::new(RETRY_COUNT),
+            retry_succeeded: Notify::new(),
         }
-        let mut scanned = log.attachments.complete.get();
-        let imported = self.store.shards.get_replica(leader.shard).borrow().state.imported.get(origin);
-        let create_fetch = |item: Item| {
-            let row_key = (item.timestamp <= imported).then_some(item.payload);
-            Some(Fetch { timestamp: item.timestamp, descriptor: item.attachment?.descriptor, row_key })
-        };
-        // `fetches` are running for the first elements of `pending`.
-        let (mut pending, mut fetches) = (VecDeque::<Fetch>::new(), FuturesOrdered::new());
+    }
+
+    pub fn get_progress(&self) -> &AttachmentProgress {
+        &self.leader.streams.get_log(self.origin).attachments
+    }
+
+    pub fn publish_progress(&self) {
+        let timestamps = self.classes.iter().map(|class| class.queue.borrow().get_complete_timestamp());
+        self.get_progress().raise_complete(timestamps.min().unwrap_or(0));
+    }
+
+    /// Returns when the entry `key` has no items left.
+    pub async fn fetch_entry(&self, class_index: usize, key: EntryKey) {
+        let class = &self.classes[class_index];
+        // Abandoning every replaced version would starve a subject that changes faster than it is transferred.
+        let (mut failure_count, mut may_abandon) = (0u32, true);
+        let purge_deadline = self.leader.runtime.get_monotonic_time() + PURGE_TIMEOUT;
         loop {
-            while pending.len() < MAX_FETCHES_IN_FLIGHT && scanned < leader.streams.get_usable(origin) {
-                let segment =
-                    read_segment(&leader.table, origin, scanned, leader.streams.get_usable(origin), SCAN_BYTES);
-                scanned = segment.through;
-                pending.extend(segment.items.into_iter().filter_map(create_fetch));
-                log.attachments.raise_complete(pending.front().map_or(scanned, |fetch| fetch.timestamp - 1));
-                leader.runtime.yield_now().await;
+            let through = match self.run_attempt(class_index, key, may_abandon, purge_deadline).await {
+                Attempt::Completed { through } => through,
+                Attempt::Postponed => continue,
+                Attempt::Abandoned => {
+                    may_abandon = false;
+                    continue;
+                }
+                Attempt::Failed => {
+                    failure_count += 1;
+                    if failure_count.is_multiple_of(ATTEMPTS_PER_LOSS_CHECK)
+                        && let Some(through) = Box::pin(self.confirm_loss(class, key)).await
+                    {
+                        through
+                    } else {
+                        self.wait_for_retry().await;
+                        continue;
+                    }
+                }
+            };
+            if failure_count > 0 {
+                self.retry_succeeded.notify_waiters();
             }
-            for fetch in pending.iter().take(MAX_FETCHES_IN_FLIGHT).skip(fetches.len()) {
-                fetches.push_back(self.fetch_attachment(fetch.clone()));
+            (failure_count, may_abandon) = (0, true);
+            let was_full = class.queue.borrow().is_full();
+            let has_items = class.queue.borrow_mut().complete_items(key, through);
+            self.publish_progress();
+            if was_full {
+                self.get_progress().scan_unblocked.notify_one();
             }
-            if fetches.is_empty() {
-                log.changed.notified().await;
-            } else if let Either::Left(_) = select(fetches.next(), pin!(log.changed.notified())).await {
-                pending.pop_front();
-                log.attachments.raise_complete(pending.front().map_or(scanned, |fetch| fetch.timestamp - 1));
+            if !has_items {
+                return;
             }
         }
     }
 
-    async fn fetch_attachment(&self, fetch: Fetch) {
-        let (leader, origin) = (&self.leader, self.origin);
-        let Fetch { timestamp, descriptor, row_key } = fetch;
-        let is_needed =
-            || leader.streams.directive.borrow().retirements.get_final_cut(origin).is_none_or(|cut| timestamp <= cut);
-        let list_replacements = || match &row_key {
-            Some(key) => self.data.list_row_replacements(&leader.table, key),
-            None => self.data.list_replacements(leader.shard, origin, timestamp),
+    async fn run_attempt(
+        &self,
+        class_index: usize,
+        key: EntryKey,
+        may_abandon: bool,
+        purge_deadline: Duration,
+    ) -> Attempt {
+        let class = &self.classes[class_index];
+        let mut slot = class.acquire_slot().await;
+        let first_timestamp = class.queue.borrow().get_entry(key).get_first_timestamp();
+        let final_cut = self.get_final_cut();
+        if final_cut.is_some_and(|cut| cut < first_timestamp) {
+            return Attempt::Completed { through: u64::MAX };
+        }
+        let mut plan = self.create_plan(class, key).await;
+        if let Some(index) = plan.as_ref().map(Plan::find_class_index).filter(|&index| index > class_index) {
+            drop(slot);
+            slot = self.classes[index].acquire_slot().await;
+            plan = self.create_plan(class, key).await;
+        }
+        let Some(plan) = plan else { return self.fetch_newest(class, key, slot, may_abandon).await };
+        if plan.is_purge_expected && self.leader.runtime.get_monotonic_time() < purge_deadline {
+            drop(slot);
+            self.leader.runtime.sleep(PURGE_POLL_INTERVAL).await;
+            return Attempt::Postponed;
+        }
+        if plan.versions.is_empty() {
+            probe!("store.dead_attachment_skipped");
+            self.get_progress().skipped.update(|skipped| skipped.max(plan.through));
+        }
+        match self.fetch_unless_replaced(class, key, &plan.versions, may_abandon).await {
+            None => Attempt::Abandoned,
+            Some(true) => Attempt::Completed { through: plan.through },
+            Some(false) => match &plan.alternative {
+                Some(versions) if self.fetch_versions(versions).await => Attempt::Completed { through: plan.through },
+                _ => Attempt::Failed,
+            },
+        }
+    }
+
+    /// For an entry whose rows do not tell what is needed: it is not merged yet, or has no subject.
+    async fn fetch_newest(
+        &self,
+        class: &SizeClass,
+        key: EntryKey,
+        slot: SemaphorePermit<'_>,
+        may_abandon: bool,
+    ) -> Attempt {
+        let (newest, first_timestamp, item_count) = {
+            let queue = class.queue.borrow();
+            let entry = queue.get_entry(key);
+            (self.get_newest_version(class, key), entry.get_first_timestamp(), entry.items.len())
         };
-        let mut attempt_count = 0u32;
-        while is_needed() && self.data.fetch_attachment(origin, descriptor.clone()).await.is_err() {
-            attempt_count += 1;
-            if attempt_count.is_multiple_of(ATTEMPTS_PER_LOSS_CHECK)
-                && Duration::from_nanos(leader.runtime.get_wall_time().saturating_sub(timestamp)) >= MIN_LOSS_AGE
-                && self.confirm_loss(list_replacements).await
-            {
-                return tracing::error!(
-                    "no site holds the file data that site {} wrote at timestamp {timestamp}",
-                    origin.0
-                );
+        let descriptor = newest.descriptor.clone();
+        let Some(is_fetched) = self.fetch_unless_replaced(class, key, &[newest], may_abandon).await else {
+            return Attempt::Abandoned;
+        };
+        drop(slot);
+        match key {
+            _ if is_fetched && item_count == 1 => Attempt::Completed { through: first_timestamp },
+            EntryKey::Single(_) if self.is_dispensable(first_timestamp, descriptor).await => {
+                Attempt::Completed { through: first_timestamp }
             }
-            if let Some(replacements) = list_replacements().filter(|replacements| !replacements.contains(&descriptor)) {
-                let fetch = |replacement| self.data.fetch_attachment(origin, replacement);
-                if try_join_all(replacements.into_iter().map(fetch)).await.is_ok() {
+            EntryKey::Subject(_) if is_fetched => {
+                self.get_progress().wait_for_merge(first_timestamp).await;
+                Attempt::Postponed
+            }
+            _ => Attempt::Failed,
+        }
+    }
+
+    /// An imported row without a subject needs only the data that the source of the import holds.
+    async fn is_dispensable(&self, timestamp: u64, descriptor: Bytes) -> bool {
+        timestamp <= self.imported
+            && (self.get_final_cut().is_some() || self.data.is_attachment_missing(descriptor, self.origin).await)
+    }
+
+    fn get_final_cut(&self) -> Option<u64> {
+        self.leader.streams.directive.borrow().retirements.get_final_cut(self.origin)
+    }
+
+    fn get_newest_version(&self, class: &SizeClass, key: EntryKey) -> NeededVersion {
+        let queue = class.queue.borrow();
+        let entry = queue.get_entry(key);
+        let (descriptor, byte_count) = (entry.newest.descriptor.clone(), entry.newest.byte_count);
+        NeededVersion { writer: self.origin, timestamp: entry.get_last_timestamp(), descriptor, byte_count }
+    }
+
+    /// `None` unless the entry has a subject, and its first item is merged.
+    pub async fn create_plan(&self, class: &SizeClass, key: EntryKey) -> Option<Plan> {
+        let EntryKey::Subject(id) = key else { return None };
+        if class.queue.borrow().get_entry(key).get_first_timestamp() > self.get_progress().merged.get() {
+            return None;
+        }
+        let (through, newest) = (self.confirm_merges().await, self.get_newest_version(class, key));
+        let mut queue = class.queue.borrow_mut();
+        let merged_items = queue.get_entry(key).items.iter().take_while(|item| item.timestamp <= through);
+        let last_timestamp = merged_items.clone().last()?.timestamp;
+        let related_ids = Vec::from_iter(merged_items.filter_map(|item| item.related_id));
+        let needs = self.data.list_needs(&self.leader.table, id, &related_ids, self.get_final_cut().is_some());
+        queue.retain_related_ids(key, through, &needs.related_ids);
+
+        let is_last = |version: &NeededVersion| {
+            (version.writer, version.timestamp) == (self.origin, last_timestamp)
+                || newest.timestamp == last_timestamp && version.descriptor == newest.descriptor
+        };
+        let is_own = |version: &&NeededVersion| version.writer == self.origin || is_last(version);
+        let mut own_versions = Vec::from_iter(needs.versions.iter().filter(is_own).cloned());
+        let (versions, alternative) = if last_timestamp <= self.imported {
+            (needs.versions, None)
+        } else if own_versions.iter().any(is_last) || own_versions.len() == needs.versions.len() {
+            (own_versions, None)
+        } else {
+            let is_merged = newest.timestamp == last_timestamp;
+            own_versions.push(newest);
+            (needs.versions, is_merged.then_some(own_versions))
+        };
+        let get_age =
+            |timestamp| Duration::from_nanos(self.leader.clock.generate_timestamp().saturating_sub(timestamp));
+        let is_purge_expected =
+            !versions.is_empty() && needs.deleted_at.is_some_and(|timestamp| get_age(timestamp) < PURGE_TIMEOUT);
+        // A later item can have been merged before the scan reaches it, and the plan lacks its related subject.
+        Some(Plan { through: through.min(queue.scanned), versions, alternative, is_purge_expected })
+    }
+
+    /// Returns a timestamp up to which the table is certain to reflect the merged items.
+    async fn confirm_merges(&self) -> u64 {
+        let (leader, merged) = (&self.leader, self.get_progress().merged.get());
+        while self.applied.get() < merged {
+            let _guard = self.confirmation.lock().await;
+            let latest = self.get_progress().merged.get();
+            if self.applied.get() >= merged {
+                break;
+            } else if leader.confirm_leadership().await.is_ok()
+                && leader.wait_for_transactions(leader.list_prepared()).await.is_ok()
+            {
+                self.applied.set(latest);
+            } else {
+                leader.runtime.sleep(RETRY_DELAY).await;
+            }
+        }
+        self.applied.get()
+    }
+
+    /// Returns whether the site holds `versions`, or `None` if the entry `key` has ceased to need them.
+    async fn fetch_unless_replaced(
+        &self,
+        class: &SizeClass,
+        key: EntryKey,
+        versions: &[NeededVersion],
+        may_abandon: bool,
+    ) -> Option<bool> {
+        let is_small = versions.iter().all(|version| SizeClass::find_index(version.byte_count) == 0);
+        let now = self.leader.runtime.get_wall_time();
+        let is_old =
+            |version: &NeededVersion| Duration::from_nanos(now.saturating_sub(version.timestamp)) > OLD_VERSION_AGE;
+        let may_abandon = if is_small { versions.iter().all(is_old) } else { may_abandon };
+        let get_last_timestamp = || class.queue.borrow().get_entry(key).get_last_timestamp();
+        let last_timestamp = get_last_timestamp();
+        let wait_for_replacement = async {
+            if is_small && !may_abandon {
+                return pending().await;
+            }
+            loop {
+                self.leader.runtime.sleep(if is_small { SMALL_RECHECK_INTERVAL } else { RECHECK_INTERVAL }).await;
+                let is_fetched =
+                    |needed: &NeededVersion| versions.iter().any(|each| each.descriptor == needed.descriptor);
+                if (!is_small || get_last_timestamp() > last_timestamp)
+                    && let Some(plan) = Box::pin(self.create_plan(class, key)).await
+                    && (plan.versions.is_empty() || may_abandon && !plan.versions.iter().any(is_fetched))
+                {
                     return;
                 }
             }
-            // An earlier leader had fetched the data, and the site has freed it since.
-            if row_key.is_none()
-                && confirm_merge(leader, origin, timestamp).await
-                && self.data.was_attachment_complete(leader.shard, origin, timestamp)
-            {
-                return;
-            }
-            leader.runtime.sleep(RETRY_DELAY).await;
+        };
+        match select(pin!(self.fetch_versions(versions)), pin!(wait_for_replacement)).await {
+            Either::Left((is_fetched, _)) => Some(is_fetched),
+            Either::Right(_) => None,
         }
     }
-}
 
-/// Whether the table of `leader` is certain to reflect the merge of the operation of `origin` at `timestamp`.
-async fn confirm_merge(leader: &Leader, origin: SiteId, timestamp: u64) -> bool {
-    let is_committed = timestamp <= leader.streams.directive.borrow().merged.get(origin);
-    is_committed
-        && leader.confirm_leadership().await.is_ok()
-        && leader.wait_for_transactions(leader.list_prepared()).await.is_ok()
+    pub async fn fetch_versions(&self, versions: &[NeededVersion]) -> bool {
+        let fetch_version = |version: &NeededVersion| {
+            let source = if version.writer == self.store.site { self.origin } else { version.writer };
+            self.data.fetch_attachment(source, version.descriptor.clone())
+        };
+        let result = try_join_all(versions.iter().map(fetch_version)).await;
+        if result == Err(FetchError::NoSpace) {
+            self.get_progress().out_of_space_at.set(Some(self.leader.runtime.get_monotonic_time()));
+        }
+        result.is_ok()
+    }
+
+    async fn wait_for_retry(&self) {
+        let wait_for_slot = async {
+            let _slot = self.retry_slots.acquire().await;
+            self.leader.runtime.sleep(RETRY_DELAY).await;
+        };
+        let wait_for_success = async {
+            self.leader.runtime.sleep(RETRY_DELAY).await;
+            self.retry_succeeded.notified().await;
+        };
+        select(pin!(wait_for_slot), pin!(wait_for_success)).await;
+    }
 }

@@ -6,8 +6,12 @@ mod epoch;
 mod fetcher;
 mod loss;
 mod progress;
+mod queue;
+mod release;
+mod scanner;
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
@@ -19,8 +23,12 @@ use serde::{Deserialize, Serialize};
 pub use self::epoch::{ShardEpoch, UnmergedOperations, find_attachment_epoch};
 use self::fetcher::Fetcher;
 pub(crate) use self::progress::AttachmentProgress;
-use crate::Store;
+pub(crate) use self::release::{FetchReport, ReleaseTracker};
+use crate::replication::log::{Item, read_segment};
 use crate::shard::leader::Leader;
+use crate::{Store, StoreError, VersionVector};
+
+const PAGE_BYTES: usize = 64 << 10;
 
 /// Bulk data that a published operation refers to, and that each receiving site must fetch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,40 +48,74 @@ pub struct SupersededAttachment {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("no reachable site holds the attachment")]
-pub struct AttachmentUnavailable;
+pub enum FetchError {
+    #[error("no reachable site holds the attachment")]
+    Unavailable,
+    #[error("this site has no space for the attachment")]
+    NoSpace,
+}
+
+/// The object of which an attachment is one version, such as a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Subject {
+    pub id: u64,
+    /// Another subject to which this version can move.
+    pub related_id: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NeededVersion {
+    pub writer: SiteId,
+    /// That of the transaction that published it.
+    pub timestamp: u64,
+    pub descriptor: Bytes,
+    pub byte_count: u64,
+}
+
+/// What the rows of a subject and of its related subjects refer to.
+#[derive(Default)]
+pub struct SubjectNeeds {
+    pub versions: Vec<NeededVersion>,
+    /// The related subjects that have a version or can still get one.
+    pub related_ids: Vec<u64>,
+    /// Set if only deleted subjects need `versions`, until they are purged: this site's timestamp of the deletion.
+    pub deleted_at: Option<u64>,
+}
 
 /// What the store needs from the layer that holds the bytes of attachments.
 pub trait AttachmentData {
-    /// Called when an attachment of the copied row `key` is unavailable. Returns the descriptors that the subject of the
-    /// row needs now, according to `table`. With `None` the store keeps waiting for the attachment.
-    fn list_row_replacements(&self, _table: &Table, _key: &[u8]) -> Option<Vec<Bytes>> {
+    /// Makes the data behind `descriptor` durable at this site. `source` probably holds it.
+    fn fetch_attachment(&self, source: SiteId, descriptor: Bytes) -> LocalBoxFuture<'static, Result<(), FetchError>>;
+
+    /// The subject of the attachment of an operation. Without one, the attachment is needed whatever follows.
+    fn identify_operation(&self, _payload: &[u8]) -> Option<Subject> {
         None
     }
 
-    /// Makes the data behind `descriptor` durable at this site. The store repeats the call until it succeeds.
-    fn fetch_attachment(
-        &self,
-        origin: SiteId,
-        descriptor: Bytes,
-    ) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>>;
+    /// The subject of the attachments of an imported row. Without one, they are needed if the source holds them.
+    fn identify_row(&self, _key: &[u8]) -> Option<Subject> {
+        None
+    }
 
-    /// Whether it is certain that none of `sites` holds the data behind `descriptor`.
-    fn is_attachment_lost(&self, _descriptor: Bytes, _sites: Vec<SiteId>) -> LocalBoxFuture<'static, bool> {
+    /// The versions that `table` has for the subject `id` and for `related_ids`.
+    fn list_needs(&self, _table: &Table, _id: u64, _related_ids: &[u64], _is_origin_retired: bool) -> SubjectNeeds {
+        SubjectNeeds::default()
+    }
+
+    /// Whether it is certain that `site` does not hold all data behind `descriptor` durably.
+    fn is_attachment_missing(&self, _descriptor: Bytes, _site: SiteId) -> LocalBoxFuture<'static, bool> {
         Box::pin(std::future::ready(false))
     }
 
-    /// Whether the site has ever held the attachment of the operation of `origin` at `timestamp`, which is merged into
-    /// `shard`, or its replacements.
-    fn was_attachment_complete(&self, _shard: ShardId, _origin: SiteId, _timestamp: u64) -> bool {
-        false
+    /// Whether it is certain that some data behind `descriptor` has no replica at any of `sites`.
+    fn is_attachment_lost(&self, _descriptor: Bytes, _sites: Vec<SiteId>) -> LocalBoxFuture<'static, bool> {
+        Box::pin(std::future::ready(false))
     }
+}
 
-    /// Called when the attachment of the operation of `origin` at `timestamp` is unavailable. If the operation is merged
-    /// into `shard`, returns the descriptors that the site needs instead: none if its data was purged since.
-    fn list_replacements(&self, _shard: ShardId, _origin: SiteId, _timestamp: u64) -> Option<Vec<Bytes>> {
-        None
-    }
+/// `imported` is the timestamp up to which the items of the inbox stand for imported rows.
+fn identify_subject(data: &dyn AttachmentData, item: &Item, imported: u64) -> Option<Subject> {
+    if item.timestamp <= imported { data.identify_row(&item.payload) } else { data.identify_operation(&item.payload) }
 }
 
 /// The attachments of one node's store.
@@ -93,20 +135,39 @@ impl Attachments {
 
     /// Fetches the attachments in the log of `origin` until the term of `leader` ends.
     pub(crate) fn start_fetching(&self, leader: &Rc<Leader>, origin: SiteId) {
-        let fetcher =
-            Fetcher { store: self.get_store(), data: self.get_data().clone(), leader: leader.clone(), origin };
-        leader.spawn(fetcher.run());
+        let (store, data, shard_leader) = (self.get_store(), self.get_data().clone(), leader.clone());
+        // The caller can be applying an entry, and so have borrowed the replica.
+        leader.spawn(async move { Fetcher::new(store, data, shard_leader, origin).scan_inbox().await });
     }
 
-    /// The site holds the attachments that `origin` published on `shard` up to the result, or their replacements. The
-    /// result is 0 unless this node leads the shard, and while an import has not fetched the data of its rows.
-    pub fn get_complete_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
+    /// For each origin, the timestamp up to which the data that its operations have displaced is no longer needed as a
+    /// fallback. It allows nothing unless this node leads `shard`.
+    pub fn get_releasable(&self, shard: ShardId) -> VersionVector {
+        let leader = self.get_store().shards.get_leader(shard);
+        leader.map(|leader| leader.streams.directive.borrow().releasable.clone()).unwrap_or_default()
+    }
+
+    /// One page of the subjects whose attachments from `origin` on `shard` the site may lack, and the `after` of the next
+    /// page. The first `after` is 0.
+    pub async fn list_pending_subjects(
+        &self,
+        shard: ShardId,
+        origin: SiteId,
+        after: u64,
+    ) -> Result<(BTreeSet<Subject>, Option<u64>), StoreError> {
         let store = self.get_store();
-        let Ok(leader) = store.shards.get_leader(shard) else { return 0 };
-        let get_complete = |origin| leader.streams.get_log(origin).attachments.complete.get();
-        let imported = &store.shards.get_replica(shard).borrow().state.imported;
-        let is_importing = store.shards.list_peer_sites().any(|peer| get_complete(peer) < imported.get(peer));
-        if is_importing { 0 } else { get_complete(origin) }
+        let leader = store.shards.get_leader(shard)?;
+        if !store.shards.list_peer_sites().any(|peer| peer == origin) {
+            return Ok(Default::default());
+        }
+        leader.confirm_leadership().await?;
+        let (complete, usable) =
+            (leader.streams.get_log(origin).attachments.complete.get(), leader.streams.get_usable(origin));
+        let segment = read_segment(&leader.table, origin, after.max(complete), usable, PAGE_BYTES);
+        let imported = store.shards.get_replica(shard).borrow().state.imported.get(origin);
+        let items = segment.items.iter().filter(|item| item.attachment.is_some());
+        let subjects = items.filter_map(|item| identify_subject(&**self.get_data(), item, imported)).collect();
+        Ok((subjects, (segment.through < usable).then_some(segment.through)))
     }
 
     fn get_data(&self) -> &Rc<dyn AttachmentData> {

@@ -4,16 +4,45 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tokio::sync::Notify;
+
 #[derive(Default)]
 pub(crate) struct AttachmentProgress {
     /// The site holds the attachments of this shard's log up to here.
     pub complete: Cell<u64>,
+    /// The site has merged the log up to here, as of the last poll.
+    pub(super) merged: Cell<u64>,
+    /// Operations up to here have displaced data that was skipped for that reason.
+    pub(super) skipped: Cell<u64>,
+    /// When a fetch last found the site's disks full.
+    pub(super) out_of_space_at: Cell<Option<Duration>>,
+    pub(super) scan_unblocked: Notify,
+    merge_committed: Notify,
     /// When the log reached each of its recent positions.
     arrivals: RefCell<VecDeque<(Duration, u64)>>,
 }
 
 impl AttachmentProgress {
-    pub fn raise_complete(&self, timestamp: u64) {
+    /// Takes the site's positions from a poll.
+    pub fn follow_site(&self, merged: u64, complete: u64) {
+        self.raise_complete(complete);
+        if merged > self.merged.get() {
+            // An earlier leader can have skipped anything that was merged.
+            if self.merged.replace(merged) == 0 {
+                self.skipped.set(merged);
+            }
+            self.scan_unblocked.notify_one();
+            self.merge_committed.notify_waiters();
+        }
+    }
+
+    pub(super) async fn wait_for_merge(&self, timestamp: u64) {
+        while self.merged.get() < timestamp {
+            self.merge_committed.notified().await;
+        }
+    }
+
+    pub(super) fn raise_complete(&self, timestamp: u64) {
         self.complete.set(self.complete.get().max(timestamp));
     }
 

@@ -8,6 +8,7 @@ use pandofs_transport::{Service, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Merges;
+use crate::attachment::FetchReport;
 use crate::flow_control::admission::Demand;
 use crate::merge::job::{Epoch, StepReply, StepRequest};
 use crate::shard::leader::Leader;
@@ -26,6 +27,8 @@ pub(crate) struct Directive {
     pub site_watermark: u64,
     pub merged: VersionVector,
     pub complete: VersionVector,
+    /// The data that operations up to here have displaced may be freed.
+    pub releasable: VersionVector,
     /// No site needs the logs up to here.
     pub stable: VersionVector,
     pub collectable: StableTimestamps,
@@ -54,6 +57,7 @@ pub(crate) struct ShardReport {
     pub restored_sites: Vec<SiteId>,
     pub received: VersionVector,
     pub complete: VersionVector,
+    pub fetches: FetchReport,
     /// How far the next cut may go.
     pub limits: VersionVector,
     /// How far it could go without `cut_bytes`.
@@ -134,7 +138,10 @@ impl Merges {
         leader.advance_watermark(if is_active { self.shards.router.clock.generate_timestamp() } else { published });
         for origin in self.shards.list_peer_sites() {
             streams.record_durable(origin, directive.merged.get(origin));
-            streams.get_log(origin).attachments.raise_complete(directive.complete.get(origin));
+            streams
+                .get_log(origin)
+                .attachments
+                .follow_site(directive.merged.get(origin), directive.complete.get(origin));
             if previous.epoch == (0, 0)
                 || previous.relays != directive.relays
                 || previous.retirements != directive.retirements
@@ -158,6 +165,7 @@ impl Merges {
             needs_maintenance: self.shards.get_application().needs_maintenance(leader.shard),
             demand: leader.admission.take_demand(now),
             restored_sites: leader.streams.continuity.list_restored_sites(),
+            fetches: FetchReport::new(leader, self.shards.list_peer_sites()),
             ..ShardReport::default()
         };
         for origin in self.shards.list_peer_sites() {

@@ -63,6 +63,10 @@ impl Gossip {
         self.iterate().filter_map(|(origin, _)| Some((origin, compute(origin)?))).collect()
     }
 
+    pub fn get_position(&self, site: SiteId) -> &SitePosition {
+        &self.reports[site.to_index()].position
+    }
+
     pub fn get_announcement(&self, site: SiteId) -> &Announcement {
         &self.reports[site.to_index()].announcement
     }

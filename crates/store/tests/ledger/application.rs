@@ -8,8 +8,8 @@ use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_storage::{DeltaCombiner, Table};
 use pandofs_store::{
-    Application, Attachment, AttachmentData, AttachmentUnavailable, Interrupt, JobAborted, JobKind, JobStep, JobWorker,
-    LockId, LockMode, RequestId, Store, Transaction, Write, WriteBatch,
+    Application, Attachment, AttachmentData, FetchError, Interrupt, JobAborted, JobKind, JobStep, JobWorker, LockId,
+    LockMode, RequestId, Store, Transaction, Write, WriteBatch,
 };
 use pandofs_transport::{Service, ShardId, ShardRequest, SiteId, register_shard_service};
 use serde::{Deserialize, Serialize};
@@ -152,12 +152,12 @@ impl Application for Ledger {
 }
 
 impl AttachmentData for Ledger {
-    fn fetch_attachment(&self, _: SiteId, _: Bytes) -> LocalBoxFuture<'static, Result<(), AttachmentUnavailable>> {
+    fn fetch_attachment(&self, _: SiteId, _: Bytes) -> LocalBoxFuture<'static, Result<(), FetchError>> {
         let delay = self.runtime.sleep_with_jitter(Duration::from_millis(400));
         let is_available = !self.runtime.generate_random().is_multiple_of(50);
         Box::pin(async move {
             delay.await;
-            is_available.then_some(()).ok_or(AttachmentUnavailable)
+            is_available.then_some(()).ok_or(FetchError::Unavailable)
         })
     }
 }

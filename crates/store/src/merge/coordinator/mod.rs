@@ -17,6 +17,7 @@ use pandofs_transport::ShardId;
 
 use self::running_job::MIN_STEP_TIMEOUT;
 use crate::VersionVector;
+use crate::attachment::ReleaseTracker;
 use crate::flow_control::backlog::Backlog;
 use crate::flow_control::pacing::Pacing;
 use crate::merge::Merges;
@@ -46,6 +47,7 @@ struct Coordinator {
     /// The parts of the site's position that the merge state does not hold.
     position: SitePosition,
     generations: Generations,
+    release_tracker: ReleaseTracker,
     announcement: Announcement,
     /// Announced once the transactions that had joined by this timestamp have ended, since they saw an earlier horizon.
     next_announcement: Option<(u64, Announcement)>,
@@ -69,6 +71,7 @@ impl Merges {
             last_change: now,
             position: SitePosition::default(),
             generations: Generations::default(),
+            release_tracker: ReleaseTracker::default(),
             announcement: Announcement::default(),
             next_announcement: None,
         };
@@ -103,6 +106,7 @@ impl Coordinator {
         self.advance_generations();
         let merged_before = self.directive.merged.clone();
         self.merge_cut(&reports).await;
+        self.update_releasable(&reports);
         let has_backlog = !self.backlog.is_empty();
         self.run_maintenance(&reports, self.directive.merged != merged_before, has_backlog).await;
         // Peers free what this site reports as complete, so only the stored value is reported. Any job stores it.
@@ -198,6 +202,14 @@ impl Coordinator {
         directive.relays = gossip.list_relay_duties(site);
         directive.is_refused = gossip.is_refused(site);
         (directive.merged, directive.retirements) = (merged, retirements);
+    }
+
+    fn update_releasable(&mut self, reports: &[ShardReport]) {
+        let (shards, now) = (&self.merges.shards, self.get_time());
+        let position = self.merges.replication.gossip.borrow().get_position(shards.site).clone();
+        let (retention_time, reports) = (shards.options.retention_time, reports.iter().map(|report| &report.fetches));
+        self.directive.releasable =
+            self.release_tracker.compute_releasable(now, retention_time, shards.list_peer_sites(), &position, reports);
     }
 
     /// Runs between a poll and the merge that follows it, so that the merged vector covers the site's watermark.

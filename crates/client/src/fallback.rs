@@ -1,0 +1,263 @@
+//! Finds the last complete content of a file whose current data is unavailable, in the sites' displacements.
+//!
+//! That content can be an earlier version of the same inode, or belong to another file that had the same path: one that
+//! was deleted, renamed away or renamed over, or that is in a directory to which one of these has happened.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pandofs_chunks::Manifest;
+use pandofs_protocol::{
+    Call, DisplacedVersion, Displacement, DisplacementFilter, Location, Ownership, is_directory_inode,
+};
+use pandofs_transport::SiteId;
+
+use crate::error::expect_reply;
+use crate::incomplete_files::IncompleteFile;
+use crate::{AccessMask, Client, Error, FileKind, Inode, NamespaceError};
+
+const PROBE_CONCURRENCY: usize = 32;
+/// The names or inodes of one request.
+const MAX_FILTER_LENGTH: usize = 4096;
+/// The time until which a directory that still has its path has had it.
+const PRESENT: u64 = u64::MAX;
+
+/// Content of which some site holds all data.
+#[derive(Clone, Debug)]
+pub(crate) struct CompleteVersion {
+    pub version: DisplacedVersion,
+    pub manifest: Manifest,
+    /// `None` for a version of the file itself.
+    pub former_occupant: Option<Occupant>,
+}
+
+#[derive(Default)]
+pub(crate) struct Fallback {
+    /// What the path has last held in full.
+    pub content: Option<CompleteVersion>,
+    /// If both the file and a former occupant of its path have a complete version, and either can be the one that the
+    /// user needs: the one that is not `content`.
+    pub alternative: Option<CompleteVersion>,
+}
+
+/// Another file that had the path of an incomplete one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Occupant {
+    inode: Inode,
+    /// When the file, or a directory above it, left the path.
+    until: u64,
+    /// When the file left its directory.
+    unlinked_at: u64,
+    pub is_in_former_directory: bool,
+}
+
+/// The displacements that concern some files.
+#[derive(Default)]
+pub(crate) struct History {
+    /// The inodes that have left each location, and when.
+    departures: BTreeMap<Location, BTreeSet<(Inode, u64)>>,
+    /// Each version, with a time at which it was displaced.
+    versions: BTreeMap<Inode, Vec<(DisplacedVersion, u64)>>,
+    /// By the inode of a directory: those that have had its path, and until when.
+    directories: BTreeMap<Inode, BTreeMap<Inode, u64>>,
+    /// By the inode of an incomplete file, from the latest to the earliest.
+    occupants: BTreeMap<Inode, Vec<Occupant>>,
+}
+
+impl History {
+    fn add_displacement(&mut self, Displacement { inode, time, location, version }: Displacement) {
+        if let Some(location) = location {
+            self.departures.entry(location).or_default().insert((inode, time));
+        }
+        self.versions.entry(inode).or_default().extend(version.map(|version| (version, time)));
+    }
+
+    fn list_departures(&self, parent: Inode, name: &Bytes) -> impl Iterator<Item = (Inode, u64)> {
+        self.departures.get(&Location::new(parent, name.clone())).into_iter().flatten().copied()
+    }
+
+    /// From the newest to the oldest, each with the last time at which it was displaced.
+    fn list_versions(&self, inodes: impl IntoIterator<Item = Inode>) -> Vec<&(DisplacedVersion, u64)> {
+        let mut versions = Vec::from_iter(inodes.into_iter().filter_map(|inode| self.versions.get(&inode)).flatten());
+        versions.retain(|(version, _)| !version.manifest.is_empty());
+        versions.sort_by_key(|(version, time)| Reverse((version.timestamp, *time)));
+        versions.dedup_by_key(|(version, _)| version.timestamp);
+        versions
+    }
+}
+
+/// A directory or file that is gone, or that the user may not read, is no candidate.
+pub(crate) fn ignore_inaccessible<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(error) if error.is_not_found() || error == Error::Namespace(NamespaceError::AccessDenied) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Client {
+    /// `site_clients` are at the sites whose displacements are read.
+    pub(crate) async fn load_history(
+        &self,
+        files: &[IncompleteFile],
+        site_clients: &[Client],
+    ) -> Result<History, Error> {
+        let mut history = History::default();
+        let names = files.iter().flat_map(|file| file.ancestors.iter().map(|each| &each.name).chain([&file.name]));
+        for names in Vec::from_iter(BTreeSet::from_iter(names.cloned())).chunks(MAX_FILTER_LENGTH) {
+            let filter = DisplacementFilter { names: names.into(), inodes: Vec::new() };
+            load_displacements(site_clients, &filter, &mut history).await?;
+        }
+        for file in files {
+            let occupants = self.list_occupants(file, &mut history).await?;
+            history.occupants.insert(file.inode, occupants);
+        }
+        let occupants = history.occupants.values().flatten().map(|occupant| occupant.inode);
+        let inodes = BTreeSet::from_iter(files.iter().flat_map(IncompleteFile::list_own_inodes).chain(occupants));
+        for inodes in Vec::from_iter(inodes).chunks(MAX_FILTER_LENGTH) {
+            let filter = DisplacementFilter { names: Vec::new(), inodes: inodes.into() };
+            load_displacements(site_clients, &filter, &mut history).await?;
+        }
+        Ok(history)
+    }
+
+    /// The directories that have had the path of the parent of `file`, and until when.
+    async fn list_directories(
+        &self,
+        file: &IncompleteFile,
+        history: &mut History,
+    ) -> Result<BTreeMap<Inode, u64>, Error> {
+        let mut parents = BTreeMap::from([(Inode::ROOT, PRESENT)]);
+        for component in &file.ancestors {
+            if !history.directories.contains_key(&component.inode) {
+                let mut directories = BTreeMap::from([(component.inode, PRESENT)]);
+                for (&parent, &parent_until) in &parents {
+                    let remaining = self.find_remaining_entry(parent, parent_until, &component.name).await?;
+                    let departures = history.list_departures(parent, &component.name);
+                    for (inode, time) in departures.chain(remaining.map(|inode| (inode, PRESENT))) {
+                        if is_directory_inode(inode) {
+                            let until = directories.entry(inode).or_default();
+                            *until = time.min(parent_until).max(*until);
+                        }
+                    }
+                }
+                history.directories.insert(component.inode, directories);
+            }
+            parents = history.directories[&component.inode].clone();
+        }
+        parents.insert(file.parent, PRESENT);
+        Ok(parents)
+    }
+
+    /// What a directory that has left its path at the time `until` still has under `name`.
+    async fn find_remaining_entry(&self, directory: Inode, until: u64, name: &[u8]) -> Result<Option<Inode>, Error> {
+        if until == PRESENT {
+            return Ok(None);
+        }
+        let entry = ignore_inaccessible(self.lookup_entry(directory, name).await)?;
+        Ok(entry.filter(|entry| matches!(entry.kind, FileKind::Directory | FileKind::Regular)).map(|entry| entry.inode))
+    }
+
+    async fn list_occupants(&self, file: &IncompleteFile, history: &mut History) -> Result<Vec<Occupant>, Error> {
+        let mut occupants = Vec::new();
+        for (directory, directory_until) in self.list_directories(file, history).await? {
+            let is_other_file = |&inode: &Inode| inode != file.inode && !is_directory_inode(inode);
+            let remaining =
+                self.find_remaining_entry(directory, directory_until, &file.name).await?.filter(is_other_file);
+            if let Some(inode) = remaining
+                && let Some(current) = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?
+            {
+                let (attributes, content) = (current.attributes, current.content);
+                let ownership = Ownership { uid: attributes.uid, gid: attributes.gid, mode: attributes.mode.into() };
+                let (timestamp, manifest, mtime) = (content.version, content.manifest, attributes.mtime);
+                let version = Some(DisplacedVersion { timestamp, manifest, mtime, ownership });
+                history.add_displacement(Displacement { inode, time: PRESENT, location: None, version });
+            }
+            let departures = history.list_departures(directory, &file.name).filter(|(inode, _)| is_other_file(inode));
+            occupants.extend(departures.chain(remaining.map(|inode| (inode, PRESENT))).map(|(inode, unlinked_at)| {
+                let (until, is_in_former_directory) = (unlinked_at.min(directory_until), directory_until != PRESENT);
+                Occupant { inode, until, unlinked_at, is_in_former_directory }
+            }));
+        }
+        // Of those that left a former directory after it had left the path, the first was there at that time.
+        occupants.sort_by_key(|occupant| (Reverse(occupant.until), occupant.unlinked_at));
+        Ok(occupants)
+    }
+
+    /// Considers the versions that one of `holders` has in full. Empty versions are passed over, because a truncation is
+    /// usually the first step of the write that is incomplete.
+    pub(crate) async fn find_fallback(
+        &self,
+        file: &IncompleteFile,
+        history: &History,
+        holders: &[SiteId],
+    ) -> Result<Fallback, Error> {
+        let mut own_versions = history.list_versions(file.list_own_inodes());
+        // A conflict copy has lost to a newer version, which is a fallback only if no older one is.
+        own_versions.sort_by_key(|(version, _)| version.timestamp > file.version);
+        let own = self.find_complete_version(own_versions.iter().map(|(version, _)| (version, None)), holders).await?;
+
+        let user = &self.credentials;
+        let former_versions = history.occupants[&file.inode].iter().flat_map(|&occupant| {
+            // The permissions of a former directory are not known.
+            let is_candidate = move |version: &&DisplacedVersion| {
+                version.timestamp.time <= occupant.until
+                    && (!occupant.is_in_former_directory || user.is_root() || user.uid == version.ownership.uid)
+            };
+            let versions = history.list_versions([occupant.inode]).into_iter().map(|(version, _)| version);
+            versions.filter(is_candidate).map(move |version| (version, Some(occupant)))
+        });
+        let former = self.find_complete_version(former_versions, holders).await?;
+
+        let (Some(own), Some(former)) = (&own, &former) else {
+            return Ok(Fallback { content: own.or(former), alternative: None });
+        };
+        let overwritten_at = own_versions.iter().find(|(version, _)| *version == own.version).map(|(_, time)| *time);
+        let (content, alternative) = match overwritten_at > former.former_occupant.map(|occupant| occupant.until) {
+            // A smaller version can be the beginning of the incomplete one.
+            true => (own, Some(former).filter(|_| own.manifest.get_size() < file.size)),
+            false => (former, Some(own)),
+        };
+        let alternative = alternative.filter(|alternative| alternative.manifest != content.manifest);
+        Ok(Fallback { content: Some(content.clone()), alternative: alternative.cloned() })
+    }
+
+    async fn find_complete_version(
+        &self,
+        candidates: impl Iterator<Item = (&DisplacedVersion, Option<Occupant>)>,
+        holders: &[SiteId],
+    ) -> Result<Option<CompleteVersion>, Error> {
+        let check_version = async |(version, former_occupant): (&DisplacedVersion, _)| {
+            let manifest = Manifest::decode(version.manifest.clone())?;
+            let is_lost = self.shared.chunks.is_content_lost(&manifest, holders).await?;
+            Ok((!is_lost).then(|| CompleteVersion { version: version.clone(), manifest, former_occupant }))
+        };
+        let results = stream::iter(candidates).map(check_version).buffered(PROBE_CONCURRENCY);
+        pin!(results.try_filter_map(async |version| Ok(version))).try_next().await
+    }
+}
+
+async fn load_displacements(
+    site_clients: &[Client],
+    filter: &DisplacementFilter,
+    history: &mut History,
+) -> Result<(), Error> {
+    let load_shard = async |(client, shard): (&Client, _)| {
+        let (mut displacements, mut next_cursor) = (Vec::new(), Some(Bytes::new()));
+        while let Some(cursor) = next_cursor {
+            let call = Call::ListDisplacements { shard, filter: filter.clone(), cursor };
+            let page = expect_reply!(client.send_call(call).await?, Displacements)?;
+            displacements.extend(page.displacements);
+            next_cursor = page.next_cursor;
+        }
+        Ok::<_, Error>(displacements)
+    };
+    let shards = site_clients
+        .iter()
+        .flat_map(|client| client.get_router().layout.list_shards().map(move |shard| (client, shard)));
+    try_join_all(shards.map(load_shard)).await?.into_iter().flatten().for_each(|each| history.add_displacement(each));
+    Ok(())
+}

@@ -1,0 +1,205 @@
+//! What a path falls back to when the data of a remote update never arrives.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use pandofs_client::{AttributeChanges, Client, Credentials, Inode, LostFile, recover_lost_files};
+use pandofs_fsck::check_cluster;
+use pandofs_progress::retire_sites;
+use pandofs_transport::SiteId;
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, rename_path, run_test, run_test_with_sites};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// Exceeds the retention time and the purge of tombstones, followed by two rounds of the chunk collector.
+const COLLECTION_TIME: Duration = Duration::from_secs(90);
+
+/// Each is a shell-like script that gives `d/sub/f` new content. `write` writes content with chunks.
+const UPDATES: [&str; 16] = [
+    "write d/sub/f",
+    "truncate d/sub/f; write d/sub/f",
+    "truncate d/sub/f; sleep 20; write d/sub/f",
+    "truncate d/sub/f; write d/sub/f; truncate d/sub/f; write d/sub/f",
+    "write d/tmp; mv d/tmp d/sub/f",
+    "write d/tmp; mv d/tmp d/sub/f; write d/tmp; mv d/tmp d/sub/f",
+    "rm d/sub/f; write d/sub/f",
+    "rm d/sub/f; sleep 20; write d/sub/f",
+    "truncate d/sub/f; rm d/sub/f; write d/sub/f",
+    "mv d/sub/f d/sub/f~; write d/sub/f; rm d/sub/f~",
+    "mv d/sub/f d/backup; write d/sub/f",
+    "rm d/sub/f; rmdir d/sub; rmdir d; mkdir d/sub; write d/sub/f",
+    "mkdir new/sub; write new/sub/f; mv d old; mv new d",
+    "mkdir new/sub; write new/sub/f; mv d old; mv new d; rm old/sub/f; rmdir old/sub; rmdir old",
+    "mkdir new/sub; write new/sub/f; mv d old; mv new d; truncate old/sub/f",
+    "mkdir d/new; write d/new/f; rm d/sub/f; mv d/new d/sub; mv d e; mkdir d/sub; write d/sub/f",
+];
+
+fn generate_content(label: impl std::fmt::Display) -> Bytes {
+    format!("{label:>15}\n").repeat(1000).into()
+}
+
+async fn run_script(fixture: &Fixture, client: &Client, root: &str, script: &str) {
+    for command in script.split("; ") {
+        let words = Vec::from_iter(command.split(' '));
+        let path = format!("{root}/{}", words[1]);
+        let resolve_parent = async || client.resolve_parent(path.as_bytes()).await.unwrap();
+        let simulation = &fixture.cluster.simulation;
+        match words[0] {
+            "write" => {
+                let content = generate_content(simulation.generate_random_below(1 << 40));
+                client.write_file(path.as_bytes(), &content).await.unwrap();
+            }
+            "truncate" => client.write_file(path.as_bytes(), b"").await.unwrap(),
+            "mkdir" => drop(client.create_directories(path.as_bytes(), 0o755).await.unwrap()),
+            "mv" => rename_path(client, &path, &format!("{root}/{}", words[2])).await,
+            "rm" => client.remove_file(resolve_parent().await.0, resolve_parent().await.1).await.unwrap(),
+            "rmdir" => client.remove_directory(resolve_parent().await.0, resolve_parent().await.1).await.unwrap(),
+            "sleep" => simulation.sleep(Duration::from_secs(words[1].parse().unwrap())).await,
+            name => panic!("unknown command {name:?}"),
+        }
+    }
+}
+
+async fn retire_munich(fixture: &Fixture) -> Vec<LostFile> {
+    let (cluster, files) = (&fixture.cluster, RefCell::new(Vec::new()));
+    cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.kill_node(node));
+    let retirements = retire_sites(&cluster.administrator, &[MUNICH], TIMEOUT).await.unwrap();
+    recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, |file| files.borrow_mut().push(file))
+        .await
+        .unwrap();
+    assert!(check_cluster(&cluster.administrator).await.is_clean());
+    files.take()
+}
+
+async fn get_stored_bytes(fixture: &Fixture) -> u64 {
+    let client = fixture.create_chunk_client(AUSTIN);
+    let mut byte_count = 0;
+    for node in fixture.cluster.layout.list_nodes(AUSTIN) {
+        let status = client.get_node_status(node).await.unwrap();
+        byte_count += status.counters.written_bytes - status.counters.freed_bytes;
+    }
+    byte_count
+}
+
+/// Runs `scripts` side by side, each in its own directory. `old_content` gets the index of the script.
+async fn check_updates(fixture: &Fixture, scripts: &[&str], old_content: impl Fn(usize) -> Bytes) {
+    let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+    let get_path = |index| format!("{index}/d/sub/f");
+    for index in 0..scripts.len() {
+        reader.create_directories(format!("{index}/d/sub").as_bytes(), 0o755).await.unwrap();
+        reader.write_file(get_path(index).as_bytes(), &old_content(index)).await.unwrap();
+    }
+    fixture.cluster.wait_for_replication().await;
+    fixture.cluster.simulation.drop_wan_file_data();
+    let run = async |(index, script): (usize, &&str)| run_script(fixture, &writer, &index.to_string(), script).await;
+    join_all(scripts.iter().enumerate().map(run)).await;
+    fixture.cluster.simulation.sleep(COLLECTION_TIME).await;
+
+    for (index, script) in scripts.iter().enumerate() {
+        let directory = reader.resolve_path(format!("{index}/d").as_bytes()).await.unwrap();
+        let files = reader.list_incomplete_files(directory).await.unwrap();
+        assert_eq!(Vec::from_iter(files.iter().map(|file| file.get_path())), [get_path(index)], "{script}");
+        let version = reader.find_last_complete_version(&files[0]).await.unwrap().expect(script);
+        assert!(reader.read_earlier_version(&version, 0, 1 << 20).await.unwrap() == old_content(index), "{script}");
+    }
+    let lost_files = retire_munich(fixture).await;
+    assert!(lost_files.iter().all(|file| file.alternative_path.is_none()), "{lost_files:?}");
+    for (index, script) in scripts.iter().enumerate() {
+        assert!(reader.read_file(get_path(index).as_bytes()).await.unwrap() == old_content(index), "{script}");
+    }
+    assert_eq!(reader.list_incomplete_files(Inode::ROOT).await.unwrap(), []);
+}
+
+#[test]
+fn every_kind_of_update_falls_back_to_the_old_content() {
+    run_test(1, async |fixture| check_updates(&fixture, &UPDATES, generate_content).await);
+    run_test(2, async |fixture| check_updates(&fixture, &UPDATES, |index| index.to_string().into()).await);
+}
+
+/// Alone, so that no other incomplete file holds back the release.
+#[test]
+fn old_content_outlasts_a_pause_and_a_series_of_skipped_replacements() {
+    let replacements = ["write d/tmp; mv d/tmp d/sub/f; sleep 20"; 5].join("; ");
+    let truncations = ["write d/sub/f; truncate d/sub/f; sleep 20"; 5].join("; ") + "; write d/sub/f";
+    for script in ["rm d/sub/f; sleep 25; write d/sub/f", &replacements, &truncations] {
+        run_test(3, async |fixture| check_updates(&fixture, &[script], generate_content).await);
+    }
+}
+
+#[test]
+fn a_rename_at_a_survivor_of_a_file_that_is_lost_falls_back() {
+    run_test_with_sites(4, &["austin", "munich", "haifa"], Default::default(), async |fixture| {
+        let [reader, writer, renamer] = [0, 1, 2].map(|site| fixture.create_client(SiteId(site)));
+        reader.write_file(b"f", &generate_content("old")).await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        writer.write_file(b"tmp", &generate_content("new")).await.unwrap();
+        fixture.cluster.simulation.sleep(Duration::from_secs(2)).await;
+        rename_path(&renamer, "tmp", "f").await;
+        fixture.cluster.simulation.sleep(COLLECTION_TIME).await;
+
+        let file = reader.get_incomplete_file(reader.resolve_path(b"f").await.unwrap()).await.unwrap().unwrap();
+        let version = reader.find_last_complete_version(&file).await.unwrap().unwrap();
+        assert!(reader.read_earlier_version(&version, 0, 1 << 20).await.unwrap() == generate_content("old"));
+    });
+}
+
+#[test]
+fn a_rotated_log_keeps_both_its_own_version_and_the_one_that_it_replaced() {
+    run_test(5, async |fixture| {
+        let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        for name in ["log", "log.1"] {
+            writer.write_file(name.as_bytes(), &generate_content(name)).await.unwrap();
+        }
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        run_script(&fixture, &writer, "", "write log; mv log log.1; sleep 90").await;
+
+        let [LostFile { alternative_path: Some(path), .. }] = &retire_munich(&fixture).await[..] else { panic!() };
+        assert!(reader.read_file(b"log.1").await.unwrap() == generate_content("log.1"));
+        assert!(reader.read_file(path).await.unwrap() == generate_content("log"));
+        assert_eq!(list_names(&reader, Inode::ROOT).await.len(), 2);
+    });
+}
+
+#[test]
+fn old_content_is_not_revealed_to_the_owner_of_its_replacement() {
+    run_test(6, async |fixture| {
+        let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        let write_file = async |name: &str, uid, mode| {
+            let inode =
+                writer.create_file(Inode::ROOT, name.as_bytes(), mode, &generate_content(name)).await.unwrap().inode;
+            writer.set_attributes(inode, AttributeChanges { uid: Some(uid), ..Default::default() }).await.unwrap();
+            inode
+        };
+        write_file("f", 1, 0o600).await;
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        let inode = write_file("tmp", 2, 0o644).await;
+        run_script(&fixture, &writer, "", "mv tmp f; sleep 5").await;
+
+        for (uid, is_readable) in [(1, true), (2, false)] {
+            let user = reader.with_credentials(Credentials::new(uid, uid, Vec::new()));
+            let file = user.get_incomplete_file(inode).await.unwrap().unwrap();
+            assert_eq!(user.find_last_complete_version(&file).await.unwrap().is_some(), is_readable);
+        }
+        retire_munich(&fixture).await;
+        let attributes = reader.get_attributes(inode).await.unwrap();
+        assert_eq!((attributes.uid, attributes.mode, attributes.size), (1, 0o600, 16_000));
+    });
+}
+
+#[test]
+fn displaced_content_is_freed_once_its_replacement_has_arrived() {
+    run_test(7, async |fixture| {
+        let writer = fixture.create_client(MUNICH);
+        run_script(&fixture, &writer, "", "write f; sleep 2").await;
+        let stored_bytes = get_stored_bytes(&fixture).await;
+        run_script(&fixture, &writer, "", "write f; write tmp; sleep 2; mv tmp f; sleep 2").await;
+        assert!(get_stored_bytes(&fixture).await > 2 * stored_bytes);
+        fixture.cluster.simulation.sleep(COLLECTION_TIME).await;
+        assert!(get_stored_bytes(&fixture).await <= stored_bytes);
+    });
+}

@@ -1,0 +1,106 @@
+//! Which versions a site fetches, and in which order.
+
+use std::time::Duration;
+
+use pandofs_client::{Client, Inode, OpenOptions};
+use pandofs_runtime_sim::LinkConditions;
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, rename_path, run_test};
+
+const VERSION_BYTES: usize = 8192;
+const WAN: LinkConditions = LinkConditions::with_delay(Duration::from_millis(125), Duration::ZERO);
+
+/// Per replica.
+async fn get_received_bytes(fixture: &Fixture) -> u64 {
+    let node = fixture.cluster.layout.list_nodes(MUNICH).next().unwrap();
+    fixture.create_chunk_client(MUNICH).get_node_status(node).await.unwrap().counters.written_bytes
+}
+
+fn generate_version(index: usize) -> Vec<u8> {
+    format!("{index:07}\n").repeat(VERSION_BYTES / 8).into_bytes()
+}
+
+/// Returns the time from the end of a partition until the sites have converged.
+fn measure_catch_up(version_count: usize, pause: Duration, save_version: impl AsyncFn(&Client, &[u8])) -> Duration {
+    let mut catch_up_time = Duration::ZERO;
+    run_test(1, async |fixture| {
+        let (simulation, writer) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_conditions(WAN);
+        fixture.cluster.wait_for_replication().await;
+        simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        for index in 0..version_count {
+            save_version(&writer, &generate_version(index)).await;
+        }
+        simulation.sleep(pause).await;
+        simulation.heal_network();
+        let start = simulation.get_time();
+        fixture.cluster.wait_for_replication().await;
+        catch_up_time = simulation.get_time() - start;
+
+        simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == generate_version(version_count - 1));
+        let fetched_count = get_received_bytes(&fixture).await as usize / VERSION_BYTES;
+        assert!(fetched_count <= 10, "the site has fetched {fetched_count} of {version_count} versions");
+    });
+    catch_up_time
+}
+
+#[test]
+fn catch_up_fetches_only_the_live_version() {
+    let overwrite = async |client: &Client, content: &[u8]| client.write_file(b"f", content).await.unwrap();
+    let truncate_first = async |client: &Client, content: &[u8]| {
+        overwrite(client, b"").await;
+        overwrite(client, content).await;
+    };
+    let rename_over = async |client: &Client, content: &[u8]| {
+        client.write_file(b"tmp", content).await.unwrap();
+        rename_path(client, "tmp", "f").await;
+    };
+    measure_catch_up(300, Duration::from_secs(2), overwrite);
+    measure_catch_up(300, Duration::from_secs(2), truncate_first);
+    measure_catch_up(300, Duration::from_secs(2), rename_over);
+    // By then the origin has freed the older versions.
+    let [few, many] = [200, 2000].map(|count| measure_catch_up(count, Duration::from_secs(40), overwrite));
+    assert!(many < 2 * few, "10 times the versions took {many:?} instead of {few:?}");
+}
+
+#[test]
+fn a_small_file_is_fetched_behind_any_number_of_large_ones() {
+    run_test(2, async |fixture| {
+        let (cluster, writer) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        let content = generate_content((1 << 20) + 1);
+        for index in 0..150 {
+            writer.create_file(Inode::ROOT, index.to_string().as_bytes(), 0o644, &content).await.unwrap();
+        }
+        // Their transfers then never end.
+        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.wipe_chunks_and_restart_node(node));
+        cluster.simulation.heal_network();
+        cluster.simulation.sleep(Duration::from_secs(10)).await;
+
+        writer.write_file(b"small", &generate_version(0)).await.unwrap();
+        cluster.simulation.sleep(Duration::from_secs(2)).await;
+        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        assert!(fixture.create_client(MUNICH).read_file(b"small").await.unwrap() == generate_version(0));
+    });
+}
+
+#[test]
+fn appends_ship_about_what_they_add() {
+    const APPEND_COUNT: usize = 600;
+    const LINE_BYTES: usize = 256;
+    run_test(3, async |fixture| {
+        let (simulation, writer) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        writer.write_file(b"log", &generate_version(0)).await.unwrap();
+        let file = open_path(&writer, "log", OpenOptions::WRITE).await;
+        for index in 0..APPEND_COUNT {
+            file.append(&generate_version(index)[..LINE_BYTES]).await.unwrap();
+            file.sync().await.unwrap();
+            // Each version is shipped by itself.
+            simulation.sleep(Duration::from_millis(400)).await;
+        }
+        fixture.cluster.wait_for_replication().await;
+        let bytes_per_append = get_received_bytes(&fixture).await as usize / APPEND_COUNT;
+        assert!(bytes_per_append < 3 * LINE_BYTES, "an append of {LINE_BYTES} bytes has shipped {bytes_per_append}");
+    });
+}

@@ -1,0 +1,93 @@
+//! Lists the files whose data may not have arrived, and what remote operations have displaced.
+
+use bytes::Bytes;
+use pandofs_crdt::{FileKind, Inode};
+use pandofs_protocol::{
+    AccessMask, Displacement, DisplacementFilter, DisplacementPage, PendingFile, PendingFilePage, is_directory_inode,
+};
+use pandofs_runtime::{HashMap, HashSet};
+use pandofs_store::StoreError;
+use pandofs_transport::{ShardId, SiteId};
+
+use super::peer::RowPage;
+use crate::file::File;
+use crate::permissions::User;
+use crate::rows::{decode_stored, ranges};
+use crate::service::{Failure, NamespaceService};
+
+impl NamespaceService {
+    /// The rows are read without locks, so the caller must check each file.
+    pub(super) async fn list_pending_files(
+        &self,
+        shard: ShardId,
+        origin: SiteId,
+        cursor: u64,
+    ) -> Result<PendingFilePage, StoreError> {
+        let (subjects, next_cursor) = self.store.attachments.list_pending_subjects(shard, origin, cursor).await?;
+        let (table, mut files) = (self.state.get_table(shard), Vec::new());
+        for subject in subjects {
+            let source = Inode(subject.id);
+            let Ok(file) = File::load(source, &mut &table);
+            let copies = file.iter().flat_map(|file| file.record.list_copies()).map(|(inode, _)| inode);
+            for inode in [source].into_iter().chain(subject.related_id.map(Inode)).chain(copies) {
+                if let Ok(Some(file)) = File::load(inode, &mut &table)
+                    && let location = file.get_location(self.store.site)
+                    && !location.is_deleted
+                {
+                    files.push(PendingFile { inode, source, parent: location.parent });
+                }
+            }
+        }
+        files.sort_unstable();
+        files.dedup();
+        Ok(PendingFilePage { files, next_cursor })
+    }
+
+    pub(super) async fn list_displacements(
+        &self,
+        shard: ShardId,
+        user: &User,
+        filter: &DisplacementFilter,
+        cursor: &Bytes,
+    ) -> Result<DisplacementPage, StoreError> {
+        let mut range = ranges::get_displaced_range(None);
+        range.start = range.start.max(cursor.clone());
+        let RowPage { rows, rest } = self.scan_rows(shard, range).await?;
+        let (names, inodes) = (HashSet::from_iter(&filter.names), HashSet::from_iter(&filter.inodes));
+        let (mut displacements, mut reachability) = (Vec::new(), HashMap::default());
+        for mut displacement in rows.iter().flat_map(|(_, value)| decode_stored::<Vec<Displacement>>(value)) {
+            let inode = displacement.location.as_ref().map_or(displacement.inode, |location| location.parent);
+            // A name is revealed only to a caller who knows it.
+            displacement.location.take_if(|location| !names.contains(&location.name));
+            if displacement.location.is_none() && !inodes.contains(&displacement.inode) {
+                continue;
+            }
+            if let Some(version) = &displacement.version {
+                if !user.is_root_trusted && !reachability.contains_key(&inode) {
+                    reachability.insert(inode, self.is_reachable(shard, user, inode).await?);
+                }
+                let access = user.check_access(version.ownership, FileKind::Regular, AccessMask::READ);
+                if access.is_err() || reachability.get(&inode) == Some(&false) {
+                    continue;
+                }
+            }
+            displacements.push(displacement);
+        }
+        Ok(DisplacementPage { displacements, next_cursor: rest.map(|rest| rest.start) })
+    }
+
+    /// Whether `user` may look up the file `inode`, or names in the directory `inode`.
+    async fn is_reachable(&self, shard: ShardId, user: &User, inode: Inode) -> Result<bool, StoreError> {
+        let check_path = async {
+            self.check_path(shard, user, inode).await?;
+            let directories = is_directory_inode(inode).then_some(inode).into_iter().collect();
+            let mut ownerships = self.read_ownerships(directories).await?.into_values();
+            Ok(ownerships.all(|each| user.check_access(each, FileKind::Directory, AccessMask::EXECUTE).is_ok()))
+        };
+        match check_path.await {
+            Ok(is_reachable) => Ok(is_reachable),
+            Err(Failure::Error(_) | Failure::Redirect(_)) => Ok(false),
+            Err(Failure::Store(error)) => Err(error),
+        }
+    }
+}

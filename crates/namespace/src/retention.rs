@@ -1,0 +1,203 @@
+//! Keeps what remote operations displace, as the fallback for newer data that may never arrive.
+//!
+//! A merge records each version that it overwrites, and each name that it takes from a file or directory, in `Displaced`
+//! rows. They keep the chunks from being collected, until [`pandofs_store::Attachments::get_releasable`] passes them. Merges
+//! only insert such rows and the shard's leader only deletes them, so they need no lock.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_crdt::{
+    DirectoryChange, DirectoryRecord, FileChange, FileKind, FileRecord, FileTime, Inode, Location, Operation, Version,
+};
+use pandofs_protocol::{DisplacedVersion, Displacement};
+use pandofs_runtime::codec::encode;
+use pandofs_runtime::probe;
+use pandofs_storage::{ScanLimit, Table};
+use pandofs_store::{JobStep, Store, Write, WriteBatch};
+use pandofs_transport::{ShardId, SiteId};
+use serde::Deserialize;
+
+use crate::application::NodeState;
+use crate::file::load_record;
+use crate::rows::{RowKey, decode_stored, ranges};
+
+const ROW_BYTES: usize = 32 << 10;
+/// An estimate for a displacement without its name and manifest.
+const FIXED_BYTES: usize = 64;
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+const BATCH_LIMIT: ScanLimit = ScanLimit { row_count: 512, byte_count: 1 << 20 };
+
+/// The displacements of one merge on one shard, by the origin of their operations.
+#[derive(Default)]
+pub(crate) struct DisplacementLog(BTreeMap<SiteId, Vec<Displacement>>);
+
+impl DisplacementLog {
+    /// Call before `change` of `operation` is applied to `record`.
+    pub fn observe_file_change(&mut self, record: &FileRecord, operation: &Operation, change: &FileChange) {
+        let Some(head) = record.get_head_version().filter(|_| record.kind == FileKind::Regular) else { return };
+        let create_version = |version: &Version| DisplacedVersion {
+            timestamp: version.timestamp,
+            manifest: version.content.data.clone(),
+            mtime: version.mtime.value,
+            ownership: record.attributes.ownership.get_value(),
+        };
+        let location = match change {
+            FileChange::Write { observed, .. } => {
+                let observed = observed.iter().filter(|&&timestamp| timestamp != head.timestamp);
+                let versions = observed.filter_map(|&timestamp| record.get_version(timestamp)).chain([head]);
+                for version in versions.filter(|version| version.content.size > 0) {
+                    self.add_displacement(operation, None, Some(create_version(version)));
+                }
+                return;
+            }
+            FileChange::Unlink { tombstone, .. } => Some(&tombstone.link),
+            FileChange::Link { observed, .. } => record.links.iter().rfind(|link| observed.contains(&link.timestamp)),
+            _ => None,
+        };
+        // An empty file matters only if it may have been truncated, which its first version has not.
+        if let Some(link) = location.filter(|_| head.content.size > 0 || head.copy_inode.is_some()) {
+            self.add_displacement(operation, Some(link.location.clone()), Some(create_version(head)));
+        }
+    }
+
+    /// Call before `change` of `operation` is applied to `record`.
+    pub fn observe_directory_change(
+        &mut self,
+        record: &DirectoryRecord,
+        operation: &Operation,
+        change: &DirectoryChange,
+    ) {
+        if let Some(placement) = record.placements.last()
+            && (change.can_remove_last_token()
+                || change.placement.as_ref().is_some_and(|new| new.location != placement.location))
+        {
+            self.add_displacement(operation, Some(placement.location.clone()), None);
+        }
+    }
+
+    fn add_displacement(
+        &mut self,
+        operation: &Operation,
+        location: Option<Location>,
+        version: Option<DisplacedVersion>,
+    ) {
+        let (inode, timestamp) = (operation.inode, operation.stamp.timestamp);
+        self.0.entry(timestamp.origin).or_default().push(Displacement {
+            inode,
+            time: timestamp.time,
+            location,
+            version,
+        });
+    }
+
+    pub fn write_rows(self, step: &mut JobStep) {
+        for (origin, displacements) in self.0 {
+            let mut rest = &displacements[..];
+            while !rest.is_empty() {
+                let mut byte_count = 0;
+                let fits_row = |each: &&Displacement| {
+                    let has_space = byte_count < ROW_BYTES;
+                    byte_count += FIXED_BYTES + each.location.as_ref().map_or(0, |location| location.name.len());
+                    byte_count += each.version.as_ref().map_or(0, |version| version.manifest.len());
+                    has_space
+                };
+                let row;
+                (row, rest) = rest.split_at(rest.iter().take_while(fits_row).count());
+                step.write(create_row(origin, step.generate_timestamp(), row));
+            }
+        }
+    }
+}
+
+/// `serial` must be unique on the shard.
+fn create_row(origin: SiteId, serial: u64, displacements: &[Displacement]) -> Write {
+    let time = displacements.iter().map(|displacement| displacement.time).max().unwrap_or(0);
+    Write::Insert { key: RowKey::Displaced { origin, time, serial }.encode(), value: encode(displacements) }
+}
+
+/// Runs while this node leads `shard`.
+pub(crate) async fn release_displacements(state: Rc<NodeState>, store: Rc<Store>, shard: ShardId) {
+    let table = state.get_table(shard);
+    loop {
+        store.router.runtime.sleep(PASS_INTERVAL).await;
+        while let writes = collect_writes(&store, shard, &table)
+            && !writes.is_empty()
+            && let Ok(transaction) = store.transactions.begin_shard_transaction(shard).await
+            && transaction.commit(writes).await.is_ok()
+        {
+            probe!("namespace.displacements_released");
+        }
+    }
+}
+
+fn collect_writes(store: &Store, shard: ShardId, table: &Table) -> WriteBatch {
+    let mut writes = WriteBatch::default();
+    for (origin, through) in store.attachments.get_releasable(shard).iterate() {
+        for (key, _) in table.scan(&ranges::get_displaced_range(Some((origin, through))), BATCH_LIMIT) {
+            writes.push(Write::Delete { key });
+        }
+    }
+    convert_retained_rows(table, || store.router.clock.generate_timestamp(), &mut writes);
+    writes
+}
+
+/// The value of a `Retained` row, which data directories of version 1 have instead of `Displaced` rows.
+#[derive(Deserialize)]
+pub(crate) struct RetainedVersion {
+    pub manifest: Bytes,
+    mtime: FileTime,
+    _copy_inode: Option<Inode>,
+    _is_complete: bool,
+}
+
+/// Each `Retained` version of a file counts as displaced by the next one. The last is in the file's record, or was
+/// replaced by inline content.
+fn convert_retained_rows(mut table: &Table, generate_serial: impl Fn() -> u64, writes: &mut WriteBatch) {
+    for (key, _) in table.scan(&ranges::get_incomplete_range(), BATCH_LIMIT) {
+        writes.push(Write::Delete { key });
+    }
+    let rows = table.scan(&ranges::get_retained_range(), BATCH_LIMIT);
+    // The last row of a full batch is converted with the next batch, which has its successor.
+    for (index, (key, value)) in rows.iter().enumerate().take(rows.len() - usize::from(BATCH_LIMIT.is_reached(&rows))) {
+        writes.push(Write::Delete { key: key.clone() });
+        if let Some(RowKey::Retained { inode, timestamp }) = RowKey::decode(key)
+            && let Some(RowKey::Retained { inode: next_inode, timestamp: successor }) =
+                rows.get(index + 1).and_then(|(key, _)| RowKey::decode(key))
+            && next_inode == inode
+            && let Ok(Some(record)) = load_record(inode, &mut table)
+        {
+            let (RetainedVersion { manifest, mtime, .. }, ownership) =
+                (decode_stored(value), record.attributes.ownership.get_value());
+            let version = Some(DisplacedVersion { timestamp, manifest, mtime, ownership });
+            let displacement = Displacement { inode, time: successor.time, location: None, version };
+            writes.push(create_row(successor.origin, generate_serial(), &[displacement]));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pandofs_crdt::{Ownership, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn displaced_row_has_its_stored_encoding() {
+        let version = DisplacedVersion {
+            timestamp: Timestamp { time: 4, origin: SiteId(5), sequence: 6 },
+            manifest: "m".into(),
+            mtime: FileTime::from_nanoseconds(7_000_000_008),
+            ownership: Ownership { uid: 9, gid: 10, mode: 11 },
+        };
+        let location = Some(Location::new(Inode(3), "f"));
+        let displacement = Displacement { inode: Inode(1), time: 2, location, version: Some(version) };
+        let Write::Insert { key, value } = create_row(SiteId(5), 12, &[displacement]) else {
+            panic!("expected an insert")
+        };
+        assert_eq!(key[..], [40, 0, 5, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 12]);
+        assert_eq!(value[..], [1, 1, 2, 1, 3, 1, b'f', 1, 4, 5, 6, 1, b'm', 14, 8, 9, 10, 11]);
+    }
+}

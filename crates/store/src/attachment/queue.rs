@@ -1,0 +1,146 @@
+//! The attachments of one size class that a fetcher has read from an inbox, and that the site does not hold yet.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use pandofs_runtime::HashMap;
+
+use super::{Attachment, Subject};
+
+/// A queue takes no further segment of the inbox beyond this estimate of its memory use.
+const MAX_WEIGHT: usize = 8 << 20;
+/// Includes the task that fetches the entry.
+const ENTRY_WEIGHT: usize = 2048;
+/// Exceeds the size of an item, to also bound the row reads for one entry.
+const ITEM_WEIGHT: usize = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum EntryKey {
+    Subject(u64),
+    /// An attachment without a subject, by a serial number.
+    Single(u64),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct PendingItem {
+    pub timestamp: u64,
+    pub related_id: Option<u64>,
+}
+
+/// The pending versions of one subject. One task fetches for all of them.
+pub(super) struct Entry {
+    /// Sorted by timestamp, and not empty.
+    pub items: VecDeque<PendingItem>,
+    /// The attachment of the last item.
+    pub newest: Attachment,
+}
+
+impl Entry {
+    pub fn get_first_timestamp(&self) -> u64 {
+        self.items[0].timestamp
+    }
+
+    pub fn get_last_timestamp(&self) -> u64 {
+        self.items[self.items.len() - 1].timestamp
+    }
+
+    fn get_weight(&self) -> usize {
+        ENTRY_WEIGHT + self.newest.descriptor.len() + self.items.len() * ITEM_WEIGHT
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// The queue has been given the items of the inbox up to here.
+    pub scanned: u64,
+    /// The scan continues once the site has merged the inbox up to here.
+    pub awaited_merge: u64,
+    entries: HashMap<EntryKey, Entry>,
+    first_timestamps: BTreeSet<(u64, EntryKey)>,
+    weight: usize,
+    single_count: u64,
+}
+
+impl Queue {
+    pub fn is_full(&self) -> bool {
+        self.weight >= MAX_WEIGHT
+    }
+
+    /// No attachment of this queue's class is pending up to the result.
+    pub fn get_complete_timestamp(&self) -> u64 {
+        self.first_timestamps.first().map_or(self.scanned, |(timestamp, _)| timestamp - 1)
+    }
+
+    pub fn get_entry(&self, key: EntryKey) -> &Entry {
+        &self.entries[&key]
+    }
+
+    /// Returns the key of the entry, if it is new.
+    pub fn add_item(&mut self, timestamp: u64, subject: Option<Subject>, attachment: Attachment) -> Option<EntryKey> {
+        self.single_count += u64::from(subject.is_none());
+        let key = subject.map_or(EntryKey::Single(self.single_count), |subject| EntryKey::Subject(subject.id));
+        let mut items = self.take_entry(key).map(|entry| entry.items).unwrap_or_default();
+        let is_new = items.is_empty();
+        items.push_back(PendingItem { timestamp, related_id: subject.and_then(|subject| subject.related_id) });
+        // A slice would keep the whole inbox row in memory.
+        let newest = Attachment { descriptor: Bytes::copy_from_slice(&attachment.descriptor), ..attachment };
+        self.insert_entry(key, Entry { items, newest });
+        is_new.then_some(key)
+    }
+
+    /// Removes the items of `key` up to the timestamp `through`. Returns whether it has later ones.
+    pub fn complete_items(&mut self, key: EntryKey, through: u64) -> bool {
+        let Some(mut entry) = self.take_entry(key) else { return false };
+        entry.items.drain(..entry.items.partition_point(|item| item.timestamp <= through));
+        let has_items = !entry.items.is_empty();
+        if has_items {
+            self.insert_entry(key, entry);
+        }
+        has_items
+    }
+
+    /// Forgets the related subjects of the items of `key` up to the timestamp `through`, except for `kept_ids`.
+    pub fn retain_related_ids(&mut self, key: EntryKey, through: u64, kept_ids: &[u64]) {
+        let items = self.entries.get_mut(&key).into_iter().flat_map(|entry| &mut entry.items);
+        for item in items.take_while(|item| item.timestamp <= through) {
+            item.related_id.take_if(|id| !kept_ids.contains(id));
+        }
+    }
+
+    fn take_entry(&mut self, key: EntryKey) -> Option<Entry> {
+        let entry = self.entries.remove(&key)?;
+        self.first_timestamps.remove(&(entry.get_first_timestamp(), key));
+        self.weight -= entry.get_weight();
+        Some(entry)
+    }
+
+    fn insert_entry(&mut self, key: EntryKey, entry: Entry) {
+        self.first_timestamps.insert((entry.get_first_timestamp(), key));
+        self.weight += entry.get_weight();
+        self.entries.insert(key, entry);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add_version(queue: &mut Queue, timestamp: u64, id: u64) -> Option<EntryKey> {
+        queue.scanned = timestamp;
+        let attachment = Attachment { descriptor: Bytes::new(), byte_count: 1, superseded: None };
+        queue.add_item(timestamp, Some(Subject { id, related_id: None }), attachment)
+    }
+
+    #[test]
+    fn complete_timestamp_stays_below_the_oldest_pending_item() {
+        let mut queue = Queue::default();
+        let [first, second] = [(10, 1), (20, 2)].map(|(timestamp, id)| add_version(&mut queue, timestamp, id).unwrap());
+        assert_eq!(add_version(&mut queue, 30, 1), None);
+        assert!(!queue.complete_items(second, 20));
+        assert_eq!(queue.get_complete_timestamp(), 9);
+        assert!(queue.complete_items(first, 25));
+        assert_eq!(queue.get_complete_timestamp(), 29);
+        assert!(!queue.complete_items(first, 30));
+        assert_eq!((queue.get_complete_timestamp(), queue.weight), (30, 0));
+    }
+}

@@ -81,12 +81,14 @@ pub fn assign_names(mut claims: Vec<Claim>, site_names: &[String]) -> Vec<Entry>
     let create_entry = |name, claim: Claim| Entry { name, is_contested: claim_counts[&claim.location.name] > 1, claim };
     let mut entries: Vec<_> =
         winners.into_iter().map(|claim| create_entry(claim.location.name.clone(), claim)).collect();
+    // The copies of one file have equal suffixes, so each continues from the ordinal of the previous one.
+    let mut ordinals = HashMap::default();
     for claim in losers {
         probe!("crdt.name_clash_lost" if claim.copy_of.is_none());
         probe!("crdt.conflict_copy_named" if claim.copy_of.is_some());
         let site_name = site_names.get(claim.timestamp.origin.to_index()).map_or("unknown", String::as_str);
         let inode = claim.copy_of.unwrap_or(claim.inode);
-        let name = (1..)
+        let name = (ordinals.entry((claim.location.name.clone(), site_name, inode)).or_insert(1..))
             .map(|ordinal| format_conflict_name(&claim.location.name, site_name, inode, ordinal))
             .find(|name| used_names.insert(name.clone()))
             .expect("a group has fewer names than there are ordinals");

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use pandofs_runtime::{HashSet, probe};
 use serde::{Deserialize, Serialize};
 
+use crate::names::hash_bytes;
 use crate::{
-    Attributes, Claim, CopySource, FileChange, FileKind, FileTime, Inode, LinkId, Location, PinTarget, Register, Stamp,
-    Timestamp,
+    Attributes, Claim, CopySource, FileChange, FileKind, FileTime, Inode, LinkId, Location, Overflow, PinTarget,
+    Register, Stamp, Timestamp,
 };
 
 /// Opaque content, such as a manifest or a symlink's target. Concurrent versions with equal content do not conflict.
@@ -17,6 +18,13 @@ use crate::{
 pub struct Content {
     pub data: Bytes,
     pub size: u64,
+}
+
+impl Content {
+    /// Stored in keys, so it never changes.
+    pub fn compute_hash(&self) -> u64 {
+        hash_bytes(&self.data)
+    }
 }
 
 /// One placement of a hard link. Concurrent renames give a link several placements, of which the newest is visible.
@@ -49,7 +57,7 @@ impl Version {
     }
 
     fn is_concurrent_with(&self, tombstone: &Tombstone) -> bool {
-        !tombstone.observed_versions.contains(&self.timestamp) && !self.observed_unlinks.contains(&tombstone.removed_at)
+        !tombstone.has_observed(self.timestamp) && !self.observed_unlinks.contains(&tombstone.removed_at)
     }
 }
 
@@ -58,7 +66,14 @@ pub struct Tombstone {
     pub removed_at: Timestamp,
     /// The visible placement of the removed link.
     pub link: Link,
+    /// Has the newest version of each site that the unlink observed. Delivery is causal, so it observed the older ones too.
     pub observed_versions: Vec<Timestamp>,
+}
+
+impl Tombstone {
+    fn has_observed(&self, version: Timestamp) -> bool {
+        self.observed_versions.iter().any(|newest| newest.origin == version.origin && *newest >= version)
+    }
 }
 
 /// The default value is the state before the first operation.
@@ -77,8 +92,8 @@ pub struct FileRecord {
     pub materialized: Vec<Timestamp>,
     /// Site-local, and set by the layer that stores a deleted record: the timestamp of its last change.
     pub changed_at: u64,
-    /// Site-local, and set by the layer that stores the record: whether it keeps all but the head version elsewhere.
-    pub has_version_rows: bool,
+    /// Set by the layer that stores the record.
+    pub overflow: Overflow,
     /// Site-local: the deleted inodes whose open handles continue in this file, oldest first.
     pub predecessors: Box<[Inode]>,
 }
@@ -103,7 +118,7 @@ impl FileRecord {
             FileChange::Unlink { observed, tombstone, is_last_link } => {
                 self.links.retain(|link| !observed.contains(&link.timestamp));
                 for version in &mut self.versions {
-                    version.is_released |= *is_last_link && tombstone.observed_versions.contains(&version.timestamp);
+                    version.is_released |= *is_last_link && tombstone.has_observed(version.timestamp);
                 }
                 self.tombstones.retain(|other| other.removed_at.origin != timestamp.origin);
                 insert_sorted(&mut self.tombstones, tombstone.clone(), |other| other.removed_at);
@@ -240,7 +255,8 @@ impl FileRecord {
     }
 
     pub fn get_link_count(&self) -> usize {
-        if self.links.len() == 1 { 1 } else { self.list_visible_links().len() }
+        let loaded_count = if self.links.len() == 1 { 1 } else { self.list_visible_links().len() };
+        loaded_count + self.overflow.unloaded_link_count as usize
     }
 
     /// One claim per link of the file `inode`, followed by one per conflict copy.

@@ -22,6 +22,7 @@ mod file;
 mod identifiers;
 mod names;
 mod operation;
+mod overflow;
 mod planner;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -40,5 +41,6 @@ pub use names::{
     MAX_NAME_LENGTH, NameGroup, format_conflict_name, get_stem, hash_name, is_plain_name, remove_conflict_suffix,
 };
 pub use operation::{Change, CopySource, FileChange, Operation, PinTarget};
+pub use overflow::{LoadedRows, Overflow, RecordPart, VersionRows};
 pub use planner::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View, plan_call};
 pub use topology::{StateChange, Topology, TopologyChanges, UndoneMove};

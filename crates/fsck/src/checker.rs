@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pandofs_crdt::{
     AccessRegister, DirectoryRecord, DirectoryState, Entry as StoredEntry, FileKind, FileRecord, Inode, Location,
-    Version,
 };
 use pandofs_namespace::rows::{AccessRace, Header, LoggedMove, RowKey, TokenSecret};
 use pandofs_protocol::ShardMap;
@@ -16,6 +15,7 @@ use crate::SiteReport;
 use crate::compare::compare_entries;
 use crate::derived::{check_derived_state, list_split_directories};
 use crate::digest::{compute_file_fingerprint, compute_tree_digest};
+use crate::overflow::OverflowRows;
 use crate::report::{Violations, report};
 use crate::resolve::{Claim, assign_names, resolve_access, resolve_directories, resolve_file};
 use crate::structure::check_structure;
@@ -27,9 +27,9 @@ pub struct SiteChecker {
     shards: ShardMap,
     tables: Tables,
     file_claims: Vec<Claim>,
-    /// The records whose other versions are in `version_rows`, with their shard and whether they are tombstones.
+    /// The records that have `overflow_rows`, with their shard and whether they are tombstones.
     partial_records: Vec<(ShardId, Inode, FileRecord, bool)>,
-    version_rows: BTreeMap<Inode, Vec<Version>>,
+    overflow_rows: BTreeMap<Inode, OverflowRows>,
     move_logs: BTreeMap<ShardId, MoveLog>,
     /// Each tombstone with the timestamp of its last change. The stored ones include those of earlier changes.
     expiries: Pair<Vec<(Inode, u64, ShardId)>>,
@@ -44,14 +44,14 @@ struct MoveLog {
 
 impl SiteChecker {
     pub fn new(layout: &Layout) -> Self {
-        let (tables, file_claims, partial_records, version_rows, move_logs, violations) = Default::default();
+        let (tables, file_claims, partial_records, overflow_rows, move_logs, violations) = Default::default();
         Self {
             layout: layout.clone(),
             shards: ShardMap::new(layout),
             tables,
             file_claims,
             partial_records,
-            version_rows,
+            overflow_rows,
             move_logs,
             expiries: Pair::default(),
             violations,
@@ -119,12 +119,15 @@ impl SiteChecker {
         match row_key {
             RowKey::File(inode) | RowKey::Tombstone(inode) => {
                 let (record, is_tombstone): (FileRecord, _) = (decode(value)?, row_key == RowKey::Tombstone(inode));
-                match record.has_version_rows {
+                match record.is_partial() {
                     true => self.partial_records.push((shard, inode, record, is_tombstone)),
                     false => self.add_file(shard, inode, &record, is_tombstone),
                 }
             }
-            RowKey::Version { inode, .. } => self.version_rows.entry(inode).or_default().push(decode(value)?),
+            RowKey::Version { inode, .. } => self.overflow_rows.entry(inode).or_default().versions.push(decode(value)?),
+            RowKey::Link { inode, link_id } => {
+                self.overflow_rows.entry(inode).or_default().links.push((link_id, decode(value)?))
+            }
             RowKey::Displaced { .. }
             | RowKey::Retained { .. }
             | RowKey::Incomplete { .. }
@@ -157,7 +160,12 @@ impl SiteChecker {
             RowKey::Revival(_) => {
                 tables.index_rows.stored.insert((shard, key.to_vec(), Vec::new()));
             }
-            RowKey::Alias(_) | RowKey::AccessRace(_) | RowKey::Conflict { .. } | RowKey::Inactive(_) => {
+            RowKey::Alias(_)
+            | RowKey::AccessRace(_)
+            | RowKey::LinkIndex { .. }
+            | RowKey::VersionIndex { .. }
+            | RowKey::Conflict { .. }
+            | RowKey::Inactive(_) => {
                 tables.index_rows.stored.insert((shard, key.to_vec(), value.to_vec()));
             }
         }
@@ -166,15 +174,14 @@ impl SiteChecker {
 
     fn add_partial_records(&mut self) {
         for (shard, inode, mut record, is_tombstone) in std::mem::take(&mut self.partial_records) {
-            match self.version_rows.remove(&inode) {
-                Some(versions) => record.versions.extend(versions),
-                None => report!(self.violations, CorruptRow, "the version rows of file {inode} are missing"),
-            }
-            record.versions.sort_by_key(|version| version.timestamp);
+            let rows = self.overflow_rows.remove(&inode).unwrap_or_default();
+            let index_rows = rows.list_index_rows(inode, &record).into_iter();
+            self.tables.index_rows.expected.extend(index_rows.map(|(key, value)| (shard, key.encode().into(), value)));
+            rows.complete_record(inode, &mut record, &mut self.violations);
             self.add_file(shard, inode, &record, is_tombstone);
         }
-        for inode in self.version_rows.keys() {
-            report!(self.violations, CorruptRow, "file {inode} has version rows that no record refers to");
+        for inode in self.overflow_rows.keys() {
+            report!(self.violations, CorruptRow, "file {inode} has link or version rows that no record refers to");
         }
     }
 

@@ -16,6 +16,7 @@ mod compare;
 mod derived;
 mod digest;
 mod online;
+mod overflow;
 mod report;
 mod resolve;
 mod structure;

@@ -4,14 +4,17 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{FileKind, FileRecord, Inode, Location, Ownership, Version};
+use pandofs_crdt::{FileKind, FileRecord, Inode, Location, Ownership, Version, VersionRows};
 use pandofs_protocol::{Attributes, Content, FileLocation, OpenFile, VersionId};
+use pandofs_runtime::probe;
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{Interrupt, LockId, LockMode, ReadView, Row, Transaction};
 use pandofs_transport::{ShardId, SiteId};
+use serde::de::DeserializeOwned;
 
 use crate::locks::get_file_lock;
-use crate::rows::{RowKey, decode_stored, ranges};
+use crate::overflow::{load_copy_version, load_versions};
+use crate::rows::{RowKey, decode_stored};
 
 /// The rows of an inode's home shard, each read under a lock.
 pub(crate) trait RowSource {
@@ -59,36 +62,55 @@ impl RowSource for &Table {
     }
 }
 
-pub(crate) fn load_record<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<FileRecord>, S::Error> {
-    match load_record_row(RowKey::File, inode, source)? {
-        None => load_record_row(RowKey::Tombstone, inode, source),
-        record => Ok(record),
+/// A [`RowSource`] for changes, which also search the links of a file.
+pub(crate) trait RangeSource: RowSource {
+    fn scan_first_rows(&mut self, lock: LockId, range: KeyRange, row_count: usize) -> Result<Vec<Row>, Self::Error>;
+}
+
+impl RangeSource for (&mut Transaction<'_>, ShardId) {
+    fn scan_first_rows(&mut self, lock: LockId, range: KeyRange, row_count: usize) -> Result<Vec<Row>, Interrupt> {
+        self.0.scan_range(self.1, lock, range, row_count)
     }
 }
 
-/// `create_key` is [`RowKey::File`] or [`RowKey::Tombstone`].
-pub(crate) fn load_record_row<S: RowSource>(
-    create_key: fn(Inode) -> RowKey,
-    inode: Inode,
-    source: &mut S,
-) -> Result<Option<FileRecord>, S::Error> {
-    let value = source.get_row(get_file_lock(inode), &create_key(inode).encode_inline())?;
+impl RangeSource for &Table {
+    fn scan_first_rows(&mut self, _: LockId, range: KeyRange, row_count: usize) -> Result<Vec<Row>, Infallible> {
+        Ok(self.scan(&range, ScanLimit::with_row_count(row_count)))
+    }
+}
+
+/// The record of `inode` with all its versions, but of many links only the first.
+pub(crate) fn load_record<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<FileRecord>, S::Error> {
+    let Some(mut record) = load_partial_record(inode, source)? else { return Ok(None) };
+    load_versions(inode, &mut record, source).map(|()| Some(record))
+}
+
+/// Like [`load_record`], but of many versions it can have only the head. See [`crate::overflow`].
+pub(crate) fn load_partial_record<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<FileRecord>, S::Error> {
+    let value = match source.get_row(get_file_lock(inode), &RowKey::File(inode).encode_inline())? {
+        None => source.get_row(get_file_lock(inode), &RowKey::Tombstone(inode).encode_inline())?,
+        value => value,
+    };
     value.map(|value| complete_record(inode, &value, source)).transpose()
 }
 
-/// Decodes the `value` of a `File` or `Tombstone` row, and adds the versions that have rows of their own.
+/// Decodes the `value` of a `File` or `Tombstone` row, and adds the versions that a partial record must have.
 pub(crate) fn complete_record<S: RowSource>(
     inode: Inode,
     value: &[u8],
     source: &mut S,
 ) -> Result<FileRecord, S::Error> {
-    let mut record: FileRecord = decode_stored(value);
-    if record.has_version_rows {
-        let rows = source.scan_rows(get_file_lock(inode), &ranges::get_version_prefix(inode))?;
-        record.versions.extend(rows.iter().map(|(_, value)| decode_stored::<Version>(value)));
-        record.versions.sort_by_key(|version| version.timestamp);
+    let mut record: FileRecord = decode_record_row(value);
+    if record.links.is_empty() || record.overflow.version_rows == VersionRows::Unindexed {
+        load_versions(inode, &mut record, source)?;
     }
     Ok(record)
+}
+
+/// Decodes a record, or a row with one of its links or versions.
+pub(crate) fn decode_record_row<T: DeserializeOwned>(value: &[u8]) -> T {
+    probe!("namespace.record_bytes_accessed" with value.len());
+    decode_stored(value)
 }
 
 pub(crate) fn load_copy_owner<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<Inode>, S::Error> {
@@ -98,19 +120,26 @@ pub(crate) fn load_copy_owner<S: RowSource>(inode: Inode, source: &mut S) -> Res
 /// A file with a record of its own, or a conflict copy.
 pub(crate) struct File {
     pub inode: Inode,
-    /// For a conflict copy, the record that holds its version.
+    /// For a conflict copy, the record that holds its version. It can be partial.
     pub record: FileRecord,
     pub is_copy: bool,
 }
 
 impl File {
     pub fn load<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<Self>, S::Error> {
-        if let Some(record) = load_record(inode, source)? {
+        if let Some(record) = load_partial_record(inode, source)? {
             return Ok(Some(Self { inode, record, is_copy: false }));
         }
         let Some(owner) = load_copy_owner(inode, source)? else { return Ok(None) };
-        let record = load_record(owner, source)?.filter(|record| record.get_copy_version(inode).is_some());
-        Ok(record.map(|record| Self { inode, record, is_copy: true }))
+        let Some(mut record) = load_partial_record(owner, source)? else { return Ok(None) };
+        load_copy_version(owner, &mut record, inode, source)?;
+        Ok(record.get_copy_version(inode).is_some().then_some(Self { inode, record, is_copy: true }))
+    }
+
+    /// Loads what [`Self::find_successor`] reads for `base`.
+    pub fn load_base<S: RowSource>(&mut self, base: VersionId, source: &mut S) -> Result<(), S::Error> {
+        let is_visible = self.is_copy || self.get_version().timestamp == base;
+        if is_visible { Ok(()) } else { load_versions(self.inode, &mut self.record, source) }
     }
 
     pub fn get_version(&self) -> &Version {
@@ -160,7 +189,7 @@ impl File {
     }
 
     /// The version that a handle at `site` must continue from instead of `base`, if any: one that was written at `site`
-    /// in place of `base`, or with `follows_remote` whichever is visible.
+    /// in place of `base`, or with `follows_remote` whichever is visible. Requires [`Self::load_base`].
     pub fn find_successor(&self, base: VersionId, site: SiteId, follows_remote: bool) -> Option<&Version> {
         let visible = self.get_version();
         if visible.timestamp == base {

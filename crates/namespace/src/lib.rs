@@ -5,7 +5,7 @@
 //!
 //! | Concern | Modules |
 //! |---|---|
-//! | What is stored, and which lock protects it | [`rows`], `locks`, `writes` |
+//! | What is stored, and which lock protects it | [`rows`], `locks`, `writes`, `overflow` |
 //! | What each replica keeps in memory | `application` |
 //! | Requests | `service`, `permissions`, `xattrs`, `file`, `file_locks` |
 //! | Calls that read, and calls that write | `query`, `mutation` |
@@ -26,6 +26,7 @@ mod maintenance;
 mod mapping_claims;
 mod merge;
 mod mutation;
+mod overflow;
 mod permissions;
 mod query;
 mod retention;

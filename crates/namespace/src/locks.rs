@@ -2,7 +2,7 @@
 //!
 //! | Lock | Protects | Shared | Exclusive |
 //! |---|---|---|---|
-//! | file | the `File`, `Tombstone`, `Version` and `Alias` rows of an inode, and its file locks | | every change |
+//! | file | the record of an inode, the rows of its links, versions and copies, and its file locks | | every change |
 //! | group | the `Entry` and `Conflict` rows of a name group | | every change |
 //! | header | a partition's header | changes of its entries and times | changes of state and ownership, splits |
 //! | directory | a directory's record, placement and visibility | a change of another depends on them | they can change |

@@ -1,9 +1,11 @@
 //! The row writes that follow from a change of a record or an entry. Local calls, merges and splits share them.
 
-use pandofs_crdt::{DirectoryRecord, DirectoryState, Entry, FileRecord, Inode, Version};
+use pandofs_crdt::{DirectoryRecord, DirectoryState, Entry, FileRecord, Inode, Overflow};
 use pandofs_runtime::codec::{InlineValue, encode_inline};
+use pandofs_runtime::probe;
 use pandofs_store::Write;
 
+use crate::overflow::OverflowRows;
 use crate::rows::{AccessRace, Counts, Header, HeaderDelta, InlineKey, RowKey};
 
 /// What the rows of a file record depend on, other than its claims and the value of its own row.
@@ -12,24 +14,26 @@ pub(crate) struct FileSummary {
     deleted_at: Option<u64>,
     /// Sorted.
     copies: Vec<Inode>,
-    /// The versions that have rows of their own, sorted by timestamp.
-    other_versions: Vec<Version>,
+    rows: OverflowRows,
     predecessors: Box<[Inode]>,
     access_race: Option<AccessRace>,
 }
 
 impl FileSummary {
+    /// `record` must be as it was loaded.
     pub fn new(record: &FileRecord) -> Self {
+        Self::with_rows(record, OverflowRows::from_stored(record))
+    }
+
+    fn with_rows(record: &FileRecord, rows: OverflowRows) -> Self {
         let mut copies: Vec<_> = record.list_copies().into_iter().map(|(inode, _)| inode).collect();
         copies.sort_unstable();
-        let head = record.get_head_version().map(|head| head.timestamp);
-        let other_versions = record.versions.iter().filter(|each| Some(each.timestamp) != head).cloned().collect();
         let predecessors = record.predecessors.clone();
         let access_race = record.attributes.ownership.find_overridden_assignment().and_then(|overridden_at| {
             Some(AccessRace { overridden_at, location: Some(record.list_visible_links().first()?.location.clone()) })
         });
         let deleted_at = record.is_deleted().then_some(record.changed_at);
-        Self { deleted_at, copies, other_versions, predecessors, access_race }
+        Self { deleted_at, copies, rows, predecessors, access_race }
     }
 
     fn is_deleted(&self) -> bool {
@@ -40,14 +44,13 @@ impl FileSummary {
         if self.is_deleted() { RowKey::Tombstone(inode) } else { RowKey::File(inode) }.encode_inline()
     }
 
-    /// The value of the record's own row, which holds only the head version.
+    /// The value of the record's own row.
     fn encode_value(&self, record: &FileRecord) -> InlineValue {
-        let (changed_at, has_version_rows) = (self.deleted_at.unwrap_or(0), !self.other_versions.is_empty());
-        if !has_version_rows && !record.has_version_rows && record.changed_at == changed_at {
+        let changed_at = self.deleted_at.unwrap_or(0);
+        if [self.rows.overflow, record.overflow] == [Overflow::default(); 2] && record.changed_at == changed_at {
             return encode_inline(record);
         }
-        let versions = record.get_head_version().cloned().into_iter().collect();
-        encode_inline(&FileRecord { versions, changed_at, has_version_rows, ..record.clone() })
+        encode_inline(&FileRecord { changed_at, ..self.rows.create_remainder(record) })
     }
 }
 
@@ -84,8 +87,15 @@ pub(crate) fn write_file(
     totals: &mut FileTotals,
     write: &mut impl FnMut(Write<&[u8]>),
 ) -> Vec<Inode> {
+    let write = &mut |row: Write<&[u8]>| {
+        probe!("namespace.record_bytes_accessed" with match row {
+            Write::Insert { key, value } | Write::Put { key, value } => key.len() + value.len(),
+            _ => row.get_key().len(),
+        });
+        write(row);
+    };
     let FileTotals { timestamp, counts, deleted } = totals;
-    let mut after = FileSummary::new(record);
+    let mut after = FileSummary::with_rows(record, OverflowRows::from_changed(record));
     after.deleted_at = after.deleted_at.and(Some(*timestamp));
     let (key, value) = (&after.encode_key(inode)[..], &after.encode_value(record)[..]);
     match &before {
@@ -102,8 +112,8 @@ pub(crate) fn write_file(
     deleted.extend(after.is_deleted().then_some(inode));
     let old_race = before.as_ref().and_then(|before| before.access_race.as_ref());
     write_access_race(inode, old_race, after.access_race.as_ref(), write);
-    let (old_copies, old_versions) = before.map(|before| (before.copies, before.other_versions)).unwrap_or_default();
-    write_versions(inode, &old_versions, &after.other_versions, write);
+    let (old_copies, old_rows) = before.map(|before| (before.copies, before.rows)).unwrap_or_default();
+    after.rows.write_changes(inode, &old_rows, write);
     let mut changed_copies = Vec::new();
     for &copy in old_copies.iter().filter(|copy| after.copies.binary_search(copy).is_err()) {
         write(Write::Delete { key: &RowKey::Alias(copy).encode_inline() });
@@ -124,25 +134,11 @@ pub(crate) fn delete_file(
     write: &mut impl FnMut(Write<&[u8]>),
 ) {
     write(Write::Delete { key: &summary.encode_key(inode) });
-    write_versions(inode, &summary.other_versions, &[], write);
+    OverflowRows::default().write_changes(inode, &summary.rows, write);
     for &predecessor in &summary.predecessors {
         write(Write::Delete { key: &RowKey::Revival(predecessor).encode_inline() });
     }
     totals.counts.add_records(true, -1);
-}
-
-/// Writes only the versions that differ. Both lists are sorted by timestamp.
-fn write_versions(inode: Inode, before: &[Version], after: &[Version], write: &mut impl FnMut(Write<&[u8]>)) {
-    let encode_key = |version: &Version| RowKey::Version { inode, timestamp: version.timestamp }.encode_inline();
-    let find = |versions: &[Version], version: &Version| {
-        versions.binary_search_by_key(&version.timestamp, |each| each.timestamp)
-    };
-    for version in before.iter().filter(|version| find(after, version).is_err()) {
-        write(Write::Delete { key: &encode_key(version) });
-    }
-    for version in after.iter().filter(|version| !find(before, version).is_ok_and(|index| before[index] == **version)) {
-        write(Write::Put { key: &encode_key(version), value: &encode_inline(version) });
-    }
 }
 
 fn write_access_race(
@@ -255,6 +251,7 @@ mod tests {
         (1000..3000).for_each(|time| apply_write(&mut record, time, 0));
         assert_eq!(record.list_copies().len(), 1999);
 
+        record.overflow.version_rows = pandofs_crdt::VersionRows::Indexed { is_head_isolated: true };
         let (before, mut writes) = (FileSummary::new(&record), Vec::new());
         apply_write(&mut record, 3000, 2999);
         write_file(Inode(5), Some(before), &record, &mut FileTotals::new(3000), &mut |write| {

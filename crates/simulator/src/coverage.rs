@@ -47,6 +47,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.name_group_merged_twice", 200),
     ("namespace.placements_pruned", 200),
     ("namespace.purge_deferred", 200),
+    ("namespace.record_bytes_accessed", 200),
     ("namespace.revival_followed", 200),
     ("namespace.stable_cycle_pinned", 20_000),
     ("namespace.topology_effects_corrected", 200),

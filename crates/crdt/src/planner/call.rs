@@ -4,7 +4,7 @@ use pandofs_types::SiteId;
 
 use crate::{
     AttributeUpdate, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource, FileKind, FileRecord,
-    FileTime, Inode, Location, Operation, Ownership, StateChange, Timestamp, Topology,
+    FileTime, Inode, LoadedRows, Location, Operation, Ownership, RecordPart, StateChange, Timestamp, Topology,
 };
 
 /// A local call. Locations are visible names, and a file's `inode` may be that of a conflict copy.
@@ -94,6 +94,16 @@ pub enum TopologyLock {
 pub trait View: EntrySource {
     /// Reads the record of `inode` for update.
     fn read_file(&mut self, inode: Inode) -> Result<Option<FileRecord>, Self::Error>;
+
+    /// The rows of `part` that `record` lacks. Called only if that, which `read_file` has returned, is partial.
+    fn read_file_part(
+        &mut self,
+        _inode: Inode,
+        _record: &FileRecord,
+        _part: RecordPart<'_>,
+    ) -> Result<LoadedRows, Self::Error> {
+        Ok(LoadedRows::default())
+    }
 
     /// The file whose [`FileRecord::list_copies`] includes `inode`. Called only if `inode` has no record.
     fn read_copy_owner(&mut self, inode: Inode) -> Result<Option<Inode>, Self::Error>;

@@ -6,8 +6,8 @@ use super::reader::{PlanResult, Reader};
 use super::small_map::SmallMap;
 use super::{CallContext, FileUpdate, Plan, TopologyLock, View};
 use crate::{
-    Change, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, Stamp, StateChange, Timestamp, diff_claims,
-    update_entries,
+    Change, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, RecordPart, Stamp, StateChange, Timestamp,
+    diff_claims, update_entries,
 };
 
 /// The directories whose mtime an operation sets.
@@ -46,6 +46,15 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
     /// The record of a file that the draft is about to change.
     pub fn load_file(&mut self, inode: Inode) -> Result<&mut FileRecord, V::Error> {
         self.files.get_or_try_insert(&inode, || Ok(self.reader.read_file(inode)?.cloned().unwrap_or_default()))
+    }
+
+    /// Like [`Self::load_file`], for a change that reads `part`.
+    pub fn load_file_part(&mut self, inode: Inode, part: RecordPart<'_>) -> Result<&mut FileRecord, V::Error> {
+        let rows = self.reader.read_file_part(inode, part)?;
+        if let Some(record) = self.files.get_mut(&inode) {
+            record.add_rows(rows);
+        }
+        self.load_file(inode)
     }
 
     /// The record of a directory that the draft is about to change.

@@ -5,7 +5,7 @@ use super::reader::PlanResult;
 use super::{PlanError, View};
 use crate::{
     AttributeUpdate, Change, Claim, Content, Entry, FileChange, FileRecord, FileTime, Inode, LinkId, Location,
-    PinTarget, Timestamp, Tombstone, Version,
+    PinTarget, RecordPart, Timestamp, Tombstone, Version,
 };
 
 impl<V: View> Draft<'_, '_, V> {
@@ -17,7 +17,7 @@ impl<V: View> Draft<'_, '_, V> {
         mtime: FileTime,
         copy_inode: Inode,
     ) -> PlanResult<(), V> {
-        let record = &*self.load_file(inode)?;
+        let record = &*self.load_file_part(inode, RecordPart::Overwrite(content))?;
         let head = record.get_head_version().ok_or(PlanError::Inconsistent(inode))?;
         let base = base.map_or(Some(head), |base| record.get_version(base));
         let observed = list_versions(record, |version| {
@@ -52,8 +52,12 @@ impl<V: View> Draft<'_, '_, V> {
         parents: TouchedParents,
     ) -> PlanResult<(), V> {
         let unused_id = LinkId::Derived { timestamp: self.get_next_timestamp(), inode: claim.inode };
-        let record = self.load_file(claim.inode)?;
-        let link_id = match replaced.map(|claim| LinkId::Derived { timestamp: claim.timestamp, inode: claim.inode }) {
+        let derived_id = replaced.map(|claim| LinkId::Derived { timestamp: claim.timestamp, inode: claim.inode });
+        if let Some(link_id) = derived_id {
+            self.load_file_part(claim.inode, RecordPart::Link(link_id))?;
+        }
+        let record = self.load_file_part(claim.inode, RecordPart::Link(claim.link_id))?;
+        let link_id = match derived_id {
             None => claim.link_id,
             Some(link_id) if record.links.iter().any(|link| link.link_id == link_id) => unused_id,
             Some(link_id) => link_id,
@@ -65,10 +69,11 @@ impl<V: View> Draft<'_, '_, V> {
 
     pub fn unlink_file(&mut self, claim: &Claim, parents: TouchedParents) -> PlanResult<(), V> {
         let removed_at = self.get_next_timestamp();
-        let record = self.load_file(claim.inode)?;
+        self.load_file_part(claim.inode, RecordPart::Versions)?;
+        let record = self.load_file_part(claim.inode, RecordPart::Link(claim.link_id))?;
         let link = record.links.iter().rfind(|link| link.link_id == claim.link_id);
         let link = link.ok_or(PlanError::Inconsistent(claim.inode))?.clone();
-        let tombstone = Tombstone { removed_at, link, observed_versions: list_versions(record, |_| true) };
+        let tombstone = Tombstone { removed_at, link, observed_versions: list_newest_versions(record) };
         let observed = list_placements(record, claim.link_id);
         let is_last_link = observed.len() == record.links.len();
         self.emit_operation(
@@ -87,6 +92,7 @@ impl<V: View> Draft<'_, '_, V> {
             let tombstone = self.load_file(inode)?.tombstones.last().ok_or(PlanError::Inconsistent(inode))?;
             (tombstone.removed_at, PinTarget::Revived)
         } else {
+            self.load_file_part(inode, RecordPart::Link(link_id))?;
             (timestamp, PinTarget::Link)
         };
         let change = FileChange::Pin { placement, link_id, location: entry.get_location(), target };
@@ -96,7 +102,7 @@ impl<V: View> Draft<'_, '_, V> {
     /// Removes from `owner` the losing `version` and its duplicates. A hidden duplicate that is newer than the head
     /// stays: another site can show it as the head, and detach this site's head.
     fn detach_copy(&mut self, owner: Inode, version: Timestamp) -> PlanResult<PinTarget, V> {
-        let record = &*self.load_file(owner)?;
+        let record = &*self.load_file_part(owner, RecordPart::Versions)?;
         let (head, loser) =
             record.get_head_version().zip(record.get_version(version)).ok_or(PlanError::Inconsistent(owner))?;
         let observed =
@@ -109,6 +115,16 @@ impl<V: View> Draft<'_, '_, V> {
 
 fn list_placements(record: &FileRecord, link_id: LinkId) -> Vec<Timestamp> {
     record.links.iter().filter(|link| link.link_id == link_id).map(|link| link.timestamp).collect()
+}
+
+/// The newest version of each site.
+fn list_newest_versions(record: &FileRecord) -> Vec<Timestamp> {
+    let mut newest: Vec<Timestamp> = Vec::new();
+    for version in &record.versions {
+        newest.retain(|older| older.origin != version.timestamp.origin);
+        newest.push(version.timestamp);
+    }
+    newest
 }
 
 fn list_versions(record: &FileRecord, is_included: impl Fn(&Version) -> bool) -> Vec<Timestamp> {

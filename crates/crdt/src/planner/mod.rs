@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 pub use self::call::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View};
 use self::draft::{Draft, NO_PARENTS, TouchedParents};
 use self::reader::{PlanResult, Reader};
-use crate::{Change, Claim, Entry, EntryChange, EntrySource, FileChange, Inode, Location};
+use crate::{Change, Claim, Entry, EntryChange, EntrySource, FileChange, Inode, Location, RecordPart};
 
 /// Plans `call` against `view`, without changing it.
 pub fn plan_call<V: View>(view: &mut V, context: &CallContext<'_>, call: &Call) -> Result<Plan, PlanError<V::Error>> {
@@ -94,6 +94,9 @@ impl<'a> Intent<'a> {
             }
             Call::WriteFile { inode, base, .. } => {
                 intent.source = reader.find_unplaced_entry(*inode)?;
+                if base.is_some() {
+                    reader.read_file_part(*inode, RecordPart::Versions)?;
+                }
                 if let (Some(base), Some(record)) = (base, reader.read_file(*inode)?) {
                     let base_content = record.get_version(*base).map(|version| &version.content);
                     let head_content = record.get_head_version().map(|version| &version.content);

@@ -2,7 +2,7 @@
 
 use super::small_map::SmallMap;
 use super::{PlanError, View};
-use crate::{Claim, Entry, EntrySource, FileRecord, Inode, Location, NameGroup, Topology};
+use crate::{Claim, Entry, EntrySource, FileRecord, Inode, LoadedRows, Location, NameGroup, RecordPart, Topology};
 
 pub(super) type PlanResult<T, V> = Result<T, PlanError<<V as EntrySource>::Error>>;
 
@@ -20,6 +20,17 @@ impl<'a, V: View> Reader<'a, V> {
 
     pub fn read_file(&mut self, inode: Inode) -> Result<Option<&FileRecord>, V::Error> {
         Ok(self.files.get_or_try_insert(&inode, || self.view.read_file(inode))?.as_ref())
+    }
+
+    /// Adds `part` to the record of `inode`, and returns the rows that it lacked.
+    pub fn read_file_part(&mut self, inode: Inode, part: RecordPart<'_>) -> Result<LoadedRows, V::Error> {
+        let record = self.files.get_or_try_insert(&inode, || self.view.read_file(inode))?;
+        let Some(record) = record.as_mut().filter(|record| record.is_partial()) else {
+            return Ok(LoadedRows::default());
+        };
+        let rows = self.view.read_file_part(inode, record, part)?;
+        record.add_rows(rows.clone());
+        Ok(rows)
     }
 
     /// Declares that the newly allocated `inode` has no record, which saves reading it.
@@ -49,6 +60,7 @@ impl<'a, V: View> Reader<'a, V> {
             Some(record) => record.list_claims(inode),
             None => {
                 let owner = self.view.read_copy_owner(inode)?.ok_or(PlanError::NotFound)?;
+                self.read_file_part(owner, RecordPart::Versions)?;
                 self.read_file(owner)?.ok_or(PlanError::NotFound)?.list_claims(owner)
             }
         };

@@ -108,7 +108,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
             }
             FileChange::Unlink { observed, tombstone, is_last_link } => {
                 removed_placements.extend(observed);
-                released.extend(tombstone.observed_versions.iter().filter(|_| *is_last_link));
+                released.extend(is_last_link.then_some(tombstone));
                 tombstones.insert(timestamp.origin, tombstone);
             }
             FileChange::Write { observed, observed_unlinks, content, copy_inode, .. } => {
@@ -127,13 +127,17 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     }
     placements.retain(|timestamp, _| !removed_placements.contains(&timestamp));
     versions.retain(|timestamp, _| !removed_versions.contains(&timestamp));
-    let has_unreleased_version = versions.keys().any(|timestamp| !released.contains(&timestamp));
-    versions.retain(|timestamp, _| !has_unreleased_version || !released.contains(&timestamp));
+    let has_observed = |tombstone: &Tombstone, version: &Timestamp| {
+        tombstone.observed_versions.iter().any(|newest| newest.origin == version.origin && newest >= version)
+    };
+    let is_released = |version: &Timestamp| released.iter().any(|tombstone| has_observed(tombstone, version));
+    let has_unreleased_version = !versions.keys().all(is_released);
+    versions.retain(|timestamp, _| !has_unreleased_version || !is_released(timestamp));
 
     let mut links: BTreeMap<_, _> =
         placements.iter().map(|(timestamp, (id, location))| (*id, (*timestamp, *location))).collect();
     let has_raced = |tombstone: &&Tombstone| {
-        let mut unobserved = versions.iter().filter(|(timestamp, _)| !tombstone.observed_versions.contains(timestamp));
+        let mut unobserved = versions.iter().filter(|(timestamp, _)| !has_observed(tombstone, timestamp));
         unobserved.any(|(_, version)| !version.observed_unlinks.contains(&tombstone.removed_at))
     };
     let is_revived = links.is_empty() && has_unreleased_version && tombstones.values().any(has_raced);

@@ -56,7 +56,9 @@ pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<C
 fn find_reviving_tombstone(record: &FileRecord) -> Option<&Tombstone> {
     let has_race = record.versions.iter().filter(|version| !version.is_released).any(|version| {
         record.tombstones.iter().any(|tombstone| {
-            !tombstone.observed_versions.contains(&version.timestamp)
+            let mut own_site =
+                tombstone.observed_versions.iter().filter(|each| each.origin == version.timestamp.origin);
+            own_site.all(|observed| *observed < version.timestamp)
                 && !version.observed_unlinks.contains(&tombstone.removed_at)
         })
     });

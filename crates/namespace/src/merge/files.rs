@@ -10,6 +10,7 @@ use pandofs_crdt::{
     Change, ClaimChange, DiscardedMove, FileChange, FileRecord, Inode, Operation, PinTarget, diff_claims,
 };
 use pandofs_runtime::hash::mix_bits;
+use pandofs_storage::KeyRange;
 use pandofs_store::{JobAborted, JobStep, LockId, LockMode, RemoteOperations, Row, WriteBatch};
 use pandofs_transport::ShardId;
 
@@ -17,8 +18,9 @@ use super::NotPrefetched;
 use super::message::Outbox;
 use super::move_log::append_moves;
 use crate::application::NodeState;
-use crate::file::{RowSource, load_record};
+use crate::file::{RangeSource, RowSource, load_partial_record};
 use crate::locks::get_file_lock;
+use crate::overflow::Selection;
 use crate::retention::DisplacementLog;
 use crate::rows::RowKey;
 use crate::stream::peek_inode;
@@ -44,7 +46,7 @@ pub(super) async fn apply_operations(state: &NodeState, shard: ShardId, step: &m
     for (deferred, mut output, messages) in step.run_computations(parts).await? {
         for operations in group_by_record(&deferred) {
             step.yield_if_due().await?;
-            let load = || load_record(operations[0].inode, &mut step.get_table());
+            let load = || load_record(operations, &mut step.get_table());
             let Ok(stored) = if needs_read(operations) { load() } else { Ok(None) };
             output.apply_record(stored, operations, &mut outbox);
         }
@@ -101,6 +103,16 @@ fn needs_read(operations: &[Operation]) -> bool {
     !matches!(operations[0].change, Change::File(FileChange::Create { .. }))
 }
 
+/// The record that `operations` change, with the rows that they need.
+fn load_record<S: RangeSource>(operations: &[Operation], source: &mut S) -> Result<Option<FileRecord>, S::Error> {
+    let inode = operations[0].inode;
+    let mut record = load_partial_record(inode, source)?;
+    if let Some(record) = record.as_mut().filter(|record| record.is_partial()) {
+        record.add_rows(Selection::from_operations(record, operations).read_rows(inode, record, source)?);
+    }
+    Ok(record)
+}
+
 /// The value of a record's `File` row, which is the first that [`load_record`] reads.
 struct PrefetchedRow(Option<Bytes>);
 
@@ -112,6 +124,12 @@ impl RowSource for PrefetchedRow {
     }
 
     fn scan_rows(&mut self, _: LockId, _: &[u8]) -> Result<Vec<Row>, NotPrefetched> {
+        Err(NotPrefetched)
+    }
+}
+
+impl RangeSource for PrefetchedRow {
+    fn scan_first_rows(&mut self, _: LockId, _: KeyRange, _: usize) -> Result<Vec<Row>, NotPrefetched> {
         Err(NotPrefetched)
     }
 }
@@ -144,7 +162,7 @@ impl Output {
     ) -> Vec<Operation> {
         let (mut rows, mut deferred) = (values.into_iter().map(PrefetchedRow), Vec::new());
         for operations in group_by_record(operations) {
-            let mut load = || load_record(operations[0].inode, &mut rows.next().expect("the row was read"));
+            let mut load = || load_record(operations, &mut rows.next().expect("the row was read"));
             match if needs_read(operations) { load() } else { Ok(None) } {
                 Ok(stored) => self.apply_record(stored, operations, outbox),
                 Err(NotPrefetched) => deferred.extend_from_slice(operations),

@@ -116,7 +116,8 @@ impl Mutation<'_, '_> {
             self.load_file_locks(registration.inode)?.check_holder(registration.holder)?;
         }
         let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(commit.inode));
-        let target = HandleTarget::load_for_commit(commit, source)?.ok_or(Error::StaleInode)?;
+        let mut target = HandleTarget::load_for_commit(commit, source)?.ok_or(Error::StaleInode)?;
+        target.file.load_base(commit.base, source)?;
         let (file, inode, site) = (&target.file, target.file.inode, self.service.store.site);
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());

@@ -1,15 +1,17 @@
 //! Locked reads of a transaction, for the calls' own checks and for the planner.
 
 use pandofs_crdt::{
-    DirectoryState, Entry, EntrySource, FileRecord, Inode, Location, NameGroup, Topology, TopologyLock, View,
+    DirectoryState, Entry, EntrySource, FileRecord, Inode, LoadedRows, Location, NameGroup, RecordPart, Topology,
+    TopologyLock, View,
 };
 use pandofs_protocol::{Error, NameHash, Redirect};
 use pandofs_store::{Interrupt, LockMode};
 use pandofs_transport::ShardId;
 
 use super::{CallResult, Mutation};
-use crate::file::{File, load_copy_owner, load_record};
+use crate::file::{File, load_copy_owner, load_partial_record};
 use crate::locks::{get_directory_lock, get_group_lock, get_header_lock, get_token_lock};
+use crate::overflow::Selection;
 use crate::revival::HandleTarget;
 use crate::rows::{Header, RowKey, decode_entry, decode_name_group, ranges};
 use crate::service::Failure;
@@ -125,7 +127,12 @@ impl View for Mutation<'_, '_> {
             return Ok(Some(record));
         }
         let shard = self.state.shards.get_home_shard(inode);
-        Ok(load_record(inode, &mut (&mut *self.transaction, shard))?)
+        Ok(load_partial_record(inode, &mut (&mut *self.transaction, shard))?)
+    }
+
+    fn read_file_part(&mut self, inode: Inode, record: &FileRecord, part: RecordPart<'_>) -> CallResult<LoadedRows> {
+        let shard = self.state.shards.get_home_shard(inode);
+        Ok(Selection::from_part(part).read_rows(inode, record, &mut (&mut *self.transaction, shard))?)
     }
 
     fn read_copy_owner(&mut self, inode: Inode) -> CallResult<Option<Inode>> {

@@ -42,7 +42,8 @@ impl PointReader<'_, '_> {
                 Reply::File(self.open_file(user, *inode, *mask, *is_open)?.file.to_open_file(false))
             }
             Call::CheckVersion { inode, base } => {
-                let target = self.open_file(user, *inode, AccessMask::NONE, true)?;
+                let mut target = self.open_file(user, *inode, AccessMask::NONE, true)?;
+                target.file.load_base(*base, self.view)?;
                 let file = &target.file;
                 target.find_successor(*base, site, false).map_or(Reply::Done, |version| {
                     let (attributes, content) = (file.get_version_attributes(version), file.get_content(version));

@@ -2,6 +2,7 @@
 //!
 //! The secret is a row of the topology shard, so tokens outlast restarts. It is created at its first use, and never changes.
 
+use pandofs_crdt::Link;
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
     AccessMask, Call, CommitOutcome, Error, FileKind, Inode, InodeToken, Reply, Request, Response, is_directory_inode,
@@ -15,7 +16,7 @@ use super::peer::PeerRequest;
 use crate::file::File;
 use crate::locks::TOKEN_SECRET_LOCK;
 use crate::permissions::User;
-use crate::rows::{RowKey, TokenSecret, decode_stored};
+use crate::rows::{RowKey, TokenSecret, decode_stored, ranges};
 use crate::service::NamespaceService;
 
 /// A file with more links gets a token without a lookup only through one of the first.
@@ -113,8 +114,12 @@ impl NamespaceService {
     async fn list_file_parents(&self, shard: ShardId, inode: Inode) -> QueryResult<Vec<Inode>> {
         let file = self.store.reads.read(shard, |view| File::load(inode, view)).await?.ok_or(Error::StaleInode)?;
         let link_count = if file.is_copy { 1 } else { MAX_CHECKED_LINK_COUNT };
-        let others =
-            file.record.list_visible_links().into_iter().take(link_count).skip(1).map(|link| link.location.parent);
+        let mut links = Vec::from_iter(file.record.list_visible_links().into_iter().cloned());
+        if let Some(first) = links.first().filter(|_| !file.is_copy && file.record.overflow.unloaded_link_count > 0) {
+            let rows = self.scan_rows(shard, ranges::get_link_range_after(inode, first.link_id)).await?.rows;
+            links.extend(rows.iter().take(link_count).filter_map(|(_, value)| decode_stored::<Vec<Link>>(value).pop()));
+        }
+        let others = links.into_iter().take(link_count).skip(1).map(|link| link.location.parent);
         Ok([file.get_location(self.store.site).parent].into_iter().chain(others).collect())
     }
 }

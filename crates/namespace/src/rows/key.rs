@@ -1,7 +1,7 @@
 //! Row keys and key ranges.
 
 use bytes::{Buf, Bytes};
-use pandofs_crdt::{Inode, Location, Timestamp};
+use pandofs_crdt::{Inode, LinkId, Location, Timestamp};
 use pandofs_protocol::NameHash;
 use pandofs_transport::SiteId;
 use smallvec::SmallVec;
@@ -25,6 +25,9 @@ const MOVE_COUNT: u8 = 15;
 const PARTITION: u8 = 16;
 const REVIVAL: u8 = 17;
 const ACCESS_RACE: u8 = 24;
+const LINK: u8 = 25;
+const LINK_INDEX: u8 = 26;
+const VERSION_INDEX: u8 = 27;
 const TOKEN_SECRET: u8 = 28;
 const DISPLACED: u8 = 40;
 const LAST_TAG: u8 = DISPLACED;
@@ -63,6 +66,9 @@ pub enum RowKey {
     Inactive(Inode),
     Revival(Inode),
     AccessRace(Inode),
+    Link { inode: Inode, link_id: LinkId },
+    LinkIndex { inode: Inode, timestamp: Timestamp },
+    VersionIndex { inode: Inode, term: u64, timestamp: Timestamp },
 }
 
 impl RowKey {
@@ -105,6 +111,11 @@ impl RowKey {
             Self::Inactive(inode) => encode_prefix(&[INACTIVE], *inode, &[]),
             Self::Revival(inode) => encode_prefix(&[REVIVAL], *inode, &[]),
             Self::AccessRace(inode) => encode_prefix(&[ACCESS_RACE], *inode, &[]),
+            Self::Link { inode, link_id } => encode_prefix(&[LINK], *inode, &encode_link_id(*link_id)),
+            Self::LinkIndex { inode, timestamp } => encode_prefix(&[LINK_INDEX], *inode, &encode_timestamp(*timestamp)),
+            Self::VersionIndex { inode, term, timestamp } => {
+                join_fields([&ranges::get_version_index_prefix(*inode, *term), &encode_timestamp(*timestamp)])
+            }
             Self::Counts => join_fields([&[COUNTS]]),
         }
     }
@@ -143,6 +154,16 @@ impl RowKey {
             (INACTIVE, []) => Some(Self::Inactive(inode)),
             (REVIVAL, []) => Some(Self::Revival(inode)),
             (ACCESS_RACE, []) => Some(Self::AccessRace(inode)),
+            (LINK, []) => Some(Self::Link { inode, link_id: LinkId::Initial }),
+            (LINK, rest) => {
+                let (timestamp, source) = rest.split_at_checked(TIMESTAMP_BYTES)?;
+                let link_id = LinkId::Derived { timestamp: decode_timestamp(timestamp)?, inode: decode_inode(source)? };
+                Some(Self::Link { inode, link_id })
+            }
+            (LINK_INDEX, rest) => Some(Self::LinkIndex { inode, timestamp: decode_timestamp(rest)? }),
+            (VERSION_INDEX, mut rest) => {
+                Some(Self::VersionIndex { inode, term: rest.try_get_u64().ok()?, timestamp: decode_timestamp(rest)? })
+            }
             (DIRECTORY, []) => Some(Self::Directory(inode)),
             (SPLIT_REQUEST, []) => Some(Self::SplitRequest(inode)),
             (VERSION, rest) => Some(Self::Version { inode, timestamp: decode_timestamp(rest)? }),
@@ -171,6 +192,14 @@ fn encode_prefix(before: &[u8], inode: Inode, after: &[u8]) -> InlineKey {
 
 fn encode_timestamp(Timestamp { time, origin, sequence }: Timestamp) -> Vec<u8> {
     [&time.to_be_bytes()[..], &origin.0.to_be_bytes(), &sequence.to_be_bytes()].concat()
+}
+
+/// Keeps the order of [`LinkId`].
+fn encode_link_id(link_id: LinkId) -> Vec<u8> {
+    match link_id {
+        LinkId::Initial => Vec::new(),
+        LinkId::Derived { timestamp, inode } => [&encode_timestamp(timestamp)[..], &inode.0.to_be_bytes()].concat(),
+    }
 }
 
 fn decode_timestamp(mut bytes: &[u8]) -> Option<Timestamp> {
@@ -249,6 +278,15 @@ pub(crate) mod ranges {
         encode_prefix(&[VERSION], inode, &[]).into_vec()
     }
 
+    pub fn get_version_index_prefix(inode: Inode, term: u64) -> Vec<u8> {
+        encode_prefix(&[VERSION_INDEX], inode, &term.to_be_bytes()).into_vec()
+    }
+
+    /// The `Link` rows of `inode` that follow `link_id`.
+    pub fn get_link_range_after(inode: Inode, link_id: LinkId) -> KeyRange {
+        KeyRange::with_prefix(encode_prefix(&[LINK], inode, &[])).start_after(&RowKey::Link { inode, link_id }.encode())
+    }
+
     /// The `Expiry` rows of the tombstones that last changed up to `through`.
     pub fn get_expiry_range(through: u64) -> KeyRange {
         KeyRange::new(vec![EXPIRY], RowKey::Expiry { changed_at: through.saturating_add(1), inode: Inode(0) }.encode())
@@ -302,6 +340,9 @@ mod tests {
             RowKey::Inactive(inode),
             RowKey::Revival(inode),
             RowKey::AccessRace(inode),
+            RowKey::Link { inode, link_id: LinkId::Derived { timestamp, inode: Inode(9) } },
+            RowKey::LinkIndex { inode, timestamp },
+            RowKey::VersionIndex { inode, term: 7, timestamp },
             RowKey::LoggedMove { slot: 3 },
             RowKey::LoggedMoveCount,
             RowKey::TokenSecret,

@@ -25,9 +25,12 @@
 //! | `LoggedMoveCount` | `0F` | the number of moves ever logged | every shard |
 //! | `Revival` | `11` inode of a deleted file | its new inode, and the base version of that | the home of both |
 //! | `AccessRace` | `18` inode whose concurrent ownerships differ | [`AccessRace`] | the inode's home |
+//! | `Link` | `19` inode link id | the placements of a link other than the first, if the file has many | the inode's home |
+//! | `LinkIndex` | `1A` inode timestamp of a placement in a `Link` row | its link id | the inode's home |
+//! | `VersionIndex` | `1B` inode term timestamp, see [`list_version_terms`] | empty | the inode's home |
 //! | `Inactive` | `04` directory whose header is not live | empty | each partition of the directory |
 //!
-//! `File`, `Tombstone`, `Version`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
+//! `File`, `Tombstone`, `Version`, `Link`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
 //! and can differ between sites in its partitioning. The root's header is absent until it first changes.
 //!
 //! [`DirectoryRecord`]: pandofs_crdt::DirectoryRecord
@@ -119,6 +122,11 @@ pub fn combine_deltas(key: &[u8], value: Option<&[u8]>, deltas: &[&[u8]]) -> Opt
         }
         _ => panic!("the row {key:?} takes no deltas"),
     }
+}
+
+/// What a `Version` row is indexed under, if its file has many: the hash of its content, and its conflict copy's inode.
+pub fn list_version_terms(version: &Version) -> impl Iterator<Item = u64> + use<> {
+    [version.content.compute_hash()].into_iter().chain(version.copy_inode.map(|inode| inode.0))
 }
 
 /// The manifests with chunks that a row refers to. The site must keep those chunks.

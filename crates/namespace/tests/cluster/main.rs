@@ -6,6 +6,7 @@ mod collection;
 mod deep_trees;
 mod directory_times;
 mod histories;
+mod large_records;
 mod moves;
 mod scenarios;
 mod session;

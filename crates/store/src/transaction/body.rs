@@ -30,6 +30,8 @@ pub(crate) enum Query {
     Lock,
     Key(QueryKey),
     Prefix(QueryKey),
+    /// Up to this many rows of the range.
+    Range(Box<KeyRange>, usize),
     /// A request for [`Application::compute_value`].
     Computed(QueryKey),
 }
@@ -40,7 +42,7 @@ type QueryKey = SmallVec<[u8; 48]>;
 pub(crate) struct QueryResult {
     /// For [`Query::Key`] and [`Query::Computed`].
     value: Option<Bytes>,
-    /// For [`Query::Prefix`].
+    /// For [`Query::Prefix`] and [`Query::Range`].
     rows: Vec<Row>,
 }
 
@@ -50,6 +52,9 @@ impl Query {
             Self::Lock => QueryResult::default(),
             Self::Key(key) => QueryResult { value: table.get(key), rows: Vec::new() },
             Self::Prefix(prefix) => QueryResult { value: None, rows: scan_prefix(table, prefix) },
+            Self::Range(range, row_count) => {
+                QueryResult { value: None, rows: table.scan(range, ScanLimit::with_row_count(*row_count)) }
+            }
             Self::Computed(request) => {
                 QueryResult { value: Some(application.compute_value(request, pending)), rows: Vec::new() }
             }
@@ -132,6 +137,21 @@ impl Transaction<'_> {
         }
         let query = Query::Prefix(QueryKey::from_slice(prefix));
         Ok(self.get_fetched(shard, Access { lock, mode, query })?.rows.clone())
+    }
+
+    /// The first `row_count` rows of `range`, under an exclusive lock.
+    pub fn scan_range(
+        &mut self,
+        shard: ShardId,
+        lock: LockId,
+        range: KeyRange,
+        row_count: usize,
+    ) -> Result<Vec<Row>, Interrupt> {
+        let mode = LockMode::Exclusive;
+        if let Some(table) = self.try_local_lock(shard, lock, mode) {
+            return Ok(table.scan(&range, ScanLimit::with_row_count(row_count)));
+        }
+        Ok(self.get_fetched(shard, Access { lock, mode, query: Query::Range(range.into(), row_count) })?.rows.clone())
     }
 
     /// What [`Application::compute_value`] returns for `request` on the leader of `shard`, once this transaction holds

@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} refuses writes. Free space, enlarge the file system or add a node."
 
+      - alert: PandoFSDiskFailing
+        expr: pandofs_disk_failing == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: A disk of {{ $labels.node }} fails or blocks its calls. `pandofs status` has the error. Replace the disk.
+
       - alert: PandoFSSiteRestored
         expr: max without (site) (pandofs_peer_restored) == 1
         labels: { severity: critical }
@@ -84,6 +91,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The scrub has found corrupt file data on {{ $labels.node }}. Check its disk.
+
+      - alert: PandoFSDiskErrors
+        expr: increase(pandofs_disk_errors_total[1h]) > 0 unless pandofs_disk_failing == 1
+        labels: { severity: warning }
+        annotations:
+          summary: A disk of {{ $labels.node }} has returned errors in the last hour. Check its kernel log.
 
       - alert: PandoFSCallsSlow
         expr: histogram_quantile(0.99, sum without (node, kind) (rate(pandofs_call_duration_seconds_bucket[5m]))) > 0.5

@@ -159,9 +159,11 @@ impl SiteAnswers {
         let has_rank = |shard: ShardId| {
             self.map.placements.get(shard.to_index()).is_some_and(|placement| placement.list_voters().contains(&index))
         };
+        let disk_health = status.map(|status| status.disk_health.clone());
         let state = match status.map(|status| &status.consensus) {
             None => NodeState::Unreachable,
             Some(consensus) if consensus.failure.is_some() => NodeState::Failed,
+            _ if disk_health.as_ref().is_some_and(|health| !health.failures.is_empty()) => NodeState::DiskFailing,
             Some(consensus) if consensus.is_disk_full => NodeState::DiskFull,
             Some(consensus) if consensus.groups.iter().any(|group| !group.is_voter && has_rank(group.shard)) => {
                 NodeState::CatchingUp
@@ -175,6 +177,7 @@ impl SiteAnswers {
             replica_count: self.map.count_replicas(index),
             data: status.and_then(|status| status.chunks),
             disk: status.and_then(|status| status.disk_usage),
+            disk_health,
             certificate_expires_at: status.and_then(|status| status.certificate_expires_at),
             status: status.cloned(),
         }

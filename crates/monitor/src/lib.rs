@@ -7,6 +7,7 @@ mod access;
 mod collection;
 mod conflicts;
 mod history;
+mod links;
 mod metrics;
 mod problems;
 mod report;

@@ -58,6 +58,10 @@ const NODE_GAUGES: &[Definition<NodeValue>] = &[
     ("disk_available_bytes", "Free space in that file system", |node, _| Some(node.disk?.available_bytes as f64)),
     ("disk_full", "1 if the node refuses metadata or file data for lack of space",
         |node, status| Some((status.consensus.is_disk_full || node.data.is_some_and(|data| data.is_full)).into())),
+    ("disk_failing", "1 if calls to a disk of the node fail or are blocked",
+        |_, status| Some((!status.disk_health.failures.is_empty()).into())),
+    ("disk_stall_seconds", "Age of the oldest disk call in progress",
+        |_, status| Some(status.disk_health.stall_milliseconds as f64 / 1e3)),
     ("log_bytes", "Log that a restart would read", |_, status| Some(status.consensus.log_bytes as f64)),
     ("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate",
         |node, _| Some(node.certificate_expires_at? as f64)),
@@ -66,6 +70,7 @@ const NODE_GAUGES: &[Definition<NodeValue>] = &[
 #[rustfmt::skip]
 const NODE_COUNTERS: &[Definition<NodeValue>] = &[
     ("log_syncs", "Synchronous writes of the log", |_, status| Some(status.consensus.sync_count as f64)),
+    ("disk_errors", "Failed disk calls, except for lack of space", |_, status| Some(status.disk_health.error_count as f64)),
     ("checkpoints", "Checkpoints of the metadata", |_, status| Some(status.consensus.checkpoint_count as f64)),
 ];
 

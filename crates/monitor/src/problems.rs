@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use pandofs_server::DiskRole;
 use pandofs_transport::{NodeState as Membership, ShardId};
 use serde::Serialize;
 
 use crate::Verdict::{self, Degraded, Healthy, Unavailable};
-use crate::text::{format_duration, format_names};
+use crate::links::Links;
+use crate::text::{escape_path, format_duration, format_names};
 use crate::{NodeReport, NodeState, SiteReport};
 
 /// `pandofs-alerts.yml` has the same thresholds.
@@ -25,6 +27,30 @@ pub struct Problem {
     pub sites: Vec<String>,
     pub description: String,
     pub action: String,
+    #[serde(skip)]
+    pub(crate) effect: Effect,
+}
+
+/// What the summary says about a problem that degrades the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Effect {
+    Redundancy,
+    Links,
+    Lag,
+    ReadOnly,
+}
+
+impl Effect {
+    pub const ALL: [Self; 4] = [Self::Redundancy, Self::Links, Self::Lag, Self::ReadOnly];
+
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::Redundancy => "redundancy is reduced",
+            Self::Links => "links are down",
+            Self::Lag => "replication lags",
+            Self::ReadOnly => "writes are refused",
+        }
+    }
 }
 
 /// A condition of single nodes.
@@ -36,7 +62,7 @@ struct NodeRule {
     action: &'static str,
 }
 
-const NODE_RULES: [NodeRule; 10] = [
+const NODE_RULES: [NodeRule; 11] = [
     NodeRule {
         severity: Degraded,
         description: "no answer",
@@ -75,6 +101,12 @@ const NODE_RULES: [NodeRule; 10] = [
     },
     NodeRule {
         severity: Healthy,
+        description: "no prompt answer about file data",
+        is_affected: |node, _| node.state == NodeState::Up && node.data.is_none(),
+        action: "If this lasts, check the load of the machine and the node's log.",
+    },
+    NodeRule {
+        severity: Healthy,
         description: "disk more than 90% full",
         is_affected: |node, _| {
             node.state != NodeState::DiskFull && node.get_disk_utilization() > Some(MAX_DISK_UTILIZATION)
@@ -105,16 +137,17 @@ const NODE_RULES: [NodeRule; 10] = [
 
 impl Problem {
     fn new(severity: Verdict, site_name: &str, description: String, action: &str) -> Self {
-        Self { severity, sites: vec![site_name.into()], description, action: action.into() }
+        Self { severity, sites: vec![site_name.into()], description, action: action.into(), effect: Effect::Redundancy }
     }
 }
 
 /// The most severe first. `now` is in seconds since the Unix epoch.
 pub(crate) fn list_problems(sites: &[SiteReport], unimported_sites: &[String], now: f64) -> Vec<Problem> {
-    let cut_links = list_cut_links(sites);
+    let links = Links::new(sites);
     let mut problems = Vec::from_iter(sites.iter().flat_map(|site| list_site_problems(site, now)));
-    problems.extend(sites.iter().filter_map(|site| find_high_lag(site, sites, &cut_links)));
-    problems.extend(describe_cut_links(sites, cut_links));
+    problems.extend(sites.iter().filter_map(|site| find_high_lag(site, sites, &links)));
+    problems.extend(describe_partitions(sites, &links));
+    problems.extend(describe_relayed_links(&links));
     problems.extend(list_restored_sites(sites));
     problems.extend(list_blocked_cleanups(sites));
     problems.extend(unimported_sites.iter().map(|name| {
@@ -164,6 +197,7 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         let description = format!("one failure from losing the leader: {shards}");
         problems.push(create_problem(severity, description, "Stop no other node of the site."));
     }
+    problems.extend(describe_failing_disks(site));
     for rule in &NODE_RULES {
         let names = format_names(site.nodes.iter().filter(|node| (rule.is_affected)(node, now)).map(|node| &node.name));
         if !names.is_empty() {
@@ -173,6 +207,25 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
     problems
 }
 
+/// Gives the cause for the first node.
+fn describe_failing_disks(site: &SiteReport) -> Option<Problem> {
+    let nodes = || site.list_nodes_in_state(NodeState::DiskFailing);
+    let first = nodes().next()?;
+    let describe_failure = |(role, cause): (&DiskRole, &String)| {
+        let subject = match role {
+            DiskRole::Log => "log",
+            DiskRole::Tables => "tables",
+            DiskRole::Chunks => "file data",
+            DiskRole::ChunkIndex => "chunk index",
+        };
+        format!("; {subject} of {}: {}", first.name, escape_path(cause.as_bytes()))
+    };
+    let causes: String = first.disk_health.iter().flat_map(|health| &health.failures).map(describe_failure).collect();
+    let description = format!("disk failing: {}{causes}", format_names(nodes().map(|node| &node.name)));
+    let action = "Check the kernel log of the machine, and replace the disk. Stop no other node of the site meanwhile.";
+    Some(Problem::new(Degraded, &site.name, description, action))
+}
+
 fn format_shards(shards: &[ShardId]) -> Option<String> {
     let noun = if shards.len() == 1 { "shard" } else { "shards" };
     let format_shard =
@@ -180,48 +233,47 @@ fn format_shards(shards: &[ShardId]) -> Option<String> {
     (!shards.is_empty()).then(|| format!("{noun} {}", format_names(shards.iter().map(format_shard))))
 }
 
-/// The pairs of site names of which either does not hear the other, in both orders. A site that is down is in none.
-type CutLinks<'a> = BTreeSet<(&'a str, &'a str)>;
-
-fn list_cut_links(sites: &[SiteReport]) -> CutLinks<'_> {
-    let is_silent = |listener: &SiteReport, peer: &SiteReport| {
-        peer.silent_sites.is_some() && listener.silent_sites.iter().flatten().any(|name| *name == peer.name)
+/// One problem for each group of sites but the largest.
+fn describe_partitions(sites: &[SiteReport], links: &Links) -> Vec<Problem> {
+    let describe_group = |group: &Vec<&str>| {
+        let others = Vec::from_iter(links.groups.iter().flatten().filter(|name| !group.contains(name)));
+        let description = match others.len() + 1 == sites.len() {
+            true => "cut off from every other site".into(),
+            false => format!("cut off from {}, and no site can relay", format_names(others)),
+        };
+        let action = "Repair the network. Each side serves calls, and their writes merge when a link returns.";
+        let sites = group.iter().map(|name| name.to_string()).collect();
+        Problem { severity: Degraded, sites, description, action: action.into(), effect: Effect::Links }
     };
-    let pairs = sites.iter().flat_map(|first| sites.iter().map(move |second| (first, second)));
-    let cut_pairs = pairs.filter(|(first, second)| is_silent(first, second) || is_silent(second, first));
-    cut_pairs.map(|(first, second)| (first.name.as_str(), second.name.as_str())).collect()
+    links.groups.iter().skip(1).map(describe_group).collect()
 }
 
-/// Attributes the links to the sites that have the most of them, so that an isolated site is one problem.
-fn describe_cut_links(sites: &[SiteReport], all_links: CutLinks) -> Vec<Problem> {
-    let list_peers = |links: &CutLinks, name: &str| -> Vec<String> {
-        links.iter().filter(|(first, _)| *first == name).map(|(_, second)| second.to_string()).collect()
+/// Attributes the links to the sites that have the most of them.
+fn describe_relayed_links(links: &Links) -> Vec<Problem> {
+    let list_peers = |pairs: &BTreeSet<(&str, &str)>, name: &str| -> Vec<String> {
+        pairs.iter().filter(|(first, _)| *first == name).map(|(_, second)| second.to_string()).collect()
     };
-    let (mut links, mut problems) = (all_links.clone(), Vec::new());
-    while let Some((name, _)) = links.iter().copied().min_by_key(|(name, _)| Reverse(list_peers(&links, name).len())) {
-        let (description, action) = if list_peers(&all_links, name).len() + 1 == sites.len() {
-            let action = "Repair the network. The site serves calls, and its writes merge when a link returns.";
-            ("cut off from every other site".into(), action)
-        } else {
-            let action = "Repair the network. Meanwhile, any site that reaches both ends relays their writes.";
-            (format!("no direct link with {}", format_names(list_peers(&links, name))), action)
-        };
-        problems.push(Problem::new(Degraded, name, description, action));
-        links.retain(|&(first, second)| first != name && second != name);
+    let (mut pairs, mut problems) = (links.cut_pairs.clone(), Vec::new());
+    pairs.retain(|(first, second)| links.are_connected(first, second));
+    while let Some((name, _)) = pairs.iter().copied().min_by_key(|(name, _)| Reverse(list_peers(&pairs, name).len())) {
+        let description = format!("no direct link with {}", format_names(list_peers(&pairs, name)));
+        let action = "Repair the network. Meanwhile, other sites relay their writes.";
+        problems.push(Problem { effect: Effect::Links, ..Problem::new(Degraded, name, description, action) });
+        pairs.retain(|&(first, second)| first != name && second != name);
     }
     problems
 }
 
-/// Omits the lag that a cut link or an unavailable site explains.
-fn find_high_lag(site: &SiteReport, sites: &[SiteReport], cut_links: &CutLinks) -> Option<Problem> {
+/// Omits the lag that a partition or an unavailable site explains.
+fn find_high_lag(site: &SiteReport, sites: &[SiteReport], links: &Links) -> Option<Problem> {
     let is_available = |name: &str| sites.iter().any(|peer| peer.name == name && peer.unavailable_shards.is_empty());
-    let lags = site.lag.iter().filter(|lag| is_available(&lag.to) && !cut_links.contains(&(&site.name, &lag.to)));
+    let lags = site.lag.iter().filter(|lag| is_available(&lag.to) && links.are_connected(&site.name, &lag.to));
     let high_lags = Vec::from_iter(lags.filter(|lag| lag.data_seconds > Some(MAX_LAG_SECONDS)));
     let seconds = high_lags.iter().filter_map(|lag| lag.data_seconds).reduce(f64::max)?;
     let names = format_names(high_lags.iter().map(|lag| &lag.to));
     let description = format!("writes of the last {} have not reached {names}", format_duration(seconds));
     let action = "If the lag does not fall, check the bandwidth between the sites and the load of the receivers.";
-    Some(Problem::new(Degraded, &site.name, description, action))
+    Some(Problem { effect: Effect::Lag, ..Problem::new(Degraded, &site.name, description, action) })
 }
 
 fn list_restored_sites(sites: &[SiteReport]) -> impl Iterator<Item = Problem> {
@@ -229,7 +281,8 @@ fn list_restored_sites(sites: &[SiteReport]) -> impl Iterator<Item = Problem> {
     names.into_iter().map(|name| {
         let action =
             format!("Copy what you need from its mounts, then run `pandofs site retire --cluster DIR {name}`.");
-        Problem::new(Degraded, name, "refused as restored from a backup, and read-only".into(), &action)
+        let description = "refused as restored from a backup, and read-only".into();
+        Problem { effect: Effect::ReadOnly, ..Problem::new(Degraded, name, description, &action) }
     })
 }
 
@@ -249,6 +302,7 @@ fn list_blocked_cleanups(sites: &[SiteReport]) -> impl Iterator<Item = Problem> 
             sites: sites.iter().map(|site| site.name.clone()).collect(),
             description: format!("cleanup waits for {}, and retains {retained}", format_names(blocking_sites)),
             action: "Watch the disk space. Cleanup resumes once each such site has caught up or is retired.".into(),
+            effect: Effect::Redundancy,
         }
     })
 }
@@ -270,12 +324,32 @@ mod tests {
         let mut sites = create_sites(5, 3);
         isolate_sites(&mut sites, &["hsinchu", "sydney"]);
         let expected = [
-            "Degraded hsinchu: no direct link with austin, bengaluru, munich",
-            "Degraded sydney: no direct link with austin, bengaluru, munich",
+            "Degraded hsinchu,sydney: cut off from austin, munich, bengaluru, and no site can relay",
             "Healthy hsinchu,sydney: cleanup waits for austin, munich, bengaluru, and retains up to 7 tombstones",
             "Healthy austin,munich,bengaluru: cleanup waits for hsinchu, sydney, and retains up to 7 tombstones",
         ];
         assert_eq!(list_lines(&sites), expected);
+    }
+
+    #[test]
+    fn a_relay_is_promised_only_while_a_third_site_connects_both_ends() {
+        let mut sites = create_sites(3, 3);
+        sites[0].silent_sites = Some(vec!["munich".into()]);
+        assert_eq!(list_lines(&sites), ["Degraded austin: no direct link with munich"]);
+        stop_site(&mut sites[2]);
+        assert_eq!(list_lines(&sites)[1..], ["Degraded munich: cut off from austin, and no site can relay"]);
+    }
+
+    #[test]
+    fn a_failing_disk_is_named_with_its_cause() {
+        let mut sites = create_sites(1, 3);
+        let node = &mut sites[0].nodes[1];
+        node.state = NodeState::DiskFailing;
+        node.disk_health.as_mut().unwrap().failures.insert(DiskRole::Chunks, "Input/output error\n".into());
+        assert_eq!(
+            list_lines(&sites),
+            [r"Degraded austin: disk failing: austin-1; file data of austin-1: Input/output error\n"]
+        );
     }
 
     #[test]
@@ -300,11 +374,19 @@ mod tests {
         assert_eq!(list_lines(&sites), [""; 0]);
         sites[1].lag[1].data_seconds = Some(MAX_LAG_SECONDS + 1.0);
         assert_eq!(list_lines(&sites), ["Degraded munich: writes of the last 61 s have not reached bengaluru"]);
+        let summary = ClusterReport::new(0.0, sites, Vec::new(), Vec::new()).summary;
+        assert_eq!(summary, "every site serves calls, but replication lags at munich; the largest lag is 61 s.");
     }
 
     #[test]
     fn every_node_state_but_up_degrades_the_cluster() {
-        for state in [NodeState::CatchingUp, NodeState::DiskFull, NodeState::Failed, NodeState::Unreachable] {
+        for state in [
+            NodeState::CatchingUp,
+            NodeState::DiskFull,
+            NodeState::DiskFailing,
+            NodeState::Failed,
+            NodeState::Unreachable,
+        ] {
             for membership in [Membership::Active, Membership::Dead, Membership::Draining] {
                 let mut sites = create_sites(1, 3);
                 (sites[0].nodes[1].state, sites[0].nodes[1].membership) = (state, membership);

@@ -1,11 +1,11 @@
 //! The status of a cluster. The field names are the JSON output of `pandofs status`. A missing answer is `None`.
 
 use pandofs_runtime::disk::DiskUsage;
-use pandofs_server::{ChunkStatus, NodeStatus};
+use pandofs_server::{ChunkStatus, DiskHealth, NodeStatus};
 use pandofs_transport::ShardId;
 use serde::Serialize;
 
-use crate::problems::{Problem, list_problems};
+use crate::problems::{Effect, Problem, list_problems};
 use crate::text::{format_duration, format_names};
 
 #[derive(Debug, Serialize)]
@@ -29,7 +29,7 @@ pub struct ClusterReport {
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Healthy,
-    /// Every shard serves calls, but with less redundancy than it should have.
+    /// Every shard serves calls, but redundancy or replication is impaired.
     Degraded,
     /// A shard has no reachable leader.
     Unavailable,
@@ -86,6 +86,7 @@ pub struct NodeReport {
     pub replica_count: usize,
     pub data: Option<ChunkStatus>,
     pub disk: Option<DiskUsage>,
+    pub disk_health: Option<DiskHealth>,
     /// Seconds since the Unix epoch.
     pub certificate_expires_at: Option<u64>,
     #[serde(skip)]
@@ -99,6 +100,8 @@ pub enum NodeState {
     /// It started with an empty or old disk, and does not vote yet.
     CatchingUp,
     DiskFull,
+    /// It runs, but calls to one of its disks fail or are blocked.
+    DiskFailing,
     /// A disk error has stopped it.
     Failed,
     Unreachable,
@@ -152,7 +155,20 @@ fn describe_verdict(verdict: Verdict, sites: &[SiteReport], problems: &[Problem]
     let names = format_names(affected_sites.clone().map(|site| &site.name));
     match verdict {
         Verdict::Healthy => "every node and link is up".into(),
-        Verdict::Degraded => format!("every site serves calls, but redundancy is reduced at {names}"),
+        Verdict::Degraded => {
+            let describe_effect = |effect: Effect| {
+                let has_effect = |each: &Problem| (each.severity, each.effect) == (verdict, effect);
+                let is_named = |site: &&SiteReport| {
+                    problems.iter().any(|each| has_effect(each) && each.sites.contains(&site.name))
+                };
+                let names = format_names(sites.iter().filter(is_named).map(|site| &site.name));
+                (!names.is_empty()).then(|| format!("{} at {names}", effect.get_description()))
+            };
+            format!(
+                "every site serves calls, but {}",
+                Vec::from_iter(Effect::ALL.into_iter().filter_map(describe_effect)).join(", and ")
+            )
+        }
         Verdict::Unavailable if affected_sites.all(SiteReport::is_unreachable) => {
             format!("this machine reaches no node at {names}")
         }

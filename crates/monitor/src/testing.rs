@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pandofs_runtime::disk::DiskUsage;
-use pandofs_server::{CallLatencies, ChunkStatus, ConsensusStatus, NodeStatus};
+use pandofs_server::{CallLatencies, ChunkStatus, ConsensusStatus, DiskHealth, NodeStatus};
 use pandofs_transport::{NodeState as Membership, ShardId};
 
 use crate::collection::find_smallest_lag;
@@ -53,12 +53,23 @@ fn create_node(name: String) -> NodeReport {
         site_count: SITE_NAMES.len(),
         consensus: ConsensusStatus::default(),
         disk_usage: disk,
+        disk_health: DiskHealth::default(),
         chunks: data,
         latencies: CallLatencies::default(),
         certificate_expires_at,
     });
     let (state, membership) = (NodeState::Up, Membership::Active);
-    NodeReport { name, state, membership, replica_count: 13, data, disk, certificate_expires_at, status }
+    NodeReport {
+        name,
+        state,
+        membership,
+        replica_count: 13,
+        data,
+        disk,
+        disk_health: Some(DiskHealth::default()),
+        certificate_expires_at,
+        status,
+    }
 }
 
 /// Cuts `isolated_names` off from the other sites, for five minutes.
@@ -77,7 +88,7 @@ pub fn isolate_sites(sites: &mut [SiteReport], isolated_names: &[&str]) {
 
 pub fn stop_node(node: &mut NodeReport) {
     (node.state, node.data, node.disk) = (NodeState::Unreachable, None, None);
-    (node.certificate_expires_at, node.status) = (None, None);
+    (node.disk_health, node.certificate_expires_at, node.status) = (None, None, None);
 }
 
 /// Makes `site` unreachable since five minutes ago.

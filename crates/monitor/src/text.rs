@@ -3,15 +3,15 @@
 /// A list shows this many names, so that a line stays readable with hundreds of nodes.
 const MAX_LISTED_NAME_COUNT: usize = 5;
 
-/// Escapes backslashes, characters that are not printable, and bytes that are not UTF-8.
+/// Escapes backslashes, characters that are not printable, and bytes that are not UTF-8. A combining mark is escaped
+/// only where it has no letter to combine with.
 pub fn escape_path(path: &[u8]) -> String {
     let mut text = String::new();
     for chunk in path.utf8_chunks() {
-        for character in chunk.valid().chars() {
-            match character {
-                '\'' | '"' => text.push(character),
-                _ => text.extend(character.escape_debug()),
-            }
+        for part in chunk.valid().split_inclusive(['\'', '"', '/']) {
+            let unquoted = part.trim_end_matches(['\'', '"']);
+            text.extend(unquoted.escape_debug());
+            text.push_str(&part[unquoted.len()..]);
         }
         text.extend(chunk.invalid().escape_ascii().map(char::from));
     }
@@ -46,6 +46,15 @@ mod tests {
         assert_eq!(escape_path("münchen/新竹 it's.v".as_bytes()), "münchen/新竹 it's.v");
         assert_eq!(escape_path(b"a\nb\x1b[2J\xff\\xff"), r"a\nb\u{1b}[2J\xff\\xff");
         assert_eq!(escape_path("\u{202e}\u{9b}".as_bytes()), r"\u{202e}\u{9b}");
+    }
+
+    #[test]
+    fn combining_marks_are_kept() {
+        for path in ["mu\u{308}nchen/cafe\u{301}", "हिन्दी/ಕನ್ನಡ", "ที่นี่/עִבְרִית"]
+        {
+            assert_eq!(escape_path(path.as_bytes()), path);
+        }
+        assert_eq!(escape_path("a/\u{301}b\u{200b}".as_bytes()), r"a/\u{301}b\u{200b}");
     }
 
     #[test]

@@ -11,6 +11,8 @@ tests:
       - { series: 'pandofs_degraded_shards{site="a"}', values: 0x380 1x19 }
       - { series: 'pandofs_potential_loss_seconds{site="a"}', values: 60x400 }
       - { series: 'pandofs_disk_full{site="a",node="a-0"}', values: 0x400 }
+      - { series: 'pandofs_disk_failing{site="a",node="a-0"}', values: 0x399 1 }
+      - { series: 'pandofs_disk_errors_total{site="a",node="a-0"}', values: 3x400 }
       - { series: 'pandofs_peer_restored{site="a",peer="b"}', values: 0x400 }
       - { series: 'pandofs_node_up{site="a",node="a-0"}', values: 1x397 0x2 }
       - { series: 'pandofs_link_silent{site="a",peer="b"}', values: 0x400 }
@@ -34,6 +36,9 @@ tests:
       - { series: 'pandofs_degraded_shards{site="a"}', values: 1x400 }
       - { series: 'pandofs_potential_loss_seconds{site="a"}', values: 61x400 }
       - { series: 'pandofs_disk_full{site="a",node="a-0"}', values: 1x400 }
+      - { series: 'pandofs_disk_failing{site="a",node="a-0"}', values: 1x400 }
+      - { series: 'pandofs_disk_errors_total{site="a",node="a-0"}', values: 0+1x400 }
+      - { series: 'pandofs_disk_errors_total{site="a",node="a-3"}', values: 0x390 1x9 }
       - { series: 'pandofs_peer_restored{site="a",peer="b"}', values: 1x400 }
       - { series: 'pandofs_peer_restored{site="c",peer="b"}', values: 1x400 }
       - { series: 'pandofs_node_up{site="a",node="a-1"}', values: 0x400 }
@@ -57,6 +62,8 @@ tests:
           - { value: 1, labels: '{alertname="PandoFSShardsUnavailable",site="a"}' }
           - { value: 1, labels: '{alertname="PandoFSWritesAtRisk",site="a"}' }
           - { value: 1, labels: '{alertname="PandoFSDiskFull",site="a",node="a-0"}' }
+          - { value: 1, labels: '{alertname="PandoFSDiskFailing",site="a",node="a-0"}' }
+          - { value: 1, labels: '{alertname="PandoFSDiskErrors",site="a",node="a-3"}' }
           - { value: 1, labels: '{alertname="PandoFSSiteRestored",peer="b"}' }
           - { value: 1, labels: '{alertname="PandoFSNodesDown",site="a"}' }
           - { value: 1, labels: '{alertname="PandoFSShardsDegraded",site="a"}' }

@@ -19,7 +19,9 @@ export function createSvgElement(tag, attributes, ...children) {
 }
 
 export function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+  // A narrow page hides the row of headings, and shows each cell's label instead.
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, cells.map((cell, index) => createElement(tag, { "data-label": headings[index] }, cell)));
   return createElement("table", {}, createRow("th", headings), rows.map((cells) => createRow("td", cells)));
 }
 

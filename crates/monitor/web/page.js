@@ -90,10 +90,14 @@ function createNodeRow({ name, nodes }, siteIndex) {
       nodes.map(createNode)));
 }
 
+/** Sites that have merged the same writes list the same conflicts. */
+function mergeConflicts(summaries) {
+  return new Map(summaries.flatMap((summary) => summary.recent).map((each) => [each.kind + each.path, each]));
+}
+
 function createConflictTable(summaries) {
   if (summaries.length === 0) return createElement("p", { class: "muted" }, "No site has listed its conflicts.");
-  // Sites that have merged the same writes list the same conflicts.
-  const conflicts = new Map(summaries.flatMap((summary) => summary.recent).map((each) => [each.kind + each.path, each]));
+  const conflicts = mergeConflicts(summaries);
   if (conflicts.size === 0) return createElement("p", { class: "muted" }, "No conflicts.");
   const createRow = ({ kind, path, site, time }) => [
     createBadge("notice", formatIdentifier(kind)),
@@ -105,9 +109,18 @@ function createConflictTable(summaries) {
   return createTable(["Kind", "Path", "Site", "Time"], newest.map(createRow));
 }
 
+function describeConflictCount(count) {
+  if (count <= MAX_CONFLICT_ROW_COUNT) return count > 0 ? `${count} unresolved` : "";
+  return [
+    `the newest ${MAX_CONFLICT_ROW_COUNT} of ${count} unresolved; `,
+    createElement("code", {}, "pandofs conflicts list"), " shows all",
+  ];
+}
+
 function renderPage({ report: { verdict, summary, problems, sites }, history, conflicts }) {
   const summaries = Object.values(conflicts);
-  const conflictCount = Math.max(0, ...summaries.map(({ counts }) => sumValues(Object.values(counts))));
+  // Sites that are cut off from each other can each have conflicts that the others lack.
+  const conflictCount = Math.max(mergeConflicts(summaries).size, ...summaries.map(({ counts }) => sumValues(Object.values(counts))));
   document.title = `PandoFS: ${verdict}`;
   renderSection("verdict", { verdict, summary, problems }, createVerdict);
   renderSection("links", sites, createGraph);
@@ -115,7 +128,7 @@ function renderPage({ report: { verdict, summary, problems, sites }, history, co
   renderSection("charts", history.at(-1)?.time ?? null, () => CHARTS.map((chart) => createChart(chart, sites, history)));
   renderSection("nodes", sites.map(({ name, nodes }) => ({ name, nodes: nodes.map(summarizeNode) })),
     (rows) => rows.map(createNodeRow));
-  renderSection("conflict-count", conflictCount, (count) => (count > 0 ? `${count} unresolved` : ""));
+  renderSection("conflict-count", conflictCount, describeConflictCount);
   renderSection("conflicts", summaries, createConflictTable);
 }
 
@@ -132,6 +145,7 @@ async function pollState() {
     document.body.classList.remove("stale");
   } catch (error) {
     freshness.textContent = `No update from the monitor (${error.message}): these values are old`;
+    document.title = "PandoFS: no update";
     document.body.classList.add("stale");
   }
   setTimeout(pollState, POLL_MILLISECONDS);

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use anyhow::{Context, Result};
 pub use pandofs_monitor::escape_path;
 use serde::Serialize;
+use unicode_width::UnicodeWidthStr;
 
 use crate::progress::clear_progress;
 
@@ -32,10 +33,13 @@ pub fn format_table<const COLUMN_COUNT: usize>(
 
 /// [`format_table`] for a column count that is not constant. All `rows` must have the same length.
 pub fn format_rows(rows: &[Vec<String>]) -> String {
-    let get_width = |column: usize| rows.iter().map(|row| row[column].chars().count() + 2).max().unwrap_or(0);
+    let get_width = |column: usize| rows.iter().map(|row| row[column].width() + 2).max().unwrap_or(0);
     let widths: Vec<usize> = (0..rows.first().map_or(0, |row| row.len() - 1)).map(get_width).chain([0]).collect();
     let format_row = |row: &Vec<String>| -> String {
-        row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}")).collect()
+        row.iter()
+            .zip(&widths)
+            .map(|(cell, &width)| cell.clone() + &" ".repeat(width.saturating_sub(cell.width())))
+            .collect()
     };
     rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
 }
@@ -48,5 +52,7 @@ mod tests {
     fn columns_are_aligned_and_the_last_is_not_padded() {
         let rows = [["münchen", "1"], ["a", "22"]].map(|row| row.map(String::from));
         assert_eq!(format_table(["SITE", "N"], rows), "SITE     N\nmünchen  1\na        22");
+        let rows = [["u\u{308}", "1"], ["新竹", "2"]].map(|row| row.map(String::from));
+        assert_eq!(format_table(["A", "N"], rows), "A     N\nu\u{308}     1\n新竹  2");
     }
 }

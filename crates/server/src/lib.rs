@@ -8,6 +8,7 @@ mod accepted_loss;
 mod balancer;
 #[cfg(feature = "production")]
 mod data_directory;
+mod disk_health;
 mod planes;
 #[cfg(feature = "production")]
 mod production;
@@ -24,6 +25,7 @@ use std::path::PathBuf;
 
 pub use accepted_loss::{AcceptedLoss, accept_loss};
 pub use balancer::BalancerOptions;
+pub use disk_health::{DiskHealth, DiskMonitor, DiskRole};
 pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;
 pub use pandofs_consensus::{ConsensusStatus, GroupStatus};

@@ -12,10 +12,10 @@ use pandofs_storage::{Database, LsmEngine};
 use pandofs_store::{Store, StoreOptions, find_attachment_epoch};
 use pandofs_transport::{Layout, LoopAddress, Plane, ShardId, ShardRouter, SharedNetwork};
 
-use crate::ServerError;
 use crate::balancer::{BalancerOptions, start_balancer};
 use crate::scrub::{ScrubbedTables, run_scrub};
 use crate::status::StatusService;
+use crate::{DiskMonitor, ServerError};
 
 /// The outside world of one event loop. Loops may share `runtime`, and those of different planes also `network`.
 pub struct LoopResources {
@@ -25,6 +25,8 @@ pub struct LoopResources {
     pub network: SharedNetwork,
     pub disk: Arc<dyn Disk>,
     pub engine: Arc<LsmEngine>,
+    /// Watches the disks of all event loops of the node.
+    pub disk_monitor: Arc<DiskMonitor>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,7 +47,7 @@ pub(crate) fn list_tables(layout: &Layout, plane: Plane, loop_index: u8) -> Vec<
 
 /// Recovers the shards of one event loop and serves them for as long as the runtime runs.
 pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Result<Rc<Consensus>, ServerError> {
-    let LoopResources { address, layout, runtime, network, disk, engine } = resources;
+    let LoopResources { address, layout, runtime, network, disk, engine, disk_monitor } = resources;
     let database = Database::new(runtime.clone(), engine.clone());
     let site = address.node.site;
     let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());
@@ -59,13 +61,14 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
     }
     let tables = ScrubbedTables::Replicas { router: router.clone(), node: address.node };
     router.runtime.spawn(run_scrub(router.runtime.clone(), engine, tables));
-    StatusService { router, address, consensus: consensus.clone(), chunks, disk, latencies }.register_handler();
+    StatusService { router, address, consensus: consensus.clone(), chunks, disk, disk_monitor, latencies }
+        .register_handler();
     Ok(consensus)
 }
 
 /// Recovers the chunks of the node and serves them for as long as the runtime runs.
 pub async fn start_data_plane(resources: LoopResources) -> Result<Rc<ChunkServer>, ServerError> {
-    let LoopResources { address, layout, runtime, network, disk, engine } = resources;
+    let LoopResources { address, layout, runtime, network, disk, engine, .. } = resources;
     let database = Database::new(runtime.clone(), engine.clone());
     runtime.spawn(run_scrub(runtime.clone(), engine, ScrubbedTables::ChunkIndex));
     let (router, site) = (ShardRouter::new(runtime.clone(), network.clone(), layout.clone()), address.node.site);

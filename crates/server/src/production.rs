@@ -25,7 +25,7 @@ use tokio::sync::{Barrier, SetOnce};
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
 use crate::planes::list_tables;
 use crate::shutdown::shut_down_on_sigterm;
-use crate::{LoopResources, NodeOptions, ServerError, start_data_plane, start_metadata_loop};
+use crate::{DiskMonitor, DiskRole, LoopResources, NodeOptions, ServerError, start_data_plane, start_metadata_loop};
 
 /// That of a main thread.
 const STACK_BYTES: usize = 8 << 20;
@@ -45,6 +45,7 @@ pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerEr
         cluster,
         node,
         directory,
+        disk_monitor: Arc::default(),
         data_plane_started: Barrier::new(usize::from(metadata_loop_count) + 1),
         handover_ended: Barrier::new(metadata_loop_count.into()),
         result: SetOnce::new(),
@@ -67,6 +68,7 @@ struct NodeHost<'a> {
     cluster: &'a ClusterDirectory,
     node: NodeId,
     directory: DataDirectory,
+    disk_monitor: Arc<DiskMonitor>,
     data_plane_started: Barrier,
     handover_ended: Barrier,
     /// That of the first event loop to end, which stops the others.
@@ -102,14 +104,20 @@ impl NodeHost<'_> {
         let [disk_path, engine_path] = self.directory.get_loop_paths(plane, queues.loop_index);
         let shards = list_tables(self.cluster.get_layout(), plane, queues.loop_index);
         let options = LsmOptions { shards, uses_compaction_threads: true, restart_process };
-        let engine = HostDisk::open(&engine_path)
+        let [disk_role, engine_role] = match plane {
+            Plane::Metadata => [DiskRole::Log, DiskRole::Tables],
+            Plane::Data => [DiskRole::Chunks, DiskRole::ChunkIndex],
+        };
+        let open_disk = |role, path| HostDisk::open(path).map(|disk| self.disk_monitor.watch_disk(role, disk));
+        let engine = open_disk(engine_role, &engine_path)
             .and_then(|disk| LsmEngine::open(disk, &options))
             .map_err(attach_path(&engine_path))?;
         Ok(LoopResources {
             address: LoopAddress { node: self.node, loop_index: queues.loop_index },
             layout: Rc::new(self.cluster.get_layout().clone()),
             runtime,
-            disk: HostDisk::open(&disk_path).map_err(attach_path(&disk_path))?,
+            disk_monitor: self.disk_monitor.clone(),
+            disk: open_disk(disk_role, &disk_path).map_err(attach_path(&disk_path))?,
             engine: Arc::new(engine),
             network: HostNetwork::listen_on_loop(self.cluster, self.node, plane, queues).await?,
         })

@@ -17,6 +17,8 @@ use pandofs_transport::{CallError, LoopAddress, NodeId, Request, RequestLimit, S
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::{DiskHealth, DiskMonitor};
+
 const DATA_PLANE_TIMEOUT: Duration = Duration::from_millis(500);
 const LOOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -31,6 +33,7 @@ pub struct NodeStatus {
     pub consensus: ConsensusStatus,
     /// The file system of the Raft log, or `None` if it cannot be queried.
     pub disk_usage: Option<DiskUsage>,
+    pub disk_health: DiskHealth,
     /// `None` if the data plane does not answer promptly.
     pub chunks: Option<ChunkStatus>,
     /// Of the calls that clients have sent to this node.
@@ -59,6 +62,7 @@ pub(crate) struct StatusService {
     pub consensus: Rc<Consensus>,
     pub chunks: Rc<ChunkClient>,
     pub disk: Arc<dyn Disk>,
+    pub disk_monitor: Arc<DiskMonitor>,
     pub latencies: Rc<RefCell<CallLatencies>>,
 }
 
@@ -106,6 +110,7 @@ impl StatusService {
             site_count: router.layout.sites.len(),
             consensus,
             disk_usage: disk_usage.await,
+            disk_health: self.disk_monitor.get_health(),
             chunks: chunks.ok().flatten(),
             latencies,
             certificate_expires_at: router.network.get_certificate_expiry(),

@@ -89,5 +89,6 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.reply_repeated", 200),
     ("store.snapshot_write_replayed", 200),
     ("store.stream_gap_found", 200),
+    ("transport.call_refused_at_once", 2000),
     ("transport.calls_forwarded", 200),
 ];

@@ -84,6 +84,7 @@ impl SiteSample {
             let status = self.statuses.get(&index).with_context(|| format!("{name} does not answer"))?;
             let chunks = status.chunks.as_ref().with_context(|| format!("{name} does not serve file data"))?;
             ensure!(status.consensus.failure.is_none(), "the disk of {name} has failed");
+            ensure!(status.disk_health.failures.is_empty(), "the disk of {name} is failing");
             ensure!(!status.consensus.is_disk_full && !chunks.is_full, "the disk of {name} is full");
         }
         for (shard, placement) in (0..).map(ShardId).zip(&self.map.placements) {

@@ -23,3 +23,4 @@ mod scenarios;
 mod stored_cluster;
 mod usage;
 mod user_commands;
+mod web_page;

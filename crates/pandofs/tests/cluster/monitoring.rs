@@ -18,7 +18,7 @@ const ESCAPED_SUFFIX: &str = r#""} 1\nforged{\u{1b}[2J\xff"#;
 const PASSWORD: &str = "0123456789abcdef";
 
 /// Says that `subject` is skipped if `program` is missing. The test runner does not capture that message.
-fn is_installed(program: &str, subject: &str) -> bool {
+pub fn is_installed(program: &str, subject: &str) -> bool {
     let is_installed = env::split_paths(&env::var_os("PATH").unwrap()).any(|path| path.join(program).is_file());
     if !is_installed {
         assert!(env::var_os("PANDOFS_FORBID_SKIPS").is_none(), "{program} is not installed");
@@ -79,13 +79,17 @@ fn sum_series(metrics: &str, prefix: &str) -> f64 {
 }
 
 /// The DOM after the page's scripts have run.
-fn render_page(monitor: &HttpServer) -> String {
+pub fn render_page(address: &str, virtual_milliseconds: u32) -> String {
     let (profile, mut chromium) = (TempDir::new().unwrap(), Command::new("chromium"));
     chromium.args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"]);
     chromium.args(["--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage"]);
     chromium.args(nix::unistd::geteuid().is_root().then_some("--no-sandbox"));
     chromium.arg(format!("--user-data-dir={}", profile.path().display()));
-    chromium.args(["--virtual-time-budget=1500", "--dump-dom", &format!("http://{}/", monitor.address)]);
+    chromium.args([
+        &format!("--virtual-time-budget={virtual_milliseconds}"),
+        "--dump-dom",
+        &format!("http://{address}/"),
+    ]);
     read_output(chromium)
 }
 
@@ -128,7 +132,7 @@ fn a_partition_and_a_hostile_file_name_are_shown_as_text() {
     }
 
     if is_installed("chromium", "the web page") {
-        let page = render_page(&monitor);
+        let page = render_page(&monitor.address, 1500);
         for expected in [
             "<title>PandoFS: degraded</title>",
             "cut off from every other site",
@@ -149,6 +153,22 @@ fn a_partition_and_a_hostile_file_name_are_shown_as_text() {
         terminal_text.contains("waiting for every site") || terminal_text.contains("behind austin"),
         "{terminal_text}"
     );
+}
+
+#[test]
+fn a_disk_that_fails_its_writes_degrades_the_verdict() {
+    let cluster = TestCluster::start("--sites 1");
+    let monitor = start_monitor(&cluster, "");
+    let data_directory = &cluster.load_summary().sites[0].nodes[0].data_directory;
+    fs::rename(data_directory.join("chunks"), data_directory.join("unplugged")).unwrap();
+    fs::write(cluster.list_mounts()[0].join("file"), generate_bytes(0, 100_000)).unwrap();
+    wait_until("the metrics show the disk", || {
+        let metrics = monitor.fetch_path("/metrics").1;
+        sum_series(&metrics, "pandofs_disk_failing{") == 1.0 && sum_series(&metrics, "pandofs_disk_errors_total{") > 0.0
+    });
+    let text = cluster.run_command("status --cluster DIR");
+    assert!(text.starts_with("DEGRADED") && text.contains("disk failing: austin-0; file data of austin-0: "), "{text}");
+    cluster.assert_failure("node ok-to-stop --cluster DIR austin-1 --timeout 1", 1, "the disk of austin-0 is failing");
 }
 
 #[test]

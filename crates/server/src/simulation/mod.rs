@@ -160,6 +160,8 @@ impl SimulatedCluster {
                 runtime: own_process.get_runtime(),
                 network: own_process.get_loop_network(loop_index),
                 disk: storage.disk.to_shared(),
+                // It reads the real clock, so it watches no simulated disk.
+                disk_monitor: Arc::default(),
                 engine: Arc::new(engine.map_err(|cause| ServerError::Io { path: "engine".into(), cause })?),
             })
         };

@@ -59,7 +59,7 @@ impl Client {
         let result =
             if inode == Inode::ROOT { self.get_attributes(inode).await } else { self.lookup(parent, name).await };
         let attributes = match result {
-            Ok(attributes) if attributes.inode == inode => attributes,
+            Ok(attributes) if attributes.get_inode_number() == inode.0 => attributes,
             Err(error) if !error.is_not_found() && error != NamespaceError::AccessDenied.into() => return Err(error),
             _ => return Ok(None),
         };
@@ -68,7 +68,7 @@ impl Client {
         Ok(Some(Conflict {
             kind,
             path,
-            inode,
+            inode: attributes.inode,
             file_kind: attributes.kind,
             intended_path,
             uid: attributes.uid,

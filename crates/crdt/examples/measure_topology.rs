@@ -5,7 +5,8 @@
 use std::time::{Duration, Instant};
 
 use pandofs_crdt::{
-    DirectoryChange, DirectoryRecord, Inode, Location, Placement, PlacementTimestamp, Timestamp, Topology,
+    Creation, DirectoryChange, DirectoryRecord, Inode, Location, Ownership, Placement, PlacementTimestamp, Timestamp,
+    Topology,
 };
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -38,8 +39,10 @@ impl Workload {
         self.time += 1;
         let base = Timestamp { time: self.time, ..Timestamp::default() };
         let location = Location::new(parent, format!("dir-{:08}", self.time % 100_000_000));
-        let placement = Some(Placement { timestamp: PlacementTimestamp { base, pin: None }, location });
         let mut record = self.topology.get_record(inode).unwrap_or_default();
+        let class = Ownership { uid: 1000, gid: 1000, mode: 0o755 }.into();
+        let creation = record.placements.is_empty().then_some(Creation { timestamp: base, class });
+        let placement = Some(Placement { timestamp: PlacementTimestamp { base, pin: None }, location, creation });
         let change =
             DirectoryChange { observed_tokens: record.tokens.clone(), adds_token: true, placement, retracted: None };
         record.apply_change(base, &change);

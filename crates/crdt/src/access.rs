@@ -9,8 +9,8 @@ use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::Timestamp;
 use crate::attributes::Priority;
+use crate::{AccessClass, Timestamp};
 
 const STICKY_BIT: u32 = 0o1000;
 
@@ -87,19 +87,30 @@ impl AccessRegister {
         StoredRegister::Initial(value).into()
     }
 
-    /// The value of several registers that users see as one: all their current assignments count as concurrent.
-    pub fn combine_values<'a>(registers: impl IntoIterator<Item = &'a Self>) -> Ownership {
-        let assignments = registers.into_iter().flat_map(Self::list_current_assignments);
+    /// The value of a union with these `members`, oldest first: all their current assignments count as concurrent.
+    ///
+    /// The owner and group are those of the newest `chmod` or `chown`, and else of the oldest `mkdir`. Members can have
+    /// different owners, so a change that gives its owner other rights than the group comes first: the owner of another
+    /// member must not get those.
+    pub fn combine_members<'a>(members: impl Iterator<Item = &'a Self>) -> Ownership {
+        let assignments = members.flat_map(|member| &member.assignments).filter_map(|each| {
+            let is_personal = AccessClass::from(each.value?).has_owner();
+            Some((each.id.has_site_slot.then_some((is_personal, each.id.priority)), each.value?))
+        });
         let combined = assignments.reduce(|left, right| {
-            let ((timestamp, newer), (_, older)) = (left.max(right), left.min(right));
-            (timestamp, newer.restrict_mode(older))
+            let ((rank, winner), (_, loser)) = if right.0 > left.0 { (right, left) } else { (left, right) };
+            (rank, winner.restrict_mode(loser))
         });
         combined.map(|(_, value)| value).unwrap_or_default()
     }
 
     /// The owner and group of the newest current assignment, and the mode that all of them allow.
     pub fn get_value(&self) -> Ownership {
-        Self::combine_values([self])
+        let combined = self.list_current_assignments().reduce(|left, right| {
+            let ((timestamp, newer), (_, older)) = (left.max(right), left.min(right));
+            (timestamp, newer.restrict_mode(older))
+        });
+        combined.map(|(_, value)| value).unwrap_or_default()
     }
 
     /// The assignments that no other has observed. Only the first value of a file, or the root's, has no timestamp.

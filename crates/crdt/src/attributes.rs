@@ -278,4 +278,18 @@ impl DirectoryAttributes {
         self.common.merge(&other.common);
         self.mtime.merge(&other.mtime);
     }
+
+    /// The attributes of a union with these `members`, oldest first. They are only to be read.
+    pub fn combine_members<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let mut combined = Self::default();
+        for member in members.clone() {
+            // Each site forgets a removal at its own time, so it must not hide the value of another member.
+            let mut member = member.clone();
+            member.common.xattrs.retain(|(_, register)| register.value.is_some());
+            combined.merge(&member);
+        }
+        let ownership = AccessRegister::combine_members(members.map(|member| &member.common.ownership));
+        combined.common.ownership = AccessRegister::new(ownership);
+        combined
+    }
 }

@@ -32,9 +32,16 @@ pub struct Claim {
     pub is_revived: bool,
     /// For a conflict copy, which has no record of its own: the file that holds its version.
     pub copy_of: Option<Inode>,
+    /// For a union, which has one claim with the inode of its representative: its [`handle`](crate::Union::handle).
+    pub handle: Option<Inode>,
 }
 
 impl Claim {
+    /// The inode by which the clients of this site refer to the object.
+    pub fn get_handle(&self) -> Inode {
+        self.handle.unwrap_or(self.inode)
+    }
+
     pub fn is_directory(&self) -> bool {
         self.kind == FileKind::Directory
     }

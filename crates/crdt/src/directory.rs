@@ -1,10 +1,10 @@
 //! The record of a directory: a stack of placements, and an observed-remove set of keep tokens.
 
 use pandofs_types::SiteId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::file::insert_sorted;
-use crate::{Location, Timestamp};
+use crate::{AccessClass, Location, Timestamp};
 
 /// The number of unstable placements that one site keeps for one directory. It bounds the stack, and the cost of a
 /// late move, however long a partition lasts.
@@ -35,10 +35,61 @@ impl PlacementTimestamp {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The `mkdir` of a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Creation {
+    pub timestamp: Timestamp,
+    pub class: AccessClass,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "(Timestamp, StoredKind, Location)")]
 pub struct Placement {
     pub timestamp: PlacementTimestamp,
+    /// With an empty name, the placement is a *join*: the directory is in the union of the parent, which is older.
     pub location: Location,
+    /// Set by `mkdir`, and copied by joins and by pins that keep the name. Without it, the directory unites only with
+    /// those that join it.
+    pub creation: Option<Creation>,
+}
+
+impl Placement {
+    pub fn is_join(&self) -> bool {
+        self.location.name.is_empty()
+    }
+}
+
+/// The first two variants are the encoding of [`PlacementTimestamp::pin`], which data directory version 1 stores.
+#[derive(Serialize, Deserialize)]
+enum StoredKind {
+    Move,
+    Pin((u32, Timestamp)),
+    Creation(AccessClass),
+    CreationPin((u32, Timestamp), Creation),
+}
+
+impl Serialize for Placement {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let kind = match (self.timestamp.pin, self.creation) {
+            (None, None) => StoredKind::Move,
+            (Some(pin), None) => StoredKind::Pin(pin),
+            (None, Some(creation)) => StoredKind::Creation(creation.class),
+            (Some(pin), Some(creation)) => StoredKind::CreationPin(pin, creation),
+        };
+        (self.timestamp.base, kind, &self.location).serialize(serializer)
+    }
+}
+
+impl From<(Timestamp, StoredKind, Location)> for Placement {
+    fn from((base, kind, location): (Timestamp, StoredKind, Location)) -> Self {
+        let (pin, creation) = match kind {
+            StoredKind::Move => (None, None),
+            StoredKind::Pin(pin) => (Some(pin), None),
+            StoredKind::Creation(class) => (None, Some(Creation { timestamp: base, class })),
+            StoredKind::CreationPin(pin, creation) => (Some(pin), Some(creation)),
+        };
+        Self { timestamp: PlacementTimestamp { base, pin }, location, creation }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use pandofs_runtime::codec::{self, DecodeError, InlineValue};
 use pandofs_runtime::{HashMap, HashSet, probe};
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, ClaimChange, Location, Name, NameGroup, format_conflict_name, is_plain_name};
+use crate::{Claim, ClaimChange, FileKind, Location, Name, NameGroup, format_conflict_name, is_plain_name};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -31,19 +31,31 @@ impl Entry {
         self.name != self.claim.location.name
     }
 
+    /// Whether the entry is listed as a conflict.
+    pub fn is_conflict(&self) -> bool {
+        self.has_generated_name() || self.claim.is_revived
+    }
+
     /// Encodes everything but the visible location, which the key of a row holds.
     pub fn encode_value(&self) -> InlineValue {
-        let Claim { inode, link_id, kind, location, timestamp, is_revived, copy_of } = &self.claim;
+        let Claim { inode, link_id, kind, location, timestamp, is_revived, copy_of, handle } = &self.claim;
+        // Only a file can be a copy, and only a directory a union, so the two share a field.
+        let other = copy_of.or(*handle);
         let literal_name = self.has_generated_name().then_some(&location.name);
-        codec::encode_inline(&(inode, link_id, kind, literal_name, timestamp, is_revived, copy_of, self.is_contested))
+        codec::encode_inline(&(inode, link_id, kind, literal_name, timestamp, is_revived, other, self.is_contested))
     }
 
     /// The inverse of [`encode_value`](Self::encode_value), for the entry visible at `location`.
     pub fn decode_value(location: Location, value: &[u8]) -> Result<Self, DecodeError> {
-        let (inode, link_id, kind, literal_name, timestamp, is_revived, copy_of, is_contested) = codec::decode(value)?;
+        let (inode, link_id, kind, literal_name, timestamp, is_revived, other, is_contested) = codec::decode(value)?;
+        let (copy_of, handle) = if kind == FileKind::Directory { (None, other) } else { (other, None) };
         let Location { parent, name } = location;
         let location = Location::new(parent, Option::<Name>::unwrap_or_else(literal_name, || name.clone()));
-        Ok(Self { name, claim: Claim { inode, link_id, kind, location, timestamp, is_revived, copy_of }, is_contested })
+        Ok(Self {
+            name,
+            claim: Claim { inode, link_id, kind, location, timestamp, is_revived, copy_of, handle },
+            is_contested,
+        })
     }
 }
 

@@ -269,6 +269,7 @@ impl FileRecord {
             timestamp: link.timestamp,
             is_revived: self.links.is_empty(),
             copy_of: None,
+            handle: None,
         };
         let mut claims: Vec<Claim> = self.list_visible_links().into_iter().map(create_claim).collect();
         for (copy_inode, version) in self.list_copies() {

@@ -4,7 +4,7 @@
 //! exactly-once delivery, concurrent operations commute, and the tree is a pure function of the records:
 //!
 //! 1. Each record yields [`Claim`]s to names: [`FileRecord::list_claims`] for files, and [`Topology`], which pops
-//!    cycles and revives ancestors, for directories.
+//!    cycles, revives ancestors and finds the [`Union`]s, for directories.
 //! 2. [`assign_names`] turns the claims of one name group into uniquely named [`Entry`]s.
 //!
 //! Both steps are incremental. A merge applies operations, collects [`ClaimChange`]s from [`diff_claims`] and
@@ -27,11 +27,12 @@ mod planner;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod topology;
+mod union;
 
 pub use access::{AccessRegister, AssignmentId, Ownership};
 pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime, Register, Stamp};
 pub use claim::{Claim, ClaimChange, FileKind, diff_claims};
-pub use directory::{DirectoryChange, DirectoryRecord, DirectoryState, Placement, PlacementTimestamp};
+pub use directory::{Creation, DirectoryChange, DirectoryRecord, DirectoryState, Placement, PlacementTimestamp};
 pub use directory_mtime::{DirectoryMtime, ListingChange};
 pub use discarded::DiscardedMove;
 pub use entries::{Entry, EntryChange, EntrySource, assign_names, sort_claim_changes, update_entries, update_group};
@@ -43,4 +44,5 @@ pub use names::{
 pub use operation::{Change, CopySource, FileChange, Operation, PinTarget};
 pub use overflow::{LoadedRows, Overflow, RecordPart, VersionRows};
 pub use planner::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View, plan_call};
-pub use topology::{StateChange, Topology, TopologyChanges, UndoneMove};
+pub use topology::{PlacementChange, StateChange, Topology, TopologyChanges, UndoneMove, UnionChange};
+pub use union::{AccessClass, Collision, CollisionChange, Union, combine_entries, list_collisions};

@@ -25,6 +25,7 @@ pub struct Step {
 pub enum Command {
     MakeDirectory {
         path: String,
+        mode: u16,
     },
     Create {
         path: String,
@@ -46,6 +47,10 @@ pub enum Command {
         source: String,
         target: String,
     },
+    /// Merges what the sites with these indexes have written, and sends them nothing.
+    Pull {
+        site_indexes: Vec<usize>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,8 +60,13 @@ pub struct ParseError {
     pub reason: String,
 }
 
-/// The scenarios of this repository.
+/// The scenarios of this repository that have no [`Command::Pull`], which a cluster cannot be made to do.
 pub fn load_scenarios() -> Vec<Scenario> {
+    let is_pull = |step: &Step| matches!(step.command, Command::Pull { .. });
+    load_all_scenarios().into_iter().filter(|scenario| !scenario.phases.iter().flatten().any(is_pull)).collect()
+}
+
+pub fn load_all_scenarios() -> Vec<Scenario> {
     parse_scenarios(include_str!("../../../tests/scenarios.txt")).expect("tests/scenarios.txt is well-formed")
 }
 
@@ -86,14 +96,24 @@ pub fn parse_scenarios(text: &str) -> Result<Vec<Scenario>, ParseError> {
 
 fn parse_steps(line: &str) -> Result<Vec<Step>, String> {
     let (site, commands) = line.split_once(':').ok_or_else(|| format!("{line:?} does not start with `SITE:`"))?;
-    let site_index =
-        SITE_NAMES.iter().position(|name| *name == site).ok_or_else(|| format!("unknown site {site:?}"))?;
+    let site_index = parse_site(site)?;
     commands.split(';').map(|command| Ok(Step { site_index, command: parse_command(command)? })).collect()
+}
+
+fn parse_site(text: &str) -> Result<usize, String> {
+    SITE_NAMES.iter().position(|name| *name == text).ok_or_else(|| format!("unknown site {text:?}"))
 }
 
 pub fn parse_command(text: &str) -> Result<Command, String> {
     Ok(match text.split_whitespace().collect::<Vec<_>>()[..] {
-        ["mkdir", path] => Command::MakeDirectory { path: path.into() },
+        ["mkdir", path] => Command::MakeDirectory { path: path.into(), mode: 0o755 },
+        ["mkdir", path, mode] => {
+            let mode = u16::from_str_radix(mode, 8).map_err(|_| format!("mode {mode:?} is not an octal number"))?;
+            Command::MakeDirectory { path: path.into(), mode }
+        }
+        ["pull", ref sites @ ..] => {
+            Command::Pull { site_indexes: sites.iter().copied().map(parse_site).collect::<Result<_, _>>()? }
+        }
         ["create", path, content] => Command::Create { path: path.into(), content: content.into() },
         ["write", path, content] => Command::Write { path: path.into(), content: content.into() },
         ["rm", path] => Command::Remove { path: path.into() },

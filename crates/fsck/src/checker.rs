@@ -20,6 +20,7 @@ use crate::report::{Violations, report};
 use crate::resolve::{Claim, assign_names, resolve_access, resolve_directories, resolve_file};
 use crate::structure::check_structure;
 use crate::tables::{Entry, File, Pair, Tables, hash_claim};
+use crate::unions::check_unions;
 
 /// Takes the namespace rows of all shards of one snapshot, in any order. No row makes it panic.
 pub struct SiteChecker {
@@ -87,9 +88,10 @@ impl SiteChecker {
         tables.headers.entry(Inode::ROOT).or_insert_with(|| vec![root_header]);
 
         let directory_entries = check_structure(&tables, &mut violations);
-        let states = resolve_directories(&tables.directories, &mut claims, &mut violations);
+        let (states, unions) = resolve_directories(&tables, &mut claims, &mut violations);
         compare_entries(&tables.entries, assign_names(claims, &layout), &mut violations);
         check_derived_state(&tables, &states, &layout, &mut violations);
+        check_unions(&tables, &unions, shards, &mut violations);
         SiteReport {
             entry_count: Some(tables.entries.len() as u64),
             tree_digest: Some(compute_tree_digest(&tables)),
@@ -149,6 +151,9 @@ impl SiteChecker {
                 }
                 self.tables.headers.entry(inode).or_default().push((shard, header));
             }
+            RowKey::Union(inode) => tables.unions.entry(inode).or_default().push((shard, decode(value)?)),
+            RowKey::Collision(collision) => drop(tables.collisions.insert((shard, collision))),
+            RowKey::UnionScan(inode) => drop(tables.union_scans.insert((shard, inode))),
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
             RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),
             RowKey::Counts => tables.counts.entry(shard).or_default().stored = decode(value)?,
@@ -239,7 +244,8 @@ impl SiteChecker {
     fn add_entry(&mut self, shard: ShardId, stored: StoredEntry, value: &[u8]) {
         let StoredEntry { name, claim, is_contested } = stored;
         let Location { parent, name: literal_name } = claim.location;
-        let claim_hash = hash_claim(&literal_name, claim.link_id, claim.timestamp, claim.is_revived, claim.copy_of);
+        let claim_hash =
+            hash_claim(&literal_name, claim.link_id, claim.timestamp, claim.is_revived, claim.copy_of, claim.handle);
         let (inode, kind) = (claim.inode, claim.kind);
         let entry = Entry { parent, name: name[..].into(), inode, kind, claim_hash, is_contested, shard };
         if let Err(error) = validate_name(&name) {

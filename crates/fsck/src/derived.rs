@@ -104,11 +104,13 @@ fn check_partitions(
 
 /// The visible ones, sorted by path.
 pub fn list_split_directories(tables: &Tables, directories: &DirectoryEntries<'_>) -> Vec<SplitDirectory> {
-    let is_visible = |directory: &&Inode| **directory == Inode::ROOT || directories.contains_key(directory);
+    let is_visible = |directory: &&Inode| {
+        **directory == Inode::ROOT || directories.get(directory).is_some_and(|entry| entry.inode == **directory)
+    };
     let describe_directory = |&directory: &Inode| {
-        let children = tables.get_children(directory);
-        let shard_count = children.iter().map(|entry| entry.shard).collect::<HashSet<_>>().len();
-        SplitDirectory { path: build_path(directories, directory), entry_count: children.len() as u64, shard_count }
+        let children = tables.list_members(directory).into_iter().flat_map(|member| tables.get_children(member));
+        let shard_count = children.clone().map(|entry| entry.shard).collect::<HashSet<_>>().len();
+        SplitDirectory { path: build_path(directories, directory), entry_count: children.count() as u64, shard_count }
     };
     let mut split_directories: Vec<_> =
         tables.split_markers.keys().filter(is_visible).map(describe_directory).collect();

@@ -43,6 +43,10 @@ pub fn compute_tree_digest(tables: &Tables) -> String {
             buffer.extend(field.to_be_bytes());
         }
         buffer.extend(entry.name.iter().chain(&fingerprint));
+        // The entries of a union are a function of those of its members, which are hashed by themselves.
+        for &member in tables.get_union(entry.inode).into_iter().flat_map(|union| &union.members) {
+            buffer.extend(member.0.to_be_bytes().iter().chain(&compute_directory_fingerprint(tables, member)));
+        }
         if buffer.len() >= BUFFER_BYTES {
             hasher.update(&buffer);
             buffer.clear();

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | The entries alone form a tree with correct link counts | `structure` |
 //! | The entries are those that follow from the replicated records | `resolve`, `compare` |
-//! | Headers, splits, conflict rows, aliases and counts agree with both | `derived` |
+//! | Headers, splits, unions, conflict rows, aliases and counts agree with both | `derived`, `unions` |
 //!
 //! [`check_cluster`] and [`check_site`] work over any router with an administrator's rights, real or simulated.
 
@@ -21,6 +21,7 @@ mod report;
 mod resolve;
 mod structure;
 mod tables;
+mod unions;
 
 pub use checker::SiteChecker;
 pub use online::{check_cluster, check_site};

@@ -6,14 +6,16 @@ use pandofs_runtime::HashMap;
 use crate::report::{Violations, report};
 use crate::tables::{Entry, Tables};
 
-/// The entry of each directory other than the root.
+/// The entry of each directory other than the root, or of its union.
 pub type DirectoryEntries<'a> = HashMap<Inode, &'a Entry>;
 
 pub fn check_structure<'a>(tables: &'a Tables, violations: &mut Violations) -> DirectoryEntries<'a> {
     let mut directories = DirectoryEntries::default();
     for entry in tables.entries.iter().filter(|entry| entry.is_directory()) {
-        if entry.inode == Inode::ROOT || directories.insert(entry.inode, entry).is_some() {
-            report!(violations, WrongLinkCount, "the directory {entry} has another name");
+        for member in tables.list_members(entry.inode) {
+            if member == Inode::ROOT || directories.insert(member, entry).is_some() {
+                report!(violations, WrongLinkCount, "the directory {entry} has another name");
+            }
         }
     }
     for children in tables.entries.chunk_by(|left, right| left.parent == right.parent) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::hash::BuildHasher;
 
-use pandofs_crdt::{DirectoryRecord, FileKind, Inode, LinkId, Timestamp};
+use pandofs_crdt::{Collision, DirectoryRecord, FileKind, Inode, LinkId, Timestamp, Union};
 use pandofs_namespace::rows::{Counts, Header};
 use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
@@ -23,6 +23,11 @@ pub struct Tables {
     pub files: Vec<File>,
     pub directories: HashMap<Inode, DirectoryRecord>,
     pub headers: HashMap<Inode, Vec<(ShardId, Header)>>,
+    /// The `Union` rows of each member.
+    pub unions: HashMap<Inode, Vec<(ShardId, Union)>>,
+    pub collisions: BTreeSet<(ShardId, Collision)>,
+    /// The partitions whose `Collision` rows can be outdated.
+    pub union_scans: BTreeSet<(ShardId, Inode)>,
     pub split_markers: HashMap<Inode, Vec<ShardId>>,
     /// The conflict, access race, alias and inactive rows.
     pub index_rows: Pair<BTreeSet<RawRow>>,
@@ -62,8 +67,9 @@ pub fn hash_claim(
     timestamp: Timestamp,
     is_revived: bool,
     copy_of: Option<Inode>,
+    handle: Option<Inode>,
 ) -> u64 {
-    FxBuildHasher.hash_one((literal_name, link_id, timestamp, is_revived, copy_of))
+    FxBuildHasher.hash_one((literal_name, link_id, timestamp, is_revived, copy_of, handle))
 }
 
 impl Entry {
@@ -90,6 +96,16 @@ impl Tables {
     pub fn get_children(&self, directory: Inode) -> &[Entry] {
         let rest = &self.entries[self.entries.partition_point(|entry| entry.parent < directory)..];
         &rest[..rest.partition_point(|entry| entry.parent == directory)]
+    }
+
+    /// According to any one of its rows.
+    pub fn get_union(&self, member: Inode) -> Option<&Union> {
+        self.unions.get(&member)?.first().map(|(_, union)| union)
+    }
+
+    /// The members of the stored union of `directory`, or else only `directory`.
+    pub fn list_members(&self, directory: Inode) -> Vec<Inode> {
+        self.get_union(directory).map_or(vec![directory], |union| union.members.clone())
     }
 
     pub fn get_headers(&self, directory: Inode) -> &[(ShardId, Header)] {

@@ -1,7 +1,7 @@
 //! The store's view of the namespace, and the state that a node mirrors in memory from the rows of its replicas.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join;
 use pandofs_crdt::{
-    DirectoryRecord, DirectoryState, FileRecord, FileTime, Inode, NameGroup, Stamp, Timestamp, Topology,
+    DirectoryRecord, DirectoryState, FileRecord, FileTime, Inode, NameGroup, Stamp, Timestamp, Topology, Union,
 };
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
@@ -63,6 +63,10 @@ struct ReplicaState {
     conflict_counts: HashMap<u16, u32>,
     /// The `SplitRequest` rows.
     split_candidates: HashSet<Inode>,
+    /// The committed `Union` rows of a data shard.
+    unions: HashMap<Inode, Arc<Union>>,
+    /// The `UnionScan` rows.
+    union_scans: BTreeSet<Inode>,
 }
 
 impl NodeState {
@@ -100,6 +104,20 @@ impl NodeState {
         self.get_replica(shard).borrow().inactive_directories.contains(&directory)
     }
 
+    /// The union of `directory`, which has a partition on `shard`. It is stable under a lock on that header.
+    pub fn get_union(&self, shard: ShardId, directory: Inode) -> Option<Arc<Union>> {
+        self.get_replica(shard).borrow().unions.get(&directory).cloned()
+    }
+
+    /// At most `limit` of the directories that have a `UnionScan` row on `shard`.
+    pub fn list_union_scans(&self, shard: ShardId, limit: usize) -> Vec<Inode> {
+        self.get_replica(shard).borrow().union_scans.iter().copied().take(limit).collect()
+    }
+
+    pub fn has_union_scan(&self, shard: ShardId, directory: Inode) -> bool {
+        self.get_replica(shard).borrow().union_scans.contains(&directory)
+    }
+
     /// If false, each entry of `group` on `shard` is the only claim to its name. Requires a lock on the group.
     pub fn may_have_conflicts(&self, shard: ShardId, group: NameGroup) -> bool {
         self.get_replica(shard).borrow().conflict_counts.contains_key(&shorten_group(group))
@@ -114,7 +132,7 @@ impl NodeState {
         }
     }
 
-    /// Only a live directory is split, because the record of any other refers to its partitions.
+    /// A revived directory is split only with its union, because that changes its record.
     pub fn needs_split(&self, header: &Header) -> bool {
         header.state == DirectoryState::Live && self.is_too_large(header, 0)
     }
@@ -195,6 +213,13 @@ impl NodeState {
             Some(RowKey::Split(directory)) => update_set(Arc::make_mut(&mut replica.split_directories), directory),
             Some(RowKey::SplitRequest(directory)) => update_set(&mut replica.split_candidates, directory),
             Some(RowKey::Inactive(directory)) => update_set(&mut replica.inactive_directories, directory),
+            Some(RowKey::Union(member)) => match value.map(|value| Arc::new(decode_stored(value))) {
+                union if shard == ShardId::TOPOLOGY => self.topology.borrow_mut().set_union(member, union),
+                Some(union) => drop(replica.unions.insert(member, union)),
+                None => drop(replica.unions.remove(&member)),
+            },
+            Some(RowKey::UnionScan(directory)) if value.is_some() => drop(replica.union_scans.insert(directory)),
+            Some(RowKey::UnionScan(directory)) => drop(replica.union_scans.remove(&directory)),
             // A transaction deletes a `Conflict` row before it writes the row again.
             Some(RowKey::Conflict { location, .. }) => {
                 let counts = &mut replica.conflict_counts;
@@ -286,6 +311,8 @@ impl Application for NamespaceApplication {
         if shard == ShardId::TOPOLOGY {
             self.state.load_directories(table);
         }
+        self.state.mirror_range(shard, table, ranges::get_union_range());
+        self.state.mirror_range(shard, table, ranges::get_union_scan_range());
     }
 
     fn observe_writes(&self, shard: ShardId, writes: &WriteBatch) {

@@ -9,6 +9,7 @@
 //! | What each replica keeps in memory | `application` |
 //! | Requests | `service`, `permissions`, `xattrs`, `file`, `file_locks` |
 //! | Calls that read, and calls that write | `query`, `mutation` |
+//! | Reading united directories, and indexing their name clashes | `union` |
 //! | Fetching chunks, and freeing those that no row refers to | `attachment`, `retention`, `content_collector` |
 //! | Site-wide jobs | `merge`, `maintenance`, `split`, `collection` |
 //! | Starting an added site | `import` |
@@ -35,6 +36,7 @@ pub mod rows;
 mod service;
 mod split;
 mod stream;
+mod union;
 mod writes;
 mod xattrs;
 

@@ -3,15 +3,17 @@
 //! | Lock | Protects | Shared | Exclusive |
 //! |---|---|---|---|
 //! | file | the record of an inode, the rows of its links, versions and copies, and its file locks | | every change |
-//! | group | the `Entry` and `Conflict` rows of a name group | | every change |
-//! | header | a partition's header | changes of its entries and times | changes of state and ownership, splits |
+//! | group | the `Entry`, `Conflict` and `Collision` rows of a name group | | every change |
+//! | header | a partition's header and `Union` row | changes of its entries and times | changes of state, ownership and union, splits |
 //! | directory | a directory's record, placement and visibility | a change of another depends on them | they can change |
 //! | token | whether a directory has a keep token | it gains or loses a subdirectory | it can gain its first or lose its last |
+//! | creation | which directories `mkdir` has given one name in one parent | | `mkdir`, and merges that place one there |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
 //!
 //! Clients cache rows under leases on the file, group and header locks, so no change of those rows may skip its lock.
+//! A client can refer to any member of a union, so a change of one takes the group and header locks of all.
 
-use pandofs_crdt::Inode;
+use pandofs_crdt::{Inode, hash_name};
 pub(crate) use pandofs_protocol::cache::{get_file_lock, get_group_lock, get_header_lock};
 use pandofs_store::LockId;
 
@@ -31,6 +33,10 @@ pub(crate) fn get_directory_lock(inode: Inode) -> LockId {
 
 pub(crate) fn get_token_lock(inode: Inode) -> LockId {
     compose_lock(7, inode, 0)
+}
+
+pub(crate) fn get_creation_lock(parent: Inode, name: &[u8]) -> LockId {
+    compose_lock(9, parent, hash_name(name))
 }
 
 const fn compose_lock(kind: u8, inode: Inode, detail: u64) -> LockId {

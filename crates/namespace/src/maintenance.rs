@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use pandofs_crdt::Inode;
 use pandofs_runtime::LocalBoxFuture;
+use pandofs_runtime::codec::encode;
 use pandofs_store::{JobAborted, JobStep, JobWorker};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use crate::application::NodeState;
 use crate::collection::directories;
 use crate::rows::decode_stored;
 use crate::split::{self, SplitMessage};
+use crate::union::scan::scan_unions;
 
 /// What step 0 asks of another shard.
 #[derive(Serialize, Deserialize)]
@@ -24,7 +26,7 @@ pub(crate) fn needs_maintenance(state: &NodeState, shard: ShardId) -> bool {
     if shard == ShardId::TOPOLOGY {
         return directories::has_due_work(state);
     }
-    state.get_split_candidate(shard).is_some()
+    state.get_split_candidate(shard).is_some() || !state.list_union_scans(shard, 1).is_empty()
 }
 
 pub(crate) struct MaintenanceWorker {
@@ -38,10 +40,12 @@ impl MaintenanceWorker {
         if shard == ShardId::TOPOLOGY {
             return directories::collect_directories(state, step).await;
         }
-        match state.get_split_candidate(shard) {
-            Some(directory) => split::distribute_entries(state, step, directory).await,
-            None => Ok(()),
+        // A split changes the rows that a scan reads and writes, so one job does not do both.
+        let Some(directory) = state.get_split_candidate(shard) else { return scan_unions(state, shard, step).await };
+        for (shard, message) in split::split_if_too_large(state, step, directory).await? {
+            step.send(shard, encode(&Message::Split(Box::new(message))));
         }
+        Ok(())
     }
 }
 
@@ -53,7 +57,9 @@ impl JobWorker for MaintenanceWorker {
             }
             for (_, message) in std::mem::take(&mut step.messages) {
                 match decode_stored(&message) {
-                    Message::Split(message) => split::accept_partition(step, *message).await?,
+                    Message::Split(message) => {
+                        split::accept_partition(&self.state, self.shard, step, *message, None).await?
+                    }
                     Message::PurgeDirectories(inodes) => {
                         directories::delete_partitions(&self.state, self.shard, step, &inodes).await?;
                     }

@@ -1,9 +1,11 @@
 //! The row writes that follow from a change of a record or an entry. Local calls, merges and splits share them.
 
-use pandofs_crdt::{DirectoryRecord, DirectoryState, Entry, FileRecord, Inode, Overflow};
+use pandofs_crdt::{CollisionChange, DirectoryRecord, DirectoryState, Entry, FileRecord, Inode, Overflow, Union};
+use pandofs_protocol::NameHash;
 use pandofs_runtime::codec::{InlineValue, encode_inline};
 use pandofs_runtime::probe;
 use pandofs_store::Write;
+use pandofs_transport::ShardId;
 
 use crate::overflow::OverflowRows;
 use crate::rows::{AccessRace, Counts, Header, HeaderDelta, InlineKey, RowKey};
@@ -180,7 +182,7 @@ pub(crate) fn write_entry(before: Option<&Entry>, after: Option<&Entry>, write: 
         (Some(before), None) => write(Write::Delete { key: &encode_key(before) }),
         (None, None) => {}
     }
-    let is_conflict = |entry: &&Entry| entry.has_generated_name() || entry.claim.is_revived;
+    let is_conflict = |entry: &&Entry| entry.is_conflict();
     let encode_conflict_key = |entry: &Entry| {
         RowKey::Conflict { is_directory: entry.claim.is_directory(), location: entry.get_location() }.encode_inline()
     };
@@ -192,6 +194,32 @@ pub(crate) fn write_entry(before: Option<&Entry>, after: Option<&Entry>, write: 
     }
     let count_files = |entry: Option<&Entry>| i64::from(entry.is_some_and(|entry| !entry.claim.is_directory()));
     count_files(after) - count_files(before)
+}
+
+pub(crate) fn write_collision(change: CollisionChange, write: &mut impl FnMut(Write<&[u8]>)) {
+    match change {
+        CollisionChange::Remove(collision) => {
+            write(Write::Delete { key: &RowKey::Collision(collision).encode_inline() })
+        }
+        CollisionChange::Set(collision) => {
+            write(Write::Put { key: &RowKey::Collision(collision).encode_inline(), value: &[] })
+        }
+    }
+}
+
+/// Replaces the `Union` row of `member` on `shard`. On a partition, it also requests the scan that the change requires.
+pub(crate) fn write_union(shard: ShardId, member: Inode, union: Option<&Union>, write: &mut impl FnMut(Write<&[u8]>)) {
+    let (key, scan_key) = (&RowKey::Union(member).encode_inline(), &RowKey::UnionScan(member).encode_inline());
+    match union {
+        Some(union) => write(Write::Put { key, value: &encode_inline(union) }),
+        None => write(Write::Delete { key }),
+    }
+    match union {
+        _ if shard == ShardId::TOPOLOGY => {}
+        // The scan of the representative covers all members.
+        Some(union) if union.get_representative() != member => write(Write::Delete { key: scan_key }),
+        _ => write(Write::Put { key: scan_key, value: &encode_inline(&NameHash::START) }),
+    }
 }
 
 pub(crate) fn write_directory(inode: Inode, record: &DirectoryRecord, write: &mut impl FnMut(Write<&[u8]>)) {

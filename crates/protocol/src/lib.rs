@@ -34,7 +34,7 @@ pub use reply::{
     CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation,
     GroupOutcome, ListingId, OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
 };
-pub use routing::{NameHash, ShardMap, compose_inode, is_directory_inode};
+pub use routing::{NameHash, ShardMap, compose_inode, get_inode_origin, is_directory_inode};
 pub use token::InodeToken;
 
 /// The version of the wire format. A node refuses a request with another version.

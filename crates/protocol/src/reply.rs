@@ -193,7 +193,7 @@ pub struct ConflictPage {
 pub struct Statistics {
     /// Visible inodes other than directories and conflict copies.
     pub file_count: u64,
-    /// Visible directories other than the root.
+    /// Visible directories other than the root. Each member of a union counts.
     pub directory_count: u64,
     /// Records of deleted files and directories.
     pub tombstone_count: u64,

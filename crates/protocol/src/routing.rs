@@ -24,6 +24,11 @@ pub fn is_directory_inode(inode: Inode) -> bool {
     inode.0 & 1 == 1
 }
 
+/// The site that has allocated `inode`.
+pub fn get_inode_origin(inode: Inode) -> SiteId {
+    SiteId((inode.0 >> COUNTER_BITS & ((1 << ORIGIN_BITS) - 1)) as u16)
+}
+
 fn get_slot(inode: Inode) -> u16 {
     (inode.0 >> (ORIGIN_BITS + COUNTER_BITS)) as u16
 }
@@ -56,6 +61,11 @@ impl NameHash {
     pub fn get_group_start(self) -> Self {
         Self(self.0 >> MEMBER_BITS << MEMBER_BITS)
     }
+
+    /// The lowest hash of the next name group, or [`Self::END`].
+    pub fn get_group_end(self) -> Self {
+        Self(self.get_group_start().0 + (1 << MEMBER_BITS))
+    }
 }
 
 /// Maps inodes and names to data shards.
@@ -76,6 +86,12 @@ impl ShardMap {
     /// The shard of a file's record, or of a directory's attributes and first partition.
     pub fn get_home_shard(self, inode: Inode) -> ShardId {
         ShardId(1 + get_slot(inode) % self.data_shard_count)
+    }
+
+    /// The home shard for a directory that is created as `name` in `parent`. All directories that can unite get the same
+    /// one, because their parents have.
+    pub fn choose_directory_shard(self, parent: Inode, name: &[u8]) -> ShardId {
+        ShardId(1 + ((u64::from(get_slot(parent)) + hash_name(name)) % u64::from(self.data_shard_count)) as u16)
     }
 
     /// The number of partitions of a split directory. Each holds a contiguous range of name groups.

@@ -1,7 +1,7 @@
 //! Replies to reads from cached values. A call that a node would refuse for its permissions is left to the node.
 
 use bytes::Bytes;
-use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
+use pandofs_protocol::cache::{get_access_key, get_inode_key};
 use pandofs_protocol::limits::validate_name;
 use pandofs_protocol::{Call, DirectoryPage, Entry, ListDirectory, OpenFile, Ownership, Reply, is_directory_inode};
 use pandofs_transport::ShardId;
@@ -58,14 +58,14 @@ impl Cache {
 
     /// Whether a lookup of `name` would be answered without a node, with the attributes of `inode`.
     pub fn has_entry(&self, shard: ShardId, parent: Inode, name: &[u8], inode: Inode) -> bool {
-        self.read_value(shard, get_name_key(parent, name), |value| value.get_target(name)).is_some()
+        self.read_name(shard, parent, name).is_some()
             && (self.shard_map.get_home_shard(inode) != shard || self.find_attributes(inode).is_some())
     }
 
     /// The ownership of `parent`, if `shard` is the one that holds `name`.
     pub(super) fn find_access(&self, shard: ShardId, parent: Inode, name: &[u8]) -> Option<Ownership> {
         self.read_value(shard, get_access_key(parent), |value| {
-            let Value::Access { ownership, is_split } = *value else { return None };
+            let Value::Access { ownership, is_split, .. } = *value else { return None };
             let is_on_shard = !is_split || self.shard_map.get_partition_shard(parent, NameHash::compute(name)) == shard;
             is_on_shard.then_some(ownership)
         })
@@ -75,7 +75,7 @@ impl Cache {
     /// that is present is worth a call, which leases its attributes too.
     pub(super) fn find_name(&self, shard: ShardId, parent: Inode, name: &Bytes) -> Option<(Ownership, Option<Target>)> {
         let ownership = self.find_access(shard, parent, name)?;
-        let target = self.read_value(shard, get_name_key(parent, name), |value| value.get_target(name)).or_else(|| {
+        let target = self.read_name(shard, parent, name).or_else(|| {
             self.read_value(shard, get_inode_key(parent), |value| {
                 let entries = value.get_inode_value()?.entries.as_ref()?;
                 (!entries.contains_key(&(NameHash::compute(name), name.clone()))).then_some(None)

@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_protocol::cache::{CacheKey, LeasedValue, get_inode_key, get_name_key, get_owner_key};
+use pandofs_protocol::cache::{CacheKey, LeasedValue, get_access_key, get_inode_key, get_name_key, get_owner_key};
 use pandofs_protocol::{Call, Ownership, Reply, ShardMap};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
@@ -30,7 +30,7 @@ use self::demand::BUSY_READ_COUNT;
 pub use self::demand::LeasePolicy;
 pub(crate) use self::mutation::Mutation;
 use self::session::Session;
-use self::values::{Value, Values};
+use self::values::{Target, Value, Values};
 use crate::hints::InodeCache;
 use crate::{Attributes, Client, Inode};
 
@@ -105,9 +105,13 @@ impl Cache {
             return;
         }
         let changes = self.changes.borrow();
+        let is_current =
+            |key: CacheKey| !changes.is_pending(key.lease) && !changes.has_changed_since(key.lease, read.start);
         for value in values {
             let key = value.get_key();
-            if !changes.is_pending(key.lease) && !changes.has_changed_since(key.lease, read.start) {
+            if is_current(key)
+                && !matches!(value, LeasedValue::Name { parent, .. } if !is_current(get_access_key(parent)))
+            {
                 shard.values.insert_leased(key, value, reply);
             }
         }
@@ -125,9 +129,18 @@ impl Cache {
 
     /// Passes the value of `key` to `read`, if it is known to be current.
     fn read_value<T>(&self, shard: ShardId, key: CacheKey, read: impl FnOnce(&Value) -> Option<T>) -> Option<T> {
-        let is_leased = !self.get_lease(shard).is_zero();
-        let shard = self.get_shard(shard).borrow();
-        shard.values.get(key).filter(|_| is_leased && !self.changes.borrow().is_pending(key.lease)).and_then(read)
+        self.read_values(shard, key, |values| values.get(key).and_then(read))
+    }
+
+    /// What `name` in `parent` refers to, if that is known to be current.
+    fn read_name(&self, shard: ShardId, parent: Inode, name: &[u8]) -> Option<Option<Target>> {
+        let key = get_name_key(parent, name);
+        self.read_values(shard, key, |values| values.get_target(key, name))
+    }
+
+    fn read_values<T>(&self, shard: ShardId, key: CacheKey, read: impl FnOnce(&Values) -> Option<T>) -> Option<T> {
+        let is_current = !self.get_lease(shard).is_zero() && !self.changes.borrow().is_pending(key.lease);
+        is_current.then(|| read(&self.get_shard(shard).borrow().values))?
     }
 
     fn get_shard(&self, shard: ShardId) -> &RefCell<ShardCache> {
@@ -160,7 +173,7 @@ impl Client {
         let get_lease = |cache: &Rc<Cache>| {
             let shard = self.shared.connection.get_entry_shard(parent, name);
             let ownership = cache.find_access(shard, parent, name)?;
-            let target = cache.read_value(shard, get_name_key(parent, name), |value| value.get_target(name))??;
+            let target = cache.read_name(shard, parent, name)??;
             (self.can_share_names(ownership) && target.0 == inode).then(|| cache.get_sublease(shard))
         };
         self.shared.connection.cache.get().and_then(get_lease).unwrap_or_default()

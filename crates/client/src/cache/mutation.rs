@@ -13,7 +13,7 @@ use pandofs_types::{LeaseKey, LeaseWriter};
 
 use super::Cache;
 use super::changes::Stamp;
-use super::values::{InodeValue, Target, Value, Values};
+use super::values::{InodeValue, Target, Values};
 use crate::connection::Connection;
 use crate::{Attributes, Error, FileKind, Inode, NameHash};
 
@@ -177,7 +177,9 @@ impl<'a> Mutation<'a> {
     fn set_entry(&self, parent: Inode, name: &Bytes, target: Option<Target>) {
         let (key, shard) = (get_name_key(parent, name), self.connection.get_entry_shard(parent, name));
         self.drop_value(key.lease);
-        self.update_values(shard, |values| values.insert_name(key, name, target));
+        if !self.cache.changes.borrow().has_changed_since(get_access_key(parent).lease, self.start) {
+            self.update_values(shard, |values| values.insert_name(key, name, target));
+        }
         self.update_inode(parent, |value| {
             value.attributes = None;
             value.entries.take_if(|entries| {
@@ -213,12 +215,11 @@ impl<'a> Mutation<'a> {
 
     /// Has no effect for a file. A directory must not be split.
     fn set_access(&self, attributes: &Attributes) {
-        let (inode, value) =
-            (attributes.inode, Value::Access { ownership: attributes.get_ownership(), is_split: false });
+        let inode = attributes.inode;
         if is_directory_inode(inode) {
             self.drop_value(get_access_key(inode).lease);
             self.update_values(self.cache.shard_map.get_home_shard(inode), |values| {
-                values.insert(get_access_key(inode), value)
+                values.insert_access(inode, attributes.get_ownership(), false)
             });
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use pandofs_protocol::cache::{CacheKey, LeasedValue};
+use pandofs_protocol::cache::{CacheKey, LeasedValue, get_access_key};
 use pandofs_protocol::{Content, Ownership, Reply};
 use pandofs_runtime::HashMap;
 use pandofs_types::LeaseKey;
@@ -25,11 +25,15 @@ pub(super) enum Value {
     Access {
         ownership: Ownership,
         is_split: bool,
+        /// Unique. A change of the directory's union can change any name, and recalls only this value.
+        generation: u64,
     },
     /// One name of a name group.
     Name {
         name: Bytes,
         target: Option<Target>,
+        /// The name is valid while the `Access` value of its parent has this generation.
+        generation: u64,
     },
     Inode(Box<InodeValue>),
 }
@@ -42,14 +46,6 @@ pub(super) struct InodeValue {
 }
 
 impl Value {
-    /// `None` if the value is about another name.
-    pub fn get_target(&self, expected_name: &[u8]) -> Option<Option<Target>> {
-        match self {
-            Self::Name { name, target } if name == expected_name => Some(*target),
-            _ => None,
-        }
-    }
-
     pub fn get_inode_value(&self) -> Option<&InodeValue> {
         if let Self::Inode(value) = self { Some(value) } else { None }
     }
@@ -86,6 +82,7 @@ impl InodeValue {
 pub(super) struct Values {
     values: HashMap<LeaseKey, (Inode, Value)>,
     size: usize,
+    last_generation: u64,
 }
 
 impl Values {
@@ -106,8 +103,31 @@ impl Values {
         self.values.remove(&key).inspect(|(_, value)| self.size -= value.get_size())
     }
 
+    pub fn insert_access(&mut self, directory: Inode, ownership: Ownership, is_split: bool) {
+        self.last_generation += 1;
+        let generation = self.get_generation(directory).unwrap_or(self.last_generation);
+        self.insert(get_access_key(directory), Value::Access { ownership, is_split, generation });
+    }
+
+    /// Has no effect without the `Access` value of the parent, which must not have changed since `target` was read.
     pub fn insert_name(&mut self, key: CacheKey, name: &[u8], target: Option<Target>) {
-        self.insert(key, Value::Name { name: Bytes::copy_from_slice(name), target });
+        match self.get_generation(key.inode) {
+            Some(generation) => {
+                self.insert(key, Value::Name { name: Bytes::copy_from_slice(name), target, generation })
+            }
+            None => drop(self.remove(key.lease)),
+        }
+    }
+
+    /// What `expected_name`, which has `key`, refers to. `None` if that is unknown.
+    pub fn get_target(&self, key: CacheKey, expected_name: &[u8]) -> Option<Option<Target>> {
+        let Value::Name { name, target, generation } = self.get(key)? else { return None };
+        (name == expected_name && self.get_generation(key.inode) == Some(*generation)).then_some(*target)
+    }
+
+    fn get_generation(&self, directory: Inode) -> Option<u64> {
+        let Value::Access { generation, .. } = self.get(get_access_key(directory))? else { return None };
+        Some(*generation)
     }
 
     /// Starts from an empty value if there is none.
@@ -123,9 +143,7 @@ impl Values {
     /// `reply` is the one with which `value` has arrived.
     pub fn insert_leased(&mut self, key: CacheKey, value: LeasedValue, reply: Option<&Reply>) {
         match (value, reply) {
-            (LeasedValue::Access { ownership, is_split, .. }, _) => {
-                self.insert(key, Value::Access { ownership, is_split })
-            }
+            (LeasedValue::Access { ownership, is_split, .. }, _) => self.insert_access(key.inode, ownership, is_split),
             (LeasedValue::Name { name, target, .. }, _) => self.insert_name(key, &name, target),
             (LeasedValue::Inode { attributes, content }, _) => {
                 self.update_inode(key, |value| value.set_attributes(attributes, content));

@@ -116,7 +116,8 @@ pub async fn describe_conflicts(client: &Client, directory: Inode) -> Vec<String
 
 async fn run_command(client: &Client, command: Command) -> Result<(), Error> {
     match command {
-        Command::MakeDirectory { path } => client.create_directories(path.as_bytes(), 0o755).await.map(drop),
+        Command::MakeDirectory { path, mode } => client.create_directories(path.as_bytes(), mode).await.map(drop),
+        Command::Pull { .. } => unreachable!("a cluster cannot pull"),
         Command::Create { path, content } | Command::Write { path, content } => {
             client.write_file(path.as_bytes(), content.as_bytes()).await
         }

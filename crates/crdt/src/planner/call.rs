@@ -1,13 +1,17 @@
 //! The interface of the planner.
 
+use std::sync::Arc;
+
 use pandofs_types::SiteId;
 
 use crate::{
-    AttributeUpdate, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource, FileKind, FileRecord,
-    FileTime, Inode, LoadedRows, Location, Operation, Ownership, RecordPart, StateChange, Timestamp, Topology,
+    AttributeUpdate, CollisionChange, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource, FileKind,
+    FileRecord, FileTime, Inode, LoadedRows, Location, Operation, Ownership, RecordPart, StateChange, Timestamp,
+    Topology, Union, UnionChange,
 };
 
-/// A local call. Locations are visible names, and a file's `inode` may be that of a conflict copy.
+/// A local call. Locations are visible names, whose parent may be any member of a union, and a file's
+/// `inode` may be that of a conflict copy.
 ///
 /// The caller allocates new inodes, and has checked permissions, name validity, that a replaced entry has a compatible
 /// kind, and that a removed or replaced directory is empty.
@@ -77,6 +81,8 @@ pub struct CallContext<'a> {
     pub horizon: u64,
     /// Indexed by site id.
     pub site_names: &'a [String],
+    /// The site that has allocated an inode.
+    pub get_origin: fn(Inode) -> SiteId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +117,9 @@ pub trait View: EntrySource {
     /// The state of `location.parent`, which must not change until the transaction ends. The name selects a partition.
     fn read_parent_state(&mut self, location: &Location) -> Result<DirectoryState, Self::Error>;
 
+    /// Like [`read_parent_state`](Self::read_parent_state), for the union of `location.parent`.
+    fn read_parent_union(&mut self, location: &Location) -> Result<Option<Arc<Union>>, Self::Error>;
+
     /// After this returns, the topology must reflect every transaction that held a conflicting lock. The planner can
     /// request a lock repeatedly, and `Write` after `Read`.
     fn lock_topology(&mut self, lock: TopologyLock) -> Result<(), Self::Error>;
@@ -135,7 +144,11 @@ pub struct Plan {
     pub files: Vec<FileUpdate>,
     /// To be set in the topology once the transaction has committed.
     pub directories: Vec<(Inode, DirectoryRecord)>,
+    /// Those of single directories, also if they are members of a union.
     pub entries: Vec<EntryChange>,
+    pub collisions: Vec<CollisionChange>,
+    /// A call can only remove members. To be set in the topology with `directories`.
+    pub unions: Vec<UnionChange>,
     /// A new directory changes from `Deleted` to `Live`.
     pub states: Vec<StateChange>,
 }

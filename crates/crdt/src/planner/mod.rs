@@ -4,25 +4,31 @@
 //! can reactivate a popped one. The planner drafts the call and derives its effects. It *pins* each entry that would
 //! leave its visible location, and drafts again until none does. A pin records the location that the user sees, with
 //! operations that lose to every concurrent call. A call that touches no conflict needs one draft and no pins.
+//!
+//! It is a side effect too if a directory changes its union, or a union its representative or handle.
 
 mod call;
 mod directories;
 mod draft;
 mod files;
+mod overlay;
 mod reader;
 mod small_map;
 
 use std::collections::BTreeMap;
 
+use pandofs_runtime::HashSet;
+
 pub use self::call::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View};
-use self::draft::{Draft, NO_PARENTS, TouchedParents};
+use self::draft::{Draft, Effects, NO_PARENTS, TouchedParents};
+use self::overlay::VisibleChanges;
 use self::reader::{PlanResult, Reader};
-use crate::{Change, Claim, Entry, EntryChange, EntrySource, FileChange, Inode, Location, RecordPart};
+use crate::{Change, Claim, DirectoryState, Entry, EntryChange, FileChange, Inode, Location, RecordPart, UnionChange};
 
 /// Plans `call` against `view`, without changing it.
 pub fn plan_call<V: View>(view: &mut V, context: &CallContext<'_>, call: &Call) -> Result<Plan, PlanError<V::Error>> {
-    let mut reader = Reader::new(view);
-    let intent = Intent::read(&mut reader, call)?;
+    let mut reader = Reader::new(view, context.site_names);
+    let intent = Intent::read(&mut reader, context, call)?;
     if let (Some(source), Some(replaced)) = (&intent.source, &intent.replaced)
         && source.claim.inode == replaced.claim.inode
     {
@@ -33,28 +39,74 @@ pub fn plan_call<V: View>(view: &mut V, context: &CallContext<'_>, call: &Call) 
     for entry in operands.filter(|entry| entry.claim.is_revived || entry.claim.copy_of.is_some()) {
         add_pin(&mut reader, &mut pins, entry)?;
     }
+    let mut kept_handles = Vec::new();
     loop {
         let mut draft = Draft::new(&mut reader, context);
         for (location, entry) in &pins {
             draft.keep_parent(location)?;
             if entry.claim.is_directory() { draft.pin_directory(entry)? } else { draft.pin_file(entry)? }
         }
-        for (location, _) in intent.list_expected_inodes() {
-            draft.keep_parent(location)?;
-        }
+        kept_handles.iter().try_for_each(|&handle| draft.keep_directory(handle))?;
+        intent.list_changed_names().try_for_each(|location| draft.keep_parent(location))?;
         draft.emit_call(call, &intent)?;
         let effects = draft.evaluate_effects()?;
-        let Some(inode) = intent.find_side_effect(&effects.entries) else {
-            return Ok(draft.into_plan(effects));
+        let VisibleChanges { entries, collisions } = draft.reader.overlay_changes(&effects.entries)?;
+        let regrouped = Vec::from_iter(list_regrouped_members(&effects));
+        let Some(inode) = intent.find_side_effect(&entries).or(regrouped.first().copied()) else {
+            match find_lost_handle(&effects) {
+                Some(handle) => kept_handles.push(handle),
+                None => return Ok(draft.into_plan(effects, collisions)),
+            }
+            continue;
         };
-        let pin_count = pins.len();
-        for entry in intent.list_displaced_entries(&effects.entries) {
-            add_pin(&mut reader, &mut pins, entry)?;
+        drop(draft);
+        let mut disturbed = Vec::from_iter(intent.list_displaced_entries(&entries).cloned());
+        for member in regrouped {
+            disturbed.extend(reader.find_directory_entry(member)?);
         }
+        let pin_count = pins.len();
+        add_outermost_pins(&mut reader, &mut pins, disturbed)?;
         if pins.len() == pin_count {
             return Err(PlanError::Inconsistent(inode));
         }
     }
+}
+
+fn is_removed(effects: &Effects, inode: Inode) -> bool {
+    effects.states.iter().any(|change| change.inode == inode && change.after == DirectoryState::Deleted)
+}
+
+/// The directories that stay visible, and get another representative.
+fn list_regrouped_members(effects: &Effects) -> impl Iterator<Item = Inode> {
+    let is_regrouped = |UnionChange { inode, before, after }: &&UnionChange| {
+        let [before, after] =
+            [before, after].map(|union| union.as_ref().map_or(*inode, |each| each.get_representative()));
+        before != after && !is_removed(effects, *inode)
+    };
+    effects.unions.iter().filter(is_regrouped).map(|change| change.inode)
+}
+
+/// A revived member that has lost its last child, although it is the handle of a union that remains.
+fn find_lost_handle(effects: &Effects) -> Option<Inode> {
+    let remaining = effects.unions.iter().filter(|change| !is_removed(effects, change.inode));
+    remaining.filter_map(|change| Some(change.before.as_ref()?.handle)).find(|&handle| is_removed(effects, handle))
+}
+
+/// Pins `disturbed`, except for the entries of a union among them. Those may be disturbed only because that union is.
+fn add_outermost_pins<V: View>(
+    reader: &mut Reader<'_, V>,
+    pins: &mut BTreeMap<Location, Entry>,
+    mut disturbed: Vec<Entry>,
+) -> PlanResult<(), V> {
+    disturbed.retain(|entry| !pins.contains_key(&entry.get_location()));
+    let unions =
+        HashSet::from_iter(disturbed.iter().filter_map(|entry| entry.claim.handle.and(Some(entry.claim.inode))));
+    for entry in &disturbed {
+        if !unions.contains(&reader.normalize_location(&entry.claim.location)?.parent) {
+            add_pin(reader, pins, entry)?;
+        }
+    }
+    Ok(())
 }
 
 /// Pinning a conflict copy also pins its file if that is revived, because the detached version may be what revives it.
@@ -74,23 +126,26 @@ fn add_pin<V: View>(
 
 /// The operands of a call, and the effect that POSIX prescribes for it.
 #[derive(Default)]
-struct Intent<'a> {
+struct Intent {
     /// The entry that the call acts on. For a call that names an inode, only if it must be pinned first.
     source: Option<Entry>,
     replaced: Option<Entry>,
-    removed_location: Option<&'a Location>,
-    added_location: Option<(&'a Location, Inode)>,
+    /// The new name, in the member that gets it.
+    target: Option<Location>,
+    /// These two are [normalized](Reader::normalize_location).
+    removed_location: Option<Location>,
+    added_location: Option<(Location, Inode)>,
     /// A file that is written concurrently with its visible version, so that its conflict copies change.
     forked_file: Option<Inode>,
 }
 
-impl<'a> Intent<'a> {
-    fn read<V: View>(reader: &mut Reader<'_, V>, call: &'a Call) -> PlanResult<Self, V> {
-        let mut intent = Self::default();
+impl Intent {
+    fn read<V: View>(reader: &mut Reader<'_, V>, context: &CallContext<'_>, call: &Call) -> PlanResult<Self, V> {
+        let (mut intent, mut removed, mut added) = (Self::default(), None, None);
         match call {
             Call::MakeDirectory { location, inode, .. } | Call::CreateFile { location, inode, .. } => {
                 reader.declare_absent_file(*inode)?;
-                intent.added_location = Some((location, *inode));
+                added = Some((location, *inode));
             }
             Call::WriteFile { inode, base, .. } => {
                 intent.source = reader.find_unplaced_entry(*inode)?;
@@ -109,21 +164,31 @@ impl<'a> Intent<'a> {
             Call::SetDirectoryAttributes { .. } | Call::PinDirectory { .. } => {}
             Call::LinkFile { inode, target } => {
                 intent.source = reader.find_unplaced_entry(*inode)?;
-                intent.added_location = Some((target, *inode));
+                added = Some((target, *inode));
             }
             Call::RemoveEntry { location } => {
-                intent.source = Some(reader.read_entry(location)?.ok_or(PlanError::NotFound)?);
-                intent.removed_location = Some(location);
+                intent.source = Some(reader.read_visible_entry(location)?.ok_or(PlanError::NotFound)?);
+                removed = Some(location);
             }
             Call::RenameEntry { source, target } => {
-                let entry = reader.read_entry(source)?.ok_or(PlanError::NotFound)?;
-                intent.removed_location = Some(source);
-                intent.added_location = Some((target, entry.claim.inode));
+                let entry = reader.read_visible_entry(source)?.ok_or(PlanError::NotFound)?;
+                (removed, added) = (Some(source), Some((target, entry.claim.inode)));
                 intent.source = Some(entry);
             }
         }
-        if let Some((location, _)) = intent.added_location {
-            intent.replaced = reader.read_entry(location)?;
+        intent.removed_location = removed.map(|location| reader.normalize_location(location)).transpose()?;
+        if let Some((location, inode)) = added {
+            intent.replaced = reader.read_visible_entry(location)?;
+            intent.added_location = Some((reader.normalize_location(location)?, inode));
+            let mut target = location.clone();
+            if let Some(union) = reader.view.read_parent_union(location)? {
+                let source_parent = match &intent.source {
+                    Some(source) => Some(source.claim.location.parent),
+                    None => reader.find_link_parent(inode, &union.members)?,
+                };
+                target.parent = union.choose_member(source_parent, |each| (context.get_origin)(each) == context.origin);
+            }
+            intent.target = Some(target);
         }
         match call {
             Call::RenameEntry { .. } => Ok(intent),
@@ -132,9 +197,17 @@ impl<'a> Intent<'a> {
         }
     }
 
-    fn list_expected_inodes(&self) -> impl Iterator<Item = (&'a Location, Option<Inode>)> {
-        let removed = self.removed_location.map(|location| (location, None));
-        removed.into_iter().chain(self.added_location.map(|(location, inode)| (location, Some(inode))))
+    /// The names that the call removes and adds, in the members that have them.
+    fn list_changed_names(&self) -> impl Iterator<Item = &Location> {
+        let removed = self.removed_location.as_ref().and(self.source.as_ref());
+        let replaced = self.replaced.iter().map(|entry| &entry.claim.location);
+        let replaced = replaced.filter(|each| self.target.as_ref().is_some_and(|target| target.parent != each.parent));
+        removed.map(|entry| &entry.claim.location).into_iter().chain(replaced).chain(&self.target)
+    }
+
+    fn list_expected_inodes(&self) -> impl Iterator<Item = (&Location, Option<Inode>)> {
+        let removed = self.removed_location.as_ref().map(|location| (location, None));
+        removed.into_iter().chain(self.added_location.as_ref().map(|(location, inode)| (location, Some(*inode))))
     }
 
     fn get_checked_inode(&self, entry: &Option<Entry>) -> Option<Inode> {
@@ -169,12 +242,13 @@ impl<'a> Intent<'a> {
 }
 
 impl<V: View> Draft<'_, '_, V> {
-    fn emit_call(&mut self, call: &Call, intent: &Intent<'_>) -> PlanResult<(), V> {
+    fn emit_call(&mut self, call: &Call, intent: &Intent) -> PlanResult<(), V> {
         let get_source = || intent.source.as_ref().map(|entry| &entry.claim).ok_or(PlanError::NotFound);
+        let get_target = || intent.target.as_ref().ok_or(PlanError::NotFound);
         match call {
-            Call::MakeDirectory { location, inode, ownership } => self.make_directory(*inode, location, *ownership),
-            &Call::CreateFile { ref location, inode, kind, device_number, ownership, ref content } => {
-                let (parent, location, content) = (location.parent, location.clone(), content.clone());
+            Call::MakeDirectory { inode, ownership, .. } => self.make_directory(*inode, get_target()?, *ownership),
+            &Call::CreateFile { inode, kind, device_number, ownership, ref content, .. } => {
+                let (parent, location, content) = (get_target()?.parent, get_target()?.clone(), content.clone());
                 let change = FileChange::Create { kind, device_number, ownership, location, content };
                 self.emit_operation(inode, [Some(parent), None], Change::File(change))
             }
@@ -186,17 +260,18 @@ impl<V: View> Draft<'_, '_, V> {
             Call::SetDirectoryAttributes { inode, update } => {
                 self.emit_operation(*inode, NO_PARENTS, Change::DirectoryAttributes(update.clone()))
             }
-            Call::PinDirectory { inode } => self.pin_popped_ancestors(None, *inode),
-            Call::LinkFile { inode, target } => self.link_file(*inode, target),
-            Call::RemoveEntry { location } => self.remove_entry(get_source()?, [Some(location.parent), None]),
-            Call::RenameEntry { source, target } => {
+            Call::PinDirectory { inode } => self.pin_popped_ancestors(&[], *inode),
+            Call::LinkFile { inode, .. } => self.link_file(*inode, get_target()?),
+            Call::RemoveEntry { .. } => self.remove_entry(get_source()?, [Some(get_source()?.location.parent), None]),
+            Call::RenameEntry { .. } => {
+                let (source, target) = (&get_source()?.location, get_target()?);
                 let (claim, replaced) = (get_source()?, intent.replaced.as_ref().map(|entry| &entry.claim));
                 let parents = [Some(source.parent), Some(target.parent).filter(|parent| *parent != source.parent)];
                 if let Some(replaced) = replaced {
                     self.remove_entry(replaced, NO_PARENTS)?;
                 }
                 if claim.is_directory() {
-                    self.move_directory(claim.inode, target, parents)
+                    self.move_directory(claim, target, parents)
                 } else {
                     self.move_file(claim, target, replaced, parents)
                 }
@@ -205,10 +280,6 @@ impl<V: View> Draft<'_, '_, V> {
     }
 
     fn remove_entry(&mut self, claim: &Claim, parents: TouchedParents) -> PlanResult<(), V> {
-        if claim.is_directory() {
-            self.remove_directory(claim.inode, parents)
-        } else {
-            self.unlink_file(claim, parents)
-        }
+        if claim.is_directory() { self.remove_directory(claim, parents) } else { self.unlink_file(claim, parents) }
     }
 }

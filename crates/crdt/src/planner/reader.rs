@@ -2,20 +2,24 @@
 
 use super::small_map::SmallMap;
 use super::{PlanError, View};
-use crate::{Claim, Entry, EntrySource, FileRecord, Inode, LoadedRows, Location, NameGroup, RecordPart, Topology};
+use crate::{
+    Claim, Entry, EntrySource, FileRecord, Inode, LoadedRows, Location, NameGroup, RecordPart, Topology,
+    combine_entries,
+};
 
 pub(super) type PlanResult<T, V> = Result<T, PlanError<<V as EntrySource>::Error>>;
 
 pub(super) struct Reader<'a, V> {
     pub view: &'a mut V,
+    pub site_names: &'a [String],
     entries: SmallMap<Location, Option<Entry>, 2>,
     groups: SmallMap<NameGroup, Vec<Entry>, 1>,
     files: SmallMap<Inode, Option<FileRecord>, 1>,
 }
 
 impl<'a, V: View> Reader<'a, V> {
-    pub fn new(view: &'a mut V) -> Self {
-        Self { view, entries: SmallMap::default(), groups: SmallMap::default(), files: SmallMap::default() }
+    pub fn new(view: &'a mut V, site_names: &'a [String]) -> Self {
+        Self { view, site_names, entries: SmallMap::default(), groups: SmallMap::default(), files: SmallMap::default() }
     }
 
     pub fn read_file(&mut self, inode: Inode) -> Result<Option<&FileRecord>, V::Error> {
@@ -43,13 +47,48 @@ impl<'a, V: View> Reader<'a, V> {
         self.files.get_mut(&inode)?.take()
     }
 
-    /// The entry that holds `claim`, under its literal name or a generated one.
+    /// The entry that users see at `location`.
+    pub fn read_visible_entry(&mut self, location: &Location) -> Result<Option<Entry>, V::Error> {
+        // This comes first, so that a view can fetch the entry and the union in one round trip.
+        let entry = self.read_entry(location)?;
+        match self.view.read_parent_union(location)? {
+            Some(union) => union.read_entry(self, &location.name, self.site_names),
+            None => Ok(entry),
+        }
+    }
+
+    /// The entry with which users see `claim`, under its literal name or a generated one.
     pub fn find_entry(&mut self, claim: &Claim) -> PlanResult<Entry, V> {
-        if let Some(entry) = self.read_entry(&claim.location)?.filter(|entry| entry.claim == *claim) {
+        if let Some(entry) = self.read_visible_entry(&claim.location)?.filter(|entry| entry.claim == *claim) {
             return Ok(entry);
         }
-        let entry = self.read_cached_group(claim.location.get_group())?.iter().find(|entry| entry.claim == *claim);
-        entry.cloned().ok_or(PlanError::Inconsistent(claim.inode))
+        let entry = match self.view.read_parent_union(&claim.location)? {
+            Some(union) => {
+                let entries = union.read_member_entries(self, &claim.location.name)?;
+                combine_entries(entries, self.site_names).into_iter().find(|entry| entry.claim == *claim)
+            }
+            None => {
+                self.read_cached_group(claim.location.get_group())?.iter().find(|each| each.claim == *claim).cloned()
+            }
+        };
+        entry.ok_or(PlanError::Inconsistent(claim.inode))
+    }
+
+    /// The entry of the directory `inode` or of its union, if it is visible. Requires a topology lock on it.
+    pub fn find_directory_entry(&mut self, inode: Inode) -> PlanResult<Option<Entry>, V> {
+        self.read_topology(|topology| topology.get_claim(inode))?.map(|claim| self.find_entry(&claim)).transpose()
+    }
+
+    /// One of `directories` in which the file `inode` has a link.
+    pub fn find_link_parent(&mut self, inode: Inode, directories: &[Inode]) -> Result<Option<Inode>, V::Error> {
+        let links = self.read_file(inode)?.map(FileRecord::list_visible_links).unwrap_or_default();
+        Ok(links.iter().map(|link| link.location.parent).find(|parent| directories.contains(parent)))
+    }
+
+    /// `location` with the representative of its parent, so that equal names have equal locations.
+    pub fn normalize_location(&mut self, location: &Location) -> Result<Location, V::Error> {
+        let parent = self.view.read_parent_union(location)?.map_or(location.parent, |each| each.get_representative());
+        Ok(Location::new(parent, location.name.clone()))
     }
 
     /// The entry of `inode` if it is a revived file or a conflict copy, which have no placement. Fails if `inode` is

@@ -2,26 +2,33 @@
 //!
 //! The topology is a pure function of the records set in it, whatever their order and batching. Restoring the previous
 //! records therefore rolls a batch back, and a directory whose parent is not loaded yet is just the top of a subtree.
+//!
+//! The unions are a function of the records too, but are stored with them: a change can reach any number of nested
+//! unions, so it is computed once, when a batch is evaluated, and [set](Topology::set_union) when that commits.
 
+mod child_index;
 mod nodes;
 mod pop_log;
+mod regrouping;
 mod stable;
 mod update;
 
 use std::borrow::Borrow;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use pandofs_runtime::{HashMap, codec};
 use serde::{Deserialize, Serialize};
 
+use self::child_index::{ChildIndex, PlacementKey};
 use self::nodes::NodeMap;
 use self::pop_log::PopLog;
 use self::stable::StableResolution;
 use self::update::Update;
 use crate::{
     Claim, ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, FileKind, Inode, LinkId, Location, Placement,
-    Timestamp,
+    Timestamp, Union,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,17 +38,36 @@ pub struct StateChange {
     pub after: DirectoryState,
 }
 
+/// A change of the union that `inode` is a member of.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnionChange {
+    pub inode: Inode,
+    pub before: Option<Arc<Union>>,
+    pub after: Option<Arc<Union>>,
+}
+
+/// The new placement of a visible directory, which can be a join or belong to any member of a union.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlacementChange {
+    pub inode: Inode,
+    pub location: Location,
+    /// Whether the effects depend on the directories that `mkdir` has given this name, in any member of the parent.
+    pub can_unite: bool,
+}
+
 /// The effects of a batch of records, sorted by inode.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TopologyChanges {
     pub claims: Vec<ClaimChange>,
     pub states: Vec<StateChange>,
+    pub unions: Vec<UnionChange>,
+    pub placements: Vec<PlacementChange>,
     /// The directories whose placement the search for cycles has read, other than `written`. A move of one of them
     /// changes the effects only if it closes a cycle.
     pub ancestors: Vec<Inode>,
     /// The directories whose keep token the effects depend on, other than `written`.
     pub parents: Vec<Inode>,
-    /// The directories whose record, placement or visibility the batch can change, and the members of the cycles that it
+    /// The directories whose record, placement, visibility or union the batch can change, and the members of the cycles that it
     /// breaks. Two batches have the same effects in either order if neither writes a directory in a list of the other.
     pub written: Vec<Inode>,
 }
@@ -61,6 +87,21 @@ pub struct Topology {
     pop_counts: HashMap<Inode, usize>,
     pop_log: PopLog,
     stable_resolution: RefCell<StableResolution>,
+    children: ChildIndex,
+    /// By member.
+    unions: HashMap<Inode, Arc<Union>>,
+}
+
+/// Turns the `claim` that a directory would have alone into the one that it has as a member of `union`.
+fn unite_claim(
+    claim: Option<Claim>,
+    union: Option<&Arc<Union>>,
+    get_state: impl Fn(Inode) -> DirectoryState,
+) -> Option<Claim> {
+    let Some(union) = union else { return claim };
+    let is_revived = union.members.iter().all(|&member| get_state(member) == DirectoryState::Revived);
+    let claim = claim.filter(|claim| claim.inode == union.get_representative())?;
+    Some(Claim { is_revived, handle: Some(union.handle), ..claim })
 }
 
 impl Topology {
@@ -89,8 +130,22 @@ impl Topology {
         self.load_records([(inode, record)]);
     }
 
-    /// Sets a batch of records and returns its effects.
+    /// Sets what a [`UnionChange`] has reported for `member`.
+    pub fn set_union(&mut self, member: Inode, union: Option<Arc<Union>>) {
+        match union {
+            Some(union) => self.unions.insert(member, union),
+            None => self.unions.remove(&member),
+        };
+    }
+
+    /// Sets a batch of records and the unions that follow from it, and returns its effects.
     pub fn set_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges {
+        let changes = self.apply_records(records);
+        changes.unions.iter().for_each(|change| self.set_union(change.inode, change.after.clone()));
+        changes
+    }
+
+    fn apply_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges {
         Update::new(self, true).apply_records(records.iter().map(|(inode, record)| (*inode, Some(record))))
     }
 
@@ -103,7 +158,7 @@ impl Topology {
     /// earlier ones of the directories that it changes.
     pub fn evaluate_merge(&mut self, records: &[(Inode, DirectoryRecord)]) -> (TopologyChanges, Vec<DiscardedMove>) {
         self.inspect_records(records, |topology, changes| {
-            let changed = changes.claims.iter().map(|change| change.get_claim().inode);
+            let changed = changes.placements.iter().map(|change| change.inode);
             let popped =
                 changed.chain(records.iter().map(|(inode, _)| *inode)).filter(|&inode| topology.is_popped(inode));
             let contested = records.iter().filter(|(_, record)| record.tokens.len() > 1).map(|(inode, _)| *inode);
@@ -119,7 +174,7 @@ impl Topology {
         inspect: impl FnOnce(&Self, TopologyChanges) -> T,
     ) -> T {
         let previous: Vec<_> = records.iter().map(|(inode, _)| (*inode, self.get_record(*inode))).collect();
-        let changes = self.set_records(records);
+        let changes = self.apply_records(records);
         let result = inspect(self, changes);
         self.load_records(previous);
         result
@@ -139,15 +194,56 @@ impl Topology {
         }
     }
 
-    /// The claim of a visible directory other than the root.
+    pub fn get_union(&self, member: Inode) -> Option<&Arc<Union>> {
+        self.unions.get(&member)
+    }
+
+    /// The members of the union of `inode`, or else only `inode`.
+    pub fn get_members<'a>(&'a self, inode: &'a Inode) -> &'a [Inode] {
+        self.get_union(*inode).map_or(std::slice::from_ref(inode), |union| &union.members)
+    }
+
+    pub fn get_representative(&self, inode: Inode) -> Inode {
+        self.get_members(&inode)[0]
+    }
+
+    /// The inode that lookups return for the directory `inode`.
+    pub fn get_handle(&self, inode: Inode) -> Inode {
+        self.get_union(inode).map_or(inode, |union| union.handle)
+    }
+
+    /// The directory whose placement names `inode`: its representative, also if it was deleted after it joined one.
+    pub fn find_named_member(&self, mut inode: Inode) -> Inode {
+        while let Some(node) = self.nodes.get(inode).filter(|node| node.key == PlacementKey::JOIN) {
+            inode = node.get_parent().expect("a join has a parent");
+        }
+        self.get_representative(inode)
+    }
+
+    /// The claim of a visible directory other than the root, or of its union.
     pub fn get_claim(&self, inode: Inode) -> Option<Claim> {
+        let claim = self.get_member_claim(self.get_representative(inode));
+        unite_claim(claim, self.get_union(inode), |member| self.get_state(member))
+    }
+
+    /// The claim that a visible directory would have if it were in no union.
+    fn get_member_claim(&self, inode: Inode) -> Option<Claim> {
         let is_revived = match self.get_state(inode) {
             DirectoryState::Deleted => return None,
             state => state == DirectoryState::Revived,
         };
-        let Placement { timestamp, location } = self.get_placement(inode)?;
+        let Placement { timestamp, location, .. } = self.get_placement(inode)?;
         let (link_id, kind) = (LinkId::Initial, FileKind::Directory);
-        Some(Claim { inode, link_id, kind, location, timestamp: timestamp.base, is_revived, copy_of: None })
+        Some(Claim {
+            inode,
+            link_id,
+            kind,
+            location,
+            timestamp: timestamp.base,
+            is_revived,
+            copy_of: None,
+            handle: None,
+        })
     }
 
     /// The newest placement that survives cycle popping.
@@ -162,6 +258,18 @@ impl Topology {
     /// `inode` and its ancestors, without the root.
     pub fn list_ancestors(&self, inode: Inode) -> impl Iterator<Item = Inode> {
         self.nodes.list_ancestors(inode)
+    }
+
+    /// Like [`Self::list_ancestors`], once each popped one is pinned. The pin of a member joins its representative.
+    pub(crate) fn list_pinned_ancestors(&self, inode: Inode) -> Vec<Inode> {
+        let (mut ancestors, mut next_start) = (Vec::new(), Some(inode));
+        while let Some(start) = next_start {
+            let is_joined =
+                |&ancestor: &Inode| self.is_popped(ancestor) && self.get_representative(ancestor) != ancestor;
+            let joined = self.list_ancestors(start).inspect(|&ancestor| ancestors.push(ancestor)).find(is_joined);
+            next_start = joined.map(|member| self.get_representative(member));
+        }
+        ancestors
     }
 
     /// Whether the newest placement of `inode` is popped.
@@ -193,7 +301,7 @@ impl Topology {
     pub fn list_undone_moves(&self) -> Vec<UndoneMove> {
         let find_move = |(&inode, &pop_count): (&Inode, &usize)| {
             let mut popped = self.get_record(inode)?.placements.into_iter().rev().take(pop_count);
-            let Placement { timestamp, location } = popped.find(|placement| placement.timestamp.pin.is_none())?;
+            let Placement { timestamp, location, .. } = popped.find(|placement| placement.timestamp.pin.is_none())?;
             Some(UndoneMove { inode, timestamp: timestamp.base, destination: location })
         };
         let visible = self.pop_counts.iter().filter(|(inode, _)| self.get_state(**inode) != DirectoryState::Deleted);

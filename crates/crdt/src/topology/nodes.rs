@@ -8,6 +8,7 @@ use std::{array, iter};
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
+use super::child_index::PlacementKey;
 use crate::Inode;
 
 /// A hash table blocks its thread while it grows. With this many tables, each pause is that many times shorter.
@@ -29,6 +30,8 @@ pub(super) struct Node {
     pub encoded_record: Box<[u8]>,
     pub parent: Option<NonZeroU64>,
     pub visible_child_count: u32,
+    /// That of the effective placement.
+    pub key: PlacementKey,
     pub liveness: Liveness,
     /// Where a walk last found the parent in its table, which saves two cache misses. It can be stale or truncated.
     parent_index_hint: Cell<u16>,

@@ -7,6 +7,8 @@
 //! The parent graph can have cycles until phase 2 ends. A directory is therefore *detached* from its parent before it
 //! changes, and visibility propagates only in phase 3, along attached edges. Because counts rise before they fall, it stops
 //! at the first ancestor whose visibility does not change.
+//!
+//! An update leaves the unions as they are, and reports how they change.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,9 +18,11 @@ use std::num::NonZeroU64;
 use pandofs_runtime::codec;
 use pandofs_runtime::{HashMap, HashSet, probe};
 
+use super::child_index::PlacementKey;
 use super::nodes::Liveness;
 use super::pop_log::Member;
-use super::{StateChange, Topology, TopologyChanges};
+use super::regrouping::Regrouping;
+use super::{PlacementChange, StateChange, Topology, TopologyChanges, UnionChange, unite_claim};
 use crate::{Claim, ClaimChange, DirectoryRecord, DirectoryState, Inode, Placement, PlacementTimestamp};
 
 /// With this many walks left, it pays to record where earlier ones went.
@@ -26,7 +30,7 @@ const MIN_SHARED_WALK_COUNT: usize = 3;
 
 pub(super) struct Update<'a> {
     topology: &'a mut Topology,
-    /// The state and claim that each affected directory had before the update, if the effects are requested.
+    /// The state and member claim that each affected directory had before the update, if the effects are requested.
     snapshots: Option<BTreeMap<Inode, (DirectoryState, Option<Claim>)>>,
     detached: Vec<Inode>,
     /// The parent that still counts each detached directory that was visible.
@@ -139,6 +143,7 @@ impl<'a> Update<'a> {
     fn set_parent(&mut self, inode: Inode, placement: Option<&Placement>) {
         let parent = placement.and_then(|placement| NonZeroU64::new(placement.location.parent.0));
         let node = self.topology.nodes.get_or_insert(inode);
+        node.key = placement.map(PlacementKey::new).unwrap_or_default();
         if node.parent != parent {
             node.parent = parent;
             self.reparented.push(inode);
@@ -176,6 +181,7 @@ impl<'a> Update<'a> {
             probe!("crdt.cycle_popped");
             let &(_, newest) = cycle.by_age.last().expect("a cycle has a member");
             let former_parent = self.topology.get_parent(newest).expect("a member of a cycle has a parent");
+            probe!("crdt.join_popped" if self.topology.get_placement(newest).is_some_and(|each| each.is_join()));
             self.set_pop_count(newest, self.topology.get_pop_count(newest) + 1);
             let mut path = Vec::new();
             self.find_cycle_member(newest, |inode| {
@@ -200,7 +206,10 @@ impl<'a> Update<'a> {
         self.detached.push(inode);
         if let Some(node) = self.topology.nodes.get_mut(inode).filter(|node| node.is_attached) {
             node.is_attached = false;
-            self.former_parents.extend(node.get_parent().filter(|_| node.is_visible()));
+            if let Some(parent) = node.get_parent().filter(|_| node.is_visible()) {
+                self.former_parents.push(parent);
+                self.topology.children.update(parent, node.key, inode, false);
+            }
         }
     }
 
@@ -208,6 +217,7 @@ impl<'a> Update<'a> {
         if let Some(node) = self.topology.nodes.get_mut(inode).filter(|node| !node.is_attached) {
             node.is_attached = true;
             if let Some(parent) = node.get_parent().filter(|_| node.is_visible()) {
+                self.topology.children.update(parent, node.key, inode, true);
                 self.add_visible_children(parent, 1);
             }
             self.topology.nodes.remove_if_unused(inode);
@@ -228,22 +238,29 @@ impl<'a> Update<'a> {
                 node.visible_child_count = count;
                 return;
             }
-            let parent = node.get_parent().filter(|_| node.is_attached);
+            let (parent, key) = (node.get_parent().filter(|_| node.is_attached), node.key);
             node.visible_child_count = count;
             self.topology.nodes.remove_if_unused(inode);
             let Some(parent) = parent else { return };
+            self.topology.children.update(parent, key, inode, delta > 0);
             inode = parent;
         }
     }
 
     fn take_snapshot(&mut self, inode: Inode) {
         if let Some(snapshots) = &mut self.snapshots {
-            snapshots.entry(inode).or_insert_with(|| (self.topology.get_state(inode), self.topology.get_claim(inode)));
+            snapshots
+                .entry(inode)
+                .or_insert_with(|| (self.topology.get_state(inode), self.topology.get_member_claim(inode)));
         }
     }
 
     fn collect_effects(mut self) -> TopologyChanges {
-        let Some(snapshots) = self.snapshots else { return TopologyChanges::default() };
+        let Some(snapshots) = &self.snapshots else { return TopologyChanges::default() };
+        let was_visible = |inode| snapshots.get(&inode).is_none_or(|(state, _)| *state != DirectoryState::Deleted);
+        let unions = Regrouping::new(self.topology).find_unions(snapshots.keys().copied(), was_visible);
+        unions.keys().for_each(|&member| self.take_snapshot(member));
+        let (topology, snapshots) = (&*self.topology, self.snapshots.unwrap_or_default());
         for inodes in [&mut self.ancestors, &mut self.parents] {
             inodes.sort_unstable();
             inodes.dedup();
@@ -251,12 +268,25 @@ impl<'a> Update<'a> {
         }
         let mut changes =
             TopologyChanges { ancestors: self.ancestors, parents: self.parents, ..TopologyChanges::default() };
-        for (inode, (before, previous_claim)) in snapshots {
+        let previous_states = BTreeMap::from_iter(unions.keys().map(|&member| (member, snapshots[&member].0)));
+        for (inode, (before, mut previous_claim)) in snapshots {
             changes.written.push(inode);
-            let (after, claim) = (self.topology.get_state(inode), self.topology.get_claim(inode));
+            let (after, mut claim) = (topology.get_state(inode), topology.get_member_claim(inode));
             if before != after {
                 probe!("crdt.directory_revived" if after == DirectoryState::Revived);
                 changes.states.push(StateChange { inode, before, after });
+            }
+            if let Some(claim) = claim.as_ref().filter(|_| claim != previous_claim) {
+                let can_unite = topology.nodes.get(inode).is_some_and(|node| PlacementKey::NAMES.contains(&node.key));
+                changes.placements.push(PlacementChange { inode, location: claim.location.clone(), can_unite });
+            }
+            if let Some(union) = unions.get(&inode) {
+                let previous_union = topology.get_union(inode);
+                previous_claim = unite_claim(previous_claim, previous_union, |member| previous_states[&member]);
+                claim = unite_claim(claim, union.as_ref(), |member| topology.get_state(member));
+                if previous_union != union.as_ref() {
+                    changes.unions.push(UnionChange { inode, before: previous_union.cloned(), after: union.clone() });
+                }
             }
             if previous_claim != claim {
                 changes.claims.extend(previous_claim.map(ClaimChange::Remove));

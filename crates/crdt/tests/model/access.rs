@@ -93,14 +93,38 @@ fn concurrent_pins_of_a_conflict_copy_keep_the_restriction_that_one_observed() {
     assert!(sites.iter().all(|site| get_register(site, copy).get_value() == Ownership { uid: 1, gid: 7, mode: 0o600 }));
 }
 
+/// `changes` are the index of a member and its new ownership, oldest first. Member `index` is created by user `index`.
+fn combine_members(changes: &[(usize, Ownership)]) -> Ownership {
+    let mut members = [0, 1].map(|uid| {
+        let (mut member, ownership) = (DirectoryAttributes::default(), Some(Ownership { uid, gid: 5, mode: 0o775 }));
+        member
+            .apply_update(create_stamp(100 + u64::from(uid), 0), &AttributeUpdate { ownership, ..Default::default() });
+        member
+    });
+    for (&(index, ownership), time) in changes.iter().zip(101..) {
+        let update = AttributeUpdate { ownership: Some(ownership), ..AttributeUpdate::default() };
+        members[index].apply_update(create_stamp(time, 0), &update.observe_ownership(&members[index].common.ownership));
+    }
+    DirectoryAttributes::combine_members(members.iter()).common.ownership.get_value()
+}
+
 #[test]
-fn combined_registers_count_as_concurrent() {
-    let mut sites = run_script(&["p: mkdir a", "q: mkdir b"]);
-    let inodes = ["a", "b"].map(|path| get_inode(&sites[0], path));
-    assign_ownership(&mut sites[0], inodes[0], Ownership { mode: 0o700, ..OWNERSHIP });
-    assign_ownership(&mut sites[0], inodes[1], Ownership { uid: 2, gid: 3, mode: 0o1755 });
-    let value = AccessRegister::combine_values(inodes.map(|inode| get_register(&sites[0], inode)));
-    assert_eq!(value, Ownership { uid: 2, gid: 3, mode: 0o1700 });
+fn union_gives_no_access_that_one_member_denies() {
+    let create = |uid, gid, mode| Ownership { uid, gid, mode };
+    assert_eq!(combine_members(&[]), create(0, 5, 0o775));
+    assert_eq!(combine_members(&[(1, create(1, 5, 0o700))]), create(1, 5, 0o700));
+    assert_eq!(combine_members(&[(0, create(0, 5, 0o1777))]), create(0, 5, 0o1775));
+    assert_eq!(combine_members(&[(1, create(1, 6, 0o775)), (0, create(0, 7, 0o770))]), create(0, 7, 0o770));
+    assert_eq!(combine_members(&[(0, create(0, 5, 0o700)), (1, create(1, 5, 0o2775))]), create(0, 5, 0o700));
+}
+
+#[test]
+fn owners_may_differ_only_if_the_group_has_their_permissions() {
+    let is_equal = |mode, uid, gid| {
+        AccessClass::from(Ownership { uid: 1, gid: 1, mode }) == AccessClass::from(Ownership { uid, gid, mode })
+    };
+    assert!(is_equal(0o755, 1, 1) && is_equal(0o2770, 2, 1));
+    assert!(!is_equal(0o755, 2, 1) && !is_equal(0o775, 1, 2));
 }
 
 fn create_stamp(time: u64, origin: u16) -> Stamp {

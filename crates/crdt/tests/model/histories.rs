@@ -19,6 +19,8 @@ const STEP_COUNT: usize = 250;
 #[derive(Clone, Copy, PartialEq)]
 enum Action {
     Mkdir,
+    /// One step of `mkdir -p` on a path over two names, so that sites often choose the same one.
+    MkdirCommon,
     Create,
     Write,
     /// A write whose base is any version of the file that the site has shown.
@@ -30,7 +32,7 @@ enum Action {
     MoveDirectory,
 }
 
-const PROFILES: [&[(Action, u32)]; 4] = {
+const PROFILES: [&[(Action, u32)]; 7] = {
     use Action::*;
     [
         &[
@@ -46,6 +48,9 @@ const PROFILES: [&[(Action, u32)]; 4] = {
         &[(Mkdir, 8), (Create, 1), (Remove, 2), (MoveDirectory, 40)],
         &[(Mkdir, 1), (Create, 2), (Write, 12), (Link, 6), (Remove, 8), (RenameFile, 6)],
         &[(Create, 1), (Write, 8), (StaleWrite, 4), (SetAttributes, 4), (Link, 2), (Remove, 6), (RenameFile, 4)],
+        &[(MkdirCommon, 12), (Create, 6), (Write, 2), (Link, 1), (Remove, 8), (RenameFile, 3), (MoveDirectory, 4)],
+        &[(MkdirCommon, 8), (Create, 1), (Remove, 3), (MoveDirectory, 12)],
+        &[(MkdirCommon, 8), (Create, 6), (Write, 2), (Remove, 14), (MoveDirectory, 1)],
     ]
 };
 
@@ -115,6 +120,15 @@ impl History<'_> {
         let update = self.choose_update();
         let site = &mut self.sites[index];
         match action {
+            Action::MkdirCommon => {
+                let mut location = Location::new(Inode::ROOT, *["a", "b"].choose(&mut self.rng)?);
+                while let Some(entry) = site.get_entry(&location) {
+                    let parent = entry.claim.is_directory().then_some(entry.claim.inode)?;
+                    location = Location::new(parent, *["a", "b"].choose(&mut self.rng)?);
+                }
+                let mode = if self.rng.random_bool(0.1) { 0o700 } else { 0o755 };
+                (directories.len() < 10).then(|| site.build_mkdir_with_mode(location, mode))
+            }
             Action::Mkdir => (replaced.is_none() && directories.len() < 8).then(|| site.build_mkdir(target)),
             Action::Create => replaced.is_none().then(|| site.build_create(target, &text)),
             Action::Write => Some(site.build_write(source?.claim.inode, None, &text)),
@@ -134,7 +148,8 @@ impl History<'_> {
             Action::RenameFile | Action::MoveDirectory => {
                 let source = source?;
                 let is_replaceable = |entry: Entry| entry.claim.kind == source.claim.kind && is_empty(&entry);
-                let is_cyclic = site.topology.list_ancestors(target.parent).any(|inode| inode == source.claim.inode);
+                let is_cyclic = (site.topology.list_ancestors(target.parent))
+                    .any(|inode| site.topology.get_representative(inode) == source.claim.inode);
                 (replaced.is_none_or(is_replaceable) && !is_cyclic)
                     .then(|| Call::RenameEntry { source: source.get_location(), target })
             }
@@ -181,6 +196,14 @@ impl History<'_> {
         }
         self.discarded.extend(discarded);
 
+        let list_unions =
+            |site: &Site| {
+                let visible = site.states.iter().filter(|(_, state)| **state != DirectoryState::Deleted);
+                BTreeMap::from_iter(visible.map(|(&inode, _)| {
+                    (inode, (site.topology.get_representative(inode), site.topology.get_handle(inode)))
+                }))
+            };
+        let previous_unions = list_unions(site);
         site.interrupt_index = Some(self.rng.random_range(0..30));
         let first_result = site.plan_call(call);
         site.interrupt_index = None;
@@ -194,6 +217,9 @@ impl History<'_> {
             }
         }
         assert_eq!(actual, expected, "{call:?} had a side effect");
+        for (member, union) in list_unions(site) {
+            assert_eq!(previous_unions.get(&member).unwrap_or(&union), &union, "{call:?} regrouped {member}");
+        }
 
         let is_write = |access: &&Access| matches!(access, Access::Lock(TopologyLock::Write(_)));
         let locks_others = site.accesses.iter().filter(is_write).count() > plan.directories.len();
@@ -204,6 +230,7 @@ impl History<'_> {
                 Change::File(FileChange::Pin { .. }) => self.count_case("file pin", true),
                 Change::Directory(DirectoryChange { placement: Some(placement), retracted, .. }) => {
                     self.count_case("directory pin", placement.timestamp.pin.is_some());
+                    self.count_case("join", placement.is_join());
                     self.count_case("retraction", retracted.is_some());
                 }
                 _ => {}
@@ -225,9 +252,10 @@ impl History<'_> {
             let (literal_location, content) = (claim.location.clone(), version.map(|version| version.content.clone()));
             self.written.extend(content.clone());
             self.opened.entry((index, inode)).or_default().extend(version.map(|version| version.timestamp));
+            let members = if claim.is_directory() { site.topology.get_members(&inode).to_vec() } else { Vec::new() };
             actual.insert(
                 entry.get_location(),
-                Item { inode, literal_location, timestamp, content, is_revived, copy_of },
+                Item { inode, literal_location, timestamp, content, is_revived, copy_of, members },
             );
 
             let name_count = entries.iter().filter(|other| other.claim.inode == inode).count();
@@ -242,7 +270,15 @@ impl History<'_> {
         assert_eq!(site.list_paths().len(), entries.len(), "an entry is unreachable from the root");
         assert!(site.states.iter().all(|(inode, state)| site.topology.get_state(*inode) == *state));
 
-        self.count_case("cycle", !site.topology.list_undone_moves().is_empty());
+        let topology = &site.topology;
+        let members = Vec::from_iter(actual.values().flat_map(|item| item.members.iter().skip(1).copied()));
+        let cases = [
+            ("cycle", !topology.list_undone_moves().is_empty()),
+            ("union", !members.is_empty()),
+            ("popped member", members.iter().any(|&member| topology.is_popped(member))),
+            ("revived member", members.iter().any(|&member| topology.get_state(member) == DirectoryState::Revived)),
+        ];
+        cases.into_iter().for_each(|(case, is_reached)| self.count_case(case, is_reached));
         let has_entry = |predicate: fn(&Entry) -> bool| entries.iter().any(predicate);
         self.count_case("revived directory", has_entry(|entry| entry.claim.is_revived && entry.claim.is_directory()));
         self.count_case("revived file", has_entry(|entry| entry.claim.is_revived && !entry.claim.is_directory()));
@@ -255,6 +291,12 @@ impl History<'_> {
     fn run_steps(&mut self) {
         let delivery_rate = *[0.15, 0.4, 0.7].choose(&mut self.rng).unwrap();
         let profile = *PROFILES.choose(&mut self.rng).unwrap();
+        // Unions that each site shows only in part.
+        for index in (0..self.sites.len()).filter(|_| profile[0].0 == Action::MkdirCommon).flat_map(|index| [index; 3])
+        {
+            let Some(call) = self.choose_call(index, Action::MkdirCommon, 0) else { continue };
+            self.run_call(index, &call);
+        }
         for step in 0..STEP_COUNT {
             let index = self.rng.random_range(0..self.sites.len());
             if self.rng.random_bool(delivery_rate) {
@@ -279,7 +321,7 @@ impl History<'_> {
         self.check_site(0);
         let first = &self.sites[0];
         for site in &self.sites[1..] {
-            assert_eq!(site.list_entries(), first.list_entries());
+            assert_eq!(site.list_paths(), first.list_paths());
             assert_eq!(site.files, first.files);
             assert_eq!(site.directory_attributes, first.directory_attributes);
             assert_eq!(site.topology.list_undone_moves(), first.topology.list_undone_moves());
@@ -304,11 +346,11 @@ fn check_history(seed: u64, coverage: &mut Coverage) {
 #[test]
 fn random_histories_match_the_oracle_and_converge() {
     let mut coverage = Coverage::new();
-    for seed in select_seeds(0..200) {
+    for seed in select_seeds(0..350) {
         let result = panic::catch_unwind(panic::AssertUnwindSafe(|| check_history(seed, &mut coverage)));
         assert!(result.is_ok(), "seed {seed} failed");
     }
     println!("{coverage:#?}");
-    assert_eq!(coverage.len(), 13);
+    assert_eq!(coverage.len(), 17);
     assert!(coverage.values().all(|count| *count > 0), "a case was never reached: {coverage:?}");
 }

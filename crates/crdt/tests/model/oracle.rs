@@ -14,6 +14,8 @@ pub struct Item {
     pub content: Option<Content>,
     pub is_revived: bool,
     pub copy_of: Option<Inode>,
+    /// For a directory: those that it consists of, oldest first.
+    pub members: Vec<Inode>,
 }
 
 pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMap<Location, Item> {
@@ -42,19 +44,40 @@ pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMa
     }
     let placements = resolve_placements(stacks);
     let roots = items.iter().map(|item| item.literal_location.parent).chain(live.iter().copied());
-    for inode in list_visible_directories(&placements, roots.collect()) {
-        let Placement { timestamp, location } = placements[&inode].clone();
-        let is_revived = !live.contains(&inode);
+    let visible = list_visible_directories(&placements, roots.collect());
+    let get_creation_time = |inode: &Inode| directories[inode].iter().map(|(timestamp, _)| *timestamp).min();
+    let mut unions: BTreeMap<_, Vec<Inode>> = BTreeMap::new();
+    visible.iter().for_each(|&inode| unions.entry(get_union_key(inode, &placements)).or_default().push(inode));
+    let mut representatives = BTreeMap::from([(Inode::ROOT, Inode::ROOT)]);
+    for mut members in unions.into_values() {
+        members.sort_by_key(get_creation_time);
+        representatives.extend(members.iter().map(|&member| (member, members[0])));
+        let Placement { timestamp, location, .. } = placements[&members[0]].clone();
         items.push(Item {
-            inode,
+            inode: members[0],
             literal_location: location,
             timestamp: timestamp.base,
             content: None,
-            is_revived,
+            is_revived: !members.iter().any(|member| live.contains(member)),
             copy_of: None,
+            members,
         });
     }
+    items.iter_mut().for_each(|item| item.literal_location.parent = representatives[&item.literal_location.parent]);
     name_items(items, site_names)
+}
+
+/// The nearest directory from `inode` up that unites with no other by its name, and the names and classes below it.
+fn get_union_key(inode: Inode, placements: &BTreeMap<Inode, Placement>) -> (Inode, Vec<(Name, AccessClass)>) {
+    match placements.get(&inode) {
+        Some(Placement { location, .. }) if location.name.is_empty() => get_union_key(location.parent, placements),
+        Some(Placement { location, creation: Some(creation), .. }) => {
+            let mut key = get_union_key(location.parent, placements);
+            key.1.push((location.name.clone(), creation.class));
+            key
+        }
+        _ => (inode, Vec::new()),
+    }
 }
 
 /// While any directory is on a cycle, pops the newest placement of that cycle.
@@ -147,7 +170,15 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     }
     let create_item = |(timestamp, location): (Timestamp, &Location)| {
         let content = Some(versions.values().last().expect("a file has no version").content.clone());
-        Item { inode, literal_location: location.clone(), timestamp, content, is_revived, copy_of: None }
+        Item {
+            inode,
+            literal_location: location.clone(),
+            timestamp,
+            content,
+            is_revived,
+            copy_of: None,
+            members: Vec::new(),
+        }
     };
     let mut items: Vec<Item> = links.into_values().map(create_item).collect();
     for (&timestamp, version) in versions.iter().rev() {
@@ -159,6 +190,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
                 content: Some(version.content.clone()),
                 is_revived: false,
                 copy_of: Some(inode),
+                members: Vec::new(),
             });
         }
     }

@@ -1,9 +1,9 @@
 //! Replays `tests/scenarios.txt`.
 
-use pandofs_crdt::testing::{Command, SITE_NAMES, Scenario, load_scenarios, mask_suffix_ids, parse_scenarios};
+use pandofs_crdt::testing::{Command, SITE_NAMES, Scenario, load_all_scenarios, mask_suffix_ids, parse_scenarios};
 use pandofs_crdt::{Call, Entry, Inode, Location};
 
-use crate::site::{Site, create_sites, synchronize_sites};
+use crate::site::{Site, create_sites, deliver_batch, synchronize_sites};
 
 pub fn find_entry(site: &Site, path: &str) -> Option<Entry> {
     site.list_paths().into_iter().find(|(other, _)| mask_suffix_ids(other) == path).map(|(_, entry)| entry)
@@ -31,7 +31,8 @@ pub fn describe_tree(site: &Site) -> Vec<String> {
 
 fn build_call(site: &mut Site, command: &Command) -> Call {
     match command {
-        Command::MakeDirectory { path } => site.build_mkdir(resolve_path(site, path)),
+        Command::MakeDirectory { path, mode } => site.build_mkdir_with_mode(resolve_path(site, path), (*mode).into()),
+        Command::Pull { .. } => unreachable!("a pull is no call"),
         Command::Create { path, content } => site.build_create(resolve_path(site, path), content),
         Command::Write { path, content } => site.build_write(get_inode(site, path), None, content),
         Command::Remove { path } => Call::RemoveEntry { location: resolve_path(site, path) },
@@ -49,8 +50,13 @@ fn run_phases(scenario: &Scenario) -> Vec<Site> {
     for phase in &scenario.phases {
         for step in phase {
             let clock = sites.iter().map(|site| site.clock).max().unwrap();
+            sites[step.site_index].clock = clock;
+            if let Command::Pull { site_indexes } = &step.command {
+                deliver_batch(&mut sites, step.site_index, site_indexes, usize::MAX);
+                sites[step.site_index].commit_transaction(&[]);
+                continue;
+            }
             let site = &mut sites[step.site_index];
-            site.clock = clock;
             let call = build_call(site, &step.command);
             site.run_call(&call);
         }
@@ -66,8 +72,8 @@ pub fn run_script(lines: &[&str]) -> Vec<Site> {
 
 #[test]
 fn every_scenario_gives_its_expected_tree() {
-    let scenarios = load_scenarios();
-    assert!(scenarios.len() >= 31);
+    let scenarios = load_all_scenarios();
+    assert!(scenarios.len() >= 68);
     for scenario in scenarios {
         for site in run_phases(&scenario) {
             assert_eq!(describe_tree(&site), scenario.expected, "{}: site {}", scenario.title, site.index);
@@ -107,7 +113,7 @@ fn convert_row(row: &str) -> String {
 fn every_race_in_the_manual_is_a_scenario() {
     let lines = include_str!("../../../../docs/semantics.md").lines().skip_while(|line| !line.starts_with("| Rule |"));
     let text = String::from_iter(lines.skip(2).take_while(|line| line.starts_with('|')).map(convert_row));
-    let (examples, scenarios) = (pandofs_crdt::testing::parse_scenarios(&text).unwrap(), load_scenarios());
+    let (examples, scenarios) = (pandofs_crdt::testing::parse_scenarios(&text).unwrap(), load_all_scenarios());
     assert!(!examples.is_empty());
     for example in examples {
         let is_tested = scenarios.iter().any(|each| each.phases == example.phases && each.expected == example.expected);

@@ -1,6 +1,7 @@
 //! In-memory sites that maintain their derived state only incrementally, as the namespace layer does.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use pandofs_crdt::*;
@@ -50,6 +51,8 @@ pub struct Site {
     pub topology: Topology,
     pub states: BTreeMap<Inode, DirectoryState>,
     entries: BTreeMap<(NameGroup, Name), Bytes>,
+    /// The names that several members of a union have, as local calls maintain them.
+    collisions: BTreeSet<Collision>,
     /// The accesses of the latest call.
     pub accesses: Vec<Access>,
     /// The index of the access that fails.
@@ -101,7 +104,11 @@ impl Site {
     }
 
     pub fn build_mkdir(&mut self, location: Location) -> Call {
-        Call::MakeDirectory { location, inode: self.allocate_inode(), ownership: OWNERSHIP }
+        self.build_mkdir_with_mode(location, 0o755)
+    }
+
+    pub fn build_mkdir_with_mode(&mut self, location: Location, mode: u32) -> Call {
+        Call::MakeDirectory { location, inode: self.allocate_inode(), ownership: Ownership { mode, ..OWNERSHIP } }
     }
 
     pub fn build_create(&mut self, location: Location, text: &str) -> Call {
@@ -127,6 +134,7 @@ impl Site {
             wall_time: self.get_wall_time(),
             horizon: other_times.map(|(_, time)| *time).min().unwrap_or(u64::MAX),
             site_names: &self.site_names.clone(),
+            get_origin: |inode| SiteId(inode.0 as u16 % 8),
         };
         self.accesses.clear();
         plan_call(self, &context, call)
@@ -141,9 +149,20 @@ impl Site {
             assert!(self.accesses.contains(&Access::Lock(TopologyLock::Write(*inode))));
             self.topology.set_record(*inode, Some(record));
         }
+        for change in &plan.unions {
+            assert!(self.accesses.contains(&Access::Lock(TopologyLock::Write(change.inode))));
+            self.topology.set_union(change.inode, change.after.clone());
+        }
+        for change in plan.collisions.clone() {
+            match change {
+                CollisionChange::Remove(collision) => assert!(self.collisions.remove(&collision)),
+                CollisionChange::Set(collision) => drop(self.collisions.insert(collision)),
+            }
+        }
         plan.operations.iter().for_each(|operation| self.update_directory_attributes(operation));
         self.store_states(&plan.states);
         self.store_entries(&plan.entries);
+        assert_eq!(self.collisions, self.list_collisions());
         self.commit_transaction(&plan.operations);
         plan
     }
@@ -189,7 +208,7 @@ impl Site {
         self.apply_claims(&claims);
         let parents = claims.iter().map(|change| change.get_claim().location.parent);
         reporting_directories.extend(parents.filter(|parent| self.topology.get_state(*parent) != DirectoryState::Live));
-        let entries = self.list_entries();
+        let entries = self.list_member_entries();
         for inode in reporting_directories {
             let has_files =
                 entries.iter().any(|entry| entry.claim.location.parent == inode && !entry.claim.is_directory());
@@ -199,6 +218,18 @@ impl Site {
         let changes = self.topology.set_records(&Vec::from_iter(directories));
         self.store_states(&changes.states);
         self.apply_claims(&changes.claims);
+        self.collisions = self.list_collisions();
+    }
+
+    fn list_collisions(&self) -> BTreeSet<Collision> {
+        let count_holders = |entry: &Entry| {
+            let union = self.topology.get_union(entry.claim.location.parent)?;
+            Some(union.list_locations(&entry.name).filter(|each| self.get_member_entry(each).is_some()).count())
+        };
+        let colliding = self.list_member_entries().into_iter().filter(|entry| count_holders(entry) > Some(1));
+        colliding
+            .map(|entry| Collision { is_directory: entry.claim.is_directory(), location: entry.get_location() })
+            .collect()
     }
 
     /// Returns the number of placements removed.
@@ -247,7 +278,7 @@ impl Site {
 
     fn store_entries(&mut self, changes: &[EntryChange]) {
         for EntryChange { location, before, after } in changes {
-            assert_eq!(self.get_entry(location), *before);
+            assert_eq!(self.get_member_entry(location), *before);
             let key = (location.get_group(), location.name.clone());
             match after {
                 Some(entry) => self.entries.insert(key, entry.encode_value().into_vec().into()),
@@ -256,12 +287,28 @@ impl Site {
         }
     }
 
+    /// As in [`Self::list_entries`].
     pub fn get_entry(&self, location: &Location) -> Option<Entry> {
+        self.list_entries().into_iter().find(|entry| entry.get_location() == *location)
+    }
+
+    /// What users see. Parents are representatives, and the site-local handles are left out.
+    pub fn list_entries(&self) -> Vec<Entry> {
+        let mut groups: BTreeMap<NameGroup, Vec<Entry>> = BTreeMap::new();
+        for mut entry in self.list_member_entries() {
+            entry.claim.location.parent = self.topology.get_representative(entry.claim.location.parent);
+            entry.claim.handle = None;
+            groups.entry(entry.claim.location.get_group()).or_default().push(entry);
+        }
+        groups.into_values().flat_map(|entries| combine_entries(entries, &self.site_names)).collect()
+    }
+
+    fn get_member_entry(&self, location: &Location) -> Option<Entry> {
         let value = self.entries.get(&(location.get_group(), location.name.clone()))?;
         Some(Entry::decode_value(location.clone(), value).unwrap())
     }
 
-    pub fn list_entries(&self) -> Vec<Entry> {
+    pub fn list_member_entries(&self) -> Vec<Entry> {
         let decode_row = |((group, name), value): (&(NameGroup, Name), &Bytes)| {
             Entry::decode_value(Location::new(group.parent, name.clone()), value).unwrap()
         };
@@ -307,13 +354,13 @@ impl EntrySource for Site {
 
     fn read_entry(&mut self, location: &Location) -> Result<Option<Entry>, Interrupt> {
         self.record_access(Access::Entry)?;
-        Ok(self.get_entry(location))
+        Ok(self.get_member_entry(location))
     }
 
     fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, Interrupt> {
         self.record_access(Access::Group)?;
         let keys = self.entries.keys().filter(|(other, _)| *other == group);
-        Ok(keys.filter_map(|(_, name)| self.get_entry(&Location::new(group.parent, name.clone()))).collect())
+        Ok(keys.filter_map(|(_, name)| self.get_member_entry(&Location::new(group.parent, name.clone()))).collect())
     }
 }
 
@@ -331,6 +378,10 @@ impl View for Site {
     fn read_parent_state(&mut self, location: &Location) -> Result<DirectoryState, Interrupt> {
         self.record_access(Access::ParentState)?;
         Ok(self.states.get(&location.parent).copied().unwrap_or_default())
+    }
+
+    fn read_parent_union(&mut self, location: &Location) -> Result<Option<Arc<Union>>, Interrupt> {
+        Ok(self.topology.get_union(location.parent).cloned())
     }
 
     fn lock_topology(&mut self, lock: TopologyLock) -> Result<(), Interrupt> {

@@ -4,17 +4,21 @@ use pandofs_crdt::{DirectoryRecord, DirectoryState, FileKind, Inode, LinkId, Pla
 use pandofs_runtime::{HashMap, HashSet};
 
 use super::Claim;
+use super::unions::group_directories;
 use crate::report::{Violations, report};
+use crate::tables::{Tables, hash_claim};
 
 /// The placements of each directory that have not been popped, oldest first.
 type Stacks<'a> = HashMap<Inode, Vec<&'a Placement>>;
 
-/// Adds a claim for each directory that has a token or a visible child. Returns the states of those and of the root.
+/// Adds a claim for each directory that has a token or a visible child, or for its union. Returns the states of those
+/// directories and of the root, and the members of each union.
 pub fn resolve_directories(
-    records: &HashMap<Inode, DirectoryRecord>,
+    tables: &Tables,
     claims: &mut Vec<Claim>,
     violations: &mut Violations,
-) -> HashMap<Inode, DirectoryState> {
+) -> (HashMap<Inode, DirectoryState>, Vec<Vec<Inode>>) {
+    let (records, mut placements) = (&tables.directories, HashMap::default());
     let stacks = pop_cycles(records);
     let mut pending: Vec<_> = claims.iter().map(|claim| claim.entry.parent).collect();
     pending.extend(records.iter().filter(|(_, record)| !record.tokens.is_empty()).map(|(&inode, _)| inode));
@@ -28,17 +32,30 @@ pub fn resolve_directories(
             report!(violations, Orphan, "visible records have the parent {inode}, which has no directory record");
             continue;
         };
-        let Some(Placement { timestamp, location }) = stacks[&inode].last() else {
+        let Some(&placement) = stacks[&inode].last() else {
             report!(violations, Cycle, "every placement of directory {inode} is on a cycle");
             continue;
         };
-        let is_revived = record.tokens.is_empty();
-        states.insert(inode, if is_revived { DirectoryState::Revived } else { DirectoryState::Live });
-        let identity = (inode, LinkId::Initial);
-        claims.push(Claim::new(identity, FileKind::Directory, location, timestamp.base, is_revived, None));
-        pending.push(location.parent);
+        states.insert(inode, if record.tokens.is_empty() { DirectoryState::Revived } else { DirectoryState::Live });
+        placements.insert(inode, placement);
+        pending.push(placement.location.parent);
     }
-    states
+    let mut unions = Vec::new();
+    group_directories(&placements, |members| {
+        let (inode, Placement { timestamp, location, .. }) = (members[0], placements[&members[0]]);
+        let is_revived = members.iter().all(|member| states[member] == DirectoryState::Revived);
+        let mut claim =
+            Claim::new((inode, LinkId::Initial), FileKind::Directory, location, timestamp.base, is_revived, None);
+        if members.len() > 1 {
+            // Any member can be the handle.
+            let handle = Some(tables.get_union(inode).map_or(inode, |union| union.handle));
+            claim.entry.claim_hash =
+                hash_claim(&location.name, LinkId::Initial, timestamp.base, is_revived, None, handle);
+            unions.push(members.to_vec());
+        }
+        claims.push(claim);
+    });
+    (states, unions)
 }
 
 /// While there is a cycle, pops the newest placement on it.

@@ -4,6 +4,7 @@ mod access;
 mod directories;
 mod files;
 mod names;
+mod unions;
 
 pub use access::resolve_access;
 pub use directories::resolve_directories;
@@ -33,7 +34,7 @@ impl Claim {
         is_revived: bool,
         copy_of: Option<Inode>,
     ) -> Self {
-        let claim_hash = hash_claim(name, link_id, timestamp, is_revived, copy_of);
+        let claim_hash = hash_claim(name, link_id, timestamp, is_revived, copy_of, None);
         let (parent, name) = (*parent, name[..].into());
         let entry = Entry { parent, name, inode, kind, claim_hash, is_contested: false, shard: ShardId::TOPOLOGY };
         Self { entry, timestamp, is_revived, copy_of }

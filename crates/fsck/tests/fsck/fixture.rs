@@ -41,8 +41,8 @@ pub async fn rename_path(client: &Client, source: &str, target: &str) -> Result<
     client.rename_entry(rename).await
 }
 
-/// Leaves a split directory, a hard link, a symlink, name clashes, a conflict copy, revivals, access races and
-/// an undone move.
+/// Leaves a split directory, a hard link, a symlink, name clashes, a conflict copy, revivals, access races,
+/// unions and an undone move.
 pub async fn create_conflicts(cluster: &SimulatedCluster, [austin, munich]: &[Client; 2]) {
     for path in ["outer/inner", "left", "right", "removed", "empty"] {
         austin.create_directories(path.as_bytes(), 0o755).await.unwrap();
@@ -65,9 +65,11 @@ pub async fn create_conflicts(cluster: &SimulatedCluster, [austin, munich]: &[Cl
         for path in ["edited", "clash", &"ü".repeat(127)] {
             client.write_file(path.as_bytes(), content).await.unwrap();
         }
-        client.create_directories(b"directory-clash", 0o755).await.unwrap();
+        client.create_directories(b"united/nested", 0o755).await.unwrap();
+        client.write_file(b"united/nested/colliding", content).await.unwrap();
     }
     for (client, mode) in [(austin, 0o700), (munich, 0o711)] {
+        client.create_directories(b"directory-clash", mode).await.unwrap();
         for inode in [big, linked.inode] {
             client.set_attributes(inode, AttributeChanges { mode: Some(mode), ..Default::default() }).await.unwrap();
         }
@@ -93,6 +95,8 @@ impl SiteRows {
         Simulation::run(1, async |simulation| {
             let (cluster, clients) = start_cluster(simulation).await;
             create_conflicts(&cluster, &clients).await;
+            // This waits for the `Collision` rows.
+            clients[0].list_conflicts(Inode::ROOT).await.unwrap();
             let (snapshot, mut rows) =
                 (SiteSnapshot::create(&cluster.administrator, AUSTIN).await.unwrap(), BTreeMap::new());
             for shard in cluster.layout.list_shards() {

@@ -30,7 +30,7 @@ fn a_tree_with_every_kind_of_conflict_is_valid_and_equal_at_both_sites() {
         assert!(report.is_clean() && report.are_digests_equal(), "{report:#?}");
         let split = SplitDirectory { path: b"outer/big".into(), entry_count: SPLIT_ENTRY_COUNT, shard_count: 4 };
         assert_eq!(report.sites[1].split_directories, [split]);
-        assert_eq!(report.sites[1].entry_count, Some(SPLIT_ENTRY_COUNT + 21));
+        assert_eq!(report.sites[1].entry_count, Some(SPLIT_ENTRY_COUNT + 25));
     });
 }
 

@@ -1,9 +1,11 @@
 //! Steps 1 and 3 of a merge on a data shard: names are assigned, and headers updated.
 
+use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_crdt::{ClaimChange, EntryChange, Inode, NameGroup, Stamp, sort_claim_changes, update_group};
+use pandofs_crdt::{ClaimChange, EntryChange, Inode, NameGroup, Stamp, Union, sort_claim_changes, update_group};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::HashMap;
 use pandofs_storage::Table;
@@ -12,7 +14,8 @@ use pandofs_transport::ShardId;
 
 use super::REPORTING_STEP;
 use super::entry_source::{GroupedChange, MergedEntries, Overlay, StoredEntry};
-use super::message::{Outbox, decode_messages};
+use super::message::{Outbox, UnionUpdate, decode_messages};
+use super::unions;
 use crate::application::NodeState;
 use crate::locks::{get_group_lock, get_header_lock};
 use crate::rows::{Header, HeaderDelta, RowKey};
@@ -31,6 +34,10 @@ struct PartitionWork {
 }
 
 impl PartitionWork {
+    fn get_lock_mode(&self) -> LockMode {
+        if self.needs_report || self.delta.is_exclusive() { LockMode::Exclusive } else { LockMode::Shared }
+    }
+
     /// Whether the delta can be written without any state of the shard.
     fn is_blind_write(&self) -> bool {
         !self.needs_report && !self.needs_size_check && self.delta.state.is_none() && self.delta.attributes.is_none()
@@ -48,6 +55,11 @@ struct Work {
     writes: WriteBatch,
     /// The time of the merge at this site.
     stamp: Stamp,
+    union_updates: Vec<UnionUpdate>,
+    /// The committed union of each of `partitions` that has one.
+    unions: HashMap<Inode, Arc<Union>>,
+    /// The changes to the entries of those, by representative.
+    member_changes: BTreeMap<Inode, (Arc<Union>, Vec<EntryChange>)>,
 }
 
 /// What the event loop must do for a [`Work`].
@@ -60,7 +72,8 @@ struct Accesses {
     removals: Vec<(usize, NameGroup)>,
 }
 
-/// `earlier_writes` are those that the job has made to the entries of `shard`. Returns those of this step.
+/// `earlier_writes` are those that the job has made to the entries and headers of `shard`. Returns them with those
+/// of this step.
 pub(super) async fn apply_messages(
     state: &NodeState,
     shard: ShardId,
@@ -71,9 +84,10 @@ pub(super) async fn apply_messages(
     let check_interval = (state.get_split_threshold() / SIZE_CHECK_COUNT).max(1);
     let plan = move || {
         let work = Work::new(messages, &earlier_writes, check_interval);
-        (work.list_accesses(), work)
+        (work.list_accesses(), work, earlier_writes)
     };
-    let (mut accesses, mut work) = step.run_computation(plan).await?;
+    let (mut accesses, mut work, mut all_writes) = step.run_computation(plan).await?;
+    work.add_unions(state, shard, &mut accesses.locks);
     step.lock_all(accesses.locks.drain(..)).await?;
     if step.index == REPORTING_STEP {
         lock_inactive_partitions(state, shard, step, &mut work).await?;
@@ -93,9 +107,12 @@ pub(super) async fn apply_messages(
         step.yield_if_due().await?;
         work.try_update_group(changes, stored, Some(step.get_table()), &state.site_names);
     }
+    write_headers(state, shard, step, work.partitions, &mut work.writes).await?;
     step.write_all(work.writes.clone());
-    write_headers(state, shard, step, work.partitions).await?;
-    Ok(work.writes)
+    all_writes.append(work.writes);
+    unions::write_collisions(step, work.member_changes, &all_writes).await?;
+    unions::apply_updates(state, shard, step, work.union_updates, &all_writes).await?;
+    Ok(all_writes)
 }
 
 impl Work {
@@ -103,6 +120,7 @@ impl Work {
         let (mut work, mut claims) = (Self::default(), Vec::new());
         for (_, message) in decode_messages(messages) {
             claims.extend(message.claims);
+            work.union_updates.extend(message.unions);
             for (directory, delta) in message.headers {
                 work.partitions.entry(directory).or_default().delta.merge(delta);
             }
@@ -123,9 +141,8 @@ impl Work {
 
     fn list_accesses(&self) -> Accesses {
         let mut accesses = Accesses::default();
-        for (&directory, PartitionWork { needs_report, delta, .. }) in &self.partitions {
-            let mode = if *needs_report || delta.is_exclusive() { LockMode::Exclusive } else { LockMode::Shared };
-            accesses.locks.push((get_header_lock(directory), mode));
+        for (&directory, partition) in &self.partitions {
+            accesses.locks.push((get_header_lock(directory), partition.get_lock_mode()));
         }
         for (index, (group, change)) in self.changes.iter().enumerate() {
             let lock = get_group_lock(group.parent, NameHash::from_stem_hash(group.hash));
@@ -136,6 +153,20 @@ impl Work {
             }
         }
         accesses
+    }
+
+    /// Finds the unions, and adds the locks of their other members. Until the merge holds those, a union can only shrink.
+    fn add_unions(&mut self, state: &NodeState, shard: ShardId, locks: &mut Vec<(LockId, LockMode)>) {
+        for (&directory, partition) in &self.partitions {
+            let Some(union) = state.get_union(shard, directory) else { continue };
+            locks.extend(union.members.iter().map(|&member| (get_header_lock(member), partition.get_lock_mode())));
+            self.unions.insert(directory, union);
+        }
+        for (group, _) in self.changes.iter().take_while(|_| !self.unions.is_empty()) {
+            let members = self.unions.get(&group.parent).into_iter().flat_map(|union| &union.members);
+            let hash = NameHash::from_stem_hash(group.hash);
+            locks.extend(members.map(|&member| (get_group_lock(member, hash), LockMode::Exclusive)));
+        }
     }
 
     /// Keeps only the changes of the groups that have to be scanned.
@@ -169,6 +200,11 @@ impl Work {
                 delta.listing.merged_at = Some(self.stamp);
             }
             delta.file_count += write_entry(before.as_ref(), after.as_ref(), &mut |write| self.writes.push(write));
+        }
+        if let Some(union) = self.unions.get(&group.parent) {
+            let (_, changes) =
+                self.member_changes.entry(union.get_representative()).or_insert((union.clone(), Vec::new()));
+            changes.extend(entry_changes);
         }
         true
     }
@@ -226,6 +262,7 @@ async fn write_headers(
     shard: ShardId,
     step: &mut JobStep,
     partitions: HashMap<Inode, PartitionWork>,
+    writes: &mut WriteBatch,
 ) -> Result<(), JobAborted> {
     let mut outbox = Outbox::new(state, shard);
     for (directory, PartitionWork { mut delta, needs_report, needs_size_check, .. }) in partitions {
@@ -240,7 +277,7 @@ async fn write_headers(
         }
         delta.set_xattr_horizon(|| state.get_stable_timestamps(shard).horizon);
         let is_inactive = delta.state.is_some() && state.is_inactive(shard, directory);
-        write_header(directory, &delta, is_inactive, &mut |write| step.write(write));
+        write_header(directory, &delta, is_inactive, &mut |write| writes.push(write));
         if needs_size_check && let Some(write) = state.request_split(directory, &read_header(step, directory), &delta) {
             step.write(write);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_crdt::{ClaimChange, Inode, Operation};
+use pandofs_crdt::{ClaimChange, Inode, Operation, Union};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::codec::encode_into;
 use pandofs_runtime::{HashMap, HashSet};
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::application::NodeState;
 use crate::rows::{HeaderDelta, decode_stored};
+use crate::split::SplitMessage;
 use crate::stream::decode_operation;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -24,6 +25,17 @@ pub(super) struct Message {
     pub announced: Vec<Inode>,
     /// For the topology shard: whether the sender's partition of each of these directories has files.
     pub reports: Vec<(Inode, bool)>,
+    pub unions: Vec<UnionUpdate>,
+    pub splits: Vec<SplitMessage>,
+}
+
+/// The new union of a directory of which the receiver has a partition.
+#[derive(Serialize, Deserialize)]
+pub(super) struct UnionUpdate {
+    pub member: Inode,
+    pub union: Option<Union>,
+    /// The member is not split, but another one is.
+    pub needs_split: bool,
 }
 
 pub(super) fn decode_messages(messages: Vec<(ShardId, Bytes)>) -> impl Iterator<Item = (ShardId, Message)> {
@@ -91,6 +103,20 @@ impl Outbox {
         for shard in self.list_partition_shards(directory) {
             self.get_message(shard).announced.push(directory);
         }
+    }
+
+    /// Returns whether `member` will be split.
+    pub fn add_union(&mut self, member: Inode, union: Option<&Union>) -> bool {
+        let is_split = |inode| self.split_directories.contains(inode);
+        let needs_split = !is_split(&member) && union.is_some_and(|union| union.members.iter().any(is_split));
+        for shard in self.list_partition_shards(member) {
+            self.get_message(shard).unions.push(UnionUpdate { member, union: union.cloned(), needs_split });
+        }
+        needs_split
+    }
+
+    pub fn add_split(&mut self, shard: ShardId, message: SplitMessage) {
+        self.get_message(shard).splits.push(message);
     }
 
     pub fn add_report(&mut self, directory: Inode, has_files: bool) {

@@ -4,8 +4,9 @@
 //! |---|---|---|
 //! | 0 | apply file operations; send claim changes and header deltas | the same for directories; announces token removals |
 //! | 1 | update entries and headers; report whether announced and non-live directories have files | |
-//! | 2 | | adds the reports; sends corrections if they revive or hide a directory |
-//! | 3 | apply any corrections | |
+//! | 2 | | adds the reports; sends corrections if they revive or hide a directory, and the unions that change |
+//! | 3 | apply any corrections and unions; split a member whose union is split | |
+//! | 4 | take their partitions of such a member | records the split |
 //!
 //! Step 1 keeps each header that it read locked, so no local call can invalidate a report, or delete a directory that
 //! is getting a file. The topology shard locks only the directories that it changes, and those on which its result depends.
@@ -19,11 +20,13 @@ mod files;
 mod message;
 mod move_log;
 mod topology;
+mod unions;
 
 use std::mem;
 use std::rc::Rc;
 
-use pandofs_runtime::LocalBoxFuture;
+use pandofs_crdt::{DirectoryRecord, Inode};
+use pandofs_runtime::{HashMap, LocalBoxFuture};
 use pandofs_store::{JobAborted, JobStep, JobWorker, WriteBatch};
 use pandofs_transport::ShardId;
 
@@ -31,6 +34,7 @@ use crate::application::NodeState;
 
 const ROUTING_STEP: u32 = 0;
 const REPORTING_STEP: u32 = 1;
+const SPLITTING_STEP: u32 = 4;
 
 /// A computation needs a row that the event loop has not read for it.
 struct NotPrefetched;
@@ -40,13 +44,16 @@ pub(crate) struct MergeWorker {
     shard: ShardId,
     /// On the topology shard: the result that awaits step 2.
     draft: topology::Draft,
-    /// On a data shard: the writes of step 1, which step 3 reads on top of the committed rows.
+    /// On the topology shard: the new records of the directories that step 3 splits.
+    split_records: HashMap<Inode, DirectoryRecord>,
+    /// On a data shard: the writes to entries and headers, which later ones read on top of the committed rows.
     entry_writes: WriteBatch,
 }
 
 impl MergeWorker {
     pub fn new(state: Rc<NodeState>, shard: ShardId) -> Self {
-        Self { state, shard, draft: topology::Draft::default(), entry_writes: WriteBatch::default() }
+        let (draft, split_records, entry_writes) = Default::default();
+        Self { state, shard, draft, split_records, entry_writes }
     }
 }
 
@@ -57,7 +64,10 @@ impl JobWorker for MergeWorker {
             match (self.shard, step.index) {
                 (ShardId::TOPOLOGY, ROUTING_STEP) => self.draft = topology::apply_operations(state, step).await?,
                 (ShardId::TOPOLOGY, REPORTING_STEP) => topology::schedule_next_step(step),
-                (ShardId::TOPOLOGY, _) => topology::write_records(state, step, mem::take(&mut self.draft)).await?,
+                (shard, SPLITTING_STEP) => unions::accept_splits(state, shard, step, &mut self.split_records).await?,
+                (ShardId::TOPOLOGY, _) => {
+                    self.split_records = topology::write_records(state, step, mem::take(&mut self.draft)).await?;
+                }
                 (shard, ROUTING_STEP) => files::apply_operations(state, shard, step).await?,
                 (shard, _) => {
                     let earlier_writes = mem::take(&mut self.entry_writes);

@@ -4,8 +4,8 @@ use std::mem;
 use std::num::NonZeroU64;
 
 use pandofs_crdt::{
-    Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Operation,
-    TopologyChanges,
+    Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Location, Operation,
+    PlacementChange, TopologyChanges, UnionChange,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, probe};
@@ -15,10 +15,10 @@ use pandofs_transport::ShardId;
 use super::message::{Message, Outbox, decode_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
-use crate::locks::{DIRECTORY_LOCK_KIND, get_directory_lock, get_token_lock};
+use crate::locks::{DIRECTORY_LOCK_KIND, get_creation_lock, get_directory_lock, get_token_lock};
 use crate::retention::DisplacementLog;
 use crate::rows::{Counts, HeaderDelta};
-use crate::writes::{write_counts, write_directory};
+use crate::writes::{write_counts, write_directory, write_union};
 
 fn list_changes(operations: &[Operation]) -> impl Iterator<Item = (&Operation, &DirectoryChange)> {
     operations.iter().filter_map(|operation| match &operation.change {
@@ -152,7 +152,12 @@ async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft)
     Ok(())
 }
 
-pub(super) async fn write_records(state: &NodeState, step: &mut JobStep, mut draft: Draft) -> Result<(), JobAborted> {
+/// Returns the new records of the directories that the next step splits.
+pub(super) async fn write_records(
+    state: &NodeState,
+    step: &mut JobStep,
+    mut draft: Draft,
+) -> Result<HashMap<Inode, DirectoryRecord>, JobAborted> {
     apply_reports(state, step, &mut draft).await?;
     append_moves(step, mem::take(&mut draft.effects.1)).await?;
     let timestamp = step.generate_timestamp();
@@ -160,15 +165,27 @@ pub(super) async fn write_records(state: &NodeState, step: &mut JobStep, mut dra
         step.yield_if_due().await?;
         state.prepare_directory(*inode, record, timestamp);
     }
+    let (mut outbox, mut split_records) = (Outbox::new(state, ShardId::TOPOLOGY), HashMap::default());
+    for UnionChange { inode, after, .. } in &draft.effects.0.unions {
+        step.yield_if_due().await?;
+        if outbox.add_union(*inode, after.as_deref()) {
+            let index = draft.records.binary_search_by_key(inode, |&(inode, _)| inode);
+            split_records.extend(index.map(|index| draft.records[index].clone()));
+        }
+    }
+    step.send_all(outbox.encode_messages());
     let writes = step.run_computation(move || encode_draft(draft)).await?;
     step.write_all(writes);
-    Ok(())
+    Ok(split_records)
 }
 
 fn encode_draft(Draft { records, new_directories, effects: (changes, _) }: Draft) -> WriteBatch {
     let mut writes = WriteBatch::default();
     for (inode, record) in records {
         write_directory(inode, &record, &mut |write| writes.push(write));
+    }
+    for UnionChange { inode, after, .. } in &changes.unions {
+        write_union(ShardId::TOPOLOGY, *inode, after.as_deref(), &mut |write| writes.push(write));
     }
     write_counts(Counts::from_state_changes(new_directories.len(), &changes.states), &mut |write| writes.push(write));
     writes
@@ -228,15 +245,26 @@ async fn evaluate_records(
         let tokens = changes.parents.iter().map(|&inode| (get_token_lock(inode), LockMode::Shared));
         let shared = changes.ancestors.iter().map(|&inode| (get_directory_lock(inode), LockMode::Shared));
         exclusive.chain(tokens).chain(shared).try_for_each(|(lock, mode)| step.request_lock(lock, mode))?;
+        request_union_locks(state, step, &changes)?;
         if !step.wait_for_locks().await? {
-            for change in &changes.claims {
-                if let ClaimChange::Add(claim) = change {
-                    step.set_pending_value(get_directory_lock(claim.inode), NonZeroU64::new(claim.location.parent.0));
-                }
+            for PlacementChange { inode, location, .. } in &changes.placements {
+                step.set_pending_value(get_directory_lock(*inode), NonZeroU64::new(location.parent.0));
             }
             step.release_shared_locks(DIRECTORY_LOCK_KIND)?;
             return Ok((changes, discarded_moves));
         }
         probe!("namespace.topology_evaluated_again");
     }
+}
+
+/// Excludes each local `mkdir` that would unite with a directory of `changes`: one of its name, in any member of its
+/// parent's union, and any in a directory whose union changes.
+fn request_union_locks(state: &NodeState, step: &mut JobStep, changes: &TopologyChanges) -> Result<(), JobAborted> {
+    let topology = state.topology.borrow();
+    let locations = changes.placements.iter().filter(|change| change.can_unite).map(|change| &change.location);
+    let creations = locations.flat_map(|Location { parent, name }| {
+        topology.get_members(parent).iter().map(|&member| get_creation_lock(member, name))
+    });
+    let tokens = changes.unions.iter().map(|change| get_token_lock(change.inode));
+    creations.chain(tokens).try_for_each(|lock| step.request_lock(lock, LockMode::Exclusive))
 }

@@ -1,6 +1,6 @@
 //! Turns a plan into the writes and stream items of its transaction.
 
-use pandofs_crdt::{EntryChange, FileUpdate, Inode, ListingChange, Plan, Stamp};
+use pandofs_crdt::{Collision, CollisionChange, EntryChange, FileUpdate, Inode, ListingChange, Plan, Stamp};
 use pandofs_protocol::NameHash;
 use pandofs_store::{Interrupt, LockMode, Write};
 use pandofs_transport::ShardId;
@@ -11,7 +11,10 @@ use super::view::LockedHeader;
 use crate::locks::get_file_lock;
 use crate::rows::{Counts, HeaderDelta};
 use crate::stream::{ListingChanges, publish_operation};
-use crate::writes::{FileSummary, FileTotals, write_counts, write_directory, write_entry, write_file, write_header};
+use crate::writes::{
+    FileSummary, FileTotals, write_collision, write_counts, write_directory, write_entry, write_file, write_header,
+    write_union,
+};
 
 /// By directory and shard. Most calls change one or two headers.
 #[derive(Default)]
@@ -35,6 +38,19 @@ impl Mutation<'_, '_> {
         }
         for change in &plan.entries {
             self.apply_entry_change(change, &mut deltas)?;
+        }
+        for change in &plan.collisions {
+            let (CollisionChange::Remove(Collision { location, .. })
+            | CollisionChange::Set(Collision { location, .. })) = change;
+            let shard = self.lock_partition(location.parent, NameHash::compute(&location.name))?.shard;
+            write_collision(change.clone(), &mut |write| self.transaction.write(shard, write));
+        }
+        for change in &plan.unions {
+            for shard in self.lock_all_partitions(change.inode)?.0.into_iter().chain([ShardId::TOPOLOGY]) {
+                write_union(shard, change.inode, change.after.as_deref(), &mut |write| {
+                    self.transaction.write(shard, write)
+                });
+            }
         }
         for change in &plan.states {
             self.add_header_delta(change.inode, HeaderDelta::from_state(change.after), &mut deltas)?;

@@ -30,21 +30,24 @@ impl Mutation<'_, '_> {
             return Ok(take_file(plan, inode).get_attributes());
         }
         // With all partitions locked, the update is newer than every mtime that they hold.
-        let (_, mut header) = self.lock_all_partitions(inode)?;
-        if !header.is_visible() {
+        let mut members = self.lock_members(inode)?;
+        let combined = members.combine_headers();
+        if !combined.is_visible() {
             return Err(Error::StaleInode.into());
         }
-        let current = &header.attributes.common;
-        let update = authorize(FileKind::Directory, current)?.observe_ownership(&current.ownership);
-        let update =
-            AttributeUpdate { mtime_anchor: header.attributes.mtime.get_anchor(self.service.store.site), ..update };
-        let plan = self.execute_call(&Call::SetDirectoryAttributes { inode, update })?;
+        let mtime_anchor = combined.attributes.mtime.get_anchor(self.service.store.site);
+        let update = AttributeUpdate { mtime_anchor, ..authorize(FileKind::Directory, &combined.attributes.common)? };
         let home = self.state.shards.get_home_shard(inode);
-        for delta in list_own_deltas(&plan, inode) {
-            write_directory_access_race(inode, &header, &delta, &mut |write| self.transaction.write(home, write));
-            header.apply_delta(&delta);
+        // Each member of a union gets the update, and keeps it if they separate.
+        for &mut (member, ref mut header) in &mut members.headers {
+            let update = update.clone().observe_ownership(&header.attributes.common.ownership);
+            let plan = self.execute_call(&Call::SetDirectoryAttributes { inode: member, update })?;
+            for delta in list_own_deltas(&plan, member) {
+                write_directory_access_race(member, header, &delta, &mut |write| self.transaction.write(home, write));
+                header.apply_delta(&delta);
+            }
         }
-        Ok(header.to_attributes(inode))
+        Ok(members.combine_headers().to_attributes(inode, members.union.as_deref()))
     }
 
     /// An open handle can change the attributes of a deleted file. That changes no name, so it needs no planner. It is

@@ -1,6 +1,6 @@
 //! Calls that add, remove and move names. Their checks are in the order of Linux, which decides the error.
 
-use pandofs_crdt::{Call, Claim, DirectoryState, Entry, EntrySource, FileKind, Inode, Location, Ownership, Plan};
+use pandofs_crdt::{Call, Claim, DirectoryState, Entry, FileKind, Inode, Location, Ownership, Plan};
 use pandofs_protocol::limits::{MAX_DIRECTORY_DEPTH, MAX_LINK_COUNT};
 use pandofs_protocol::{AccessMask, Attributes, ChangeToken, Error, NameHash, RemovedLink, Rename, is_directory_inode};
 use pandofs_store::LockMode;
@@ -9,6 +9,7 @@ use pandofs_transport::ShardId;
 use super::attributes::{list_own_deltas, take_file};
 use super::excerpt::ExcerptRequest;
 use super::{CallResult, Mutation};
+use crate::locks::get_creation_lock;
 use crate::permissions::User;
 use crate::rows::Header;
 
@@ -27,11 +28,6 @@ impl Slot {
         if self.entry.is_some() { Err(Error::AlreadyExists) } else { self.check_writable(user) }
     }
 
-    fn check_inode(&self, expected: Option<Inode>) -> Result<(), Error> {
-        let is_match = expected.is_none() || self.get_claim().map(|claim| claim.inode) == expected;
-        if is_match { Ok(()) } else { Err(Error::StaleInode) }
-    }
-
     fn get_claim(&self) -> Option<&Claim> {
         self.entry.as_ref().map(|entry| &entry.claim)
     }
@@ -39,33 +35,30 @@ impl Slot {
 
 impl Mutation<'_, '_> {
     pub(super) fn look_up_slot(&mut self, location: &Location) -> CallResult<Slot> {
-        let entry = self.read_entry(location)?;
-        let header = &self.lock_partition(location.parent, NameHash::compute(&location.name))?.header;
-        let directory = header.is_visible().then(|| header.get_ownership()).ok_or(Error::NotFound)?;
+        let entry = self.read_visible_entry(location)?;
+        let partition = self.lock_partition(location.parent, NameHash::compute(&location.name))?;
+        let shard = partition.header.is_visible().then_some(partition.shard).ok_or(Error::NotFound)?;
+        let directory = self.lock_directory_ownership(shard, location.parent)?;
         self.user.check_access(directory, FileKind::Directory, AccessMask::EXECUTE)?;
-        self.checked_entries.push((location.clone(), entry.clone()));
         Ok(Slot { directory, entry })
     }
 
     pub(super) fn make_directory(&mut self, location: Location, mode: u16) -> CallResult<Attributes> {
         let slot = self.look_up_slot(&location)?;
         slot.check_insertable(self.user)?;
-        let shard_index =
-            self.service.store.router.runtime.generate_random() % u64::from(self.state.shards.get_data_shard_count());
-        let inode = self.allocate_inode(ShardId(1 + shard_index as u16), true)?;
-        let own_lock = self.lock_home_header(inode, LockMode::Exclusive).map(drop);
-        self.fetch_excerpt(ExcerptRequest {
-            directory: inode,
-            source_parent: None,
-            target_parent: Some(location.parent),
-        })?;
-        own_lock?;
-        self.check_depth(location.parent)?;
+        let parent = self.choose_parent(&location, None)?;
+        let inode = self.allocate_inode(self.state.shards.choose_directory_shard(parent, &location.name), true)?;
+        let header_lock = self.lock_home_header(inode, LockMode::Exclusive).map(drop);
+        let creation_lock = get_creation_lock(parent, &location.name);
+        let own_locks = header_lock.and(self.transaction.lock(ShardId::TOPOLOGY, creation_lock, LockMode::Exclusive));
+        self.fetch_excerpt(ExcerptRequest { directory: inode, source_parent: None, target_parent: Some(parent) })?;
+        own_locks?;
+        self.check_depth(parent)?;
         let ownership = self.user.create_ownership(slot.directory, FileKind::Directory, mode);
         let plan = self.execute_call(&Call::MakeDirectory { location, inode, ownership })?;
         let mut header = Header { state: DirectoryState::Live, ..Header::default() };
         list_own_deltas(&plan, inode).for_each(|delta| header.apply_delta(&delta));
-        Ok(header.to_attributes(inode))
+        Ok(header.to_attributes(inode, None))
     }
 
     pub(super) fn link_file(&mut self, inode: Inode, target: Location) -> CallResult<Attributes> {
@@ -84,11 +77,11 @@ impl Mutation<'_, '_> {
         let slot = self.look_up_slot(&location)?;
         let claim = slot.get_claim().ok_or(Error::NotFound)?;
         let request =
-            ExcerptRequest { directory: claim.inode, source_parent: Some(location.parent), target_parent: None };
+            ExcerptRequest { directory: claim.inode, source_parent: Some(claim.location.parent), target_parent: None };
         let excerpt = (is_directory && claim.is_directory()).then(|| self.fetch_excerpt(request));
         self.check_deletable(&slot, claim, is_directory)?;
         excerpt.transpose()?;
-        Ok(describe_removal(&self.execute_call(&Call::RemoveEntry { location })?, claim.inode))
+        Ok(describe_removal(&self.execute_call(&Call::RemoveEntry { location })?, claim.get_handle()))
     }
 
     /// An absent name is reported as such, so that the caller need not repeat its lookup.
@@ -99,7 +92,7 @@ impl Mutation<'_, '_> {
     ) -> CallResult<RemovedLink> {
         let slot = self.look_up_slot(&location)?;
         slot.get_claim().ok_or(Error::NotFound)?;
-        slot.check_inode(expected)?;
+        self.check_inode(&slot, expected)?;
         self.remove_entry(location, true)
     }
 
@@ -121,12 +114,14 @@ impl Mutation<'_, '_> {
         let (source_slot, target_slot) = (self.look_up_slot(&source), self.look_up_slot(&target));
         let source_slot = source_slot?;
         let moved = source_slot.get_claim().ok_or(Error::NotFound)?;
-        let (source_parent, target_parent) = (Some(source.parent), Some(target.parent));
+        let source_parent = Some(moved.location.parent);
+        // While the target's header is being fetched, the excerpt is requested for a parent that is in no union.
+        let target_parent = Some(self.choose_parent(&target, source_parent).unwrap_or(target.parent));
         let request = ExcerptRequest { directory: moved.inode, source_parent, target_parent };
         let excerpt = moved.is_directory().then(|| self.fetch_excerpt(request));
         let moved_ownership = self.lock_ownership(moved);
         let (target_slot, moved_ownership) = (target_slot?, moved_ownership?);
-        target_slot.check_inode(rename.expected_target)?;
+        self.check_inode(&target_slot, rename.expected_target)?;
         let replaced = target_slot.get_claim();
         match replaced {
             Some(_) if rename.no_replace => return Err(Error::AlreadyExists.into()),
@@ -139,26 +134,37 @@ impl Mutation<'_, '_> {
             Some(replaced) => self.check_deletable(&target_slot, replaced, moved.is_directory())?,
             None => target_slot.check_writable(self.user)?,
         }
-        if moved.is_directory() && source.parent != target.parent {
+        if moved.is_directory() && source_parent != target_parent {
             self.user.check_access(moved_ownership, FileKind::Directory, AccessMask::WRITE)?;
             self.check_depth(target.parent)?;
         }
         excerpt.transpose()?;
         let plan = self.execute_call(&Call::RenameEntry { source, target })?;
-        Ok(replaced.map(|replaced| describe_removal(&plan, replaced.inode)))
+        Ok(replaced.map(|replaced| describe_removal(&plan, replaced.get_handle())))
+    }
+
+    /// Checks that `expected`, if any, is the inode of `slot`, or a member of its union.
+    fn check_inode(&mut self, slot: &Slot, expected: Option<Inode>) -> CallResult<()> {
+        let is_match = match (slot.get_claim(), expected) {
+            (_, None) => true,
+            (Some(claim), Some(expected)) if claim.handle.is_some() => {
+                self.lock_members(claim.inode)?.headers.iter().any(|(member, _)| *member == expected)
+            }
+            (claim, expected) => claim.map(|claim| claim.inode) == expected,
+        };
+        if is_match { Ok(()) } else { Err(Error::StaleInode.into()) }
     }
 
     /// Checks that the entry of `claim` can be removed, or replaced by one that is a directory if `is_directory`.
     fn check_deletable(&mut self, slot: &Slot, claim: &Claim, is_directory: bool) -> CallResult<()> {
         slot.check_writable(self.user)?;
         // The exclusive locks come first, because upgrading a shared one can deadlock.
-        let header =
-            (is_directory && claim.is_directory()).then(|| self.lock_all_partitions(claim.inode)).transpose()?;
+        let members = (is_directory && claim.is_directory()).then(|| self.lock_members(claim.inode)).transpose()?;
         if self.user.is_restricted_in(slot.directory) {
             self.user.check_sticky_removal(slot.directory, self.lock_ownership(claim)?)?;
         }
-        match header {
-            Some((_, header)) if header.get_entry_count() > 0 => Err(Error::NotEmpty.into()),
+        match members {
+            Some(members) if members.combine_headers().get_entry_count() > 0 => Err(Error::NotEmpty.into()),
             None if is_directory => Err(Error::NotDirectory.into()),
             None if claim.is_directory() => Err(Error::IsDirectory.into()),
             _ => Ok(()),
@@ -175,7 +181,7 @@ impl Mutation<'_, '_> {
 
     fn lock_ownership(&mut self, claim: &Claim) -> CallResult<Ownership> {
         if claim.is_directory() {
-            return Ok(self.lock_home_header(claim.inode, LockMode::Shared)?.get_ownership());
+            return Ok(self.lock_directory_ownership(self.state.shards.get_home_shard(claim.inode), claim.inode)?);
         }
         let file = self.lock_file(claim.inode)?;
         let ownership = file.get_ownership();

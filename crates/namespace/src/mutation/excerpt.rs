@@ -113,7 +113,10 @@ pub(crate) fn serve_excerpt(state: &NodeState, store: &Store, request: &[u8], pe
 fn is_excerpt_sufficient(topology: &Topology, request: ExcerptRequest, pending: &PendingValues) -> bool {
     let ExcerptRequest { directory, source_parent, target_parent } = request;
     let mut existing = request.list_parents().chain(source_parent.and(Some(directory)));
-    if existing.any(|inode| topology.get_state(inode) != DirectoryState::Live) || topology.is_cycle_member(directory) {
+    if existing.any(|inode| topology.get_state(inode) != DirectoryState::Live)
+        || topology.is_cycle_member(directory)
+        || topology.get_union(directory).is_some()
+    {
         return false;
     }
     match target_parent {

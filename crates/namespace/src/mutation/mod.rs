@@ -19,6 +19,7 @@ use pandofs_crdt::{CallContext, Entry, FileRecord, FileTime, Inode, Location, Pl
 use pandofs_protocol::cache::{get_access_key, get_inode_key};
 use pandofs_protocol::{
     Call, Create, Credentials, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
+    get_inode_origin,
 };
 use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
 use pandofs_transport::{Role, ShardId};
@@ -220,7 +221,14 @@ impl Mutation<'_, '_> {
             None => 0,
         };
         let (time, site_names) = (self.transaction.get_timestamp(), &self.state.site_names);
-        let context = CallContext { origin: store.site, time, wall_time: self.now, horizon, site_names };
+        let context = CallContext {
+            origin: store.site,
+            time,
+            wall_time: self.now,
+            horizon,
+            site_names,
+            get_origin: get_inode_origin,
+        };
         let mut plan = plan_call(self, &context, call).map_err(|error| match error {
             PlanError::View(failure) => failure,
             PlanError::NotFound => Error::NotFound.into(),

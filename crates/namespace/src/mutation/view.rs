@@ -1,30 +1,38 @@
 //! Locked reads of a transaction, for the calls' own checks and for the planner.
 
+use std::borrow::Cow;
+use std::slice;
+use std::sync::Arc;
+
 use pandofs_crdt::{
-    DirectoryState, Entry, EntrySource, FileRecord, Inode, LoadedRows, Location, NameGroup, RecordPart, Topology,
-    TopologyLock, View,
+    AccessRegister, DirectoryState, Entry, EntrySource, FileRecord, Inode, LoadedRows, Location, NameGroup, Ownership,
+    RecordPart, Topology, TopologyLock, Union, View,
 };
-use pandofs_protocol::{Error, NameHash, Redirect};
+use pandofs_protocol::{Error, NameHash, Redirect, get_inode_origin};
 use pandofs_store::{Interrupt, LockMode};
 use pandofs_transport::ShardId;
+use smallvec::SmallVec;
 
 use super::{CallResult, Mutation};
 use crate::file::{File, load_copy_owner, load_partial_record};
 use crate::locks::{get_directory_lock, get_group_lock, get_header_lock, get_token_lock};
 use crate::overflow::Selection;
 use crate::revival::HandleTarget;
-use crate::rows::{Header, RowKey, decode_entry, decode_name_group, ranges};
+use crate::rows::{Header, RowKey, decode_entry, decode_name_group, decode_stored, ranges};
 use crate::service::Failure;
 
 pub(super) struct LockedHeader {
     pub shard: ShardId,
     pub directory: Inode,
     pub mode: LockMode,
+    /// That of `directory` alone.
     pub header: Header,
+    pub union: Option<Arc<Union>>,
 }
 
 impl Mutation<'_, '_> {
-    /// Under a shared lock, only the state, the ownership and `is_split` are stable.
+    /// Also locks the other members of the directory's union. Under a shared lock, only the state, the ownership, the
+    /// union and `is_split` are stable.
     pub(super) fn lock_header(
         &mut self,
         shard: ShardId,
@@ -32,21 +40,54 @@ impl Mutation<'_, '_> {
         mode: LockMode,
     ) -> Result<&LockedHeader, Interrupt> {
         let is_match = |each: &LockedHeader| (each.shard, each.directory) == (shard, directory) && each.mode >= mode;
-        let index = match self.headers.iter().position(is_match) {
-            Some(index) => index,
-            None => {
-                let value = self.transaction.get(
-                    shard,
-                    get_header_lock(directory),
-                    mode,
-                    &RowKey::Header(directory).encode_inline(),
-                )?;
-                let header = Header::decode(directory, value.as_deref());
-                self.headers.push(LockedHeader { shard, directory, mode, header });
-                self.headers.len() - 1
+        if !self.headers.iter().any(is_match) {
+            let (header, union) = (self.read_header(shard, directory, mode), self.read_union(shard, directory, mode));
+            match (header?, union?) {
+                (header, None) => self.headers.push(LockedHeader { shard, directory, mode, header, union: None }),
+                (_, Some(union)) => {
+                    let headers = Vec::from_iter(union.members.iter().map(|&each| self.read_header(shard, each, mode)));
+                    let headers = headers.into_iter().collect::<Result<Vec<_>, _>>()?;
+                    for (&directory, header) in union.members.iter().zip(headers) {
+                        self.headers.push(LockedHeader { shard, directory, mode, header, union: Some(union.clone()) });
+                    }
+                }
             }
-        };
-        Ok(&self.headers[index])
+        }
+        Ok(self.headers.iter().find(|each| is_match(each)).expect("a directory is a member of its union"))
+    }
+
+    fn read_header(&mut self, shard: ShardId, directory: Inode, mode: LockMode) -> Result<Header, Interrupt> {
+        let (lock, key) = (get_header_lock(directory), RowKey::Header(directory).encode_inline());
+        Ok(Header::decode(directory, self.transaction.get(shard, lock, mode, &key)?.as_deref()))
+    }
+
+    /// The result is valid once the header is locked.
+    fn read_union(
+        &mut self,
+        shard: ShardId,
+        directory: Inode,
+        mode: LockMode,
+    ) -> Result<Option<Arc<Union>>, Interrupt> {
+        if Some(directory) == *self.new_inode {
+            return Ok(None);
+        } else if shard == self.shard {
+            return Ok(self.state.get_union(shard, directory));
+        }
+        let (lock, key) = (get_header_lock(directory), RowKey::Union(directory).encode_inline());
+        Ok(self.transaction.get(shard, lock, mode, &key)?.map(|value| Arc::new(decode_stored(&value))))
+    }
+
+    /// The ownership that users see of `directory`. Locks its header on `shard` in shared mode.
+    pub(super) fn lock_directory_ownership(
+        &mut self,
+        shard: ShardId,
+        directory: Inode,
+    ) -> Result<Ownership, Interrupt> {
+        let LockedHeader { header, union, .. } = self.lock_header(shard, directory, LockMode::Shared)?;
+        let Some(union) = union.clone() else { return Ok(header.get_ownership()) };
+        let find_header = |&member| self.headers.iter().find(|each| (each.shard, each.directory) == (shard, member));
+        let headers = union.members.iter().filter_map(find_header);
+        Ok(AccessRegister::combine_members(headers.map(|each| &each.header.attributes.common.ownership)))
     }
 
     pub(super) fn lock_home_header(&mut self, directory: Inode, mode: LockMode) -> Result<&Header, Interrupt> {
@@ -76,6 +117,31 @@ impl Mutation<'_, '_> {
         result.map(|()| (shards, combined))
     }
 
+    /// Like [`Self::lock_all_partitions`], for each member of the union of `directory`, or else for it alone.
+    pub(super) fn lock_members(&mut self, directory: Inode) -> Result<LockedMembers, Interrupt> {
+        let home = self.state.shards.get_home_shard(directory);
+        let union = self.lock_header(home, directory, LockMode::Exclusive)?.union.clone();
+        let members = union.as_ref().map_or(slice::from_ref(&directory), |union| &union.members);
+        let headers = members.iter().map(|&member| Ok((member, self.lock_all_partitions(member)?.1)));
+        Ok(LockedMembers { headers: headers.collect::<Result<_, _>>()?, union })
+    }
+
+    /// The entry that users see at `location`. The planner takes over the rows that are read.
+    pub(super) fn read_visible_entry(&mut self, location: &Location) -> CallResult<Option<Entry>> {
+        let (entry, state) = (CheckedEntries(self).read_entry(location)?, self.state);
+        match self.read_parent_union(location)? {
+            Some(union) => union.read_entry(&mut CheckedEntries(self), &location.name, &state.site_names),
+            None => Ok(entry),
+        }
+    }
+
+    /// The member of the union of `location.parent` in which the planner will put that name.
+    pub(super) fn choose_parent(&mut self, location: &Location, source_parent: Option<Inode>) -> CallResult<Inode> {
+        let site = self.service.store.site;
+        let choose = |union: Arc<Union>| union.choose_member(source_parent, |member| get_inode_origin(member) == site);
+        Ok(self.read_parent_union(location)?.map_or(location.parent, choose))
+    }
+
     /// The file `inode`, which can be deleted.
     pub(super) fn lock_file(&mut self, inode: Inode) -> CallResult<File> {
         let shard = self.state.shards.get_home_shard(inode);
@@ -96,6 +162,39 @@ impl Mutation<'_, '_> {
         let (lock, key) = (get_group_lock(location.parent, hash), RowKey::Entry(location.clone()).encode_inline());
         let value = self.transaction.get(shard, lock, LockMode::Exclusive, &key)?;
         Ok(value.map(|value| decode_entry(location.clone(), &value)))
+    }
+}
+
+pub(super) struct LockedMembers {
+    /// Oldest first.
+    pub headers: SmallVec<[(Inode, Header); 1]>,
+    pub union: Option<Arc<Union>>,
+}
+
+impl LockedMembers {
+    /// The header that users see.
+    pub fn combine_headers(&self) -> Cow<'_, Header> {
+        match &self.headers[..] {
+            [(_, header)] => Cow::Borrowed(header),
+            headers => Cow::Owned(Header::combine_members(headers.iter().map(|(_, header)| header))),
+        }
+    }
+}
+
+/// Keeps the entries that it reads in [`Mutation::checked_entries`].
+struct CheckedEntries<'m, 'a, 'b>(&'m mut Mutation<'a, 'b>);
+
+impl EntrySource for CheckedEntries<'_, '_, '_> {
+    type Error = Failure<Interrupt>;
+
+    fn read_entry(&mut self, location: &Location) -> CallResult<Option<Entry>> {
+        let entry = self.0.read_entry(location)?;
+        self.0.checked_entries.push((location.clone(), entry.clone()));
+        Ok(entry)
+    }
+
+    fn read_name_group(&mut self, group: NameGroup) -> CallResult<Vec<Entry>> {
+        self.0.read_name_group(group)
     }
 }
 
@@ -142,6 +241,13 @@ impl View for Mutation<'_, '_> {
 
     fn read_parent_state(&mut self, location: &Location) -> CallResult<DirectoryState> {
         Ok(self.lock_partition(location.parent, NameHash::compute(&location.name))?.header.state)
+    }
+
+    fn read_parent_union(&mut self, location: &Location) -> CallResult<Option<Arc<Union>>> {
+        match self.headers.iter().find(|each| each.directory == location.parent && each.header.is_visible()) {
+            Some(locked) => Ok(locked.union.clone()),
+            None => Ok(self.lock_partition(location.parent, NameHash::compute(&location.name))?.union.clone()),
+        }
     }
 
     fn lock_topology(&mut self, lock: TopologyLock) -> CallResult<()> {

@@ -1,7 +1,8 @@
 //! The list of conflicts, served by the topology leader.
 //!
-//! It comes from the `Conflict` and `AccessRace` rows, the popped placements in the topology, and the logs of discarded moves, so its
-//! cost is in proportion to the site's conflicts and not to the tree. The result is not one snapshot.
+//! It comes from the `Conflict`, `Collision` and `AccessRace` rows, the popped placements in the topology, and the logs
+//! of discarded moves, so its cost is in proportion to the site's conflicts and not to the tree. The result is not one
+//! snapshot.
 //!
 //! A user gets only the paths whose last name they could find by listing its parent.
 
@@ -82,7 +83,10 @@ impl PathResolver<'_> {
     fn describe_move(&self, discarded: DiscardedMove, expires_at: Option<u64>) -> Option<Candidate> {
         let DiscardedMove { inode, timestamp, destination, outcome, is_popped } = discarded;
         let location = if is_directory_inode(inode) {
-            self.topology.get_claim(inode).filter(|claim| claim.location == outcome)?;
+            self.topology
+                .get_claim(inode)
+                .and(self.topology.get_placement(inode))
+                .filter(|each| each.location == outcome)?;
             self.get_location(inode)?
         } else {
             outcome
@@ -132,12 +136,17 @@ impl PathResolver<'_> {
         }
     }
 
-    /// Removes the candidates and the destinations whose parent has been purged.
+    /// Replaces members by their representatives, and removes the candidates and the destinations whose parent has been
+    /// purged.
     fn collect_ancestry(&self, candidates: &mut Vec<Candidate>) -> Ancestry {
         let mut ancestry = Ancestry::default();
         let mut add_parent =
             |location: &Location| ancestry.add_directory(location.parent, |inode| self.get_location(inode)).is_some();
         candidates.retain_mut(|candidate| {
+            candidate.inode = self.topology.get_representative(candidate.inode);
+            for location in [&mut candidate.location].into_iter().chain(&mut candidate.destination) {
+                location.parent = self.topology.find_named_member(location.parent);
+            }
             candidate.destination.take_if(|destination| !add_parent(destination));
             add_parent(&candidate.location)
         });
@@ -156,6 +165,8 @@ impl NamespaceService {
         let is_first_page = cursor.is_empty();
         let cursor =
             if is_first_page { Cursor::default() } else { decode(cursor).map_err(|_| Error::InvalidArgument)? };
+        let shards = self.store.router.layout.list_shards().skip(1).filter(|_| is_first_page);
+        try_join_all(shards.map(|shard| self.call_peer::<()>(shard, &PeerRequest::WaitForUnionScans))).await?;
         let (rows, next_cursor) = self.read_conflict_rows(cursor).await?;
         let now = self.store.router.clock.generate_timestamp();
         let candidates = self.resolve_paths(|resolver| {
@@ -165,9 +176,9 @@ impl NamespaceService {
             }
             rows.iter().for_each(|row| resolver.describe_row(row, now, &mut candidates));
             let ancestry = resolver.collect_ancestry(&mut candidates);
-            (candidates, ancestry, resolver.get_location(directory))
+            (candidates, ancestry, resolver.topology.get_representative(directory), resolver.get_location(directory))
         });
-        let (mut candidates, ancestry, directory_location) = candidates.await?;
+        let (mut candidates, ancestry, directory, directory_location) = candidates.await?;
         // The object is in the subtree, or was meant to be there or in the place of `directory`.
         let subtree = ancestry.collect_subtrees(|inode| inode == directory);
         let is_selected = |candidate: &Candidate| {
@@ -184,9 +195,9 @@ impl NamespaceService {
 
     fn list_sources(&self) -> impl Iterator<Item = (ShardId, KeyRange)> {
         let shards = self.store.router.layout.list_shards();
-        let conflicts = shards.clone().skip(1).map(|shard| (shard, ranges::get_all_conflicts_range()));
-        let access_races = shards.clone().skip(1).map(|shard| (shard, ranges::get_access_race_range()));
-        conflicts.chain(access_races).chain(shards.map(|shard| (shard, ranges::get_move_log_range())))
+        let ranges = [ranges::get_all_conflicts_range, ranges::get_all_collisions_range, ranges::get_access_race_range];
+        let data_sources = shards.clone().skip(1).flat_map(move |shard| ranges.map(|get_range| (shard, get_range())));
+        data_sources.chain(shards.map(|shard| (shard, ranges::get_move_log_range())))
     }
 
     async fn read_conflict_rows(&self, mut cursor: Cursor) -> Result<(Vec<Row>, Option<Cursor>), StoreError> {
@@ -196,7 +207,7 @@ impl NamespaceService {
                 return Ok((page_rows, Some(cursor)));
             }
             range.start = range.start.max(cursor.start);
-            let RowPage { rows, rest } = self.call_peer(shard, &PeerRequest::ScanRows(range)).await?;
+            let RowPage { rows, rest } = self.call_peer(shard, &PeerRequest::ScanConflicts(range)).await?;
             page_rows.extend(rows);
             cursor = match rest {
                 Some(rest) => Cursor { start: rest.start, ..cursor },

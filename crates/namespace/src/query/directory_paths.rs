@@ -1,12 +1,13 @@
 //! The visible paths of directories, served by the topology leader.
 //!
 //! The topology has each directory's parent and literal name. The visible name differs only for a directory that has a
-//! `Conflict` row, so the cost is in proportion to the conflicts and not to the tree. The result is not one snapshot.
+//! `Conflict` or `Collision` row, so the cost is in proportion to the conflicts and not to the tree. The result is not one snapshot.
 
 use futures_util::future::try_join_all;
 use pandofs_crdt::{Entry, Location, Name, Topology};
 use pandofs_protocol::{AccessMask, Error, FileKind, Inode, PathComponent};
 use pandofs_runtime::HashMap;
+use pandofs_storage::KeyRange;
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
 
@@ -26,17 +27,19 @@ impl PathResolver<'_> {
         let mut components = Vec::new();
         while directory != Inode::ROOT {
             let Location { parent, name } = self.get_location(directory)?;
-            components.push(PathComponent { inode: directory, name });
+            components.push(PathComponent { inode: self.topology.get_handle(directory), name });
             directory = parent;
         }
         components.reverse();
         Some(components)
     }
 
-    /// The visible location, or for a deleted directory the last one.
+    /// The visible location, or for a deleted directory the last one. The parent is a representative.
     pub fn get_location(&self, directory: Inode) -> Option<Location> {
+        let directory = self.topology.find_named_member(directory);
         let Location { parent, name } = self.topology.get_placement(directory)?.location;
-        Some(Location::new(parent, self.generated_names.get(&directory).cloned().unwrap_or(name)))
+        let name = self.generated_names.get(&directory).cloned().unwrap_or(name);
+        Some(Location::new(self.topology.find_named_member(parent), name))
     }
 }
 
@@ -59,23 +62,26 @@ impl NamespaceService {
 
     pub(super) async fn get_parent(&self, directory: Inode) -> QueryResult<Inode> {
         self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
-        let parent = self.state.topology.borrow().get_parent(directory);
+        let topology = self.state.topology.borrow();
+        let parent = topology.get_parent(topology.find_named_member(directory)).map(|each| topology.get_handle(each));
         Ok(parent.or((directory == Inode::ROOT).then_some(directory)).ok_or(Error::StaleInode)?)
     }
 
     pub(super) async fn resolve_paths<T>(&self, resolve: impl FnOnce(&PathResolver) -> T) -> Result<T, StoreError> {
         let shards = self.store.router.layout.list_shards().skip(1);
-        let entries = try_join_all(shards.map(|shard| self.read_directory_conflicts(shard))).await?;
+        let ranges = [ranges::get_directory_conflicts_range, ranges::get_directory_collisions_range];
+        let sources = shards.flat_map(|shard| ranges.map(|get_range| (shard, get_range())));
+        let entries = try_join_all(sources.map(|(shard, range)| self.read_conflicts(shard, range))).await?;
         let renamed = entries.into_iter().flatten().filter(Entry::has_generated_name);
         let generated_names = renamed.map(|entry| (entry.claim.inode, entry.name)).collect();
         self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
         Ok(resolve(&PathResolver { topology: &self.state.topology.borrow(), generated_names }))
     }
 
-    async fn read_directory_conflicts(&self, shard: ShardId) -> Result<Vec<Entry>, StoreError> {
-        let (mut entries, mut next_range) = (Vec::new(), Some(ranges::get_directory_conflicts_range()));
+    async fn read_conflicts(&self, shard: ShardId, range: KeyRange) -> Result<Vec<Entry>, StoreError> {
+        let (mut entries, mut next_range) = (Vec::new(), Some(range));
         while let Some(range) = next_range {
-            let RowPage { rows, rest } = self.call_peer(shard, &PeerRequest::ScanRows(range)).await?;
+            let RowPage { rows, rest } = self.call_peer(shard, &PeerRequest::ScanConflicts(range)).await?;
             entries.extend(rows.iter().map(decode_entry_row));
             next_range = rest;
         }

@@ -36,7 +36,7 @@ impl LeaseReader<'_, '_> {
         if !self.reader.view.grant_lease(self.session, get_access_key(parent).lease) {
             return Ok(());
         }
-        let (header, shards, shard) = (self.reader.read_header(parent)?, self.reader.shards, self.reader.shard);
+        let (header, shards, shard) = (self.reader.read_header(parent)?, self.reader.state.shards, self.reader.shard);
         let (ownership, is_split) = (header.get_ownership(), header.is_split);
         if !header.is_visible() || self.user.check_access(ownership, FileKind::Directory, AccessMask::EXECUTE).is_err()
         {
@@ -48,7 +48,7 @@ impl LeaseReader<'_, '_> {
             let owner = if is_split { shards.get_partition_shard(parent, hash) } else { shards.get_home_shard(parent) };
             if owner == shard && self.reader.view.grant_lease(self.session, get_name_key(parent, name).lease) {
                 let claim = self.reader.read_claim(Location::new(parent, name.clone()), hash)?;
-                let target = claim.map(|claim| (claim.inode, claim.kind));
+                let target = claim.map(|claim| (claim.get_handle(), claim.kind));
                 self.values.push(LeasedValue::Name { parent, name: name.clone(), target });
                 target.map_or(Ok(()), |(inode, _)| self.lease_inode(inode, with_content))?;
             }
@@ -58,7 +58,7 @@ impl LeaseReader<'_, '_> {
 
     /// Leases neither a deleted inode nor a conflict copy, which changes under the lock of its owner.
     fn lease_inode(&mut self, inode: Inode, with_content: bool) -> Result<(), Interrupt> {
-        let is_home = self.reader.shards.get_home_shard(inode) == self.reader.shard;
+        let is_home = self.reader.state.shards.get_home_shard(inode) == self.reader.shard;
         if !is_home || !self.reader.view.grant_lease(self.session, get_inode_key(inode).lease) {
             return Ok(());
         }

@@ -1,35 +1,46 @@
 //! Paged listings.
 //!
-//! The leader of the directory's home shard takes one snapshot of all partitions, and serves every page from it. The
+//! The leader of the directory's home shard takes one snapshot of all partitions and members, and serves every page from it. The
 //! cursor is a name hash, which has the same meaning in every snapshot and partitioning. So if the snapshot is lost,
 //! the listing continues on a new one, and still returns each entry that exists throughout exactly once.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::slice;
 
-use pandofs_crdt::FileKind;
+use pandofs_crdt::{Entry, FileKind, combine_entries};
 use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
 use pandofs_protocol::{AccessMask, DirectoryEntry, DirectoryPage, Error, Inode, ListDirectory, ListingId, NameHash};
 use pandofs_runtime::probe;
 use pandofs_storage::{ScanLimit, TableSnapshot};
-use pandofs_store::{SnapshotId, StoreError};
+use pandofs_store::{Row, SnapshotId, StoreError};
 use pandofs_transport::ShardId;
 
 use super::QueryResult;
-use super::peer::{PeerRequest, SnapshotParts};
+use super::peer::PeerRequest;
 use crate::permissions::User;
 use crate::rows::{Header, RowKey, decode_entry_row, ranges, read_entry_hash};
 use crate::service::{Failure, NamespaceService};
+use crate::union::{MemberRows, scan_members};
 
 const MAX_LISTING_COUNT: usize = 4096;
+
+/// The snapshot of one partition.
+struct Part {
+    shard: ShardId,
+    /// The directory, or the members of its union, oldest first. Those without rows are left out.
+    members: Vec<(Inode, SnapshotId)>,
+}
+
+/// In partition order.
+type Parts = Vec<Part>;
 
 /// The snapshot of one listing.
 struct OpenListing {
     id: ListingId,
     directory: Inode,
-    /// In partition order.
-    parts: SnapshotParts,
+    parts: Parts,
     /// A bit for each part whose last page has not been read.
     unfinished_parts: Cell<u32>,
 }
@@ -46,7 +57,7 @@ impl Listings {
         Self { last_id: seed >> 1, listings: BTreeMap::new() }
     }
 
-    fn insert(&mut self, directory: Inode, parts: SnapshotParts) -> Rc<OpenListing> {
+    fn insert(&mut self, directory: Inode, parts: Parts) -> Rc<OpenListing> {
         if self.listings.len() >= MAX_LISTING_COUNT {
             self.listings.pop_first();
         }
@@ -87,19 +98,49 @@ impl NamespaceService {
         if listing.parts.len() > 1 { self.state.shards.get_partition_index(cursor) } else { 0 }
     }
 
-    async fn create_directory_snapshot(&self, home: ShardId, directory: Inode) -> Result<SnapshotParts, StoreError> {
-        let range = ranges::get_partition_range(directory);
-        if !self.state.is_split(home, directory) {
-            let id = self.store.reads.create_snapshot(home, range.clone()).await?;
-            if !self.read_snapshot_header(home, id, directory)?.is_split {
-                return Ok(vec![Some((home, id))]);
+    async fn create_directory_snapshot(&self, home: ShardId, directory: Inode) -> Result<Parts, StoreError> {
+        loop {
+            // The layout of the directory is known only from the snapshot, so it is guessed, and checked afterwards.
+            let get_layout = || (self.state.get_union(home, directory), self.state.is_split(home, directory));
+            let (union, is_split) = get_layout();
+            let members = union.as_ref().map_or(slice::from_ref(&directory), |union| &union.members);
+            let parts = self.create_member_snapshots(home, members, is_split).await?;
+            if get_layout() == (union, is_split) {
+                return Ok(parts);
             }
-            self.store.reads.close_snapshot(home, id);
+            self.close_parts(&parts).await;
         }
-        // Only the header of the home partition is needed.
-        let others = self.state.shards.list_partition_shards(directory, true).skip(1);
-        let others = others.map(|shard| (shard, ranges::get_entry_range(directory, NameHash::START)));
-        self.create_snapshot_parts(std::iter::once((home, range)).chain(others)).await
+    }
+
+    async fn create_member_snapshots(
+        &self,
+        home: ShardId,
+        members: &[Inode],
+        is_split: bool,
+    ) -> Result<Parts, StoreError> {
+        if let ([directory], false) = (members, is_split) {
+            let id = self.store.reads.create_snapshot(home, ranges::get_partition_range(*directory)).await?;
+            return Ok(vec![Part { shard: home, members: vec![(*directory, id)] }]);
+        }
+        // Only the headers of the home partition are needed.
+        let get_range = |shard, member| match shard == home {
+            true => ranges::get_partition_range(member),
+            false => ranges::get_entry_range(member, NameHash::START),
+        };
+        let shards = self.state.shards.list_partition_shards(members[0], is_split);
+        let ranges = shards.clone().flat_map(|shard| members.iter().map(move |&each| (shard, get_range(shard, each))));
+        let snapshots = self.create_snapshot_parts(ranges).await?;
+        let create_part = |(shard, snapshots): (ShardId, &[Option<(ShardId, SnapshotId)>])| {
+            let members = members.iter().zip(snapshots).filter_map(|(&member, each)| Some((member, each.as_ref()?.1)));
+            Part { shard, members: members.collect() }
+        };
+        Ok(shards.zip(snapshots.chunks(members.len())).map(create_part).collect())
+    }
+
+    async fn close_parts(&self, parts: &Parts) {
+        parts[0].members.iter().for_each(|&(_, id)| self.store.reads.close_snapshot(parts[0].shard, id));
+        let others = parts[1..].iter().flat_map(|part| part.members.iter().map(|&(_, id)| (part.shard, id)));
+        self.close_snapshot_parts(others).await;
     }
 
     fn read_snapshot_header(&self, shard: ShardId, id: SnapshotId, directory: Inode) -> Result<Header, StoreError> {
@@ -121,14 +162,14 @@ impl NamespaceService {
             (page.listing, page.partitions) = (Some(listing.id), (parts.len() > 1).then(|| get_part_mask(parts)));
             if page.next_cursor.is_none() {
                 listing.unfinished_parts.update(|unfinished| unfinished & !(1 << index));
-                let next_index = (index + 1..parts.len() as u16).find(|&each| parts[usize::from(each)].is_some());
+                let next_index =
+                    (index + 1..parts.len() as u16).find(|&each| !parts[usize::from(each)].members.is_empty());
                 page.next_cursor = next_index.map(|each| self.state.shards.get_partition_start(each));
             }
         }
         let is_finished = result.is_err() || listing.unfinished_parts.get() == 0;
         if is_finished && self.listings.borrow_mut().listings.remove(&listing.id.0).is_some() {
-            parts[0].into_iter().for_each(|(home, id)| self.store.reads.close_snapshot(home, id));
-            self.close_snapshot_parts(&parts[1..]).await;
+            self.close_parts(parts).await;
         }
         result
     }
@@ -137,19 +178,19 @@ impl NamespaceService {
         &self,
         user: &User,
         request: &ListDirectory,
-        parts: &SnapshotParts,
+        parts: &Parts,
         index: u16,
     ) -> QueryResult<DirectoryPage> {
-        let (home, home_id) = parts[0].ok_or(Error::NotFound)?;
-        let header = self.read_snapshot_header(home, home_id, request.directory)?;
-        if !header.is_visible() {
-            return Err(Error::NotFound.into());
-        }
+        let read_header = |&(member, id): &_| self.read_snapshot_header(parts[0].shard, id, member);
+        let mut headers = parts[0].members.iter().map(read_header).collect::<Result<Vec<_>, _>>()?;
+        let header = if headers.len() > 1 { Some(Header::combine_members(headers.iter())) } else { headers.pop() };
+        let header = header.filter(Header::is_visible).ok_or(Error::NotFound)?;
         user.check_access(header.get_ownership(), FileKind::Directory, AccessMask::READ)?;
-        Ok(match parts[usize::from(index)].filter(|_| request.cursor < NameHash::END) {
-            None => DirectoryPage::default(),
-            Some((shard, id)) if index == 0 => self.read_page(shard, id, request)?,
-            Some((shard, id)) => self.call_peer(shard, &PeerRequest::ReadPage(id, *request)).await?,
+        let Part { shard, members } = &parts[usize::from(index)];
+        Ok(match index {
+            _ if members.is_empty() || request.cursor >= NameHash::END => DirectoryPage::default(),
+            0 => self.read_page(*shard, members, request)?,
+            _ => self.call_peer(*shard, &PeerRequest::ReadPage(members.clone(), *request)).await?,
         })
     }
 
@@ -157,21 +198,45 @@ impl NamespaceService {
     pub(super) fn read_page(
         &self,
         shard: ShardId,
-        id: SnapshotId,
+        members: &[(Inode, SnapshotId)],
         request: &ListDirectory,
     ) -> Result<DirectoryPage, StoreError> {
-        self.store.reads.read_snapshot(shard, id, |snapshot| scan_page(snapshot, request))
+        let max_entry_count = request.max_entry_count.clamp(1, MAX_PAGE_ENTRIES) as usize;
+        if let [(member, id)] = *members {
+            return self
+                .store
+                .reads
+                .read_snapshot(shard, id, |rows| scan_page(rows, member, request.cursor, max_entry_count));
+        }
+        let inodes = Vec::from_iter(members.iter().map(|&(member, _)| member));
+        let scan = |index: usize, range: &_, limit| {
+            self.store.reads.read_snapshot(shard, members[index].1, |rows| rows.scan(range, limit))
+        };
+        let MemberRows { rows, end } = scan_members(&inodes, request.cursor, max_entry_count, scan)?;
+        let get_group = |(key, _): &Row| read_entry_hash(key).get_group_start();
+        let mut entries = Vec::with_capacity(rows.len());
+        for group in rows.chunk_by(|left, right| get_group(left) == get_group(right)) {
+            let combined = combine_entries(group.iter().map(decode_entry_row).collect(), &self.state.site_names);
+            entries.extend(combined.into_iter().map(|entry| describe_entry(NameHash::compute(&entry.name), entry)));
+        }
+        entries.retain(|entry| entry.hash >= request.cursor);
+        entries.sort_by(|left, right| (left.hash, &left.name).cmp(&(right.hash, &right.name)));
+        Ok(DirectoryPage { entries, next_cursor: (end < NameHash::END).then_some(end), ..DirectoryPage::default() })
     }
 }
 
-/// A bit for each part that has rows.
-fn get_part_mask(parts: &SnapshotParts) -> u32 {
-    parts.iter().enumerate().map(|(index, part)| u32::from(part.is_some()) << index).sum()
+fn describe_entry(hash: NameHash, Entry { name, claim, .. }: Entry) -> DirectoryEntry {
+    let representative = claim.handle.and(Some(claim.inode));
+    DirectoryEntry { name, hash, inode: claim.get_handle(), representative, kind: claim.kind }
 }
 
-fn scan_page(snapshot: &TableSnapshot, request: &ListDirectory) -> DirectoryPage {
-    let max_entry_count = request.max_entry_count.clamp(1, MAX_PAGE_ENTRIES) as usize;
-    let mut range = ranges::get_entry_range(request.directory, request.cursor);
+/// A bit for each part that has rows.
+fn get_part_mask(parts: &Parts) -> u32 {
+    parts.iter().enumerate().map(|(index, part)| u32::from(!part.members.is_empty()) << index).sum()
+}
+
+fn scan_page(snapshot: &TableSnapshot, directory: Inode, cursor: NameHash, max_entry_count: usize) -> DirectoryPage {
+    let mut range = ranges::get_entry_range(directory, cursor);
     let mut entries: Vec<DirectoryEntry> = Vec::new();
     loop {
         let row_count = max_entry_count.saturating_sub(entries.len()) + 1;
@@ -181,9 +246,7 @@ fn scan_page(snapshot: &TableSnapshot, request: &ListDirectory) -> DirectoryPage
             if entries.len() >= max_entry_count && entries.last().is_some_and(|last| last.hash != hash) {
                 return DirectoryPage { entries, next_cursor: Some(hash), ..DirectoryPage::default() };
             }
-            let entry = decode_entry_row(row);
-            let (inode, kind) = (entry.claim.inode, entry.claim.kind);
-            entries.push(DirectoryEntry { name: entry.name, hash, inode, representative: None, kind });
+            entries.push(describe_entry(hash, decode_entry_row(row)));
         }
         match rows.get(row_count - 1) {
             Some((last_key, _)) => range = range.start_after(last_key),

@@ -10,6 +10,7 @@ mod listing;
 mod peer;
 mod point;
 pub(crate) mod tokens;
+mod union_conflicts;
 
 use futures_util::future::try_join_all;
 pub(crate) use listing::Listings;
@@ -58,9 +59,9 @@ impl NamespaceService {
             }
             Call::Peer { payload, .. } => Ok(Reply::Peer(Box::pin(self.serve_peer(shard, payload)).await?)),
             _ => {
-                let shards = self.state.shards;
+                let state = &self.state;
                 let response = self.store.reads.read(shard, |view| {
-                    create_response(PointReader { view, shards, shard }.serve_call(self.store.site, user, call))
+                    create_response(PointReader { view, state, shard }.serve_call(self.store.site, user, call))
                 });
                 let response = response.await?;
                 if let Response::Reply(Reply::Location(location)) = &response
@@ -102,7 +103,7 @@ impl NamespaceService {
             Call::ListDirectory(_) => return self.serve_query(shard, user, call).await,
             _ => {
                 let read = self.store.reads.read(shard, |view| {
-                    let mut reader = PointReader { view, shards: self.state.shards, shard };
+                    let mut reader = PointReader { view, state: &self.state, shard };
                     let response = create_response(reader.serve_call(self.store.site, user, call))?;
                     Ok((response, LeaseReader { reader, session, user, values: Vec::new() }.lease_values(call)?))
                 });
@@ -124,12 +125,18 @@ impl NamespaceService {
     }
 
     async fn read_header(&self, shard: ShardId, directory: Inode) -> Result<Header, StoreError> {
-        let shards = self.state.shards;
-        self.store.reads.read(shard, |view| PointReader { view, shards, shard }.read_current_header(directory)).await
+        self.store
+            .reads
+            .read(shard, |view| PointReader { view, state: &self.state, shard }.read_current_header(directory))
+            .await
     }
 
     async fn combine_partitions(&self, home: ShardId, directory: Inode) -> QueryResult<Reply> {
-        let mut header = self.read_header(home, directory).await?;
+        let read = self.store.reads.read(home, |view| {
+            let mut reader = PointReader { view, state: &self.state, shard: home };
+            Ok((reader.read_current_header(directory)?, reader.get_union(directory)))
+        });
+        let (mut header, union) = read.await?;
         if !header.is_known() {
             return Err(Error::StaleInode.into());
         }
@@ -138,6 +145,6 @@ impl NamespaceService {
         for other in try_join_all(others.map(|shard| self.call_peer::<Header>(shard, &request))).await? {
             header.attributes.merge(&other.attributes);
         }
-        Ok(Reply::Attributes(header.to_attributes(directory)))
+        Ok(Reply::Attributes(header.to_attributes(directory, union.as_deref())))
     }
 }

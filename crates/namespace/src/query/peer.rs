@@ -32,10 +32,12 @@ pub(super) enum PeerRequest {
     SealSnapshot(SnapshotId, u64),
     /// `()`.
     CloseSnapshot(SnapshotId),
-    /// `DirectoryPage`.
-    ReadPage(SnapshotId, ListDirectory),
-    /// `RowPage`.
-    ScanRows(KeyRange),
+    /// `DirectoryPage`, from the snapshots of these members.
+    ReadPage(Vec<(Inode, SnapshotId)>, ListDirectory),
+    /// `RowPage`, with `Conflict` rows for the entries that users see in place of `Conflict` and `Collision` rows.
+    ScanConflicts(KeyRange),
+    /// `()`.
+    WaitForUnionScans,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,8 +78,9 @@ impl NamespaceService {
                 store.reads.close_snapshot(shard, id);
                 encode_result(Ok(()))
             }
-            PeerRequest::ReadPage(id, request) => encode_result(self.read_page(shard, id, &request)),
-            PeerRequest::ScanRows(range) => encode_result(self.scan_rows(shard, range).await),
+            PeerRequest::ReadPage(members, request) => encode_result(self.read_page(shard, &members, &request)),
+            PeerRequest::ScanConflicts(range) => encode_result(self.scan_conflicts(shard, range).await),
+            PeerRequest::WaitForUnionScans => encode_result(self.wait_for_union_scans(shard).await),
         }
     }
 
@@ -106,9 +109,9 @@ impl NamespaceService {
     }
 
     /// A part that cannot be closed expires.
-    pub(super) async fn close_snapshot_parts(&self, parts: &[Option<(ShardId, SnapshotId)>]) {
-        let close = async |&(shard, id)| self.call_peer::<()>(shard, &PeerRequest::CloseSnapshot(id)).await;
-        join_all(parts.iter().flatten().map(close)).await;
+    pub(super) async fn close_snapshot_parts(&self, parts: impl Iterator<Item = (ShardId, SnapshotId)>) {
+        let close = async |(shard, id)| self.call_peer::<()>(shard, &PeerRequest::CloseSnapshot(id)).await;
+        join_all(parts.map(close)).await;
     }
 
     pub(super) async fn scan_rows(&self, shard: ShardId, range: KeyRange) -> Result<RowPage, StoreError> {

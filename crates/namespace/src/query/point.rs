@@ -1,26 +1,30 @@
 //! Calls that read a few rows of one shard.
 
-use pandofs_crdt::{Attributes as StoredAttributes, Claim, FileKind, Location};
+use std::sync::Arc;
+
+use pandofs_crdt::{Attributes as StoredAttributes, Claim, FileKind, Location, Union};
 use pandofs_protocol::{
-    AccessMask, Attributes, Call, Entry, Error, Inode, NameHash, OpenFile, Redirect, Reply, ShardMap, Statistics,
+    AccessMask, Attributes, Call, Entry, Error, Inode, NameHash, OpenFile, Redirect, Reply, Statistics,
     is_directory_inode,
 };
 use pandofs_store::{Interrupt, ReadView};
 use pandofs_transport::{ShardId, SiteId};
 
+use crate::application::NodeState;
 use crate::file::File;
 use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
 use crate::permissions::User;
 use crate::revival::HandleTarget;
 use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
 use crate::service::Failure;
+use crate::union::StoredEntries;
 use crate::xattrs::{get_xattr, list_xattr_names};
 
 type ReadResult<T> = Result<T, Failure<Interrupt>>;
 
 pub(super) struct PointReader<'a, 'b> {
     pub view: &'a mut ReadView<'b>,
-    pub shards: ShardMap,
+    pub state: &'a NodeState,
     pub shard: ShardId,
 }
 
@@ -72,15 +76,19 @@ impl PointReader<'_, '_> {
 
     /// `None` if the inode is unknown, or has another home shard.
     pub fn read_attributes(&mut self, inode: Inode) -> Result<Option<Attributes>, Interrupt> {
-        if is_directory_inode(inode) && self.shards.get_home_shard(inode) == self.shard {
+        if is_directory_inode(inode) && self.state.shards.get_home_shard(inode) == self.shard {
             let header = self.read_current_header(inode)?;
-            return Ok(header.is_known().then(|| header.to_attributes(inode)));
+            return Ok(header.is_known().then(|| header.to_attributes(inode, self.get_union(inode).as_deref())));
         }
         Ok(self.read_file(inode)?.map(|file| file.get_attributes()))
     }
 
-    /// `hash` is that of the name of `location`.
+    /// `hash` is that of the name of `location`. The header of its parent must have been read.
     pub fn read_claim(&mut self, location: Location, hash: NameHash) -> Result<Option<Claim>, Interrupt> {
+        if let Some(union) = self.get_union(location.parent) {
+            let entry = union.read_entry(&mut StoredEntries(self.view), &location.name, &self.state.site_names)?;
+            return Ok(entry.map(|entry| entry.claim));
+        }
         let value = self.view.get(get_group_lock(location.parent, hash), &RowKey::Entry(location.clone()).encode())?;
         Ok(value.map(|value| decode_entry(location, &value).claim))
     }
@@ -88,9 +96,9 @@ impl PointReader<'_, '_> {
     fn look_up_entry(&mut self, user: &User, location: Location) -> ReadResult<Entry> {
         let (parent, hash) = (location.parent, NameHash::compute(&location.name));
         let header = self.read_header(parent)?;
-        if header.is_split && self.shards.get_partition_shard(parent, hash) != self.shard {
+        if header.is_split && self.state.shards.get_partition_shard(parent, hash) != self.shard {
             return Err(Failure::Redirect(Redirect::SplitDirectory(parent)));
-        } else if !header.is_split && self.shards.get_home_shard(parent) != self.shard {
+        } else if !header.is_split && self.state.shards.get_home_shard(parent) != self.shard {
             // Only a split directory is looked up outside its home shard, so this partition has been purged.
             return Err(Error::NotFound.into());
         } else if !header.is_visible() {
@@ -98,7 +106,8 @@ impl PointReader<'_, '_> {
         }
         user.check_access(header.get_ownership(), FileKind::Directory, AccessMask::EXECUTE)?;
         let claim = self.read_claim(location, hash)?.ok_or(Error::NotFound)?;
-        Ok(Entry { inode: claim.inode, kind: claim.kind, attributes: self.read_attributes(claim.inode)? })
+        let inode = claim.get_handle();
+        Ok(Entry { inode, kind: claim.kind, attributes: self.read_attributes(inode)? })
     }
 
     fn open_file(&mut self, user: &User, inode: Inode, mask: AccessMask, is_open: bool) -> ReadResult<HandleTarget> {
@@ -143,14 +152,25 @@ impl PointReader<'_, '_> {
         Ok(attributes.ok_or(Error::StaleInode)?)
     }
 
-    /// The header with its current state and ownership.
+    /// The header that users see, with its current state and ownership.
     pub fn read_header(&mut self, directory: Inode) -> Result<Header, Interrupt> {
+        let Some(union) = self.get_union(directory) else { return self.read_member_header(directory) };
+        let headers = union.members.iter().map(|&member| self.read_member_header(member));
+        Ok(Header::combine_members(headers.collect::<Result<Vec<_>, _>>()?.iter()))
+    }
+
+    /// The result is current if the same run reads the header of `directory`.
+    pub fn get_union(&self, directory: Inode) -> Option<Arc<Union>> {
+        self.state.get_union(self.shard, directory)
+    }
+
+    fn read_member_header(&mut self, directory: Inode) -> Result<Header, Interrupt> {
         let value = self.view.get(get_header_lock(directory), &RowKey::Header(directory).encode())?;
         Ok(Header::decode(directory, value.as_deref()))
     }
 
     pub fn read_file(&mut self, inode: Inode) -> Result<Option<File>, Interrupt> {
-        if self.shards.get_home_shard(inode) != self.shard {
+        if self.state.shards.get_home_shard(inode) != self.shard {
             return Ok(None);
         }
         File::load(inode, self.view)

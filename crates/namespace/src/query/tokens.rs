@@ -106,7 +106,8 @@ impl NamespaceService {
     pub(super) async fn list_ancestors(&self, directory: Inode) -> Result<Option<Vec<Inode>>, StoreError> {
         self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
         let topology = self.state.topology.borrow();
-        let ancestors = Vec::from_iter(std::iter::successors(Some(directory), |&inode| topology.get_parent(inode)));
+        let get_parent = |&inode: &Inode| topology.get_parent(topology.find_named_member(inode));
+        let ancestors = Vec::from_iter(std::iter::successors(Some(directory), get_parent));
         Ok((ancestors.last() == Some(&Inode::ROOT)).then_some(ancestors))
     }
 

@@ -2,7 +2,7 @@
 
 use pandofs_crdt::{
     AccessRegister, Change, DirectoryAttributes, DirectoryMtime, DirectoryState, Inode, ListingChange, Operation,
-    Ownership, Stamp,
+    Ownership, Stamp, Union,
 };
 use pandofs_protocol::{Attributes, FileKind};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,18 @@ impl Header {
 
     pub(crate) fn decode(directory: Inode, value: Option<&[u8]>) -> Self {
         value.map_or_else(|| Self::create_initial(directory), decode_stored)
+    }
+
+    /// The header that users see for a union whose `members`, oldest first, have these. It is only to be read.
+    pub(crate) fn combine_members<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let is_live = members.clone().any(|member| member.state == DirectoryState::Live);
+        Self {
+            state: if is_live { DirectoryState::Live } else { DirectoryState::Revived },
+            is_split: members.clone().any(|member| member.is_split),
+            file_count: members.clone().map(|member| member.file_count).sum(),
+            subdirectory_count: members.clone().map(|member| member.subdirectory_count).sum(),
+            attributes: DirectoryAttributes::combine_members(members.map(|member| &member.attributes)),
+        }
     }
 
     /// Whether the directory has ever been created.
@@ -84,13 +96,13 @@ impl Header {
     }
 
     /// Requires the header of the home partition.
-    pub(crate) fn to_attributes(&self, inode: Inode) -> Attributes {
+    pub(crate) fn to_attributes(&self, inode: Inode, union: Option<&Union>) -> Attributes {
         let Ownership { uid, gid, mode } = self.get_ownership();
         let mtime = &self.attributes.mtime;
         let link_count = if self.is_visible() { 2 + self.subdirectory_count } else { 0 };
         Attributes {
             inode,
-            representative: None,
+            representative: union.map(Union::get_representative),
             kind: FileKind::Directory,
             mode: mode as u16,
             uid,
@@ -229,7 +241,7 @@ mod tests {
         let stamp = old.listing.mtime.get_stamp().unwrap();
         let mut header = Header::default();
         header.apply_delta(&old);
-        let attributes = header.to_attributes(Inode::ROOT);
+        let attributes = header.to_attributes(Inode::ROOT, None);
         assert_eq!((attributes.mtime, attributes.size), (FileTime { seconds: 7, nanoseconds: 0 }, DIRECTORY_SIZE));
 
         let new = HeaderDelta::from_touch(stamp, Some(ListingChange { entry_digest: 0, anchor: 9 }));

@@ -1,7 +1,7 @@
 //! Row keys and key ranges.
 
 use bytes::{Buf, Bytes};
-use pandofs_crdt::{Inode, LinkId, Location, Timestamp};
+use pandofs_crdt::{Collision, Inode, LinkId, Location, Timestamp};
 use pandofs_protocol::NameHash;
 use pandofs_transport::SiteId;
 use smallvec::SmallVec;
@@ -29,12 +29,15 @@ const LINK: u8 = 25;
 const LINK_INDEX: u8 = 26;
 const VERSION_INDEX: u8 = 27;
 const TOKEN_SECRET: u8 = 28;
+const UNION: u8 = 32;
+const COLLISION: u8 = 33;
+const UNION_SCAN: u8 = 34;
 const DISPLACED: u8 = 40;
 const LAST_TAG: u8 = DISPLACED;
 
 const HEADER: u8 = 0;
 const ENTRY: u8 = 1;
-/// The offset of the hash in `Entry` and `Conflict` keys.
+/// The offset of the hash in `Entry`, `Conflict` and `Collision` keys.
 const HASH_OFFSET: usize = 10;
 /// A hash is stored shifted by this many bits, so that the bits of its name group fill whole bytes.
 const HASH_SHIFT: u32 = 2;
@@ -69,6 +72,9 @@ pub enum RowKey {
     Link { inode: Inode, link_id: LinkId },
     LinkIndex { inode: Inode, timestamp: Timestamp },
     VersionIndex { inode: Inode, term: u64, timestamp: Timestamp },
+    Union(Inode),
+    Collision(Collision),
+    UnionScan(Inode),
 }
 
 impl RowKey {
@@ -116,6 +122,11 @@ impl RowKey {
             Self::VersionIndex { inode, term, timestamp } => {
                 join_fields([&ranges::get_version_index_prefix(*inode, *term), &encode_timestamp(*timestamp)])
             }
+            Self::Union(inode) => encode_prefix(&[UNION], *inode, &[]),
+            Self::Collision(Collision { is_directory, location }) => {
+                encode_location(&[COLLISION, u8::from(!is_directory)], location, &[])
+            }
+            Self::UnionScan(inode) => encode_prefix(&[UNION_SCAN], *inode, &[]),
             Self::Counts => join_fields([&[COUNTS]]),
         }
     }
@@ -140,7 +151,7 @@ impl RowKey {
             }
             _ => {}
         }
-        let is_directory = tag == CONFLICT && key.try_get_u8().ok()? == 0;
+        let is_directory = matches!(tag, CONFLICT | COLLISION) && key.try_get_u8().ok()? == 0;
         let inode = Inode(key.try_get_u64().ok()?);
         let decode_location = |rest: &[u8]| Some(Location::new(inode, Bytes::copy_from_slice(rest.get(8..)?)));
         match (tag, key) {
@@ -150,6 +161,9 @@ impl RowKey {
             (PARTITION, [HEADER]) => Some(Self::Header(inode)),
             (PARTITION, [ENTRY, rest @ ..]) => decode_location(rest).map(Self::Entry),
             (CONFLICT, rest) => Some(Self::Conflict { is_directory, location: decode_location(rest)? }),
+            (COLLISION, rest) => Some(Self::Collision(Collision { is_directory, location: decode_location(rest)? })),
+            (UNION, []) => Some(Self::Union(inode)),
+            (UNION_SCAN, []) => Some(Self::UnionScan(inode)),
             (SPLIT, []) => Some(Self::Split(inode)),
             (INACTIVE, []) => Some(Self::Inactive(inode)),
             (REVIVAL, []) => Some(Self::Revival(inode)),
@@ -174,7 +188,7 @@ impl RowKey {
 
     /// Whether [`Self::decode`] returns one of the rows that the replicas of every shard mirror in memory.
     pub(crate) fn is_mirrored(key: &[u8]) -> bool {
-        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | INACTIVE | CONFLICT)))
+        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | INACTIVE | CONFLICT | UNION | UNION_SCAN)))
     }
 }
 
@@ -215,7 +229,7 @@ fn encode_location(before: &[u8], location: &Location, after: &[u8]) -> InlineKe
     join_fields([before, &location.parent.0.to_be_bytes(), after, &hash.to_be_bytes(), &location.name])
 }
 
-/// The hash in the key of an `Entry` row.
+/// The hash in the key of an `Entry` or `Collision` row.
 pub(crate) fn read_entry_hash(key: &[u8]) -> NameHash {
     NameHash((&key[HASH_OFFSET..]).get_u64() >> HASH_SHIFT)
 }
@@ -248,6 +262,28 @@ pub(crate) mod ranges {
 
     pub fn get_all_conflicts_range() -> KeyRange {
         KeyRange::with_prefix([CONFLICT])
+    }
+
+    pub fn get_directory_collisions_range() -> KeyRange {
+        KeyRange::with_prefix([COLLISION, 0])
+    }
+
+    pub fn get_all_collisions_range() -> KeyRange {
+        KeyRange::with_prefix([COLLISION])
+    }
+
+    /// The `Collision` rows of one kind of `member` from `start` on, which is below [`NameHash::END`].
+    pub fn get_collision_range(member: Inode, is_directory: bool, start: NameHash) -> KeyRange {
+        let encode = |hash: &[u8]| encode_prefix(&[COLLISION, u8::from(!is_directory)], member, hash).into_vec();
+        KeyRange { start: encode(&(start.0 << HASH_SHIFT).to_be_bytes()).into(), ..KeyRange::with_prefix(encode(&[])) }
+    }
+
+    pub fn get_union_range() -> KeyRange {
+        KeyRange::with_prefix([UNION])
+    }
+
+    pub fn get_union_scan_range() -> KeyRange {
+        KeyRange::with_prefix([UNION_SCAN])
     }
 
     pub fn get_access_race_range() -> KeyRange {
@@ -334,6 +370,9 @@ mod tests {
         let conflicts = [false, true].map(|is_directory| RowKey::Conflict { is_directory, location: location.clone() });
         let timestamp = Timestamp { time: 1 << 60, origin: SiteId(3), sequence: 2 };
         let others = [
+            RowKey::Collision(Collision { is_directory: true, location: location.clone() }),
+            RowKey::Union(inode),
+            RowKey::UnionScan(inode),
             RowKey::Entry(location),
             RowKey::Counts,
             RowKey::SplitRequest(inode),

@@ -145,7 +145,7 @@ async fn run_history(simulation: &Simulation, split_threshold: u64, slowdown: u3
 #[test]
 fn random_histories_converge_to_one_valid_tree() {
     let mut kinds = BTreeSet::new();
-    for seed in select_seeds(0..12) {
+    for seed in select_seeds(0..18) {
         println!("seed {seed}");
         let split_threshold = [2, 6, 4000][seed as usize % 3];
         let slowdown = [1, 5][seed as usize % 2];

@@ -1,6 +1,7 @@
 //! The races of `tests/scenarios.txt`.
 
 use pandofs_crdt::testing::{Command, SITE_NAMES, Scenario, load_scenarios, mask_suffix_ids};
+use pandofs_fsck::check_cluster;
 use pandofs_protocol::{CommitOutcome, Inode};
 use pandofs_runtime_sim::Simulation;
 
@@ -22,9 +23,10 @@ async fn run_command(session: &Session, command: &Command) {
     let tree = read_tree(session).await;
     let get_node = |path| find_node(&tree, path).unwrap();
     let result = match command {
-        Command::MakeDirectory { path } => {
+        Command::Pull { .. } => unreachable!("a cluster cannot pull"),
+        Command::MakeDirectory { path, mode } => {
             let (parent, name) = locate_path(&tree, path);
-            session.make_directory(parent, name).await.map(drop)
+            session.make_directory_with_mode(parent, name, *mode).await.map(drop)
         }
         Command::Create { path, content } => {
             let (parent, name) = locate_path(&tree, path);
@@ -58,6 +60,12 @@ async fn run_scenario(simulation: &Simulation, scenario: &Scenario, split_thresh
         }
         merge_sites(&cluster).await;
     }
+    assert_eq!(
+        Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()),
+        [""; 0],
+        "{}",
+        scenario.title
+    );
     let format_node = |(path, node): (&String, &Node)| match &node.content {
         Some(content) => format!("{}={content}", mask_suffix_ids(path)),
         None => format!("{}/", mask_suffix_ids(path)),

@@ -179,7 +179,11 @@ impl Session {
     }
 
     pub async fn make_directory(&self, parent: Inode, name: &str) -> Result<Inode, Error> {
-        Ok(call_for!(self, Attributes, Call::MakeDirectory { parent, name: to_bytes(name), mode: 0o755 })?.inode)
+        self.make_directory_with_mode(parent, name, 0o755).await
+    }
+
+    pub async fn make_directory_with_mode(&self, parent: Inode, name: &str, mode: u16) -> Result<Inode, Error> {
+        Ok(call_for!(self, Attributes, Call::MakeDirectory { parent, name: to_bytes(name), mode })?.inode)
     }
 
     pub async fn create(&self, create: Create) -> Result<OpenFile, Error> {

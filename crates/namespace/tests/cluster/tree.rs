@@ -23,7 +23,9 @@ pub async fn read_tree(session: &Session) -> Tree {
     let mut tree = Tree::new();
     let mut pending = vec![(String::new(), Inode::ROOT, Inode::ROOT)];
     while let Some((path, parent, inode)) = pending.pop() {
-        let mut attributes = Attributes { is_split: false, ..session.get_attributes(inode).await.unwrap() };
+        let attributes = session.get_attributes(inode).await.unwrap();
+        // Splits and the handles of unions differ between sites.
+        let mut attributes = Attributes { inode: Inode(attributes.get_inode_number()), is_split: false, ..attributes };
         let mut content = None;
         if attributes.kind == FileKind::Directory {
             // The ctime of a directory can be the time of a merge at this site.
@@ -34,7 +36,9 @@ pub async fn read_tree(session: &Session) -> Tree {
             for entry in entries {
                 let name = to_text(&entry.name);
                 assert_eq!(session.look_up(inode, &name).await, Ok(entry.inode));
-                pending.push((if path.is_empty() { name } else { format!("{path}/{name}") }, inode, entry.inode));
+                assert_eq!(session.get_attributes(entry.inode).await.unwrap().representative, entry.representative);
+                let path = if path.is_empty() { name } else { format!("{path}/{name}") };
+                pending.push((path, attributes.inode, entry.inode));
             }
         } else {
             content = Some(decode_content(&session.open_file(inode).await.unwrap().content.manifest));
@@ -65,7 +69,10 @@ async fn check_counts(session: &Session, tree: &Tree) {
     }
     let statistics = session.get_statistics().await;
     assert_eq!(statistics.file_count as usize, name_counts.len() - copies.len());
-    assert_eq!(statistics.directory_count as usize, tree.len() - files().count() - 1);
+    let union_count = tree.values().filter(|node| node.attributes.representative.is_some()).count();
+    let (actual_count, least_count) =
+        (statistics.directory_count as usize, tree.len() - files().count() - 1 + union_count);
+    assert!(actual_count == least_count || union_count > 0 && actual_count > least_count, "{statistics:?}");
 }
 
 /// The tree of every site, which must be identical, as must the conflicts.

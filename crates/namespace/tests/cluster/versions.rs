@@ -104,7 +104,7 @@ fn every_kind_of_conflict_is_listed_with_its_visible_path() {
         second.write_file(file, "two").await.unwrap();
         second.remove(old, "edited", false).await.unwrap();
         second.remove(ROOT, "d", true).await.unwrap();
-        second.make_directory(ROOT, "d").await.unwrap();
+        second.make_directory_with_mode(ROOT, "d", 0o700).await.unwrap();
         merge_sites(&cluster).await;
         read_common_tree(&cluster).await;
 

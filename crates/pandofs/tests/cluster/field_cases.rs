@@ -129,12 +129,19 @@ fn git_works_after_concurrent_commits_are_resolved() {
     cluster.assert_converged();
 
     assert_eq!(run_script(&repositories[0], "ls *.v"), "top.v\n");
-    let actions = run_script(
+    // No object is missing before any conflict is resolved.
+    run_script(
+        &repositories[0],
+        &format!(
+            "git archive {} >/dev/null",
+            commits.each_ref().map(|each| each.trim()).join(" >/dev/null; git archive ")
+        ),
+    );
+    run_script(
         &repositories[0],
         "pandofs conflicts resolve .git/objects --merge --all
          pandofs conflicts resolve .git/index.conflict-* --keep other",
     );
-    assert!(actions.contains("merged"), "{actions}");
     cluster.sync_sites();
     let clone = tempfile::tempdir().unwrap();
     run_script(&repositories[1], "git fsck --full; git gc -q --prune=now; git fsck --full; git status");

@@ -3,6 +3,7 @@
 //! The scenarios run side by side in separate directories, so each phase needs one partition and one sync. All sites
 //! read one clock, so steps that run in order get increasing timestamps.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -29,7 +30,8 @@ fn resolve_path(root: &Path, masked_path: &str) -> PathBuf {
 fn run_command(root: &Path, command: &Command) -> io::Result<()> {
     let resolve = |path| resolve_path(root, path);
     match command {
-        Command::MakeDirectory { path } => fs::create_dir(resolve(path)),
+        Command::MakeDirectory { path, mode } => fs::DirBuilder::new().mode((*mode).into()).create(resolve(path)),
+        Command::Pull { .. } => unreachable!("a cluster cannot pull"),
         Command::Create { path, content } | Command::Write { path, content } => fs::write(resolve(path), content),
         Command::Remove { path } if resolve(path).is_dir() => fs::remove_dir(resolve(path)),
         Command::Remove { path } => fs::remove_file(resolve(path)),

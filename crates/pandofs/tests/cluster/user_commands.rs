@@ -100,7 +100,7 @@ fn a_user_lists_and_resolves_conflicts() {
     for (mount, site, mode) in [(&mounts[0], "austin", 755), (&mounts[1], "munich", 700)] {
         let script = format!(
             "for f in this other both; do echo {site} > $f; done; mv x x-{site}; mkdir -m {mode} secret; touch secret/{site}
-             mkdir -p d/s; echo same > d/s/same; echo {site} > d/s/differs; echo 1 > d/{site}; ln -s target d/link
+             mkdir -p new-{site}/s; mv new-{site} d; echo same > d/s/same; echo {site} > d/s/differs; echo 1 > d/{site}; ln -s target d/link
              for i in $(seq 60); do : > many/$(printf %0200d $i); done"
         );
         user.run_script(&mount.join("w"), &script);

@@ -6,6 +6,7 @@ use pandofs_client::{Client, FileKind, Inode, OpenOptions};
 /// One name of a regular file.
 #[derive(Debug, PartialEq, Eq)]
 pub struct NamedFile {
+    /// The inode number, which is equal at all sites.
     pub parent: Inode,
     pub name: String,
     pub content: String,
@@ -20,10 +21,11 @@ impl NamedFile {
 
 /// In an order that depends only on the tree.
 pub async fn read_files(client: &Client) -> Vec<NamedFile> {
-    let (mut files, mut directories) = (Vec::new(), vec![Inode::ROOT]);
-    while let Some(parent) = directories.pop() {
-        let entries = client.list_directory(parent).await.expect("a directory is readable after the last repair");
-        directories.extend(entries.iter().filter(|entry| entry.kind == FileKind::Directory).map(|entry| entry.inode));
+    let (mut files, mut directories) = (Vec::new(), vec![(Inode::ROOT, Inode::ROOT)]);
+    while let Some((handle, parent)) = directories.pop() {
+        let entries = client.list_directory(handle).await.expect("a directory is readable after the last repair");
+        let subdirectories = entries.iter().filter(|entry| entry.kind == FileKind::Directory);
+        directories.extend(subdirectories.map(|entry| (entry.inode, Inode(entry.get_inode_number()))));
         let reads = entries.iter().filter(|entry| entry.kind == FileKind::Regular).map(async |entry| {
             let read = async {
                 let file = client.open_file(entry.inode, OpenOptions::READ).await?;

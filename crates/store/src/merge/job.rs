@@ -204,7 +204,8 @@ impl JobStep {
         self.leader.touch(self.id).map_err(|_| JobAborted)
     }
 
-    async fn yield_if_slice_ended(&mut self) -> Result<(), JobAborted> {
+    /// Like [`Self::yield_if_due`], to be called once per batch of rows.
+    pub async fn yield_if_slice_ended(&mut self) -> Result<(), JobAborted> {
         let runtime = &*self.leader.runtime;
         if self.slice.is_used_up(runtime) {
             self.slice.wait_for_turn(runtime).await;

@@ -1,0 +1,61 @@
+//! Checks the rows through which calls find the members of a union and their name clashes.
+
+use std::collections::BTreeSet;
+
+use pandofs_crdt::{Collision, Inode, Location, Union};
+use pandofs_namespace::rows::RowKey;
+use pandofs_protocol::ShardMap;
+use pandofs_runtime::HashSet;
+use pandofs_transport::ShardId;
+
+use crate::report::{Violations, report};
+use crate::tables::{Entry, Tables};
+
+/// `unions` has the members of each, as resolved from the records.
+pub fn check_unions(tables: &Tables, unions: &[Vec<Inode>], shards: ShardMap, violations: &mut Violations) {
+    let list_shards = |member| shards.list_partition_shards(member, tables.split_markers.contains_key(&member));
+    let mut collisions = BTreeSet::new();
+    for members in unions {
+        let handle = tables.get_union(members[0]).map(|union| union.handle).filter(|handle| members.contains(handle));
+        let expected = Union { members: members.clone(), handle: handle.unwrap_or(members[0]) };
+        for &member in members {
+            if !list_shards(member).eq(list_shards(members[0])) {
+                report!(violations, MisplacedRow, "directory {member} has other partitions than its union {members:?}");
+            }
+            let rows = tables.unions.get(&member).map_or(&[][..], Vec::as_slice);
+            let is_stored = |shard| rows.iter().any(|(other, union)| *other == shard && *union == expected);
+            if !list_shards(member).chain([ShardId::TOPOLOGY]).all(is_stored)
+                || rows.len() != list_shards(member).count() + 1
+            {
+                report!(
+                    violations,
+                    WrongDerivedState,
+                    "directory {member} is in {expected:?}, but has the rows {rows:?}"
+                );
+            }
+        }
+        collisions.extend(list_collisions(tables, members));
+    }
+    let members = HashSet::from_iter(unions.iter().flatten());
+    for directory in tables.unions.keys().filter(|directory| !members.contains(directory)) {
+        report!(violations, WrongDerivedState, "directory {directory} has a union row, but is in no union");
+    }
+    for (shard, collision) in collisions.symmetric_difference(&tables.collisions) {
+        let members = tables.list_members(collision.location.parent);
+        if !members.first().is_some_and(|&first| tables.union_scans.contains(&(*shard, first))) {
+            let key = RowKey::Collision(collision.clone());
+            report!(violations, WrongDerivedState, "{shard} lacks the row {key:?}, or should not have it");
+        }
+    }
+}
+
+fn list_collisions(tables: &Tables, members: &[Inode]) -> Vec<(ShardId, Collision)> {
+    let mut entries = Vec::from_iter(members.iter().flat_map(|&member| tables.get_children(member)));
+    entries.sort_by_key(|entry| &entry.name);
+    let describe_entry = |entry: &&Entry| {
+        let location = Location::new(entry.parent, entry.name.to_vec());
+        (entry.shard, Collision { is_directory: entry.is_directory(), location })
+    };
+    let groups = entries.chunk_by(|left, right| left.name == right.name);
+    groups.filter(|group| group.len() > 1).flatten().map(describe_entry).collect()
+}

@@ -1,0 +1,69 @@
+//! Reads that overlay the members of a [`Union`](pandofs_crdt::Union).
+//!
+//! All members have one home shard, and are split together. So each name of a union is on one shard, as that of any
+//! other directory.
+
+pub(crate) mod scan;
+
+use pandofs_crdt::{Entry, EntrySource, Inode, Location, NameGroup};
+use pandofs_protocol::NameHash;
+use pandofs_storage::{KeyRange, ScanLimit};
+use pandofs_store::Row;
+
+use crate::file::RowSource;
+use crate::locks::get_group_lock;
+use crate::rows::{RowKey, decode_entry, decode_name_group, ranges, read_entry_hash};
+
+/// The `Entry` rows of one shard.
+pub(crate) struct StoredEntries<'a, S>(pub &'a mut S);
+
+impl<S: RowSource> EntrySource for StoredEntries<'_, S> {
+    type Error = S::Error;
+
+    fn read_entry(&mut self, location: &Location) -> Result<Option<Entry>, S::Error> {
+        let lock = get_group_lock(location.parent, NameHash::compute(&location.name));
+        let value = self.0.get_row(lock, &RowKey::Entry(location.clone()).encode_inline())?;
+        Ok(value.map(|value| decode_entry(location.clone(), &value)))
+    }
+
+    fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, S::Error> {
+        let (parent, hash) = (group.parent, NameHash::from_stem_hash(group.hash));
+        let rows = self.0.scan_rows(get_group_lock(parent, hash), &ranges::get_group_prefix(parent, hash))?;
+        Ok(decode_name_group(group, &rows))
+    }
+}
+
+/// The `Entry` rows of several members in one range of whole name groups.
+pub(crate) struct MemberRows {
+    /// Sorted by hash.
+    pub rows: Vec<Row>,
+    /// Where the next range starts. [`NameHash::END`] after the last one.
+    pub end: NameHash,
+}
+
+/// Reads about `row_count` rows, from the name group of `start` on. `scan` gets an index into `members`.
+pub(crate) fn scan_members<E>(
+    members: &[Inode],
+    start: NameHash,
+    row_count: usize,
+    mut scan: impl FnMut(usize, &KeyRange, ScanLimit) -> Result<Vec<Row>, E>,
+) -> Result<MemberRows, E> {
+    let (start, mut member_row_count) = (start.get_group_start(), row_count / members.len() + 1);
+    loop {
+        let (mut rows, mut end) = (Vec::new(), NameHash::END);
+        for (index, &member) in members.iter().enumerate() {
+            let limit = ScanLimit::with_row_count(member_row_count);
+            let member_rows = scan(index, &ranges::get_entry_range(member, start), limit)?;
+            if let Some((last_key, _)) = member_rows.get(member_row_count - 1) {
+                end = end.min(read_entry_hash(last_key).get_group_start());
+            }
+            rows.extend(member_rows);
+        }
+        if end > start {
+            rows.retain(|(key, _)| read_entry_hash(key) < end);
+            rows.sort_by_key(|(key, _)| read_entry_hash(key));
+            return Ok(MemberRows { rows, end });
+        }
+        member_row_count *= 2;
+    }
+}

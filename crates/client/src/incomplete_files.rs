@@ -12,7 +12,7 @@ use pandofs_transport::{ShardId, SiteId};
 
 use crate::error::expect_reply;
 use crate::fallback::ignore_inaccessible;
-use crate::{AccessMask, Client, Error, FileTime, Inode, PathComponent};
+use crate::{AccessMask, Client, Error, FileKind, FileTime, Inode, PathComponent};
 
 const FILE_CONCURRENCY: usize = 32;
 
@@ -31,9 +31,11 @@ pub struct IncompleteFile {
 }
 
 impl IncompleteFile {
-    /// Relative to the root, without a leading slash. A conflict copy has the path of its file.
-    pub fn get_path(&self) -> Bytes {
-        join_path(&self.ancestors, &self.name)
+    /// Relative to `directory`, which is one of its ancestors. A conflict copy has the path of its file.
+    pub fn get_path(&self, directory: Inode) -> Bytes {
+        let start =
+            self.ancestors.iter().position(|component| component.inode == directory).map_or(0, |index| index + 1);
+        join_path(&self.ancestors[start..], &self.name)
     }
 
     pub(crate) fn list_own_inodes(&self) -> impl Iterator<Item = Inode> {
@@ -66,14 +68,16 @@ impl Client {
         for shard in self.get_router().layout.list_shards() {
             files.extend(self.list_shard_files(shard, directory, &[self.get_site()]).await?);
         }
-        files.sort_by_cached_key(IncompleteFile::get_path);
+        files.sort_by_cached_key(|file| file.get_path(directory));
         Ok(files)
     }
 
-    /// `None` if this site holds all data of the file `inode`.
-    pub async fn get_incomplete_file(&self, inode: Inode) -> Result<Option<IncompleteFile>, Error> {
-        let ancestors = self.get_path(self.locate_file(inode).await?.parent).await?;
-        self.check_file(inode, ancestors, BTreeSet::new(), &[self.get_site()]).await
+    /// `None` if this site holds all data of the regular file `name` in `parent`.
+    pub async fn get_incomplete_file(&self, parent: Inode, name: &[u8]) -> Result<Option<IncompleteFile>, Error> {
+        let (inode, ancestors) = (self.lookup_entry(parent, name).await?.inode, self.get_path(parent).await?);
+        let file = self.check_file(inode, ancestors, BTreeSet::new(), &[self.get_site()]).await?;
+        // The file can have other names.
+        Ok(file.map(|file| IncompleteFile { parent, name: Bytes::copy_from_slice(name), ..file }))
     }
 
     /// What the path of `file` has last held in full at this site. It stays readable while `file` is incomplete.
@@ -145,7 +149,9 @@ impl Client {
         holders: &[SiteId],
     ) -> Result<Option<IncompleteFile>, Error> {
         let file = self.fetch_file(inode, AccessMask::READ, false).await?;
-        if !self.shared.chunks.is_content_lost(&Manifest::decode(file.content.manifest)?, holders).await? {
+        if file.attributes.kind != FileKind::Regular
+            || !self.shared.chunks.is_content_lost(&Manifest::decode(file.content.manifest)?, holders).await?
+        {
             return Ok(None);
         }
         let (version, size, location) = (file.content.version, file.attributes.size, self.locate_file(inode).await?);

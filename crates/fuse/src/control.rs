@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
-use pandofs_client::{ChangeToken, Conflict, Inode};
+use pandofs_client::{ChangeToken, Conflict, IncompleteFile, Inode};
 use pandofs_progress::{SyncError, get_site_position, wait_for_replication};
 use pandofs_runtime::codec::{decode, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
+use crate::directories::OpenDirectory;
 use crate::errno::Failure;
 
 /// An `ioctl` number has 14 bits for the size of its argument.
@@ -28,6 +29,7 @@ const BUFFER_BYTES: usize = 16_000;
 const RUN_COMMAND: u32 = nix::request_code_write!(0xF5, 1, BUFFER_BYTES) as u32;
 /// Gives the next part of the reply, and returns its length. The length is 0 at the end.
 const READ_REPLY: u32 = nix::request_code_read!(0xF5, 2, BUFFER_BYTES) as u32;
+const VERSION_READ_BYTES: usize = 4 << 20;
 const MIN_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SYNC_TIMEOUT: Duration = Duration::from_secs(1_000_000_000);
 
@@ -37,6 +39,26 @@ enum Command {
     WaitForReplication { site_names: Vec<String>, timeout: Duration },
     GetChangeToken { name: Bytes },
     RemoveUnchangedFile { name: Bytes, expected: ChangeToken },
+    ListIncompleteFiles,
+    OpenLastCompleteVersion { name: Bytes },
+    ReadOpenedVersion { offset: u64 },
+}
+
+/// A file whose data the mount's site does not hold in full.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IncompleteEntry {
+    /// Relative to the directory of the command.
+    pub relative_path: Bytes,
+    pub size: u64,
+    /// The site that wrote the data.
+    pub site_name: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LastCompleteVersion {
+    Current,
+    Absent,
+    Earlier { size: u64, mtime_seconds: i64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,6 +104,21 @@ impl MountControl {
         self.run_command(&Command::RemoveUnchangedFile { name: Bytes::copy_from_slice(name.as_bytes()), expected })
     }
 
+    /// Those in the subtree of the directory, in path order.
+    pub fn list_incomplete_files(&self) -> io::Result<Vec<IncompleteEntry>> {
+        self.run_command(&Command::ListIncompleteFiles)
+    }
+
+    /// If the result is [`LastCompleteVersion::Earlier`], [`Self::read_opened_version`] reads that version.
+    pub fn open_last_complete_version(&self, name: &OsStr) -> io::Result<LastCompleteVersion> {
+        self.run_command(&Command::OpenLastCompleteVersion { name: Bytes::copy_from_slice(name.as_bytes()) })
+    }
+
+    /// Returns at least one byte if `offset` is below the size.
+    pub fn read_opened_version(&self, offset: u64) -> io::Result<Bytes> {
+        self.run_command(&Command::ReadOpenedVersion { offset })
+    }
+
     fn run_command<T: DeserializeOwned>(&self, command: &Command) -> io::Result<T> {
         let (command, mut buffer) = (encode(command), [0; BUFFER_BYTES]);
         let request = [&(command.len() as u16).to_le_bytes(), &command[..]].concat();
@@ -116,6 +153,14 @@ impl Context {
                     Command::RemoveUnchangedFile { name, expected } => {
                         encode(&self.client.remove_unchanged_file(directory.inode, &name, expected).await?)
                     }
+                    Command::ListIncompleteFiles => encode(&self.list_incomplete_files(directory.inode).await?),
+                    Command::OpenLastCompleteVersion { name } => {
+                        encode(&self.open_last_complete_version(&directory, &name).await?)
+                    }
+                    Command::ReadOpenedVersion { offset } => {
+                        let version = directory.opened_version.borrow().clone().ok_or(Errno::EBADF)?;
+                        encode(&self.client.read_earlier_version(&version, offset, VERSION_READ_BYTES).await?)
+                    }
                     Command::WaitForReplication { site_names, timeout } => {
                         encode(&self.wait_for_replication(&site_names, timeout.min(MAX_SYNC_TIMEOUT)).await)
                     }
@@ -136,6 +181,32 @@ impl Context {
         let components = self.client.get_path(directory).await?;
         let directory_path = Vec::from_iter(components.iter().map(|each| &each.name[..])).join(&b'/').into();
         Ok(SubtreeConflicts { directory_path, conflicts: self.client.list_conflicts(directory).await? })
+    }
+
+    async fn list_incomplete_files(&self, directory: Inode) -> Result<Vec<IncompleteEntry>, Failure> {
+        let layout = &self.client.get_router().layout;
+        let describe_file = |file: IncompleteFile| IncompleteEntry {
+            relative_path: file.get_path(directory),
+            size: file.size,
+            site_name: layout.get_site_name(file.version.origin).into(),
+        };
+        Ok(self.client.list_incomplete_files(directory).await?.into_iter().map(describe_file).collect())
+    }
+
+    async fn open_last_complete_version(
+        &self,
+        directory: &OpenDirectory,
+        name: &[u8],
+    ) -> Result<LastCompleteVersion, Failure> {
+        let Some(file) = self.client.get_incomplete_file(directory.inode, name).await? else {
+            return Ok(LastCompleteVersion::Current);
+        };
+        let Some(version) = self.client.find_last_complete_version(&file).await? else {
+            return Ok(LastCompleteVersion::Absent);
+        };
+        let reply = LastCompleteVersion::Earlier { size: version.get_size(), mtime_seconds: version.mtime.seconds };
+        directory.opened_version.replace(Some(version));
+        Ok(reply)
     }
 
     async fn wait_for_replication(&self, site_names: &[String], timeout: Duration) -> Result<(), ReplicationError> {

@@ -10,7 +10,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
-use pandofs_client::{AccessMask, DirectoryEntry, Error, FileKind, Inode, Listing, NameHash};
+use pandofs_client::{AccessMask, DirectoryEntry, EarlierVersion, Error, FileKind, Inode, Listing, NameHash};
 use pandofs_runtime::HashMap;
 use tokio::sync::Mutex;
 
@@ -35,6 +35,8 @@ pub(crate) struct OpenDirectory {
     listing: Mutex<Listing>,
     /// The rest of the reply to the last control command.
     pub unread_reply: RefCell<Bytes>,
+    /// What a control command has opened for reading.
+    pub opened_version: RefCell<Option<EarlierVersion>>,
 }
 
 /// Numbers the offsets above [`FIRST_ENTRY_OFFSET`] that a handle has returned since it was last rewound.
@@ -73,6 +75,7 @@ impl Context {
             offsets: self.mount.kernel_cache.inode_numbers.is_narrow.then(RefCell::default),
             listing: Mutex::new(self.client.open_listing(inode)),
             unread_reply: RefCell::default(),
+            opened_version: RefCell::default(),
         };
         Ok(Box::new(move || {
             self.mount.kernel_cache.inode_numbers.record_open(self.thread_id);

@@ -36,5 +36,5 @@ mod splices;
 mod timeouts;
 mod xattrs;
 
-pub use control::{MountControl, ReplicationError, SubtreeConflicts};
+pub use control::{IncompleteEntry, LastCompleteVersion, MountControl, ReplicationError, SubtreeConflicts};
 pub use mount::{MountFlags, serve_mount};

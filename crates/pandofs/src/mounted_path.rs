@@ -15,7 +15,7 @@ pub struct MountedPath {
     /// Absolute. Only its last component can be a symbolic link.
     pub path: PathBuf,
     /// `path` if that is a directory, else its parent.
-    directory: PathBuf,
+    pub directory: PathBuf,
     control: MountControl,
 }
 

@@ -8,7 +8,8 @@ use futures_util::future::join_all;
 use pandofs_client::{AttributeChanges, Client, Credentials, Inode, LostFile, recover_lost_files};
 use pandofs_fsck::check_cluster;
 use pandofs_progress::retire_sites;
-use pandofs_transport::SiteId;
+use pandofs_protocol::{Call, DisplacementFilter, Reply, Request, Response};
+use pandofs_transport::{Service, SiteId};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, rename_path, run_test, run_test_with_sites};
 
@@ -100,7 +101,7 @@ async fn check_updates(fixture: &Fixture, scripts: &[&str], old_content: impl Fn
     for (index, script) in scripts.iter().enumerate() {
         let directory = reader.resolve_path(format!("{index}/d").as_bytes()).await.unwrap();
         let files = reader.list_incomplete_files(directory).await.unwrap();
-        assert_eq!(Vec::from_iter(files.iter().map(|file| file.get_path())), [get_path(index)], "{script}");
+        assert_eq!(Vec::from_iter(files.iter().map(|file| file.get_path(Inode::ROOT))), [get_path(index)], "{script}");
         let version = reader.find_last_complete_version(&files[0]).await.unwrap().expect(script);
         assert!(reader.read_earlier_version(&version, 0, 1 << 20).await.unwrap() == old_content(index), "{script}");
     }
@@ -140,7 +141,7 @@ fn a_rename_at_a_survivor_of_a_file_that_is_lost_falls_back() {
         rename_path(&renamer, "tmp", "f").await;
         fixture.cluster.simulation.sleep(COLLECTION_TIME).await;
 
-        let file = reader.get_incomplete_file(reader.resolve_path(b"f").await.unwrap()).await.unwrap().unwrap();
+        let file = reader.get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
         let version = reader.find_last_complete_version(&file).await.unwrap().unwrap();
         assert!(reader.read_earlier_version(&version, 0, 1 << 20).await.unwrap() == generate_content("old"));
     });
@@ -182,7 +183,7 @@ fn old_content_is_not_revealed_to_the_owner_of_its_replacement() {
 
         for (uid, is_readable) in [(1, true), (2, false)] {
             let user = reader.with_credentials(Credentials::new(uid, uid, Vec::new()));
-            let file = user.get_incomplete_file(inode).await.unwrap().unwrap();
+            let file = user.get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
             assert_eq!(user.find_last_complete_version(&file).await.unwrap().is_some(), is_readable);
         }
         retire_munich(&fixture).await;
@@ -201,5 +202,29 @@ fn displaced_content_is_freed_once_its_replacement_has_arrived() {
         assert!(get_stored_bytes(&fixture).await > 2 * stored_bytes);
         fixture.cluster.simulation.sleep(COLLECTION_TIME).await;
         assert!(get_stored_bytes(&fixture).await <= stored_bytes);
+    });
+}
+
+#[test]
+fn a_squashed_client_gets_no_displaced_content_of_a_private_directory() {
+    run_test(8, async |fixture| {
+        let writer = fixture.create_client(MUNICH);
+        for (name, mode) in [("private", 0o700), ("public", 0o755)] {
+            writer.create_directories(name.as_bytes(), mode).await.unwrap();
+            run_script(&fixture, &writer, name, "write f; write f; rm f").await;
+        }
+        fixture.cluster.wait_for_replication().await;
+        let router = fixture.cluster.create_client_router(AUSTIN, false);
+        let mut parents = Vec::new();
+        for shard in fixture.cluster.layout.list_shards() {
+            let filter = DisplacementFilter { names: vec!["f".into()], inodes: Vec::new() };
+            let call = Call::ListDisplacements { shard, filter, cursor: Bytes::new() };
+            let request = Request::new(Credentials::new(1, 1, Vec::new()), None, call);
+            let response =
+                router.call_with_retries(AUSTIN, shard, Service::Namespace, &request, TIMEOUT, TIMEOUT).await;
+            let Ok(Response::Reply(Reply::Displacements(page))) = response else { panic!("{response:?}") };
+            parents.extend(page.displacements.into_iter().map(|each| each.location.unwrap().parent));
+        }
+        assert_eq!(parents, [writer.resolve_path(b"public").await.unwrap()]);
     });
 }

@@ -10,6 +10,7 @@ mod conflicts;
 mod dev;
 mod documentation;
 mod fsck;
+mod incomplete;
 mod init;
 mod monitor;
 mod mount;
@@ -38,6 +39,8 @@ pub enum Command {
     #[command(subcommand)]
     Conflicts(conflicts::ConflictsCommand),
     #[command(subcommand)]
+    Incomplete(incomplete::IncompleteCommand),
+    #[command(subcommand)]
     Node(node::NodeCommand),
     #[command(subcommand)]
     Site(site::SiteCommand),
@@ -61,6 +64,7 @@ impl Command {
             Self::Status(command) => command.run(),
             Self::Monitor(command) => command.run(),
             Self::Conflicts(command) => command.run(),
+            Self::Incomplete(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Certificate(command) => command.run(),

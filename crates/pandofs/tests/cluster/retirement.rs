@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, assert_same_tree, generate_bytes, read_tree, wait_until};
+use crate::harness::{TestCluster, assert_same_tree, generate_bytes, read_tree, run_script, wait_until};
 
 /// More than the limited links carry before the site is destroyed.
 const LARGE_FILE_BYTES: usize = 48 << 20;
@@ -17,7 +17,9 @@ fn files_fall_back_when_their_site_is_retired_and_collection_resumes() {
     fs::write(mounts[2].join("report"), &old_content).unwrap();
     fs::write(mounts[2].join("obsolete"), "text").unwrap();
     cluster.sync_sites();
-    fs::write(mounts[2].join("report"), generate_bytes(1, LARGE_FILE_BYTES)).unwrap();
+    fs::write(mounts[2].join("report"), "").unwrap();
+    fs::write(mounts[2].join("report.tmp"), generate_bytes(1, LARGE_FILE_BYTES)).unwrap();
+    fs::rename(mounts[2].join("report.tmp"), mounts[2].join("report")).unwrap();
     let has_new_size = || fs::metadata(mounts[0].join("report")).unwrap().len() == LARGE_FILE_BYTES as u64;
     wait_until("the new version is visible ahead of its data", has_new_size);
     for node in &sites[2].nodes {
@@ -27,6 +29,15 @@ fn files_fall_back_when_their_site_is_retired_and_collection_resumes() {
     wait_until("collection is blocked", || {
         cluster.query_json("status")["sites"][0]["blocking_sites"] == json!(["bengaluru"])
     });
+
+    let script = "pandofs incomplete list; pandofs incomplete recover report --output - | cmp - ../old
+        pandofs incomplete recover report; cmp report.last-complete ../old
+        pandofs incomplete recover report 2>&1 || pandofs incomplete recover report.last-complete 2>&1 || true";
+    fs::write(mounts[0].join("../old"), &old_content).unwrap();
+    let output = run_script(&mounts[0], script);
+    for expected in ["bengaluru   48.00 MiB  /", "/report\n", "Wrote 97.66 KiB", "File exists", "holds all data"] {
+        assert!(output.contains(expected), "{output}");
+    }
 
     cluster.assert_failure("site retire --cluster DIR austin munich bengaluru", 1, "at least one site must remain");
     let output = cluster.run_command("site retire --cluster DIR bengaluru");

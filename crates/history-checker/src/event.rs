@@ -60,6 +60,7 @@ pub enum Workload {
     FlagReads,
     Revivals,
     Directories,
+    Attributes,
 }
 
 /// One call of a client, which consists of one or more system calls.
@@ -91,6 +92,10 @@ pub enum Call {
     Read,
     /// An `lstat`, or an `open` of a handle for later operations.
     Lookup,
+    ChangeMode,
+    ChangeGroup,
+    /// Reads the names of a directory between two `lstat` calls.
+    List,
     SetFlag(Flag),
     ReadFlag(Flag),
 }
@@ -102,6 +107,12 @@ pub enum Outcome {
     Content(Content),
     /// Whether the flag is set.
     Flag(bool),
+    Listing {
+        mtime_before: (i64, i64),
+        /// A hash of the names.
+        digest: u64,
+        mtime_after: (i64, i64),
+    },
     Failed {
         system_call: String,
         errno: i32,
@@ -115,7 +126,7 @@ impl Operation {
     }
 
     pub fn is_mutation(&self) -> bool {
-        !matches!(self.call, Call::Read | Call::Lookup | Call::ReadFlag(_))
+        !matches!(self.call, Call::Read | Call::Lookup | Call::List | Call::ReadFlag(_))
     }
 
     pub fn is_acknowledged(&self) -> bool {

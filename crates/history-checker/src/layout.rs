@@ -17,6 +17,9 @@ pub const DELETE_SUFFIX: &str = "delete";
 pub const CLASH_SUFFIX: &str = "clash";
 pub const CONFLICT_MARKER: &str = ".conflict-";
 
+pub const LISTED_DIRECTORY: &str = "attributes/listed";
+pub const PRIVATE_MODE: u32 = 0o600;
+
 /// The directories of a race when it starts, relative to its root.
 pub const INITIAL_DIRECTORIES: [&str; 5] = ["", "a", "b", "a/c", "b/d"];
 /// The owner of a directory race in which all sites take part. It is not a valid site name.
@@ -56,6 +59,10 @@ pub fn get_revival_path(site: &str, round: i64) -> String {
 /// Returns the site that was passed to [`get_revival_path`].
 pub fn parse_revival_site(path: &str) -> Option<&str> {
     Some(path.strip_prefix("revivals/")?.split_once('.')?.0)
+}
+
+pub fn get_access_path(round: i64) -> String {
+    format!("attributes/{round}")
 }
 
 pub fn get_register_path(mount: &str, suffix: &str) -> String {

@@ -76,7 +76,7 @@ fn check_error(operation: &Operation, report: &mut Report) {
         Workload::Exclusive => errno == Errno::EEXIST,
         Workload::Appends => errno == Errno::ENOENT && operation.call == Call::Read,
         Workload::Tokens => errno == Errno::ENOENT,
-        Workload::Races => matches!(errno, Errno::ENOENT | Errno::EEXIST),
+        Workload::Races | Workload::Attributes => matches!(errno, Errno::ENOENT | Errno::EEXIST),
         // The destination can have moved under the source.
         Workload::Moves => matches!(errno, Errno::ENOENT | Errno::EINVAL),
         Workload::Revivals => match operation.call {

@@ -5,6 +5,7 @@
 //! any time after its start, or never; once a client has observed it, it counts as saved.
 
 mod appends;
+mod attributes;
 mod availability;
 mod causality;
 mod directories;
@@ -47,6 +48,7 @@ pub fn check_history(history: &History) -> Report {
     races::check_races(history, &mut report);
     revivals::check_revivals(history, &mut report);
     directories::check_directories(history, &mut report);
+    attributes::check_attributes(history, &mut report);
     trees::check_trees(history, &mut report);
     availability::check_availability(history, &mut report);
     report

@@ -32,6 +32,8 @@ pub enum Check {
     ConcurrentVersionsKept,
     EditSurvivesDelete,
     CreateSurvivesRemoval,
+    RestrictionKept,
+    ListingChangesMtime,
     CloseToOpen,
     ExclusiveCreate,
     AppendOrder,

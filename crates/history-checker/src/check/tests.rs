@@ -529,3 +529,24 @@ fn fails_a_check_without_a_case_unless_allowed() {
     let options = CheckOptions { allow_empty: vec![Check::ValidFsck], ..CheckOptions::default() };
     assert!(!report.get_failed_checks(&options).contains(&"valid-fsck".into()));
 }
+
+#[test]
+fn detects_an_undone_chmod() {
+    assert_detected(Check::RestrictionKept, 0o600, 0o644, |mode| {
+        let chmod = create_operation("austin-0", 0, "attributes/1", Call::ChangeMode, Outcome::Done);
+        let mut history = create_history(&[chmod], &[("attributes/1", &[])]);
+        history.final_trees[0].entries[0].mode = mode;
+        history
+    });
+}
+
+#[test]
+fn detects_a_changed_listing_with_an_unchanged_mtime() {
+    let create_listing = |start_ms, digest, mtime| {
+        let outcome = Outcome::Listing { mtime_before: (1, 0), digest, mtime_after: mtime };
+        create_operation("austin-0", start_ms, "attributes/listed", Call::List, outcome)
+    };
+    assert_detected(Check::ListingChangesMtime, (1, 1), (1, 0), |mtime| {
+        create_history(&[create_listing(0, 1, (1, 0)), create_listing(10, 2, mtime)], &[])
+    });
+}

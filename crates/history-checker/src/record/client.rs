@@ -98,8 +98,8 @@ impl<'a> Client<'a> {
         seed: u64,
     ) -> Self {
         let mount_index = mount_names.iter().position(|name| *name == mount.name).unwrap_or(mount_names.len());
-        // In decimal, an id reads as the mount index, one digit for the workload, and nine for the counter.
-        let last_id = (mount_index as u64 * 10 + workload as u64) * 1_000_000_000;
+        // In decimal, an id reads as the mount index, two digits for the workload, and nine for the counter.
+        let last_id = (mount_index as u64 * 100 + workload as u64) * 1_000_000_000;
         let random = Pcg64::seed_from_u64(seed.rotate_left(48) ^ last_id);
         let root = mount.mount_point.join(ROOT_DIRECTORY);
         Self { mount_name: &mount.name, mount_names, workload, root, writer, random, last_id }

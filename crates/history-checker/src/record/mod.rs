@@ -3,6 +3,7 @@
 //! A process that runs workloads must not start child processes. A child would close its copies of the open files,
 //! and each `close` saves a file's edits, complete or not.
 
+mod attributes;
 mod client;
 mod directories;
 mod flags;
@@ -64,6 +65,7 @@ pub fn prepare_tree(mount_point: &Path, mount_names: &[String]) -> Result<()> {
     for directory in ["registers", "staging", "appends", "tokens/0", "tokens/1", "races", "revivals", "directories"] {
         fs::create_dir_all(root.join(directory))?;
     }
+    fs::create_dir_all(root.join(LISTED_DIRECTORY))?;
     for index in 0..MOVED_DIRECTORY_COUNT {
         fs::create_dir_all(root.join(MOVES_DIRECTORY).join(get_moved_directory_name(index, 0)))?;
     }

@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
+use super::attributes::run_attribute_step;
 use super::client::{Client, READ_BUFFER_LENGTH, WriteMode};
 use super::directories::run_directory_step;
 use super::flags::{run_flag_read_step, run_flag_write_step};
@@ -18,7 +19,7 @@ use crate::content::MINIMUM_BODY_LENGTH;
 use crate::event::{Event, MILLISECOND, Microseconds, SECOND, Tree, Workload, get_site, get_time, sleep_until};
 use crate::layout::*;
 
-pub const WORKLOADS: [Workload; 10] = [
+pub const WORKLOADS: [Workload; 11] = [
     Workload::Registers,
     Workload::Exclusive,
     Workload::Appends,
@@ -29,6 +30,7 @@ pub const WORKLOADS: [Workload; 10] = [
     Workload::FlagReads,
     Workload::Revivals,
     Workload::Directories,
+    Workload::Attributes,
 ];
 
 const APPEND_FILE_PERIOD: Microseconds = 10 * SECOND;
@@ -49,6 +51,7 @@ pub fn run_workload(mut client: Client, interval: Microseconds, end: Microsecond
             Workload::FlagWrites => run_flag_write_step(&mut client)?,
             Workload::FlagReads => run_flag_read_step(&mut client)?,
             Workload::Revivals => run_revival_step(&mut client)?,
+            Workload::Attributes => run_attribute_step(&client)?,
             Workload::Directories => run_directory_step(&mut client)?,
         }
         sleep_until(get_time() + client.random.random_range(0..=2 * interval));

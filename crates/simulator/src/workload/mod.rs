@@ -1,6 +1,7 @@
 //! What the clients do during the faults. Each workload has its own directories, and a check of its own.
 
 mod appends;
+mod attributes;
 mod contention;
 mod ledger;
 mod observers;
@@ -12,7 +13,7 @@ mod updates;
 
 use std::time::Duration;
 
-use futures_util::future::{OptionFuture, join, join_all, join5};
+use futures_util::future::{OptionFuture, join, join_all, join3, join5};
 pub use ledger::Ledgers;
 use pandofs_client::{Client, Credentials, Error, Inode, LeasePolicy, NamespaceError, OpenOptions};
 use pandofs_progress::wait_for_replication;
@@ -22,6 +23,7 @@ use pandofs_server::SimulatedCluster;
 use pandofs_transport::SiteId;
 
 use self::appends::Appends;
+use self::attributes::AttributeRaces;
 use self::contention::Contention;
 use self::observers::Observers;
 use self::races::Races;
@@ -46,6 +48,7 @@ pub struct Workloads {
     appends: Appends,
     races: Races,
     revivals: Revivals,
+    attributes: AttributeRaces,
     observers: Observers,
     register: Option<Register>,
     updates: Option<Updates>,
@@ -72,6 +75,7 @@ impl Workloads {
             Revivals::create(&simulation, &clients[0]),
         )
         .await;
+        let attributes = AttributeRaces::create(&simulation, &clients).await;
         let observers = Observers::create(&simulation, &clients).await;
         let register = OptionFuture::from(scenario.register_site.map(|site| Register::create(cluster, site))).await;
         let is_site_lost = scenario.site_change == Some(SiteChange::Loss);
@@ -80,7 +84,19 @@ impl Workloads {
         wait_for_replication(&cluster.administrator, &sites, &sites, SETUP_TIMEOUT)
             .await
             .expect("no fault is injected yet");
-        Self { simulation, clients, ledgers, contention, appends, races, revivals, observers, register, updates }
+        Self {
+            simulation,
+            clients,
+            ledgers,
+            contention,
+            appends,
+            races,
+            revivals,
+            attributes,
+            observers,
+            register,
+            updates,
+        }
     }
 
     /// Starts no step after `end_time`.
@@ -100,12 +116,17 @@ impl Workloads {
         let observers = observer_schedule.run_steps(|| self.observers.run_burst(&self.clients));
         let register = OptionFuture::from(self.register.as_ref().map(|register| register.run(end_time)));
         let revival_schedule = create_schedule(&[0, 1]);
+        let (access_schedule, listing_schedule) = (create_schedule(&[0, 1, 2]), create_schedule(&[0, 1, 3]));
+        let attributes = join(
+            access_schedule.run_steps(|| self.attributes.run_access_race(&self.clients)),
+            listing_schedule.run_steps(|| self.attributes.run_listing_race(&self.clients)),
+        );
         join5(
             join_all(self.clients.iter().map(run_client)),
             ledgers,
             self.races.run(end_time),
             revival_schedule.run_steps(|| self.revivals.run_race(&self.clients)),
-            join(observers, register),
+            join3(attributes, observers, register),
         )
         .await;
     }
@@ -143,6 +164,7 @@ impl Workloads {
         self.appends.check_final_files(&trees[0]);
         self.races.check_final_files(&trees[0]);
         self.revivals.check_final_files(&trees[0]);
+        self.attributes.check_final_attributes(&self.clients).await;
         Updates::check_final_files(&trees[0]);
     }
 }

@@ -197,7 +197,7 @@ impl Work {
         for change @ EntryChange { before, after, .. } in &entry_changes {
             delta.listing.mtime.apply_entry_change(change);
             if before.as_ref().map(|entry| entry.claim.inode) != after.as_ref().map(|entry| entry.claim.inode) {
-                delta.listing.merged_at = Some(self.stamp);
+                delta.listing.record_merge(self.stamp);
             }
             delta.file_count += write_entry(before.as_ref(), after.as_ref(), &mut |write| self.writes.push(write));
         }

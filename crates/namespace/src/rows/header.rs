@@ -13,6 +13,7 @@ const ROOT_OWNERSHIP: Ownership = Ownership { uid: 0, gid: 0, mode: 0o1777 };
 /// The size of a directory exceeds this by less than as much again, depending on its digest. So the size changes with the
 /// listing, which git needs because it compares times in whole seconds.
 const DIRECTORY_SIZE: u64 = 4096;
+const MAX_CTIME_LAG_NANOSECONDS: u64 = 1_000_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -80,13 +81,8 @@ impl Header {
             self.attributes.merge(attributes);
             self.attributes.common.prune_removed_xattrs(delta.xattr_horizon);
         }
-        let previous_ctime = self.attributes.common.ctime.clone();
         self.attributes.merge_mtime(&delta.listing.mtime);
-        // Another partition can have a newer ctime.
-        let has_new_ctime = !self.is_split && self.attributes.common.ctime != previous_ctime;
-        if let Some(stamp) = delta.listing.merged_at.filter(|_| !has_new_ctime) {
-            self.attributes.common.update_ctime(stamp);
-        }
+        delta.listing.merged_at.into_iter().for_each(|stamp| self.attributes.common.update_ctime(stamp));
     }
 
     /// The header of an empty partition other than the home partition.
@@ -125,8 +121,17 @@ impl Header {
 #[serde(from = "StoredListingDelta", into = "StoredListingDelta")]
 pub(crate) struct ListingDelta {
     pub mtime: DirectoryMtime,
-    /// Set if a merge changes the listing. It becomes the ctime, at this site only, unless `mtime` has a newer one.
-    pub merged_at: Option<Stamp>,
+    /// Assigns the ctime, at this site only.
+    merged_at: Option<Stamp>,
+}
+
+impl ListingDelta {
+    /// For a merge at `stamp` that changes the listing. It sets the ctime unless it has a recent operation that does.
+    pub fn record_merge(&mut self, stamp: Stamp) {
+        let is_recent =
+            |newest: Stamp| stamp.timestamp.time.saturating_sub(newest.timestamp.time) < MAX_CTIME_LAG_NANOSECONDS;
+        self.merged_at = Some(stamp).filter(|_| !self.mtime.get_stamp().is_some_and(is_recent));
+    }
 }
 
 /// The first two variants are the encoding of an `Option`, which data directory version 1 stores.
@@ -229,10 +234,28 @@ fn copy_ownership(ownership: &AccessRegister) -> DirectoryAttributes {
 
 #[cfg(test)]
 mod tests {
-    use pandofs_crdt::FileTime;
+    use pandofs_crdt::{FileTime, Timestamp};
     use pandofs_runtime::codec::encode;
 
     use super::*;
+
+    #[test]
+    fn delta_of_a_merge_commutes_with_that_of_a_call() {
+        let create_stamp = |time| Stamp {
+            timestamp: Timestamp { time, ..Timestamp::default() },
+            wall_time: FileTime::from_nanoseconds(time),
+        };
+        let [mut merged, local] =
+            [1, 2].map(|time| HeaderDelta::from_touch(create_stamp(time), Some(ListingChange::default())));
+        merged.listing.record_merge(create_stamp(2 * MAX_CTIME_LAG_NANOSECONDS));
+        let headers = [[&merged, &local], [&local, &merged]].map(|deltas| {
+            let mut header = Header::default();
+            deltas.into_iter().for_each(|delta| header.apply_delta(delta));
+            header
+        });
+        assert_eq!(headers[0], headers[1]);
+        assert_eq!(headers[0].attributes.common.ctime.value.seconds, 2);
+    }
 
     #[test]
     fn deltas_of_both_versions_keep_their_encoding() {

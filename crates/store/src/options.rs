@@ -4,7 +4,8 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// The pause between two merges. A longer one makes merges cheaper per operation and remote writes visible later.
+    /// The least interval between two polls, and so between two merges without a backlog. A longer one makes merges
+    /// cheaper per operation and remote writes visible later.
     pub merge_interval: Duration,
     /// Cuts are sized so that a merge takes about this long, plus a multiple of the round trip inside the site.
     pub merge_time_budget: Duration,
@@ -29,7 +30,7 @@ pub struct StoreOptions {
 impl Default for StoreOptions {
     fn default() -> Self {
         Self {
-            merge_interval: Duration::from_millis(20),
+            merge_interval: Duration::from_millis(50),
             merge_time_budget: Duration::from_millis(60),
             cut_bytes: (32 << 10, 512 << 10),
             min_offloaded_bytes: 16 << 10,

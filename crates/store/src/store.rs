@@ -157,7 +157,7 @@ impl StateMachine for Store {
     fn start_leading(&self, shard: ShardId, term: u64) {
         let leader = Leader::new(&self.shards, &self.shards.get_replica(shard).borrow(), term);
         self.shards.leaders[shard.to_index()].replace(Some(leader.clone()));
-        leader.spawn(leader.clone().log_outcomes());
+        leader.spawn(leader.clone().log_deferred_commands());
         leader.spawn(self.transactions.clone().expire_sessions(leader.clone()));
         self.start_serving(&leader, &self.shards.get_replica(shard).borrow());
     }

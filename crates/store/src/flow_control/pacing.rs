@@ -74,6 +74,10 @@ impl Pacing {
         self.last_maintenance = interval;
     }
 
+    pub fn get_maintenance_end(&self) -> Duration {
+        self.last_maintenance.end
+    }
+
     pub fn is_maintenance_due(&self, now: Duration, has_backlog: bool) -> bool {
         let Range { start, end } = self.last_maintenance;
         let ratio = if has_backlog { BACKLOG_TIME_PER_MAINTENANCE } else { MERGE_TIME_PER_MAINTENANCE };

@@ -240,6 +240,8 @@ pub(crate) struct StepRequest {
 pub(crate) struct StepReply {
     pub token: Token,
     pub outbound: Vec<(ShardId, Bytes)>,
+    /// The shard has sent messages to itself, and keeps them for the next step.
+    pub has_own_messages: bool,
     pub call_counts: CallCounts,
 }
 
@@ -264,12 +266,13 @@ pub(crate) struct JobState {
     next_index: u32,
     input_bytes: usize,
     worker: Option<Box<dyn JobWorker>>,
+    own_messages: Vec<(ShardId, Bytes)>,
     pub writes: WriteBatch,
 }
 
 impl Merges {
     pub(crate) async fn run_step(&self, leader: Rc<Leader>, request: StepRequest) -> Result<StepReply, StoreError> {
-        let StepRequest { job, token, index, messages } = request;
+        let StepRequest { job, token, index, mut messages } = request;
         // After a failover, the leader's cluster file can lack an added site that its predecessor has reported on.
         let is_unknown = |origin: SiteId| origin.to_index() >= self.shards.router.layout.sites.len();
         if job.through.iterate().any(|(origin, through)| is_unknown(origin) && through > job.after.get(origin)) {
@@ -279,9 +282,11 @@ impl Merges {
         let worker = leader.update_job(job.id, |state| {
             let is_new = index >= state.next_index;
             state.next_index = state.next_index.max(index + 1);
-            is_new.then(|| state.worker.take())
+            is_new.then(|| (state.worker.take(), std::mem::take(&mut state.own_messages)))
         })?;
-        let worker = worker.ok_or(StoreError::Aborted)?;
+        let (worker, own_messages) = worker.ok_or(StoreError::Aborted)?;
+        messages.extend(own_messages);
+        messages.sort_by_key(|&(sender, _)| sender);
         leader.wait_for_lock(job.id, LockId::JOB, LockMode::Exclusive).await?;
         let mut worker = worker.unwrap_or_else(|| self.shards.get_application().create_worker(leader.shard, job.kind));
         self.job_slice.renew_if_used_up(&*leader.runtime);
@@ -313,11 +318,14 @@ impl Merges {
             count!("merges.topology_operations", operation_count);
             count!("merges.topology_steps_us", time: leader.runtime.get_monotonic_time() - start);
         }
+        let (own_messages, outbound): (Vec<_>, _) =
+            step.outbound.into_iter().partition(|&(destination, _)| destination == leader.shard);
+        let has_own_messages = !own_messages.is_empty();
         leader.update_job(job.id, |state| {
-            state.worker = Some(worker);
+            (state.worker, state.own_messages) = (Some(worker), own_messages);
             state.writes.append(step.writes);
         })?;
-        Ok(StepReply { token, outbound: step.outbound, call_counts })
+        Ok(StepReply { token, outbound, has_own_messages, call_counts })
     }
 }
 

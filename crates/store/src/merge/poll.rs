@@ -11,6 +11,7 @@ use super::Merges;
 use crate::attachment::FetchReport;
 use crate::flow_control::admission::Demand;
 use crate::merge::job::{Epoch, StepReply, StepRequest};
+use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
 
 use crate::{StableTimestamps, StoreError, VersionVector};
@@ -20,6 +21,10 @@ use pandofs_progress::Retirements;
 pub(crate) struct Directive {
     /// Aborts older jobs that are not prepared.
     pub epoch: Epoch,
+    /// Orders the polls of one topology leader.
+    pub poll_number: u64,
+    /// A job, and a timestamp that its own will exceed. Without this, it would hold the watermark for as long as it runs.
+    pub open_job: Option<(TransactionId, u64)>,
     /// At least the greatest timestamp that any shard has published. Watermarks move only when it does, so an idle site
     /// is quiet.
     pub published: u64,
@@ -68,7 +73,7 @@ pub(crate) struct ShardReport {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CoordinatorRequest {
-    Poll(Directive),
+    Poll(Box<Directive>),
     Step(StepRequest),
 }
 
@@ -114,8 +119,12 @@ impl Merges {
                     probe!("store.deposed_leader_polled" if result.is_err());
                     result?;
                 }
-                if leader.observe_epoch(directive.epoch) {
-                    self.follow_directive(&leader, directive.clone());
+                let get_order = |directive: &Directive| (directive.epoch.0, directive.poll_number);
+                let is_newest = get_order(&directive) > get_order(&leader.streams.directive.borrow());
+                // A poll that a step has overtaken has an older epoch, but only that of an older term is invalid.
+                leader.observe_epoch(directive.epoch);
+                if is_newest && leader.transactions.borrow().epoch.0 == directive.epoch.0 {
+                    self.follow_directive(&leader, (*directive).clone());
                 }
                 CoordinatorReply::Report(self.create_report(&leader, &directive))
             }
@@ -133,11 +142,15 @@ impl Merges {
         let promised = directive.peer_merged.iter().map(|merged| merged.get(self.shards.site));
         let published = promised.fold(published.max(directive.site_watermark), u64::max);
         self.shards.router.clock.observe_timestamp(published);
+        if let Some((id, timestamp)) = directive.open_job {
+            leader.transactions.borrow_mut().raise_hold(id, timestamp);
+        }
         // While the site publishes, going up to the present saves its newest writes a second poll.
         let is_active = directive.published > previous.published;
         leader.advance_watermark(if is_active { self.shards.router.clock.generate_timestamp() } else { published });
         for origin in self.shards.list_peer_sites() {
             streams.record_durable(origin, directive.merged.get(origin));
+            streams.get_log(origin).unmerged.borrow_mut().discard_items(directive.merged.get(origin));
             streams
                 .get_log(origin)
                 .attachments
@@ -153,7 +166,7 @@ impl Merges {
             && let Some(trim) =
                 self.shards.get_replica(leader.shard).borrow().create_trim(&directive.stable, directive.site_watermark)
         {
-            drop(leader.propose(trim));
+            drop(leader.propose_lazily(trim));
         }
     }
 

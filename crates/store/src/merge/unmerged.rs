@@ -28,34 +28,42 @@ impl UnmergedItems {
         (after, through): (u64, u64),
         byte_limit: usize,
     ) -> (impl Iterator<Item = &Item>, u64) {
-        if !(self.after..self.through).contains(&after) {
+        if !(self.after..=self.through).contains(&after) {
             *self = Self { items: VecDeque::new(), after, through: after };
         }
-        self.items.drain(..self.items.partition_point(|item| item.timestamp <= after));
-        self.after = after;
-        let mut end = self.find_end(through, byte_limit);
+        let start = self.items.partition_point(|item| item.timestamp <= after);
+        let mut end = self.find_end(start, through, byte_limit);
         if end.is_none() && self.through < through {
             let segment =
                 read_segment(table, origin, self.through, through, byte_limit.saturating_add(READ_AHEAD_BYTES));
             self.items.extend(segment.items);
             self.through = segment.through;
-            end = self.find_end(through, byte_limit);
+            end = self.find_end(start, through, byte_limit);
         }
         let end = end.unwrap_or(through.min(self.through)).max(after);
-        (self.items.iter().take_while(move |item| item.timestamp <= end), end)
+        (self.items.range(start..).take_while(move |item| item.timestamp <= end), end)
     }
 
     /// Removes and returns all items of `interval`. If their merge aborts, they are read again.
     pub fn take_items(&mut self, table: &Table, origin: SiteId, interval: (u64, u64)) -> impl Iterator<Item = Item> {
+        self.discard_items(interval.0);
         let (_, end) = self.read_items(table, origin, interval, usize::MAX);
-        self.after = end;
-        self.items.drain(..self.items.partition_point(|item| item.timestamp <= end))
+        self.remove_items(end)
     }
 
-    /// The timestamp boundary at which the items up to `through` reach `byte_limit`, if more of them follow.
-    fn find_end(&self, through: u64, byte_limit: usize) -> Option<u64> {
+    pub fn discard_items(&mut self, through: u64) {
+        drop(self.remove_items(through));
+    }
+
+    fn remove_items(&mut self, through: u64) -> impl Iterator<Item = Item> {
+        (self.after, self.through) = (self.after.max(through), self.through.max(through));
+        self.items.drain(..self.items.partition_point(|item| item.timestamp <= through))
+    }
+
+    /// The timestamp boundary at which the items from the index `start` up to `through` reach `byte_limit`, if more of them follow.
+    fn find_end(&self, start: usize, through: u64, byte_limit: usize) -> Option<u64> {
         let (mut byte_count, mut previous) = (0, 0);
-        for item in self.items.iter().take_while(|item| item.timestamp <= through) {
+        for item in self.items.range(start..).take_while(|item| item.timestamp <= through) {
             if byte_count >= byte_limit.max(1) && item.timestamp > previous {
                 return Some(item.timestamp - 1);
             }

@@ -38,6 +38,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An idle sender checks this often that a receiver that has not merged everything still knows its position.
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
+/// A smaller batch waits to share a log write with others.
+const MAX_DEFERRED_BYTES: usize = 32 << 10;
 const COMPRESSION_LEVEL: i32 = 1;
 
 thread_local! {
@@ -307,7 +309,8 @@ impl Replication {
             leader.streams.record_durable(origin, through);
             None
         } else {
-            Some(leader.try_propose(Command::Receive { origin, through, items })?)
+            let (is_small, command) = (items.len() < MAX_DEFERRED_BYTES, Command::Receive { origin, through, items });
+            Some(if is_small { leader.propose_lazily(command) } else { leader.try_propose(command) }?)
         };
         log.accepted.set(StreamPosition { through, last_item });
         Ok((log.accepted.get(), applied))

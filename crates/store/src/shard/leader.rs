@@ -37,10 +37,13 @@ use crate::{Application, LockId, LockMode, Shards, StoreError};
 /// run ahead of the wall clock.
 const CEILING_MARGIN: u64 = 500_000_000;
 const COUNTER_BLOCK: u64 = 1 << 14;
-/// How long a `Resolve` waits to share a log write with another proposal, which it would otherwise delay.
-const RESOLVE_DELAY: Duration = Duration::from_millis(5);
+/// How long a deferred command waits to share the messages and log writes of another proposal.
+const DEFERRAL_TIME: Duration = Duration::from_millis(20);
 
 const DEPOSED: StoreError = StoreError::NotLeader { leader_index: None };
+
+/// The sender completes when the command is applied.
+type Proposal = (Command, Option<oneshot::Sender<()>>);
 
 pub(crate) struct Leader {
     pub shard: ShardId,
@@ -62,10 +65,10 @@ pub(crate) struct Leader {
     consensus: Rc<Consensus>,
     is_stopped: Cell<bool>,
     /// The proposals that are not yet applied, in log order.
-    proposals: RefCell<VecDeque<(Command, Option<oneshot::Sender<()>>)>>,
-    /// The outcomes that have taken effect on this leader, and are logged ahead of its next proposal.
-    outcomes: RefCell<VecDeque<(TransactionId, bool)>>,
-    outcome_added: Notify,
+    proposals: RefCell<VecDeque<Proposal>>,
+    /// The commands that no call waits for. They are logged ahead of the next proposal.
+    deferred: RefCell<VecDeque<Proposal>>,
+    command_deferred: Notify,
     tasks: RefCell<Vec<AbortHandle>>,
     ceiling: Cell<u64>,
     proposed_ceiling: Cell<u64>,
@@ -94,8 +97,8 @@ impl Leader {
             consensus: shards.consensus.clone(),
             is_stopped: Cell::new(false),
             proposals: RefCell::default(),
-            outcomes: RefCell::default(),
-            outcome_added: Notify::new(),
+            deferred: RefCell::default(),
+            command_deferred: Notify::new(),
             tasks: RefCell::default(),
             ceiling: Cell::new(state.ceiling),
             proposed_ceiling: Cell::new(state.ceiling),
@@ -130,7 +133,7 @@ impl Leader {
     pub fn stop(&self) {
         self.is_stopped.set(true);
         self.tasks.take().iter().for_each(AbortHandle::abort);
-        drop((self.transactions.take(), self.proposals.take(), self.snapshots.take()));
+        drop((self.transactions.take(), self.proposals.take(), self.deferred.take(), self.snapshots.take()));
     }
 
     pub fn check_active(&self) -> Result<(), StoreError> {
@@ -157,7 +160,7 @@ impl Leader {
     }
 
     pub fn try_propose(&self, command: Command) -> Result<oneshot::Receiver<()>, StoreError> {
-        self.propose_outcomes()?;
+        self.propose_deferred()?;
         let (sender, receiver) = oneshot::channel();
         self.append_proposal(command, Some(sender))?;
         Ok(receiver)
@@ -165,27 +168,36 @@ impl Leader {
 
     /// Logs the outcome of a prepared transaction soon, and before any later proposal.
     pub fn record_outcome(&self, id: TransactionId, is_committed: bool) {
-        self.outcomes.borrow_mut().push_back((id, is_committed));
-        self.outcome_added.notify_one();
+        self.defer_proposal((Command::Resolve { id, is_committed }, None));
     }
 
-    pub async fn log_outcomes(self: Rc<Self>) {
+    /// Like [`Self::try_propose`], but logs `command` only soon, and before any later proposal.
+    pub fn propose_lazily(&self, command: Command) -> Result<oneshot::Receiver<()>, StoreError> {
+        self.check_active()?;
+        let (sender, receiver) = oneshot::channel();
+        self.defer_proposal((command, Some(sender)));
+        Ok(receiver)
+    }
+
+    fn defer_proposal(&self, proposal: Proposal) {
+        self.deferred.borrow_mut().push_back(proposal);
+        self.command_deferred.notify_one();
+    }
+
+    pub async fn log_deferred_commands(self: Rc<Self>) {
         loop {
-            while self.outcomes.borrow().is_empty() {
-                self.outcome_added.notified().await;
+            while self.deferred.borrow().is_empty() {
+                self.command_deferred.notified().await;
             }
-            self.runtime.sleep(RESOLVE_DELAY).await;
-            let _ = self.propose_outcomes();
+            self.runtime.sleep(DEFERRAL_TIME).await;
+            let _ = self.propose_deferred();
         }
     }
 
-    fn propose_outcomes(&self) -> Result<(), StoreError> {
-        let mut outcomes = self.outcomes.borrow_mut();
-        while let Some(&(id, is_committed)) = outcomes.front() {
-            self.append_proposal(Command::Resolve { id, is_committed }, None)?;
-            outcomes.pop_front();
-        }
-        Ok(())
+    /// After a refusal, consensus refuses all later proposals of this term too.
+    fn propose_deferred(&self) -> Result<(), StoreError> {
+        let mut deferred = self.deferred.borrow_mut();
+        deferred.drain(..).try_for_each(|(command, sender)| self.append_proposal(command, sender))
     }
 
     fn append_proposal(&self, command: Command, sender: Option<oneshot::Sender<()>>) -> Result<(), StoreError> {

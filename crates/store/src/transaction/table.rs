@@ -70,6 +70,11 @@ impl TransactionTable {
         self.participants.remove(&id);
     }
 
+    /// The coordinator has promised that the timestamp of `id` exceeds `hold`.
+    pub fn raise_hold(&mut self, id: TransactionId, hold: u64) {
+        self.participants.entry(id).and_modify(|participant| participant.hold = participant.hold.max(hold));
+    }
+
     pub fn get_phase(&self, id: TransactionId) -> Option<Phase> {
         self.participants.get(&id).map(|participant| participant.phase)
     }

@@ -1,10 +1,10 @@
 //! One merge: the choice of its cut from the shards' reports, and what its outcome means for the next round.
 
-use futures_util::future::join;
 use pandofs_runtime::codec::decode;
 use pandofs_runtime::{count, probe};
 
 use super::Coordinator;
+use super::poller::Poll;
 use crate::flow_control::admission::divide_call_rate;
 use crate::flow_control::pacing::has_priority;
 use crate::merge::cut::{MergeRecord, choose_cut};
@@ -14,21 +14,27 @@ use crate::shard::rows::MergeState;
 use crate::{JobKind, StoreError, VersionVector};
 
 impl Coordinator {
-    /// Merges as much as `reports` allow.
-    pub(super) async fn merge_cut(&mut self, reports: &[ShardReport]) {
-        let peers = self.merges.shards.list_peer_sites();
+    /// Merges as much as `poll` allows beyond `merged`.
+    pub(super) async fn merge_cut(&mut self, poll: &Poll, merged: &VersionVector) {
+        let (reports, peers) = (&poll.reports, self.merges.shards.list_peer_sites());
         let find_minimum = |get_vector: fn(&ShardReport) -> &VersionVector| -> VersionVector {
             let find = |origin| reports.iter().map(|report| get_vector(report).get(origin)).min().unwrap_or(0);
             peers.clone().map(|origin| (origin, find(origin))).collect()
         };
         let (received, complete) = (find_minimum(|report| &report.received), find_minimum(|report| &report.complete));
-        let (limits, mergeable) = (find_minimum(|report| &report.limits), find_minimum(|report| &report.mergeable));
-        let cut = choose_cut(self.merges.shards.site, limits.clone(), &self.read_merge_records(&limits));
-        let (start, cut_bytes) = (self.get_time(), self.directive.cut_bytes);
-        if self.directive.merged.covers(&cut) {
+        let (mut limits, mergeable) = (find_minimum(|report| &report.limits), find_minimum(|report| &report.mergeable));
+        let is_partial = !limits.covers(&mergeable);
+        if is_partial && poll.cut_start != *merged {
+            // Its limits count operations that are merged by now.
+            return self.poller.request_poll();
+        }
+        limits.raise_all(merged);
+        let cut = choose_cut(self.merges.shards.site, limits.clone(), &self.read_merge_records(merged, &limits));
+        let start = self.get_time();
+        if merged.covers(&cut) {
             self.backlog.record_merge(start, &cut, &limits, VersionVector::default(), CallCounts::default());
         } else {
-            let result = self.run_merge(reports, &cut, !limits.covers(&mergeable)).await;
+            let result = self.run_merge(reports, &cut, is_partial).await;
             let local_call_count = reports.iter().map(|report| report.demand.arrival_count).sum();
             let has_priority = result.as_ref().is_ok_and(|counts| has_priority(local_call_count, counts.get_maximum()));
             match result {
@@ -36,25 +42,26 @@ impl Coordinator {
                 Err(_) => self.backlog.clear(),
             }
             let (has_backlog, time) = (!self.backlog.is_empty(), self.get_time() - start);
-            self.pacing.record_merge(cut_bytes, time, has_backlog, has_priority);
+            self.pacing.record_merge(poll.cut_bytes, time, has_backlog, has_priority);
             count!("merges");
             count!("merges.with_backlog", has_backlog);
             count!("merges.time_us", time: time);
         }
-        // Without a backlog, a new poll gives a newer cut.
-        self.next_reports.take_if(|_| self.backlog.is_empty());
-        self.limit_calls(reports);
         let MergeState { merged, import_source, .. } = self.merges.shards.load_merge_state();
+        if !merged.covers(&received) {
+            self.poller.last_change.set(start);
+        }
+        let mut directive = self.poller.directive.borrow_mut();
         // The inbox of an import's source also stands for the data that other origins wrote before the snapshot.
         if import_source.is_none_or(|(source, timestamp)| complete.get(source) >= timestamp) {
             let complete = merged.iterate().map(|(origin, merged)| (origin, merged.min(complete.get(origin))));
-            self.directive.complete.raise_all(&complete.collect());
+            directive.complete.raise_all(&complete.collect());
         }
-        if !merged.covers(&received) {
-            self.last_change = start;
-        }
-        self.position.received = received;
-        self.update_directive();
+        (directive.cut_start, directive.cut_bytes) = (merged, self.pacing.get_cut_bytes());
+        directive.call_rates = self.compute_call_rates(reports);
+        drop(directive);
+        self.poller.position.borrow_mut().received = received;
+        self.poller.update_directive();
     }
 
     async fn run_merge(
@@ -68,23 +75,25 @@ impl Coordinator {
         let shards = self.merges.shards.router.layout.list_shards().zip(reports);
         let shards = shards.filter_map(|(shard, report)| has_operations(report).then_some(shard)).collect();
         let state = MergeState { merged: cut.clone(), ..self.merges.shards.load_merge_state() };
+        self.poller.directive.borrow_mut().cut_start = cut.clone();
         let mut job = self.start_job(JobKind::Merge, shards, state).await?;
         // Once the shards have taken this cut from their inboxes, they can read the next one.
         job.run_step().await;
-        let poll = async { if is_partial { self.poll_shards(Some(cut)).await } else { None } };
-        let (result, next_reports) = join(job.finish(), poll).await;
-        self.next_reports = next_reports.filter(|_| result.is_ok());
+        if is_partial {
+            probe!("store.next_cut_polled_during_merge");
+            self.poller.request_poll();
+        }
+        let result = job.finish().await;
         probe!("store.merge_aborted" if result.is_err());
-        probe!("store.next_cut_polled_during_merge" if self.next_reports.is_some());
         self.adjust_step_timeout(result.is_ok());
         result
     }
 
-    fn read_merge_records(&self, limits: &VersionVector) -> Vec<MergeRecord> {
+    fn read_merge_records(&self, merged: &VersionVector, limits: &VersionVector) -> Vec<MergeRecord> {
         let mut records = Vec::new();
         for (origin, limit) in limits.iterate() {
             let mut unmerged = self.leader.streams.get_log(origin).unmerged.borrow_mut();
-            let interval = (self.directive.merged.get(origin), limit);
+            let interval = (merged.get(origin), limit);
             let (items, _) = unmerged.read_items(&self.leader.table, origin, interval, usize::MAX);
             records.extend(items.filter(|item| item.is_merge_record).map(|item| MergeRecord {
                 origin,
@@ -95,10 +104,10 @@ impl Coordinator {
         records
     }
 
-    fn limit_calls(&mut self, reports: &[ShardReport]) {
+    fn compute_call_rates(&self, reports: &[ShardReport]) -> Vec<u32> {
         let demands: Vec<_> = reports.iter().map(|report| report.demand).collect();
         let call_rate =
             self.backlog.compute_call_rate().map(|rate| rate.max(self.merges.shards.options.min_call_rate.into()));
-        self.directive.call_rates = call_rate.map(|rate| divide_call_rate(rate, &demands)).unwrap_or_default();
+        call_rate.map(|rate| divide_call_rate(rate, &demands)).unwrap_or_default()
     }
 }

@@ -11,6 +11,7 @@ use pandofs_runtime::count;
 use pandofs_transport::ShardId;
 
 use super::Coordinator;
+use super::poller::Poller;
 use crate::merge::Merges;
 use crate::merge::job::{CallCounts, JobDescription, StepRequest};
 use crate::merge::poll::{CoordinatorReply, CoordinatorRequest};
@@ -29,9 +30,9 @@ const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) struct RunningJob {
     merges: Rc<Merges>,
     leader: Rc<Leader>,
+    poller: Rc<Poller>,
     description: JobDescription,
     state: MergeState,
-    needs_record: bool,
     step_timeout: Duration,
     tokens: BTreeMap<ShardId, Token>,
     next_index: u32,
@@ -48,25 +49,20 @@ impl Coordinator {
         shards: Vec<ShardId>,
         mut state: MergeState,
     ) -> Result<RunningJob, StoreError> {
-        self.directive.epoch.1 += 1;
-        let (id, epoch, after) = (
-            self.merges.transactions.generate_id(),
-            self.directive.epoch,
-            self.merges.shards.load_merge_state().merged,
-        );
+        let (id, epoch) = (self.merges.transactions.generate_id(), self.poller.start_epoch());
+        let after = self.merges.shards.load_merge_state().merged;
         // This registration ties the commit to the term in which the merged vector was read.
         let tokens = BTreeMap::from([(ShardId::TOPOLOGY, self.leader.join_job(id, epoch, None)?)]);
         // The next leader recognizes a prepared job by this lock, and a job may have no step on the topology shard.
         self.leader.wait_for_lock(id, LockId::JOB, LockMode::Exclusive).await?;
-        // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
-        let needs_record = kind == JobKind::Merge && !shards.is_empty();
-        state.complete.raise_all(&self.directive.complete);
+        state.complete.raise_all(&self.poller.directive.borrow().complete);
+        self.poller.open_job.set(Some(id));
         Ok(RunningJob {
             merges: self.merges.clone(),
             leader: self.leader.clone(),
+            poller: self.poller.clone(),
             description: JobDescription { id, epoch, kind, after, through: state.merged.clone() },
             state,
-            needs_record,
             step_timeout: self.step_timeout,
             tokens,
             next_index: 0,
@@ -82,6 +78,7 @@ impl Coordinator {
     ) -> Result<(), StoreError> {
         let result = self.start_job(JobKind::Maintenance, shards, state).await?.finish().await;
         self.adjust_step_timeout(result.is_ok());
+        self.poller.update_directive();
         result.map(drop)
     }
 
@@ -96,6 +93,7 @@ impl RunningJob {
         while !self.mailboxes.is_empty() && self.result.is_ok() {
             self.run_step().await;
         }
+        self.poller.open_job.set(None);
         if self.result.is_ok() {
             let start = self.leader.runtime.get_monotonic_time();
             self.result = self.commit().await.and(self.result);
@@ -105,6 +103,8 @@ impl RunningJob {
             let JobDescription { id, kind, .. } = self.description;
             tracing::info!(?kind, %error, "a job failed and will be repeated");
             self.leader.transactions.borrow_mut().abandon(id);
+            // The next poll aborts the job on a shard that misses the release.
+            self.poller.start_epoch();
             for &shard in self.tokens.keys() {
                 self.merges.transactions.notify_participant(shard, ParticipantRequest::Release { id });
             }
@@ -143,7 +143,11 @@ impl RunningJob {
             if let Ok(call_counts) = &mut self.result {
                 call_counts.add_all(&reply.call_counts);
             }
+            if reply.has_own_messages {
+                self.mailboxes.entry(shard).or_default();
+            }
             for (destination, message) in reply.outbound {
+                count!("merges.forwarded_bytes", message.len());
                 self.mailboxes.entry(destination).or_default().push((shard, message));
             }
         }
@@ -153,7 +157,9 @@ impl RunningJob {
         let (clock, merged) = (&self.merges.shards.router.clock, &self.state.merged);
         merged.iterate().for_each(|(_, timestamp)| clock.observe_timestamp(timestamp));
         let timestamp = clock.generate_timestamp();
-        let items = if self.needs_record { Item::encode_merge_record(timestamp, merged) } else { Bytes::new() };
+        // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
+        let needs_record = self.result.as_ref().is_ok_and(|call_counts| call_counts.get_maximum() > 0);
+        let items = if needs_record { Item::encode_merge_record(timestamp, merged) } else { Bytes::new() };
         let writes = [Write::Put { key: MERGE_STATE_KEY, value: &encode(&self.state) }].into_iter().collect();
         let mut branches: Vec<_> =
             self.tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();

@@ -1,0 +1,187 @@
+//! The topology leader's periodic exchange with all shards, which runs beside the jobs.
+//!
+//! Each poll moves the watermarks, and with them the streams to the other sites. So the time that a write needs to leave
+//! its site does not depend on how long merges take there, and the next cut is known when a merge ends.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pandofs_progress::{Retirements, SitePosition};
+use pandofs_runtime::count;
+use tokio::sync::Notify;
+
+use crate::VersionVector;
+use crate::merge::Merges;
+use crate::merge::job::Epoch;
+use crate::merge::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
+use crate::replication::stability::Announcement;
+use crate::shard::command::TransactionId;
+use crate::shard::leader::Leader;
+use crate::shard::rows::MergeState;
+
+const POLL_TIMEOUT: Duration = Duration::from_millis(700);
+/// A poll causes about ten messages for each shard, so a site with many shards polls less often.
+const INTERVAL_PER_SHARD: Duration = Duration::from_micros(2500);
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The site counts as idle this long after the last change.
+const IDLE_DELAY: Duration = Duration::from_secs(2);
+const TRIM_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The answers of all shards to one poll.
+pub(super) struct Poll {
+    /// By shard.
+    pub reports: Vec<ShardReport>,
+    pub started_at: Duration,
+    pub duration: Duration,
+    /// As in the directive.
+    pub cut_start: VersionVector,
+    pub cut_bytes: usize,
+    pub retirements: Retirements,
+}
+
+pub(super) struct Poller {
+    merges: Rc<Merges>,
+    leader: Rc<Leader>,
+    pub directive: RefCell<Directive>,
+    /// The parts of the site's position that the merge state does not hold.
+    pub position: RefCell<SitePosition>,
+    pub announcement: RefCell<Announcement>,
+    /// The running job, until its timestamp is chosen.
+    pub open_job: Cell<Option<TransactionId>>,
+    pub last_change: Cell<Duration>,
+    /// The newest result that was not taken. It holds `None` if a shard did not answer.
+    result: RefCell<Option<Option<Poll>>>,
+    poll_ended: Notify,
+    poll_requested: Notify,
+}
+
+impl Poller {
+    pub fn new(merges: Rc<Merges>, leader: Rc<Leader>, cut_bytes: usize) -> Rc<Self> {
+        let cut_start = merges.shards.load_merge_state().merged;
+        let directive = Directive { epoch: (leader.term, 0), cut_start, cut_bytes, ..Directive::default() };
+        Rc::new(Self {
+            directive: RefCell::new(directive),
+            position: RefCell::default(),
+            announcement: RefCell::default(),
+            open_job: Cell::new(None),
+            last_change: Cell::new(leader.runtime.get_monotonic_time()),
+            result: RefCell::default(),
+            poll_ended: Notify::new(),
+            poll_requested: Notify::new(),
+            merges,
+            leader,
+        })
+    }
+
+    pub async fn run(self: Rc<Self>) {
+        let (shards, runtime) = (&self.merges.shards, &self.leader.runtime);
+        let shard_interval = INTERVAL_PER_SHARD * shards.router.layout.data_shard_count.into();
+        let mut last_trim = runtime.get_monotonic_time();
+        loop {
+            let start = runtime.get_monotonic_time();
+            let should_trim = start - last_trim >= TRIM_INTERVAL;
+            last_trim = if should_trim { start } else { last_trim };
+            self.publish_result(self.poll_shards(should_trim).await);
+            let is_idle = start.saturating_sub(self.last_change.get()) >= IDLE_DELAY;
+            let interval = if is_idle { IDLE_INTERVAL } else { shard_interval.min(IDLE_INTERVAL) };
+            let pause =
+                (start + interval.max(shards.options.merge_interval)).saturating_sub(runtime.get_monotonic_time());
+            let _ = runtime.run_with_timeout(pause, self.poll_requested.notified()).await;
+        }
+    }
+
+    /// Supersedes all earlier jobs.
+    pub fn start_epoch(&self) -> Epoch {
+        let epoch = &mut self.directive.borrow_mut().epoch;
+        epoch.1 += 1;
+        *epoch
+    }
+
+    /// Starts the next poll without the usual pause.
+    pub fn request_poll(&self) {
+        self.poll_requested.notify_one();
+    }
+
+    /// Waits for a poll that has ended since the last call, and returns the newest. `None` if a shard did not answer it.
+    pub async fn take_poll(&self) -> Option<Poll> {
+        loop {
+            if let Some(result) = self.result.take() {
+                return result;
+            }
+            self.poll_ended.notified().await;
+        }
+    }
+
+    fn publish_result(&self, mut result: Option<Poll>) {
+        if let (Some(poll), Some(Some(skipped))) = (&mut result, self.result.take()) {
+            for (report, skipped) in poll.reports.iter_mut().zip(skipped.reports) {
+                report.demand.arrival_count += skipped.demand.arrival_count;
+            }
+        }
+        self.result.replace(Some(result));
+        self.poll_ended.notify_one();
+    }
+
+    async fn poll_shards(&self, should_trim: bool) -> Option<Poll> {
+        let (shards, started_at) = (&self.merges.shards, self.leader.runtime.get_monotonic_time());
+        self.update_directive();
+        self.directive.borrow_mut().poll_number += 1;
+        let open_job = self.open_job.get().map(|id| (id, self.leader.clock.generate_timestamp()));
+        let directive = Directive { should_trim, open_job, ..self.directive.borrow().clone() };
+        let poll =
+            |shard| self.merges.call_shard(shard, CoordinatorRequest::Poll(directive.clone().into()), POLL_TIMEOUT);
+        let replies = join_all(shards.router.layout.list_shards().map(poll)).await;
+        let (shard_count, now) = (replies.len(), self.leader.runtime.get_monotonic_time());
+        let get_report = |reply| if let Ok(CoordinatorReply::Report(report)) = reply { Some(report) } else { None };
+        let reports: Vec<_> = replies.into_iter().filter_map(get_report).collect();
+        self.raise_published(reports.iter().map(|report| report.published).max()?);
+        if reports.len() < shard_count {
+            return None;
+        }
+        count!("merges.polls");
+        count!("merges.poll_us", time: now - started_at);
+        let site_watermark = &mut self.directive.borrow_mut().site_watermark;
+        *site_watermark = reports.iter().map(|report| report.watermark).min()?.max(*site_watermark);
+        let restored_sites = BTreeSet::from_iter(reports.iter().flat_map(|report| &report.restored_sites).copied());
+        self.position.borrow_mut().restored_sites = restored_sites.into_iter().collect();
+        let Directive { cut_start, cut_bytes, retirements, .. } = directive;
+        Some(Poll { reports, started_at, duration: now - started_at, cut_start, cut_bytes, retirements })
+    }
+
+    /// Makes all watermarks reach `timestamp`.
+    pub fn raise_published(&self, timestamp: u64) {
+        let published = &mut self.directive.borrow_mut().published;
+        if timestamp > *published {
+            *published = timestamp;
+            self.last_change.set(self.leader.runtime.get_monotonic_time());
+        }
+    }
+
+    /// Refreshes the site's own report and the directive from the merge state and from what other sites have reported.
+    pub fn update_directive(&self) {
+        let (shards, now) = (&self.merges.shards, self.leader.runtime.get_monotonic_time());
+        let MergeState { merged, complete, retirements, site_count, .. } = shards.load_merge_state();
+        let (directive, site) = (&mut *self.directive.borrow_mut(), shards.site);
+        let mut gossip = self.merges.replication.gossip.borrow_mut();
+        directive.complete.raise_all(&complete);
+        let position = SitePosition {
+            merged: merged.clone(),
+            complete,
+            retirements: retirements.clone(),
+            site_count,
+            ..self.position.borrow().clone()
+        };
+        gossip.update_report(site, self.leader.term, now, position, &self.announcement.borrow());
+        directive.stable = gossip.compute_stable(&retirements);
+        if shards.list_peer_sites().all(|peer| retirements.get_final_cut(peer).is_some()) {
+            directive.stable.set(site, directive.site_watermark);
+        }
+        directive.peer_merged = gossip.list_positions().into_iter().map(|position| position.merged).collect();
+        directive.relays = gossip.list_relay_duties(site);
+        directive.is_refused = gossip.is_refused(site);
+        (directive.merged, directive.retirements) = (merged, retirements);
+    }
+}

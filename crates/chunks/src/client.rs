@@ -21,7 +21,7 @@ use crate::replicas::Replicas;
 use crate::shipping_batcher::ShippingBatcher;
 use crate::single_flight::{SingleFlight, TaskHandle};
 use crate::tree::find_extents;
-use crate::{ChunkEpochs, ChunkError, ChunkStatus, FileEditor, MAX_INLINE_BYTES, Manifest, Priority};
+use crate::{ChunkEpochs, ChunkError, ChunkStatus, FileEditor, LinkStatus, MAX_INLINE_BYTES, Manifest, Priority};
 
 const PAGE_CACHE_BYTES: usize = 16 << 20;
 const CACHE_ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -82,7 +82,7 @@ pub struct ChunkClient {
     block_cache: RefCell<Cache<BlockRange, Bytes>>,
     /// Keyed by the parent entry that the page was validated against.
     page_cache: RefCell<Cache<Entry, Rc<[Entry]>>>,
-    reads: SingleFlight<BlockRange, Result<Bytes, ChunkError>>,
+    reads: SingleFlight<BlockRange, Option<Bytes>>,
     read_budget: Semaphore,
     uploading_bytes: Cell<usize>,
     upload_finished: Notify,
@@ -153,6 +153,14 @@ impl ChunkClient {
         }
     }
 
+    /// What `node` receives from each other site. Empty if it does not answer.
+    pub async fn list_link_statuses(&self, node: NodeId) -> Vec<LinkStatus> {
+        match self.replicas.send_query(node, &Request::ListLinks).await {
+            Some((Reply::Links(links), _)) => links,
+            _ => Vec::new(),
+        }
+    }
+
     /// The capacity of the reachable nodes of this site, divided by the replica count.
     pub async fn get_site_usage(&self) -> Result<DiskUsage, ChunkError> {
         self.replicas.get_site_usage().await
@@ -181,20 +189,21 @@ impl ChunkClient {
     }
 
     /// Returns once this site durably holds every chunk and page of `manifest`. The chunk servers fetch what is missing
-    /// from `origin` or any other site; no file data passes through the caller. Progress survives an error.
+    /// from `origin` or any other site; no file data passes through the caller. It waits for as long as a holder
+    /// answers. Progress survives an error, and dropping the future cancels the rest after some seconds.
     pub async fn ensure_content_local(
         &self,
         manifest: &Manifest,
         origin: SiteId,
         priority: Priority,
     ) -> Result<(), ChunkError> {
-        let subtrees = list_subtrees(manifest.get_root());
+        let (subtrees, purpose) = (list_subtrees(manifest.get_root()), Purpose::Shipping { origin, priority });
         if subtrees.iter().all(Subtree::is_small_chunk)
-            && self.shipping_batcher.ship_chunks(&subtrees, origin, self.get_epoch()).join().await
+            && self.shipping_batcher.ship_chunks(&subtrees, purpose, self.get_epoch()).join().await
         {
             return Ok(());
         }
-        self.ensure_subtrees(subtrees, Purpose::Shipping { origin, priority }).await
+        self.ensure_subtrees(subtrees, purpose).await
     }
 
     /// Protects the chunks of `manifest` in this client's epoch. Fails if one was freed and no other site has it.
@@ -254,12 +263,17 @@ impl ChunkClient {
         match piece {
             Piece::Zeros { length } => Ok(vec![0; length].into()),
             Piece::Memory(data) => Ok(data),
-            Piece::Stored { chunk, range } => self.read_chunk(chunk, range).await,
+            Piece::Stored { chunk, range } => self.read_chunk(chunk, range, Purpose::Read).await,
         }
     }
 
     /// Fetches only the blocks of `range`, unless they are most of the chunk or the whole chunk is at hand.
-    pub(crate) async fn read_chunk(self: &Rc<Self>, chunk: ChunkId, range: Range<usize>) -> Result<Bytes, ChunkError> {
+    pub(crate) async fn read_chunk(
+        self: &Rc<Self>,
+        chunk: ChunkId,
+        range: Range<usize>,
+        purpose: Purpose,
+    ) -> Result<Bytes, ChunkError> {
         let (whole, aligned) = ((chunk, chunk.get_full_range()), chunk.align_range(&range));
         let use_whole = 2 * aligned.len() > chunk.get_length()
             || self.block_cache.borrow_mut().get(&whole).is_some()
@@ -268,29 +282,40 @@ impl ChunkClient {
         let (start, cached) = (key.1.start, self.block_cache.borrow_mut().get(&key));
         let data = match cached {
             Some(data) => data,
-            None => self.reads.start_task(key.clone(), self.clone().load_blocks(key)).join().await?,
+            None => self.wait_for_blocks(key, purpose).await?,
         };
         Ok(data.slice(range.start - start..range.end - start))
     }
 
-    async fn load_blocks(self: Rc<Self>, (chunk, range): BlockRange) -> Result<Bytes, ChunkError> {
-        let deadline = self.runtime.get_monotonic_time() + self.options.read_timeout;
-        let mut retry_delay = Duration::ZERO;
+    /// Waits without a limit while the chunk is on its way from another site. Dropping the future ends the wait.
+    async fn wait_for_blocks(self: &Rc<Self>, key: BlockRange, purpose: Purpose) -> Result<Bytes, ChunkError> {
+        let (timeout, mut retry_delay) = (self.options.read_timeout, Duration::ZERO);
+        let (mut deadline, mut is_last_read) = (self.runtime.get_monotonic_time() + timeout, false);
         loop {
-            let permit = self.read_budget.acquire_many(range.len().max(BLOCK_BYTES) as u32).await;
-            if let Some(data) = self.replicas.read_local(chunk, range.clone()).await {
-                let weight = data.len() + chunk.get_proof_length() + CACHE_ENTRY_OVERHEAD_BYTES;
-                self.block_cache.borrow_mut().insert((chunk, range), data.clone(), weight);
-                return Ok(data);
+            match self.reads.start_task(key.clone(), self.clone().load_blocks(key.clone())).join().await {
+                Some(data) => return Ok(data),
+                None if is_last_read => return Err(ChunkError::Unavailable),
+                None => self.runtime.sleep(std::mem::replace(&mut retry_delay, READ_RETRY_DELAY)).await,
             }
-            drop(permit);
-            self.runtime.sleep(retry_delay).await;
-            retry_delay = READ_RETRY_DELAY;
-            let timeout = deadline.checked_sub(self.runtime.get_monotonic_time()).ok_or(ChunkError::Unavailable)?;
+            let start_time = self.runtime.get_monotonic_time();
             // The next read decides: a fetch that fails to reach a quorum can still leave one replica.
-            let fetch = self.ensure_subtrees(vec![Subtree { chunk, height: 0 }], Purpose::Read);
-            let _ = self.runtime.run_with_timeout(timeout, fetch).await;
+            let result = self.ensure_subtrees(vec![Subtree { chunk: key.0, height: 0 }], purpose).await;
+            let now = self.runtime.get_monotonic_time();
+            // A search that finds no holder is shorter, so a holder was reachable until a moment ago.
+            if now - start_time > timeout && matches!(result, Ok(()) | Err(ChunkError::Unavailable)) {
+                deadline = now + timeout;
+            }
+            // A search tells about the time at which it began.
+            is_last_read = now >= deadline && start_time + timeout / 3 >= deadline;
         }
+    }
+
+    async fn load_blocks(self: Rc<Self>, (chunk, range): BlockRange) -> Option<Bytes> {
+        let _permit = self.read_budget.acquire_many(range.len().max(BLOCK_BYTES) as u32).await;
+        let data = self.replicas.read_local(chunk, range.clone()).await?;
+        let weight = data.len() + chunk.get_proof_length() + CACHE_ENTRY_OVERHEAD_BYTES;
+        self.block_cache.borrow_mut().insert((chunk, range), data.clone(), weight);
+        Some(data)
     }
 
     /// The entries of the page that `parent` refers to.
@@ -298,7 +323,7 @@ impl ChunkClient {
         if let Some(entries) = self.page_cache.borrow_mut().get(parent) {
             return Ok(entries);
         }
-        let encoded = self.read_chunk(parent.chunk, parent.chunk.get_full_range()).await?;
+        let encoded = self.read_chunk(parent.chunk, parent.chunk.get_full_range(), Purpose::Read).await?;
         let entries: Rc<[Entry]> = decode_page(&encoded, parent.get_height())?.into();
         if Entry::create_parent(parent.chunk, &entries) != *parent {
             return Err(ChunkError::MalformedManifest);

@@ -30,6 +30,7 @@ mod single_flight;
 mod status;
 mod survival;
 mod tree;
+mod wan_protocol;
 mod window;
 
 pub use client::{ChunkClient, ChunkOptions};
@@ -39,4 +40,4 @@ pub use error::ChunkError;
 pub use manifest::{MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_MANIFEST_BYTES, Manifest};
 pub use priority::Priority;
 pub use server::{ChunkServer, EpochSource};
-pub use status::{ChunkCounters, ChunkStatus};
+pub use status::{ChunkCounters, ChunkStatus, LinkStatus};

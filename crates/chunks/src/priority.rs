@@ -29,7 +29,7 @@ impl Priority {
         }
     }
 
-    pub fn for_read(chunk: &ChunkId) -> Self {
+    pub(crate) fn for_read(chunk: &ChunkId) -> Self {
         if chunk.get_length() <= MAX_CHUNK_BYTES / 2 { Self::ShortRead } else { Self::Read }
     }
 }

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::{ChunkId, Fingerprint, MAX_CHUNK_BYTES};
 use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT};
-use crate::{ChunkEpochs, ChunkError, ChunkStatus, Priority};
+use crate::wan_protocol::{WanReply, WanRequest};
+use crate::{ChunkEpochs, ChunkError, ChunkStatus, LinkStatus, Priority};
 
 const WIRE_VERSION: u8 = 1;
 
@@ -81,10 +82,8 @@ pub enum Request {
     StoreEpoch {
         epoch: u64,
     },
-    /// Reads whole small chunks. The reply is [`Reply::Present`], and its body is their concatenation.
-    ReadBatch {
-        chunks: Vec<ChunkId>,
-    },
+    Wan(WanRequest),
+    ListLinks,
     /// Like [`Self::Put`], but the node reads the chunk from the node of its site with `source_index`, if it lacks it.
     Copy {
         chunk: ChunkId,
@@ -124,6 +123,7 @@ impl Request {
                 | Self::Balance { .. }
                 | Self::StoreEpoch { .. }
                 | Self::Copy { .. }
+                | Self::Wan(_)
         )
     }
 }
@@ -169,6 +169,8 @@ pub enum Reply {
     Data,
     /// One flag for each probed chunk.
     Present(Vec<bool>),
+    Wan(WanReply),
+    Links(Vec<LinkStatus>),
     Status(ChunkStatus),
     State(NodeState),
     Leases(Vec<Subtree>),
@@ -211,6 +213,26 @@ pub enum Purpose {
     Commit,
     /// A reader has found no intact replica.
     Read,
+    /// Read-ahead has found no intact replica.
+    Prefetch,
+}
+
+impl Purpose {
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Read | Self::Prefetch)
+    }
+
+    pub fn get_origin(self) -> Option<SiteId> {
+        if let Self::Shipping { origin, .. } = self { Some(origin) } else { None }
+    }
+
+    pub fn get_priority(self, chunk: &ChunkId) -> Priority {
+        match self {
+            Self::Shipping { priority, .. } => priority,
+            Self::Read => Priority::for_read(chunk),
+            Self::Commit | Self::Prefetch => Priority::Prefetch,
+        }
+    }
 }
 
 /// The body is the concatenation of `parts`.

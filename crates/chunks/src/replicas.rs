@@ -171,7 +171,7 @@ impl Replicas {
     }
 
     /// Those of `nodes` that hold `chunk`, in the order of their answers.
-    fn find_holders(&self, chunk: ChunkId, nodes: Vec<NodeId>) -> impl Stream<Item = NodeId> {
+    pub fn find_holders(&self, chunk: ChunkId, nodes: Vec<NodeId>) -> impl Stream<Item = NodeId> {
         let probe_node = |node| async move { self.probe_node(node, vec![chunk]).await?[0].then_some(node) };
         nodes.into_iter().map(probe_node).collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
     }
@@ -370,7 +370,7 @@ impl Replicas {
             });
             let overdue = pin!(match purpose {
                 Purpose::Shipping { .. } => Either::Left(self.rpc.wait_until_overdue_for_shipping(node)),
-                Purpose::Commit | Purpose::Read => Either::Right(self.rpc.wait_until_overdue(node)),
+                Purpose::Commit | Purpose::Read | Purpose::Prefetch => Either::Right(self.rpc.wait_until_overdue(node)),
             });
             match select(&mut call, overdue).await {
                 Either::Left((Ok(result), _)) => result,
@@ -382,7 +382,7 @@ impl Replicas {
     }
 
     /// Any node can serve the request, but only coordinators keep a chunk from crossing the WAN twice.
-    pub async fn call_coordinator(
+    async fn call_coordinator(
         &self,
         node: NodeId,
         subtrees: &[Subtree],

@@ -9,10 +9,12 @@
 //! only ask another replica as well, or first.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::{Either, select};
 use pandofs_runtime::{HashMap, SharedRuntime};
 use pandofs_transport::{NodeId, Service, SharedNetwork, SiteId};
 
@@ -20,7 +22,7 @@ use crate::protocol::{PENDING_TIMEOUT, Reply, Request, decode_message, encode_me
 
 const CALL_TIMEOUT: Duration = PENDING_TIMEOUT.saturating_mul(2);
 const LOCAL_OVERDUE_TIMEOUT: Duration = Duration::from_millis(200);
-const REMOTE_OVERDUE_TIMEOUT: Duration = Duration::from_millis(800);
+pub const REMOTE_OVERDUE_TIMEOUT: Duration = Duration::from_millis(800);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(100);
 /// Silence is counted in timer intervals, so that a pause of the caller itself counts as only one.
 const SILENT_INTERVAL_LIMIT: u32 = 4;
@@ -82,31 +84,35 @@ impl Rpc {
 
     /// Completes once `node` is overdue. A node that answers pings never is.
     pub async fn wait_until_overdue(&self, node: NodeId) {
-        self.wait_for_silence(
-            node,
-            if node.site == self.site { LOCAL_OVERDUE_TIMEOUT } else { REMOTE_OVERDUE_TIMEOUT },
-        )
-        .await;
+        let timeout = if node.site == self.site { LOCAL_OVERDUE_TIMEOUT } else { REMOTE_OVERDUE_TIMEOUT };
+        self.wait_for_silence(node, || timeout, |health| health.is_overdue.get()).await;
     }
 
     /// Like [`Self::wait_until_overdue`], for a call that itself waits for another site. Repeating such a call elsewhere
     /// can send a chunk over the WAN twice.
     pub async fn wait_until_overdue_for_shipping(&self, node: NodeId) {
-        self.wait_for_silence(node, REMOTE_OVERDUE_TIMEOUT).await;
+        self.wait_for_silence(node, || REMOTE_OVERDUE_TIMEOUT, |health| health.is_overdue.get()).await;
     }
 
-    async fn wait_for_silence(&self, node: NodeId, timeout: Duration) {
-        let (health, mut silent_interval_count) = (self.get_health(node), 0);
-        while !health.is_overdue.get() {
-            let reply_count = health.reply_count.get();
-            self.runtime.sleep(timeout / SILENT_INTERVAL_LIMIT).await;
-            silent_interval_count = if health.reply_count.get() == reply_count { silent_interval_count + 1 } else { 0 };
-            match silent_interval_count {
-                0 => {}
-                // A round trip between sites can take longer than one interval.
-                1 if timeout == REMOTE_OVERDUE_TIMEOUT => {}
-                SILENT_INTERVAL_LIMIT => health.is_overdue.set(true),
-                _ => self.send_ping(node),
+    /// Makes `node` overdue and completes once it has been silent for the timeout. It also completes if `is_known_silent`.
+    async fn wait_for_silence(
+        &self,
+        node: NodeId,
+        get_timeout: impl Fn() -> Duration,
+        is_known_silent: impl Fn(&NodeHealth) -> bool,
+    ) {
+        let (health, mut silence) = (self.get_health(node), Duration::ZERO);
+        while !is_known_silent(&health) {
+            let (reply_count, interval) = (health.reply_count.get(), get_timeout() / SILENT_INTERVAL_LIMIT);
+            self.runtime.sleep(interval).await;
+            silence = if health.reply_count.get() == reply_count { silence + interval } else { Duration::ZERO };
+            let timeout = get_timeout();
+            if silence >= timeout {
+                return health.is_overdue.set(true);
+            }
+            // A round trip between sites can take longer than one interval of the shortest timeout.
+            if silence > if timeout == REMOTE_OVERDUE_TIMEOUT { interval } else { Duration::ZERO } {
+                self.send_ping(node);
             }
         }
     }
@@ -142,6 +148,21 @@ impl Rpc {
         }
         health.is_suspect.set(true);
         Err(Unreachable)
+    }
+
+    /// A call on [`Service::ChunkTransfer`], without a time limit. It fails if its connection does, or once `node` has answered nothing, not even a ping,
+    /// for the time that `get_silence_timeout` returns.
+    pub async fn call_while_responsive(
+        &self,
+        node: NodeId,
+        payload: Bytes,
+        get_silence_timeout: impl Fn() -> Duration,
+    ) -> Result<(Reply, Bytes), Unreachable> {
+        let reply = self.network.call(node.into(), Service::ChunkTransfer, payload, Duration::MAX);
+        let silence = pin!(self.wait_for_silence(node, get_silence_timeout, |_| false));
+        let Either::Left((Ok(payload), _)) = select(reply, silence).await else { return Err(Unreachable) };
+        self.get_health(node).record_reply();
+        decode_message(&payload).ok_or(Unreachable)
     }
 
     fn get_health(&self, node: NodeId) -> Rc<NodeHealth> {

@@ -1,13 +1,10 @@
-//! Combines the shipping of many small files into one request, whose cost would otherwise exceed that of their bytes.
+//! Combines the shipping of many small files into one request per coordinator, because requests cost more than their bytes.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
-use pandofs_transport::SiteId;
+use pandofs_runtime::HashMap;
 
 use crate::protocol::{MAX_BATCH_LENGTH, Purpose, Subtree};
 use crate::replicas::Replicas;
@@ -23,8 +20,8 @@ struct Batch {
 
 pub struct ShippingBatcher {
     replicas: Rc<Replicas>,
-    /// Keyed by origin and epoch.
-    open_batches: RefCell<BTreeMap<(SiteId, u64), Batch>>,
+    /// Keyed by purpose and epoch.
+    open_batches: RefCell<HashMap<(Purpose, u64), Batch>>,
 }
 
 impl ShippingBatcher {
@@ -34,38 +31,27 @@ impl ShippingBatcher {
 
     /// Returns whether the site now holds the small chunks `subtrees` in `epoch`. The cause of a failure can be another
     /// file of the batch, so the caller then ships its file alone.
-    pub fn ship_chunks(self: &Rc<Self>, subtrees: &[Subtree], origin: SiteId, epoch: u64) -> TaskHandle<bool> {
-        let (mut batches, key) = (self.open_batches.borrow_mut(), (origin, epoch));
+    pub fn ship_chunks(self: &Rc<Self>, subtrees: &[Subtree], purpose: Purpose, epoch: u64) -> TaskHandle<bool> {
+        let (mut batches, key) = (self.open_batches.borrow_mut(), (purpose, epoch));
         if batches.get(&key).is_some_and(|batch| batch.subtrees.borrow().len() + subtrees.len() > MAX_BATCH_LENGTH) {
             batches.remove(&key);
         }
         let batch = batches.entry(key).or_insert_with(|| {
             let subtrees = Rc::<RefCell<_>>::default();
-            let task = self.clone().send_batch(subtrees.clone(), origin, epoch);
+            let task = self.clone().send_batch(subtrees.clone(), purpose, epoch);
             Batch { subtrees, is_shipped: TaskHandle::spawn(&self.replicas.runtime, task) }
         });
         batch.subtrees.borrow_mut().extend(subtrees);
         batch.is_shipped.clone()
     }
 
-    async fn send_batch(self: Rc<Self>, subtrees: Rc<RefCell<Vec<Subtree>>>, origin: SiteId, epoch: u64) -> bool {
+    async fn send_batch(self: Rc<Self>, subtrees: Rc<RefCell<Vec<Subtree>>>, purpose: Purpose, epoch: u64) -> bool {
         let replicas = &self.replicas;
         replicas.runtime.sleep(BATCH_DELAY).await;
         self.open_batches.borrow_mut().retain(|_, batch| !Rc::ptr_eq(&batch.subtrees, &subtrees));
         let mut subtrees = subtrees.take();
-        let Some(first) = subtrees.first() else { return true };
-        let node = replicas.list_responsive_first(replicas.site, &first.chunk)[0];
         subtrees.sort_unstable();
         subtrees.dedup();
-        let call = pin!(replicas.call_coordinator(
-            node,
-            &subtrees,
-            Purpose::Shipping { origin, priority: crate::Priority::SmallFile },
-            epoch
-        ));
-        matches!(
-            select(call, pin!(replicas.rpc.wait_until_overdue_for_shipping(node))).await,
-            Either::Left((Ok(Ok(())), _))
-        )
+        replicas.ensure_subtrees(subtrees, purpose, epoch).await.is_ok()
     }
 }

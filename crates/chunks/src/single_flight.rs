@@ -1,9 +1,11 @@
 //! Tasks whose result several callers await.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::{Future, pending};
 use std::hash::Hash;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::Shared;
@@ -36,10 +38,17 @@ impl<V: Clone + 'static> TaskHandle<V> {
     }
 }
 
+#[derive(Clone)]
+struct Task<V> {
+    handle: TaskHandle<V>,
+    /// Each waiter of [`SingleFlight::run_while_awaited`] holds a reference, and sets the flag when it starts.
+    was_awaited: Rc<Cell<bool>>,
+}
+
 /// Runs at most one task per key at a time.
 pub struct SingleFlight<K, V> {
     runtime: SharedRuntime,
-    tasks: Rc<RefCell<HashMap<K, TaskHandle<V>>>>,
+    tasks: Rc<RefCell<HashMap<K, Task<V>>>>,
 }
 
 impl<K: Clone + Eq + Hash + 'static, V: Clone + 'static> SingleFlight<K, V> {
@@ -52,7 +61,7 @@ impl<K: Clone + Eq + Hash + 'static, V: Clone + 'static> SingleFlight<K, V> {
     }
 
     pub fn find_task(&self, key: &K) -> Option<TaskHandle<V>> {
-        self.tasks.borrow().get(key).cloned()
+        self.tasks.borrow().get(key).map(|task| task.handle.clone())
     }
 
     /// Spawns `task`, unless one is running for `key`.
@@ -61,8 +70,33 @@ impl<K: Clone + Eq + Hash + 'static, V: Clone + 'static> SingleFlight<K, V> {
             let (tasks, finished_key) = (self.tasks.clone(), key.clone());
             let task = task.inspect(move |_| drop(tasks.borrow_mut().remove(&finished_key)));
             let handle = TaskHandle::spawn(&self.runtime, task);
-            self.tasks.borrow_mut().insert(key, handle.clone());
+            self.tasks.borrow_mut().insert(key, Task { handle: handle.clone(), was_awaited: Rc::default() });
             handle
         })
+    }
+
+    /// Joins the task for `key`, or spawns `task`. It is dropped once it has had no waiter for about `timeout`.
+    pub async fn run_while_awaited(&self, key: K, timeout: Duration, task: impl Future<Output = V> + 'static) -> V {
+        let create_task = || {
+            let ((sender, handle), was_awaited) = (TaskHandle::create_pending(), Rc::new(Cell::new(true)));
+            let (runtime, tasks, key, flag) =
+                (self.runtime.clone(), self.tasks.clone(), key.clone(), was_awaited.clone());
+            self.runtime.spawn(async move {
+                let mut task = pin!(task);
+                // This task and the table hold the other two references.
+                while flag.replace(Rc::strong_count(&flag) > 2) || flag.get() {
+                    if let Ok(value) = runtime.run_with_timeout(timeout, &mut task).await {
+                        drop(sender.send(value));
+                        break;
+                    }
+                }
+                tasks.borrow_mut().remove(&key);
+            });
+            Task { handle, was_awaited }
+        };
+        let Task { handle, was_awaited } =
+            self.tasks.borrow_mut().entry(key.clone()).or_insert_with(create_task).clone();
+        was_awaited.set(true);
+        handle.join().await
     }
 }

@@ -1,5 +1,6 @@
 //! What a chunk server reports about itself.
 
+use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,4 +31,14 @@ pub struct ChunkCounters {
     pub repaired_chunk_count: u64,
     /// The replicas that were sent to nodes that lacked them.
     pub sent_chunk_count: u64,
+}
+
+/// The file data that one node has received from another site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub origin: SiteId,
+    /// Since the node started.
+    pub received_bytes: u64,
+    /// The mean of the last 5 seconds.
+    pub bytes_per_second: u64,
 }

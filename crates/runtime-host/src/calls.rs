@@ -29,6 +29,10 @@ impl PendingCalls {
         self.calls.borrow().is_empty()
     }
 
+    pub fn get_count(&self) -> usize {
+        self.calls.borrow().len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.calls.borrow().len() >= CALL_LIMIT
     }

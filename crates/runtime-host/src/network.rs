@@ -1,6 +1,6 @@
 //! The production [`Network`]: the choice of a connection for each request.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
@@ -24,8 +24,8 @@ use crate::loopback::{LoopQueues, Loopback};
 use crate::peer::{Peer, Route};
 use crate::{GatewayPreamble, HostError};
 
-/// One TCP connection does not fill a long link, so file data between two sites is spread over this many.
-const DATA_STRIPE_COUNT: u8 = 4;
+/// One TCP connection does not fill a long or lossy link, so file data between two nodes is spread over up to this many.
+const MAX_STRIPE_COUNT: u8 = 16;
 const LAN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer, because a new connection to another site costs three round trips of the WAN.
 const WAN_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -68,7 +68,9 @@ enum Channel {
     /// Keeps snapshots from delaying Raft heartbeats.
     RaftTransfer,
     WanRevocation,
-    Data {
+    Data,
+    /// Keeps file data from delaying the pings that tell whether its sender is alive.
+    ChunkTransfer {
         stripe: u8,
     },
 }
@@ -83,7 +85,6 @@ pub struct HostNetwork {
     dispatcher: Rc<Dispatcher>,
     loopback: Option<Rc<Loopback>>,
     peers: RefCell<HashMap<(LoopAddress, Channel), Rc<Peer>>>,
-    next_stripe: Cell<u8>,
     tasks: RefCell<JoinSet<()>>,
 }
 
@@ -140,7 +141,6 @@ impl HostNetwork {
             dispatcher: Rc::default(),
             loopback: None,
             peers: RefCell::default(),
-            next_stripe: Cell::new(0),
             tasks: RefCell::default(),
         })
     }
@@ -161,21 +161,46 @@ impl HostNetwork {
                 Channel::WanRevocation
             }
             Plane::Metadata => Channel::Metadata,
-            Plane::Data if self.find_wan_source(node).is_none() => Channel::Data { stripe: 0 },
-            Plane::Data => {
-                Channel::Data { stripe: self.next_stripe.replace((self.next_stripe.get() + 1) % DATA_STRIPE_COUNT) }
-            }
+            Plane::Data => Channel::Data,
+        }
+    }
+
+    /// The open connection with the fewest calls. If it has any, a further one is opened for later calls, so their number
+    /// can double in the time of a handshake.
+    fn select_stripe(&self, destination: LoopAddress) -> Option<Rc<Peer>> {
+        let find_stripe = |stripe| self.find_peer(destination, Channel::ChunkTransfer { stripe }, Plane::Data);
+        let get_known_stripe =
+            |stripe| self.peers.borrow().get(&(destination, Channel::ChunkTransfer { stripe })).cloned();
+        let (open, closed): (Vec<_>, Vec<_>) = (0..MAX_STRIPE_COUNT)
+            .map(|stripe| (stripe, get_known_stripe(stripe)))
+            .partition(|(_, peer)| peer.as_ref().is_some_and(|peer| peer.is_connected()));
+        let Some(peer) = open.iter().filter_map(|(_, peer)| peer.clone()).min_by_key(|peer| peer.calls.get_count())
+        else {
+            return find_stripe(0);
+        };
+        if !peer.calls.is_empty() {
+            closed
+                .into_iter()
+                .take(open.len())
+                .filter_map(|(stripe, _)| find_stripe(stripe))
+                .for_each(|peer| peer.request_connection());
+        }
+        Some(peer)
+    }
+
+    fn select_peer(&self, destination: LoopAddress, service: Service) -> Option<Rc<Peer>> {
+        match service {
+            Service::ChunkTransfer => self.select_stripe(destination),
+            _ => self.find_peer(destination, self.select_channel(destination.node, service), service.get_plane()),
         }
     }
 
     /// `None` if the node is neither in the cluster file nor in a known map.
-    fn find_peer(&self, destination: LoopAddress, service: Service) -> Option<Rc<Peer>> {
-        let node = destination.node;
-        let key = (destination, self.select_channel(node, service));
+    fn find_peer(&self, destination: LoopAddress, channel: Channel, plane: Plane) -> Option<Rc<Peer>> {
+        let (node, key) = (destination.node, (destination, channel));
         if let Some(peer) = self.peers.borrow().get(&key) {
             return Some(peer.clone());
         }
-        let plane = service.get_plane();
         let mapped = self.map_cache.find_addresses(node);
         let address = self.config.find_address(node, plane).or_else(|| Some(mapped.as_ref()?.get_address(plane)))?;
         let gateway = self.find_wan_source(node).and_then(|site| self.config.sites[site.to_index()].gateway.as_deref());
@@ -219,7 +244,7 @@ impl HostNetwork {
             return loopback.send_request(destination.loop_index, service, payload, register_call);
         }
         let peer =
-            self.find_peer(destination, service).filter(|peer| peer.admit_request()).ok_or(CallError::NotSent)?;
+            self.select_peer(destination, service).filter(|peer| peer.admit_request()).ok_or(CallError::NotSent)?;
         peer.queue.push_frame(Frame::Request { call: register_call(&peer.calls)?, service, payload });
         Ok(())
     }

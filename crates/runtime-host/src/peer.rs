@@ -44,6 +44,7 @@ pub(crate) struct Route {
 pub(crate) struct Peer {
     pub queue: SendQueue,
     pub calls: PendingCalls,
+    is_connected: Cell<bool>,
     is_unreachable: Cell<bool>,
     has_refused_request: Cell<bool>,
     was_used: Cell<bool>,
@@ -61,6 +62,17 @@ impl Peer {
 
     pub fn is_refusing(&self) -> bool {
         self.refusal_time.get().is_some_and(|time| time.elapsed() <= REFUSAL_LIFETIME)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.is_connected.get()
+    }
+
+    /// Opens the connection without a request.
+    pub fn request_connection(&self) {
+        if self.admit_request() && self.queue.is_empty() {
+            self.queue.push_frame(Frame::Ping);
+        }
     }
 
     /// Never returns.
@@ -86,7 +98,10 @@ impl Peer {
                     });
                     let connection = pin!(certificate.run_until_revoked(connection));
                     let idle = pin!(self.wait_until_idle(route.idle_timeout));
-                    let Either::Left((error, _)) = select(connection, idle).await else { continue };
+                    self.is_connected.set(true);
+                    let outcome = select(connection, idle).await;
+                    self.is_connected.set(false);
+                    let Either::Left((error, _)) = outcome else { continue };
                     log_lost_connection(&route, &error);
                     self.fail_requests(CallError::NoReply);
                     self.set_unreachable(error.kind() == io::ErrorKind::TimedOut);

@@ -31,6 +31,10 @@ struct QueueState {
 }
 
 impl SendQueue {
+    pub fn is_empty(&self) -> bool {
+        self.0.borrow().byte_count == 0
+    }
+
     pub fn is_full(&self) -> bool {
         self.0.borrow().byte_count >= CAPACITY_BYTES
     }

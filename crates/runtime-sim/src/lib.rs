@@ -32,7 +32,7 @@ mod simulation;
 
 pub use disk::SimulatedDisk;
 pub use executor::request_restart;
-pub use links::{Endpoint, LinkConditions};
+pub use links::{Endpoint, LinkConditions, WanTraffic};
 pub use process::Process;
 pub use seeds::select_seeds;
 pub use simulation::Simulation;

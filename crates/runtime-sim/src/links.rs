@@ -1,8 +1,12 @@
-//! Delay, loss and partitions between locations.
+//! Delay, loss, bandwidth and partitions between locations.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pandofs_transport::{NodeId, Plane, SiteId};
+
+/// The headers of the frame, TLS, TCP and IP.
+const MESSAGE_OVERHEAD_BYTES: u64 = 90;
 
 /// What happens to each message on a link. Loss, duplication and reordering are off by default.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,6 +72,21 @@ impl Endpoint {
     }
 }
 
+/// The traffic from one site to another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WanTraffic {
+    pub byte_count: u64,
+    /// The longest time that a message has waited for those before it.
+    pub max_queueing_delay: Duration,
+}
+
+/// One direction between two sites: a first-in, first-out queue that all their nodes share.
+#[derive(Default)]
+pub(crate) struct WanQueue {
+    idle_time: Duration,
+    pub traffic: WanTraffic,
+}
+
 /// The state of all links. A process is identified by the smallest [`Endpoint`] that contains it.
 pub(crate) struct Links {
     pub lan: LinkConditions,
@@ -75,11 +94,21 @@ pub(crate) struct Links {
     /// Pairs of source and destination.
     pub blocked: Vec<(Endpoint, Endpoint)>,
     pub drops_wan_file_data: bool,
+    pub wan_megabits_per_second: Option<u32>,
+    /// Keyed by source and destination.
+    pub wan_queues: BTreeMap<(SiteId, SiteId), WanQueue>,
 }
 
 impl Default for Links {
     fn default() -> Self {
-        Self { lan: LinkConditions::LAN, wan: LinkConditions::WAN, blocked: Vec::new(), drops_wan_file_data: false }
+        Self {
+            lan: LinkConditions::LAN,
+            wan: LinkConditions::WAN,
+            blocked: Vec::new(),
+            drops_wan_file_data: false,
+            wan_megabits_per_second: None,
+            wan_queues: BTreeMap::new(),
+        }
     }
 }
 
@@ -92,6 +121,28 @@ impl Links {
             Some((source, destination)) if source != destination => self.wan,
             _ => self.lan,
         }
+    }
+
+    /// Queues a message with `payload_bytes` at `now`, and returns when its last byte leaves `source`.
+    pub fn schedule_departure(
+        &mut self,
+        source: Endpoint,
+        destination: Endpoint,
+        payload_bytes: usize,
+        now: Duration,
+    ) -> Duration {
+        let Some(sites) = source.get_site().zip(destination.get_site()).filter(|(first, second)| first != second)
+        else {
+            return now;
+        };
+        let (queue, byte_count) =
+            (self.wan_queues.entry(sites).or_default(), payload_bytes as u64 + MESSAGE_OVERHEAD_BYTES);
+        let transmission_nanoseconds =
+            self.wan_megabits_per_second.map_or(0, |rate| byte_count * 8000 / u64::from(rate));
+        queue.traffic.byte_count += byte_count;
+        queue.traffic.max_queueing_delay = queue.traffic.max_queueing_delay.max(queue.idle_time.saturating_sub(now));
+        queue.idle_time = queue.idle_time.max(now) + Duration::from_nanos(transmission_nanoseconds);
+        queue.idle_time
     }
 
     pub fn is_dropped(&self, source: Endpoint, destination: Endpoint, plane: Plane) -> bool {

@@ -20,6 +20,8 @@ use crate::process::Process;
 const REFUSAL_DELAY: Duration = Duration::from_micros(200);
 /// The maximum additional delay of a reordered or duplicated message.
 const REORDERING_DELAY: Duration = Duration::from_millis(20);
+/// How long a real connection is silent before it fails.
+const CONNECTION_FAILURE_DELAY: Duration = Duration::from_millis(3500);
 
 type Reply = Result<Bytes, CallError>;
 
@@ -69,10 +71,15 @@ impl Network for LoopNetwork {
         }
         let runtime = process.get_runtime();
         Box::pin(async move {
-            // The sender is dropped with a lost message, which the caller can detect only by its timeout.
+            // The sender is dropped with a lost message, which the caller can detect only by its timeout, or on
+            // `Service::ChunkTransfer` by the failure of the connection.
             let reply = async {
                 match receiver.await {
                     Ok(reply) => reply,
+                    Err(_) if service == Service::ChunkTransfer => {
+                        runtime.sleep(CONNECTION_FAILURE_DELAY).await;
+                        Err(CallError::NoReply)
+                    }
                     Err(_) => std::future::pending().await,
                 }
             };
@@ -134,7 +141,7 @@ impl Process {
     ) {
         self.0.world.executor.record_trace((payload.len() as u64) << 8 | service as u64);
         let caller = self.clone();
-        self.transmit(&callee.clone(), connection, move || {
+        self.transmit(&callee.clone(), connection, payload.len(), move || {
             let handler = callee.0.handlers.borrow().get(&(connection.callee_loop_index, service)).cloned();
             let mut reply_path = ReplyPath { caller, callee, connection, sender };
             let Some(handler) = handler else { return reply_path.send_reply(Err(CallError::NotSent)) };
@@ -157,7 +164,13 @@ impl Process {
     }
 
     /// Runs `deliver` in `receiver` after the link's delay, unless the message is lost.
-    fn transmit(&self, receiver: &Process, connection: Connection, deliver: impl FnOnce() + 'static) {
+    fn transmit(
+        &self,
+        receiver: &Process,
+        connection: Connection,
+        payload_bytes: usize,
+        deliver: impl FnOnce() + 'static,
+    ) {
         let (world, source, destination) = (self.0.world.clone(), self.0.endpoint, receiver.0.endpoint);
         let executor = &self.0.world.executor;
         let conditions = world.links.borrow().get_conditions(source, destination);
@@ -166,9 +179,11 @@ impl Process {
         if is_lost || world.links.borrow().is_blocked(source, destination) {
             return;
         }
+        let departure_time =
+            world.links.borrow_mut().schedule_departure(source, destination, payload_bytes, executor.get_time());
         let arrival_time = {
             let mut random = executor.borrow_random();
-            let earliest = executor.get_time() + conditions.delay + random.generate_duration(conditions.jitter);
+            let earliest = departure_time + conditions.delay + random.generate_duration(conditions.jitter);
             if random.generate_bool(conditions.reordering_probability) {
                 earliest + random.generate_duration(REORDERING_DELAY)
             } else {
@@ -202,7 +217,8 @@ impl ReplyPath {
             Ok(payload) if payload.len() > MAX_MESSAGE_BYTES => Err(CallError::Rejected),
             reply => reply,
         };
-        self.callee.transmit(&self.caller, self.connection, move || drop(sender.send(reply)));
+        let payload_bytes = reply.as_ref().map_or(0, Bytes::len);
+        self.callee.transmit(&self.caller, self.connection, payload_bytes, move || drop(sender.send(reply)));
     }
 }
 

@@ -15,7 +15,7 @@ use pandofs_transport::{NodeId, Role, SiteId};
 
 use crate::executor::Executor;
 use crate::links::Links;
-use crate::{Endpoint, LinkConditions, Process, SimulatedDisk};
+use crate::{Endpoint, LinkConditions, Process, SimulatedDisk, WanTraffic};
 
 const DEFAULT_TIME_LIMIT: Duration = Duration::from_secs(3600);
 const CONDITION_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -178,6 +178,18 @@ impl Simulation {
     /// Sets the conditions between sites.
     pub fn set_wan_conditions(&self, conditions: LinkConditions) {
         self.0.world.links.borrow_mut().wan = conditions;
+    }
+
+    /// Limits each direction between each two sites, or lifts the limit. Messages that are already queued keep their times.
+    pub fn set_wan_bandwidth(&self, megabits_per_second: Option<u32>) {
+        self.0.world.links.borrow_mut().wan_megabits_per_second = megabits_per_second;
+    }
+
+    /// The traffic from `source` to `destination` since the last call.
+    pub fn take_wan_traffic(&self, source: SiteId, destination: SiteId) -> WanTraffic {
+        std::mem::take(
+            &mut self.0.world.links.borrow_mut().wan_queues.entry((source, destination)).or_default().traffic,
+        )
     }
 
     /// Drops the messages from `source` to `destination`, in that direction only.

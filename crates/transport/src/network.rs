@@ -65,12 +65,14 @@ pub enum Service {
     Forward,
     /// The decision to continue without a node. The request is its index, and the reply lists the shards that continue.
     LossAcceptance,
+    /// Pieces of chunks between sites. A call whose connection breaks or is silent for some seconds fails before its timeout.
+    ChunkTransfer,
 }
 
 impl Service {
     pub fn get_plane(self) -> Plane {
         match self {
-            Self::Chunk | Self::ChunkPeer => Plane::Data,
+            Self::Chunk | Self::ChunkPeer | Self::ChunkTransfer => Plane::Data,
             _ => Plane::Metadata,
         }
     }
@@ -87,7 +89,7 @@ impl Service {
             // A list carries the signature of the authority.
             Self::Revocation => true,
             Self::Retirement | Self::Import | Self::LossAcceptance => role == Role::Administrator,
-            Self::AttachmentEpoch | Self::Forward => matches!(role, Role::Node(_)),
+            Self::AttachmentEpoch | Self::Forward | Self::ChunkTransfer => matches!(role, Role::Node(_)),
             Self::Snapshot | Self::Counters | Self::NodeStatus | Self::Membership => {
                 !matches!(role, Role::Client { .. })
             }
@@ -129,7 +131,7 @@ pub type Handler = Rc<dyn Fn(Request)>;
 
 /// Authenticated, multiplexed RPC. Messages can be lost, delayed, duplicated or reordered; between failures, those
 /// from one sender to one event loop arrive in order. The exceptions have their own connections:
-/// [`Service::RaftTransfer`] is ordered only with itself, and [`Plane::Data`] is unordered between sites. A handler is
+/// [`Service::RaftTransfer`] is ordered only with itself, and [`Service::ChunkTransfer`] is unordered. A handler is
 /// never invoked from within `call` or `send_message`, even if the destination is the sender.
 pub trait Network {
     /// Queues the request at once, before the returned future is polled.

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::client::READ_CONCURRENCY;
+use crate::protocol::Purpose;
 use crate::tree::find_extents;
 use crate::{ChunkClient, ChunkError, Manifest};
 
@@ -47,6 +48,7 @@ impl ReadAhead {
 /// Loads the extents that overlap `range` into the cache.
 pub async fn prefetch_range(client: Rc<ChunkClient>, manifest: Manifest, range: Range<u64>) -> Result<(), ChunkError> {
     let extents = find_extents(&client, manifest.get_root(), &range).await?;
-    let reads = stream::iter(extents).map(|extent| client.read_chunk(extent.chunk, extent.get_chunk_range()));
+    let reads = stream::iter(extents)
+        .map(|extent| client.read_chunk(extent.chunk, extent.get_chunk_range(), Purpose::Prefetch));
     reads.buffer_unordered(READ_CONCURRENCY).map_ok(drop).try_collect().await
 }

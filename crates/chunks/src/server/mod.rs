@@ -13,6 +13,7 @@ mod shipping;
 mod small_chunks;
 mod store;
 mod sweep;
+mod wan;
 mod write_queue;
 
 use std::io;
@@ -21,7 +22,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_storage::Database;
@@ -36,6 +36,7 @@ use self::segment::Record;
 use self::shipping::Shipping;
 use self::store::Store;
 use self::sweep::Leases;
+use self::wan::Wan;
 use crate::chunk::ChunkId;
 use crate::manifest::MAX_HEIGHT;
 use crate::protocol::{
@@ -54,6 +55,7 @@ pub struct ChunkServer {
     epoch_check: EpochCheck,
     repair: Rc<Repair>,
     shipping: Rc<Shipping>,
+    wan: Rc<Wan>,
     balancer: Rc<Balancer>,
     announcer: Rc<Announcer>,
     leases: Leases,
@@ -64,7 +66,7 @@ pub struct ChunkServer {
 }
 
 impl ChunkServer {
-    /// Recovers the index, registers [`Service::Chunk`] and [`Service::ChunkPeer`] on `network`, and starts the
+    /// Recovers the index, registers the services of the data plane on `network`, and starts the
     /// background tasks. `disk` and `database` belong to this server alone; it writes the checkpoints itself.
     pub async fn start(
         runtime: SharedRuntime,
@@ -86,7 +88,9 @@ impl ChunkServer {
         runtime.spawn(repair.clone().run_first_probes());
         runtime.spawn(compaction::run_compaction(store.clone(), repair.clone()));
         runtime.spawn(scrub::run_scrub(store.clone(), repair.clone(), balancer.clone()));
-        let (shipping, incarnation) = (Shipping::new(store.clone(), replicas.clone()), runtime.generate_random());
+        let wan = Wan::start(node, store.clone(), replicas.clone());
+        let (shipping, incarnation) =
+            (Shipping::new(store.clone(), replicas.clone(), wan.clone()), runtime.generate_random());
         let server = Rc::new(Self {
             runtime,
             layout,
@@ -95,6 +99,7 @@ impl ChunkServer {
             epoch_check: EpochCheck::new(epoch_source),
             repair,
             shipping,
+            wan,
             balancer,
             announcer,
             leases: Leases::default(),
@@ -102,7 +107,7 @@ impl ChunkServer {
             nested_request_limit: RequestLimit::default(),
             incarnation,
         });
-        for service in [Service::Chunk, Service::ChunkPeer] {
+        for service in [Service::Chunk, Service::ChunkPeer, Service::ChunkTransfer] {
             let server = server.clone();
             network.register_handler(service, Rc::new(move |request| server.accept_request(service, request)));
         }
@@ -125,7 +130,7 @@ impl ChunkServer {
         service: Service,
         pandofs_transport::Request { caller, payload, responder }: pandofs_transport::Request,
     ) {
-        let is_allowed = |request: &Request| service == Service::ChunkPeer || request.is_allowed_for_clients();
+        let is_allowed = |request: &Request| service != Service::Chunk || request.is_allowed_for_clients();
         let message = decode_message(&payload).filter(|(request, _)| is_allowed(request) && self.is_valid(request));
         let Some((request, body)) = message else { return responder(Err(CallError::Rejected)) };
         let limit = match request {
@@ -150,16 +155,17 @@ impl ChunkServer {
 
     fn is_valid(&self, request: &Request) -> bool {
         match request {
-            Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState => true,
+            Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState | Request::ListLinks => true,
             Request::ListLeases | Request::Balance { .. } | Request::StoreEpoch { .. } => true,
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
-            Request::Put { chunks, .. } | Request::ReadBatch { chunks } => is_valid_batch(chunks),
+            Request::Put { chunks, .. } => is_valid_batch(chunks),
+            Request::Wan(request) => request.is_valid(self.layout.sites.len()),
             Request::Read { chunk, range } => chunk.is_valid() && chunk.is_aligned_range(range),
             Request::Copy { chunk, .. } => chunk.is_valid(),
             Request::Probe { chunks, .. } => chunks.len() <= MAX_BATCH_LENGTH && chunks.iter().all(ChunkId::is_valid),
             Request::Ensure { subtrees, purpose, .. } => {
-                let max_height = if *purpose == Purpose::Read { 0 } else { MAX_HEIGHT };
+                let max_height = if purpose.is_read() { 0 } else { MAX_HEIGHT };
                 subtrees.len() <= MAX_BATCH_LENGTH
                     && are_valid_subtrees(subtrees, max_height)
                     && !matches!(purpose, Purpose::Shipping { origin, .. } if origin.to_index() >= self.layout.sites.len())
@@ -215,11 +221,8 @@ impl ChunkServer {
                 Some(record) => return Ok(encode_message(&Reply::Data, &[&record.proof, &record.data])),
                 None => Reply::Failed(ChunkError::Unavailable),
             },
-            Request::ReadBatch { chunks } => {
-                let records =
-                    join_all(chunks.iter().map(|chunk| self.read_chunk(*chunk, chunk.get_full_range()))).await;
-                let parts: Vec<_> = records.iter().flatten().map(|record| &record.data[..]).collect();
-                return Ok(encode_message(&Reply::Present(records.iter().map(Option::is_some).collect()), &parts));
+            Request::Wan(request) => {
+                return Box::pin(self.wan.execute_request(request)).await.ok_or(CallError::Rejected);
             }
             Request::Probe { chunks, retain_epoch, .. } => {
                 let mut flags = Vec::with_capacity(chunks.len());
@@ -243,6 +246,7 @@ impl ChunkServer {
                 if is_renewed { Reply::Done } else { Reply::Pending }
             }
             Request::GetStatus => Reply::Status(self.get_status()),
+            Request::ListLinks => Reply::Links(self.wan.list_link_statuses()),
             Request::GetState => Reply::State(NodeState {
                 incarnation: self.incarnation,
                 change_count: self.store.get_added_count()

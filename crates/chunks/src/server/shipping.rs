@@ -1,68 +1,72 @@
-//! Fetching chunks and subtrees from other sites.
+//! Makes this site hold chunks and subtrees, by fetching what it lacks from other sites.
 //!
 //! Every request for a chunk goes to the chunk's coordinator, which runs one transfer for all of them, so the chunk
 //! crosses the WAN once per site. The coordinator of a page then requests the page's children from their coordinators,
 //! and finally marks the subtree complete. Versions share most of their subtrees, so a new version costs only its new
 //! pages. A page waits only for lower subtrees, and each height has its own slots, so the recursion cannot deadlock.
 //!
-//! Small chunks are tried in batches first, by whichever node is asked.
+//! Small chunks are tried in batches first.
 
 use std::cell::RefCell;
-use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{Either, join_all, select};
+use futures_util::future::{try_join, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_runtime::HashMap;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::small_chunks::{ship_batch, split_into_batches};
 use super::store::Store;
-use crate::ChunkError;
-use crate::chunk::{ChunkId, MAX_CHUNK_BYTES};
+use super::wan::Wan;
+use crate::chunk::{BLOCK_BYTES, ChunkId};
 use crate::manifest::decode_page;
 use crate::protocol::{Purpose, PutMessage, Subtree, list_subtrees};
 use crate::replicas::{QUORUM, Replicas};
 use crate::single_flight::SingleFlight;
-use crate::window::Window;
+use crate::{ChunkError, Priority};
 
 /// The subtrees of one request that are queued at a time. It keeps a large file from starving the others.
-const REQUEST_CONCURRENCY: usize = 32;
+const REQUEST_CONCURRENCY: usize = 64;
 /// The pages whose children are requested at a time, for each purpose and height.
 const PAGE_CONCURRENCY: usize = 4;
-/// Smaller chunks have their own window, so that small files and pages do not wait behind large files.
-const BULK_CHUNK_BYTES: usize = MAX_CHUNK_BYTES / 4;
+/// The chunks that are queued on a link, in flight or being stored, for each purpose. At a round-trip time of 250 ms, it
+/// allows 2 Gbit/s per node.
+const TRANSFER_BYTES: usize = 96 << 20;
+/// A caller repeats a pending request at once, so work that none has asked for in this time is no longer needed.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Keyed by subject, purpose and epoch.
+type Tasks<Subject, Output> = SingleFlight<(Subject, Purpose, u64), Result<Output, ChunkError>>;
 
 pub struct Shipping {
     store: Rc<Store>,
     replicas: Rc<Replicas>,
-    /// Yields the chunks that are left. The keys of all tasks include the epoch.
-    batch_tasks: SingleFlight<(Vec<ChunkId>, Purpose, u64), Vec<ChunkId>>,
-    subtree_tasks: SingleFlight<(Subtree, Purpose, u64), Result<(), ChunkError>>,
-    /// A transfer yields the time that it spent fetching.
-    transfers: SingleFlight<(ChunkId, u64), (Result<(), ChunkError>, Duration)>,
-    /// Keyed by purpose, and by whether the chunks are bulk.
-    windows: RefCell<HashMap<(Purpose, bool), Rc<Window>>>,
+    wan: Rc<Wan>,
+    /// Yields the chunks that are left.
+    batch_tasks: Tasks<Vec<ChunkId>, Vec<ChunkId>>,
+    subtree_tasks: Tasks<Subtree, ()>,
+    transfer_budgets: RefCell<HashMap<(Purpose, Priority), Arc<Semaphore>>>,
     /// Keyed by purpose and height.
     page_slots: RefCell<HashMap<(Purpose, u8), Rc<Semaphore>>>,
 }
 
 impl Shipping {
-    pub fn new(store: Rc<Store>, replicas: Rc<Replicas>) -> Rc<Self> {
+    pub fn new(store: Rc<Store>, replicas: Rc<Replicas>, wan: Rc<Wan>) -> Rc<Self> {
         Rc::new(Self {
             batch_tasks: SingleFlight::new(replicas.runtime.clone()),
             subtree_tasks: SingleFlight::new(replicas.runtime.clone()),
-            transfers: SingleFlight::new(replicas.runtime.clone()),
-            windows: RefCell::default(),
+            transfer_budgets: RefCell::default(),
             page_slots: RefCell::default(),
             store,
             replicas,
+            wan,
         })
     }
 
-    /// Work that has started continues if this future is dropped, and a repeated request joins it.
+    /// Work that has started continues for a while if this future is dropped, and a repeated request joins it.
     pub async fn ensure_subtrees(
         self: &Rc<Self>,
         mut subtrees: Vec<Subtree>,
@@ -70,37 +74,54 @@ impl Shipping {
         epoch: u64,
     ) -> Result<(), ChunkError> {
         let epoch = self.raise_to_node_epoch(epoch);
-        if purpose != Purpose::Read {
-            self.ship_small_chunks(&mut subtrees, purpose, epoch).await;
+        if purpose.is_read() {
+            return self.join_subtree_tasks(subtrees, purpose, epoch).await;
         }
-        let tasks = subtrees
-            .into_iter()
-            .filter(|subtree| purpose == Purpose::Read || !self.store.index.is_complete(subtree, epoch))
-            .map(|subtree| {
-                let task = self.clone().ensure_subtree(subtree, purpose, epoch);
-                self.subtree_tasks.start_task((subtree, purpose, epoch), task).join()
-            });
-        stream::iter(tasks).buffer_unordered(REQUEST_CONCURRENCY).try_collect().await
-    }
-
-    /// Removes the small chunks that the site then holds from `subtrees`.
-    async fn ship_small_chunks(&self, subtrees: &mut Vec<Subtree>, purpose: Purpose, epoch: u64) {
-        let chunks = subtrees.extract_if(.., |subtree| subtree.is_small_chunk()).map(|subtree| subtree.chunk);
-        let batches = split_into_batches(chunks).into_iter().map(|chunks| {
-            let task =
-                ship_batch(self.replicas.clone(), self.get_window(purpose, false), chunks.clone(), purpose, epoch);
-            self.batch_tasks.start_task((chunks, purpose, epoch), task).join()
+        let small_chunks = subtrees.extract_if(.., |subtree| subtree.is_small_chunk()).map(|subtree| subtree.chunk);
+        let batches = split_into_batches(small_chunks).into_iter().map(async |chunks| {
+            let task = self.clone().ensure_batch(chunks.clone(), purpose, epoch);
+            let left = self.batch_tasks.run_while_awaited((chunks, purpose, epoch), ABANDONMENT_TIMEOUT, task).await?;
+            let subtrees = left.into_iter().map(|chunk| Subtree { chunk, height: 0 }).collect();
+            self.join_subtree_tasks(subtrees, purpose, epoch).await
         });
-        subtrees.extend(join_all(batches).await.concat().into_iter().map(|chunk| Subtree { chunk, height: 0 }));
+        subtrees.retain(|subtree| !self.store.index.is_complete(subtree, epoch));
+        try_join(try_join_all(batches), self.join_subtree_tasks(subtrees, purpose, epoch)).await.map(drop)
     }
 
-    fn get_window(&self, purpose: Purpose, is_bulk: bool) -> Rc<Window> {
-        self.windows.borrow_mut().entry((purpose, is_bulk)).or_default().clone()
+    async fn join_subtree_tasks(
+        self: &Rc<Self>,
+        subtrees: Vec<Subtree>,
+        purpose: Purpose,
+        epoch: u64,
+    ) -> Result<(), ChunkError> {
+        let tasks = subtrees.into_iter().map(|subtree| {
+            let task = self.clone().ensure_subtree(subtree, purpose, epoch);
+            self.subtree_tasks.run_while_awaited((subtree, purpose, epoch), ABANDONMENT_TIMEOUT, task)
+        });
+        stream::iter(tasks).buffer_unordered(REQUEST_CONCURRENCY).try_collect().await
     }
 
     /// A round that has found a page absent does not mark its children, so older marks of completeness do not count.
     fn raise_to_node_epoch(&self, epoch: u64) -> u64 {
         epoch.max(self.store.index.get_epoch())
+    }
+
+    async fn reserve_bytes(&self, chunks: &[ChunkId], purpose: Purpose) -> OwnedSemaphorePermit {
+        let (key, create_budget) =
+            ((purpose, purpose.get_priority(&chunks[0])), || Semaphore::new(TRANSFER_BYTES).into());
+        let budget = self.transfer_budgets.borrow_mut().entry(key).or_insert_with(create_budget).clone();
+        let weight = chunks.iter().map(ChunkId::get_length).sum::<usize>().max(BLOCK_BYTES);
+        budget.acquire_many_owned(weight as u32).await.expect("the semaphore is never closed")
+    }
+
+    async fn ensure_batch(
+        self: Rc<Self>,
+        chunks: Vec<ChunkId>,
+        purpose: Purpose,
+        epoch: u64,
+    ) -> Result<Vec<ChunkId>, ChunkError> {
+        let _permit = self.reserve_bytes(&chunks, purpose).await;
+        ship_batch(&self.replicas, &self.wan, chunks, purpose, epoch).await
     }
 
     async fn ensure_subtree(self: Rc<Self>, subtree: Subtree, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
@@ -112,70 +133,34 @@ impl Shipping {
             let _permit = slots.acquire().await;
             let page = self.fetch_chunk(chunk, true, purpose).await?;
             let (mut children, epoch) = (list_subtrees(&decode_page(&page, height)?), self.raise_to_node_epoch(epoch));
-            self.ship_small_chunks(&mut children, purpose, epoch).await;
+            // One round of probes is cheaper than one by each coordinator.
+            let small_chunks: Vec<_> =
+                children.extract_if(.., |child| child.is_small_chunk()).map(|child| child.chunk).collect();
+            let missing = self.replicas.list_missing_chunks(&small_chunks, epoch).await;
+            children.extend(missing.into_iter().map(|(chunk, _)| Subtree { chunk, height: 0 }));
             self.replicas.ensure_subtrees(children, purpose, epoch).await?;
         }
         self.store.index.mark_complete(&subtree, epoch);
         Ok(())
     }
 
-    /// A transfer is registered only once it has a reservation in a window, so joining it never means joining a queue.
-    async fn ensure_chunk(self: &Rc<Self>, chunk: ChunkId, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
-        let window = self.get_window(purpose, chunk.get_length() > BULK_CHUNK_BYTES);
-        let permit = window.reserve_bytes(chunk.get_length()).await;
-        let (result, latency) =
-            self.transfers.start_task((chunk, epoch), self.clone().transfer_chunk(chunk, purpose, epoch)).join().await;
-        window.release_bytes(permit, latency);
-        result
-    }
-
-    async fn transfer_chunk(
-        self: Rc<Self>,
-        chunk: ChunkId,
-        purpose: Purpose,
-        epoch: u64,
-    ) -> (Result<(), ChunkError>, Duration) {
-        let replicas = &self.replicas;
+    async fn ensure_chunk(&self, chunk: ChunkId, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
+        let _permit = self.reserve_bytes(&[chunk], purpose).await;
+        let (replicas, _transfer) = (&self.replicas, self.wan.get_transfer(chunk));
         let holder_count =
             replicas.list_missing_chunks(&[chunk], epoch).await.first().map_or(QUORUM, |(_, count)| *count);
         // A reader's request can mean that the replicas are corrupt, which a probe does not detect.
-        if holder_count == QUORUM && purpose != Purpose::Read {
-            return (Ok(()), Duration::ZERO);
+        if holder_count == QUORUM && !purpose.is_read() {
+            return Ok(());
         }
-        let start = replicas.runtime.get_monotonic_time();
-        let message = self
-            .fetch_chunk(chunk, holder_count > 0, purpose)
-            .await
-            .map(|data| PutMessage::new(chunk, &data, epoch, replicas.get_placement_epoch()));
-        let latency = replicas.runtime.get_monotonic_time() - start;
-        (async { replicas.write_chunk(&message?).await }.await, latency)
+        let data = self.fetch_chunk(chunk, holder_count > 0, purpose).await?;
+        replicas.write_chunk(&PutMessage::new(chunk, &data, epoch, replicas.get_placement_epoch())).await
     }
 
-    /// Tries this site if it has a copy, then the origin, then whichever node of any site first says that it has one.
     async fn fetch_chunk(&self, chunk: ChunkId, has_local_copy: bool, purpose: Purpose) -> Result<Bytes, ChunkError> {
-        let (replicas, range) = (&self.replicas, chunk.get_full_range());
-        if has_local_copy && let Some(data) = replicas.read_local(chunk, range.clone()).await {
+        if has_local_copy && let Some(data) = self.replicas.read_local(chunk, chunk.get_full_range()).await {
             return Ok(data);
         }
-        let Purpose::Shipping { origin, .. } = purpose else { return replicas.read_from_any_node(chunk).await };
-        // One replica can lag, so the next one is tried. Silence can mean a partition, which the probes handle.
-        for node in replicas.list_responsive_first(origin, &chunk).into_iter().take(QUORUM) {
-            if replicas.rpc.check_suspect(node) {
-                break;
-            }
-            let mut read = pin!(replicas.read_replica(node, chunk, range.clone()));
-            // On a congested link the probes are as slow as the read, so the chunk rarely crosses it twice.
-            let hedge = pin!(async {
-                replicas.rpc.wait_until_overdue(node).await;
-                replicas.read_from_holders(chunk, |holder| holder != node).await
-            });
-            match select(&mut read, hedge).await {
-                Either::Left((Some(data), _)) | Either::Right((Ok(data), _)) => return Ok(data),
-                Either::Left((None, _)) if replicas.rpc.check_suspect(node) => break,
-                Either::Left((None, _)) => {}
-                Either::Right((Err(error), _)) => return read.await.ok_or(error),
-            }
-        }
-        replicas.read_from_any_node(chunk).await
+        self.wan.get_transfer(chunk).fetch_chunk(purpose.get_origin(), purpose.get_priority(&chunk)).await
     }
 }

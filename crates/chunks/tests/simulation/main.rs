@@ -5,4 +5,5 @@ mod cluster;
 mod collection;
 mod durability;
 mod editor;
+mod limited_links;
 mod shipping;

@@ -12,12 +12,24 @@ use crate::cluster::{Cluster, HOME, MIB, PRIORITY, SITES, create_tiny_options};
 const REMOTE: SiteId = SITES[1];
 const THIRD: SiteId = SITES[2];
 
+/// Ships a file of `length` bytes, so that later transfers do not start with a small window.
+async fn measure_link(cluster: &Cluster, length: usize) {
+    let (manifest, _) = cluster.write_file(length, ChunkOptions::default()).await;
+    cluster
+        .start_client(REMOTE, ChunkOptions::default())
+        .ensure_content_local(&manifest, HOME, PRIORITY)
+        .await
+        .unwrap();
+    cluster.server_traffic.wan_received_bytes.take();
+}
+
 #[test]
 fn each_chunk_crosses_a_long_link_once_and_many_are_in_flight() {
     Simulation::run(1, async |simulation| {
         simulation.set_wan_conditions(LinkConditions::with_delay(Duration::from_millis(125), Duration::ZERO));
         let cluster = Cluster::start(simulation, 2, 3).await;
         let (manifest, content) = cluster.write_file(64 * MIB, ChunkOptions::default()).await;
+        measure_link(&cluster, 64 * MIB).await;
         let start = simulation.get_time();
         let clients = [0; 5].map(|_| cluster.start_client(REMOTE, ChunkOptions::default()));
         let results =
@@ -49,8 +61,9 @@ fn a_new_version_costs_only_its_new_pages() {
         cluster.server_traffic.call_count.take();
         receiver.ensure_content_local(&manifest, HOME, PRIORITY).await.unwrap();
         let call_count = cluster.server_traffic.call_count.get();
-        // The path has at most 10 chunks. Each costs 3 probes, 1 fetch, 3 puts, 1 page read and 4 calls for children.
-        assert!(call_count <= 10 * 12, "{call_count} calls for one new path in a tree of over 1300 chunks");
+        // The path has at most 10 chunks. Each costs 3 probes, 1 fetch, 3 puts, 1 page read, 4 calls for children,
+        // and 3 reports to the scheduler of the link.
+        assert!(call_count <= 10 * 15, "{call_count} calls for one new path in a tree of over 1300 chunks");
 
         simulation.cut_link(HOME, REMOTE);
         cluster.assert_content(REMOTE, &manifest, &content).await;
@@ -181,6 +194,7 @@ fn a_silent_node_of_either_site_delays_shipping_by_less_than_its_silence_timeout
         Simulation::run(7, async |simulation| {
             let cluster = Cluster::start(simulation, 2, 3).await;
             let (manifest, content) = cluster.write_file(16 * MIB, ChunkOptions::default()).await;
+            measure_link(&cluster, 16 * MIB).await;
             cluster.get_process(NodeId { site, index: 0 }).pause();
             let start = simulation.get_time();
             cluster
@@ -206,6 +220,7 @@ fn small_files_share_requests_and_an_unavailable_one_fails_alone() {
         let cluster = Cluster::start(simulation, 3, 3).await;
         let files = join_all([0; 200].map(|_| cluster.write_file(16 << 10, ChunkOptions::default()))).await;
         let writer = cluster.start_client(THIRD, ChunkOptions::default());
+        measure_link(&cluster, 16 * MIB).await;
         let unavailable = writer.write_content(&cluster.generate_bytes(16 << 10)).await.unwrap();
         simulation.sleep(Duration::from_secs(10)).await;
         simulation.cut_link(THIRD, REMOTE);
@@ -222,8 +237,9 @@ fn small_files_share_requests_and_an_unavailable_one_fails_alone() {
             )
         };
         assert_eq!(ship_files(&files[..100]).await, [Ok(()); 100]);
-        // Two batches, each of 3 probes, 3 reads and 3 puts.
-        assert!(cluster.server_traffic.call_count.get() <= 2 * 9);
+        // One batch for each coordinator: 3 probes, 3 puts, and up to 4 pieces, each with a report.
+        let call_count = cluster.server_traffic.call_count.get();
+        assert!(call_count <= 3 * 14, "{call_count} calls");
         let (results, failure) =
             join(ship_files(&files[100..]), receiver.ensure_content_local(&unavailable, HOME, PRIORITY)).await;
         assert_eq!((&results[..], failure), (&[Ok(()); 100][..], Err(ChunkError::Unavailable)));

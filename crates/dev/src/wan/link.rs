@@ -21,8 +21,9 @@ const MINIMUM_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_COUNT: u32 = 8;
 /// The longest that one segment occupies a link of limited bandwidth, so that connections share it fairly.
 const MAX_SEGMENT_DURATION: Duration = Duration::from_millis(2);
-/// How far ahead of its transmission a segment is accepted. It covers the resolution of timers.
-const QUEUE_DURATION: Duration = Duration::from_millis(10);
+/// The buffer of a router, which all connections share in arrival order. Senders that keep it full delay everyone by this
+/// much. Beyond it, connections take turns, as TCP's reaction to drops would make them.
+const QUEUE_DURATION: Duration = Duration::from_millis(500);
 
 pub struct Link {
     pub round_trip_time: Duration,

@@ -1,0 +1,268 @@
+//! The rate at which a whole site requests bytes from another, and the window that limits the bytes in flight.
+//!
+//! The link's capacity is the highest rate at which bytes have recently arrived. Requests are paced at that rate: faster
+//! while the link's queue is empty, and slower while it is longer than a target. The queue is measured by the fastest recent
+//! piece, so one that a disk or a retransmission has delayed does not slow the link, and on a lossy link every TCP
+//! connection is kept busy.
+//!
+//! If the opposite direction is busy, requests wait in its queue. Each change of that queue would then bunch or spread the
+//! replies, which changes this queue, and the two would oscillate. So replies do not release the next requests: the window
+//! matters only at the start and when the link slows down. And the sender holds each reply until a time that allows for
+//! the usual wait of a request.
+//!
+//! Latencies and delays are in seconds, and rates in bytes per second.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::delay::{RecentMinimum, is_drain_time};
+use crate::chunk::{BLOCK_BYTES, MAX_CHUNK_BYTES};
+use crate::wan_protocol::{LinkEstimate, MAX_REQUEST_MARGIN, Sample};
+
+/// 0.5 Mbit/s.
+const MIN_RATE: f64 = 62_500.0;
+const MIN_WINDOW_BYTES: f64 = (64 << 10) as f64;
+/// Takes 0.4 s on a link of 5 Mbit/s.
+const INITIAL_WINDOW_BYTES: f64 = (256 << 10) as f64;
+/// The growth of the window in a round trip, until the link first has a queue.
+const STARTUP_GAIN: f64 = 4.0;
+/// The window's margin over what pacing keeps in flight.
+const WINDOW_GAIN: f64 = 1.25;
+/// The window is that of a delay between these two. The upper one limits the queues of single connections.
+const MIN_WINDOW_DELAY: f64 = 0.1;
+const MAX_WINDOW_DELAY: f64 = 1.0;
+/// The transmission time of a piece. It is small beside the target delay, and lets many connections work at once.
+const PIECE_DURATION: f64 = 0.003;
+/// The transmission time of the smallest piece at 2 Mbit/s.
+const MAX_PIECE_DURATION: f64 = 0.065;
+
+/// The target queueing delay at the lowest rate.
+const MAX_TARGET_DELAY: f64 = 0.1;
+/// The target falls by this much for each doubling of the rate, so among links that share a bottleneck the slower ones gain.
+const TARGET_DELAY_STEP: f64 = 0.004;
+/// The queue counts as empty below this delay.
+const EMPTY_QUEUE_DELAY: f64 = 0.02;
+/// Above this delay the link has become slower, and earlier rates no longer count.
+const OVERLOAD_DELAY: f64 = 0.25;
+const MAX_STABLE_OVERLOAD_COUNT: u32 = 3;
+/// The time in which the queue returns to its target, as a multiple of the time that feedback takes.
+const CORRECTION_FACTOR: f64 = 2.5;
+const MIN_PACING_GAIN: f64 = 0.5;
+const DRAIN_PACING_GAIN: f64 = 0.6;
+/// While the queue stays empty, pacing exceeds the capacity by a share that doubles in each round.
+const MIN_PROBE_SHARE: f64 = 0.04;
+const MAX_PROBE_SHARE: f64 = 1.0;
+/// The limit of that share while requests do not use the capacity.
+const IDLE_PROBE_SHARE: f64 = 0.25;
+/// The capacity is the highest rate of this many rounds in which the link had a queue.
+const RATE_HISTORY_LENGTH: usize = 8;
+/// The request margin is this multiple of the recent delay of requests. It shrinks by a share of the time that passes,
+/// which is the share by which replies then exceed their pace.
+const REQUEST_MARGIN_GAIN: f64 = 1.5;
+const REQUEST_MARGIN_DECAY: f64 = 0.01;
+/// At the end of the startup, pieces have arrived at the link's rate for at least this long.
+const BURST_SECONDS: f64 = 0.1;
+
+/// The queueing delay is the least one of the pieces that have arrived in this time.
+const DELAY_FILTER_SECONDS: f64 = 0.2;
+/// Pieces that arrive within this time are recorded together.
+const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(5);
+
+/// The most bytes that one request asks for.
+pub fn get_piece_bytes(estimate: Option<LinkEstimate>) -> usize {
+    let byte_count = estimate.map_or(0.0, |estimate| estimate.bytes_per_second as f64 * PIECE_DURATION) as usize;
+    (byte_count / BLOCK_BYTES * BLOCK_BYTES).clamp(BLOCK_BYTES, MAX_CHUNK_BYTES)
+}
+
+struct Arrival {
+    time: Duration,
+    byte_count: u64,
+    min_delay: f64,
+    min_request_delay: Duration,
+    max_latency: Duration,
+}
+
+pub struct CongestionController {
+    /// Of the time that a piece takes without the waits of its request and of its reply at the sender.
+    base_latency: RecentMinimum,
+    /// The latency above the base, weighted by bytes, over about one window.
+    mean_delay: f64,
+    queueing_delay: f64,
+    request_margin: Duration,
+    /// Those of the last round, and the one before them. The newest is first.
+    arrivals: VecDeque<Arrival>,
+    /// The longest latency in `arrivals`, or zero while nothing is known about the link.
+    max_latency: Duration,
+    /// The highest rate of each round. The newest is first.
+    rates: VecDeque<f64>,
+    /// A round lasts a little longer than a round trip.
+    round_end: Duration,
+    /// At the start of the round.
+    round_queueing_delay: f64,
+    /// The consecutive rounds in which the delay has stayed the same, above [`OVERLOAD_DELAY`].
+    stable_overload_count: u32,
+    probe_share: f64,
+    /// `None` once pacing has begun.
+    startup_window_bytes: Option<f64>,
+}
+
+impl Default for CongestionController {
+    fn default() -> Self {
+        Self {
+            base_latency: RecentMinimum::default(),
+            mean_delay: 0.0,
+            queueing_delay: 0.0,
+            request_margin: Duration::ZERO,
+            arrivals: VecDeque::new(),
+            max_latency: Duration::ZERO,
+            rates: VecDeque::from([0.0]),
+            round_end: Duration::ZERO,
+            round_queueing_delay: 0.0,
+            stable_overload_count: 0,
+            probe_share: 0.0,
+            startup_window_bytes: Some(INITIAL_WINDOW_BYTES),
+        }
+    }
+}
+
+impl CongestionController {
+    /// `None` while nothing is known about the link.
+    pub fn get_estimate(&self) -> Option<LinkEstimate> {
+        let estimate = LinkEstimate {
+            bytes_per_second: self.get_capacity() as u64,
+            max_latency: self.max_latency,
+            request_margin: self.request_margin,
+        };
+        (!self.max_latency.is_zero()).then_some(estimate)
+    }
+
+    /// Continues from the `estimate` of an earlier controller, unless this one has its own.
+    pub fn adopt_estimate(&mut self, estimate: LinkEstimate) {
+        if self.get_estimate().is_none() {
+            (self.rates[0], self.max_latency) = (estimate.bytes_per_second as f64, estimate.max_latency);
+            self.base_latency.record_value(estimate.max_latency.as_secs_f64(), Duration::ZERO);
+            self.startup_window_bytes = None;
+        }
+    }
+
+    pub fn get_window_bytes(&self) -> u64 {
+        let base_latency = self.base_latency.get_minimum() + self.request_margin.as_secs_f64();
+        let latency = (base_latency + self.mean_delay.max(MIN_WINDOW_DELAY)) * (1.0 + self.probe_share);
+        let window_bytes = self.get_capacity() * latency.min(base_latency + MAX_WINDOW_DELAY) * WINDOW_GAIN;
+        self.startup_window_bytes.unwrap_or(window_bytes.max(MIN_WINDOW_BYTES)) as u64
+    }
+
+    /// The time from a request for `byte_count` to the next one. `wall_time` is in nanoseconds.
+    pub fn get_pacing_interval(&self, byte_count: u64, wall_time: u64) -> Duration {
+        if self.startup_window_bytes.is_some() {
+            return Duration::ZERO;
+        }
+        let capacity = self.get_capacity();
+        let target_delay = MAX_TARGET_DELAY - TARGET_DELAY_STEP * (capacity / MIN_RATE).log2();
+        let correction = (target_delay - self.queueing_delay) / (CORRECTION_FACTOR * self.get_round_seconds());
+        let gain = if self.probe_share > 0.0 { 1.0 + self.probe_share.max(correction) } else { 1.0 + correction };
+        let gain = if is_drain_time(wall_time) { gain.min(DRAIN_PACING_GAIN) } else { gain };
+        Duration::from_secs_f64(byte_count as f64 / (capacity * gain.max(MIN_PACING_GAIN)))
+    }
+
+    pub fn record_sample(&mut self, sample: Sample, now: Duration) {
+        let (latency, in_flight_bytes) = (sample.latency.as_secs_f64().max(1e-6), sample.in_flight_bytes.max(1) as f64);
+        let wait = sample.request_delay.saturating_add(sample.hold_duration).as_secs_f64().min(latency);
+        let delay = self.base_latency.record_value(latency - wait, now);
+        self.mean_delay += (delay - self.mean_delay) * (sample.byte_count as f64 / in_flight_bytes).min(0.25);
+        self.record_arrival(sample, delay, now);
+
+        if let Some(window_bytes) = &mut self.startup_window_bytes {
+            if delay < EMPTY_QUEUE_DELAY {
+                *window_bytes = window_bytes.max(in_flight_bytes * STARTUP_GAIN);
+            }
+            // The link is idle between bursts, so a whole round understates its rate.
+            self.rates[0] = self.rates[0].max(self.get_arrival_rate(BURST_SECONDS, now));
+            if self.mean_delay > BURST_SECONDS / 2.0 {
+                self.startup_window_bytes = None;
+            }
+            return;
+        }
+        let arrival_rate = self.get_arrival_rate(self.get_round_seconds(), now);
+        if self.queueing_delay >= EMPTY_QUEUE_DELAY {
+            self.probe_share = 0.0;
+        }
+        if now >= self.round_end {
+            self.start_round(arrival_rate, now);
+        }
+        self.rates[0] = self.rates[0].max(arrival_rate);
+    }
+
+    fn record_arrival(&mut self, Sample { byte_count, latency, request_delay, .. }: Sample, delay: f64, now: Duration) {
+        let elapsed = self.arrivals.front().map_or(Duration::MAX, |newest| now - newest.time);
+        if elapsed >= ARRIVAL_RESOLUTION {
+            self.request_margin = self.request_margin.saturating_sub(elapsed.mul_f64(REQUEST_MARGIN_DECAY));
+            let (min_delay, min_request_delay) = (delay, request_delay);
+            self.arrivals.push_front(Arrival {
+                time: now,
+                byte_count: 0,
+                min_delay,
+                min_request_delay,
+                max_latency: latency,
+            });
+        }
+        let newest = &mut self.arrivals[0];
+        newest.byte_count += byte_count;
+        newest.min_delay = newest.min_delay.min(delay);
+        newest.min_request_delay = newest.min_request_delay.min(request_delay);
+        newest.max_latency = newest.max_latency.max(latency);
+        self.arrivals.truncate(self.count_arrivals(self.get_round_seconds(), now) + 1);
+
+        self.max_latency = self.arrivals.iter().map(|arrival| arrival.max_latency).fold(latency, Duration::max);
+        let recent = self.arrivals.iter().take(self.count_arrivals(DELAY_FILTER_SECONDS, now));
+        self.queueing_delay = recent.clone().map(|arrival| arrival.min_delay).fold(delay, f64::min);
+        let request_delay = recent.map(|arrival| arrival.min_request_delay).fold(request_delay, Duration::min);
+        let margin = request_delay.min(MAX_REQUEST_MARGIN).mul_f64(REQUEST_MARGIN_GAIN).min(MAX_REQUEST_MARGIN);
+        self.request_margin = self.request_margin.max(margin);
+    }
+
+    /// Those of the last `seconds`.
+    fn count_arrivals(&self, seconds: f64, now: Duration) -> usize {
+        self.arrivals.partition_point(|arrival| (now - arrival.time).as_secs_f64() < seconds)
+    }
+
+    /// The mean of the last `seconds`, and of the time that the oldest of its pieces took to transmit.
+    fn get_arrival_rate(&self, seconds: f64, now: Duration) -> f64 {
+        let count = self.count_arrivals(seconds, now);
+        let byte_count: u64 = self.arrivals.iter().take(count).map(|arrival| arrival.byte_count).sum();
+        let interval = self.arrivals.get(count).map_or(seconds, |earlier| (now - earlier.time).as_secs_f64());
+        byte_count as f64 / interval.min(seconds + MAX_PIECE_DURATION)
+    }
+
+    fn start_round(&mut self, arrival_rate: f64, now: Duration) {
+        self.round_end = now + Duration::from_secs_f64(self.get_round_seconds());
+        let change = self.queueing_delay - std::mem::replace(&mut self.round_queueing_delay, self.queueing_delay);
+        let is_stable_overload = self.queueing_delay > OVERLOAD_DELAY && change.abs() < EMPTY_QUEUE_DELAY;
+        self.stable_overload_count = if is_stable_overload { self.stable_overload_count + 1 } else { 0 };
+        let capacity = self.get_capacity();
+        if self.queueing_delay < EMPTY_QUEUE_DELAY {
+            let max_share = if arrival_rate > capacity / 2.0 { MAX_PROBE_SHARE } else { IDLE_PROBE_SHARE };
+            self.probe_share = (2.0 * self.probe_share).clamp(MIN_PROBE_SHARE, max_share);
+            return;
+        }
+        if self.queueing_delay > OVERLOAD_DELAY {
+            self.rates.clear();
+        }
+        // A queue of this link's making would have shrunk, so the route has changed, or other traffic keeps a queue.
+        if self.stable_overload_count == MAX_STABLE_OVERLOAD_COUNT {
+            let latency = std::mem::take(&mut self.base_latency).get_minimum() + self.queueing_delay;
+            self.base_latency.record_value(latency, now);
+        }
+        // A round with few requests says little about the link, so it can only halve the capacity.
+        self.rates.push_front(capacity / 2.0);
+        self.rates.truncate(RATE_HISTORY_LENGTH);
+    }
+
+    fn get_capacity(&self) -> f64 {
+        self.rates.iter().copied().fold(MIN_RATE, f64::max)
+    }
+
+    fn get_round_seconds(&self) -> f64 {
+        self.base_latency.get_minimum() + MAX_TARGET_DELAY
+    }
+}

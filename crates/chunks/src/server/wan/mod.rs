@@ -1,0 +1,170 @@
+//! Moves chunks from other sites to this node, at the rate of the link and in the order of their priorities.
+//!
+//! All nodes of a site share one *link* from each other site. One of them is its `scheduler`: it sizes the link's window
+//! (`congestion`), and gives it as credit to the nodes with the most urgent downloads. A node spends credit on *pieces*
+//! of chunks (`link`), which it reads through its `relay`. Downloads wait in the nodes' queues, not in the network, so
+//! metadata and urgent chunks pass them, and no waiting time counts towards a timeout.
+
+mod congestion;
+mod delay;
+mod download;
+mod link;
+mod relay;
+mod scheduler;
+mod scheduler_service;
+mod throughput;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::{Rc, Weak};
+
+use bytes::Bytes;
+use futures_util::future::Shared;
+use futures_util::{FutureExt, StreamExt};
+use pandofs_runtime::{HashMap, LocalBoxFuture};
+use pandofs_transport::{NodeId, SiteId};
+
+use self::download::Download;
+use self::link::Link;
+use self::relay::{find_sources, locate_chunk, read_piece, select_relay};
+use self::scheduler_service::SchedulerService;
+use super::store::Store;
+use crate::chunk::ChunkId;
+use crate::protocol::{Reply, encode_message};
+use crate::replicas::Replicas;
+use crate::wan_protocol::{WanReply, WanRequest};
+use crate::{ChunkError, LinkStatus, Priority};
+
+pub struct Wan {
+    node: NodeId,
+    store: Rc<Store>,
+    replicas: Rc<Replicas>,
+    /// Keyed by origin.
+    links: BTreeMap<SiteId, Rc<Link>>,
+    schedulers: BTreeMap<SiteId, Rc<SchedulerService>>,
+    transfers: RefCell<HashMap<ChunkId, Weak<Transfer>>>,
+    download_count: Cell<u64>,
+}
+
+/// All users of a chunk on this node share one transfer. It keeps the bytes until its last handle is dropped, which also
+/// cancels it.
+pub struct Transfer {
+    wan: Rc<Wan>,
+    chunk: ChunkId,
+    started: RefCell<Option<StartedTransfer>>,
+}
+
+#[derive(Clone)]
+struct StartedTransfer {
+    download: Rc<Download>,
+    result: Shared<LocalBoxFuture<'static, Result<Bytes, ChunkError>>>,
+}
+
+impl Wan {
+    pub fn start(node: NodeId, store: Rc<Store>, replicas: Rc<Replicas>) -> Rc<Self> {
+        let (mut links, mut schedulers) = (BTreeMap::new(), BTreeMap::new());
+        for origin in replicas.layout.list_sites().filter(|&site| site != node.site) {
+            links.insert(origin, Link::start(node, origin, replicas.clone()));
+            schedulers.insert(origin, SchedulerService::new(node, origin, replicas.clone()));
+        }
+        let (transfers, download_count) = Default::default();
+        Rc::new(Self { node, store, replicas, links, schedulers, transfers, download_count })
+    }
+
+    pub fn list_link_statuses(&self) -> Vec<LinkStatus> {
+        self.links.values().map(|link| link.get_status()).collect()
+    }
+
+    /// Returns the encoded reply, or `None` if `request` names this site as an origin.
+    pub async fn execute_request(&self, request: WanRequest) -> Option<Bytes> {
+        let reply = match request {
+            WanRequest::ReadPiece { ranges, reply_time } => {
+                return Some(read_piece(&self.replicas, &self.store, ranges, reply_time).await);
+            }
+            WanRequest::Locate { chunk } => Reply::Wan(locate_chunk(&self.replicas, chunk).await),
+            WanRequest::Report(report) => {
+                Reply::Wan(WanReply::Grant(self.schedulers.get(&report.origin)?.handle_report(&report)))
+            }
+            WanRequest::Grant { origin, grant } => {
+                self.links.get(&origin)?.apply_grant(grant);
+                Reply::Done
+            }
+        };
+        Some(encode_message(&reply, &[]))
+    }
+
+    /// Requests nothing yet. A caller that holds the result from before it finds the chunk missing until it has stored it
+    /// never makes the chunk cross a link a second time.
+    pub fn get_transfer(self: &Rc<Self>, chunk: ChunkId) -> Rc<Transfer> {
+        let mut transfers = self.transfers.borrow_mut();
+        transfers.get(&chunk).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let transfer = Rc::new(Transfer { wan: self.clone(), chunk, started: RefCell::default() });
+            transfers.insert(chunk, Rc::downgrade(&transfer));
+            transfer
+        })
+    }
+
+    /// Tries `origin`, and then every node that says that it can read the chunk, for as long as bytes arrive.
+    async fn run_download(self: Rc<Self>, download: Rc<Download>, origin: Option<SiteId>) -> Result<Bytes, ChunkError> {
+        if let Some(origin) = origin
+            && let Some(data) = self.read_source(&download, select_relay(&self.replicas, self.node, origin)).await
+        {
+            return Ok(data);
+        }
+        loop {
+            let missing_bytes = download.get_unrequested_bytes();
+            let mut sources = pin!(find_sources(&self.replicas, self.node, download.chunk));
+            while let Some(source) = sources.next().await {
+                if let Some(data) = self.read_source(&download, source).await {
+                    return Ok(data);
+                }
+            }
+            if download.get_unrequested_bytes() >= missing_bytes {
+                return Err(ChunkError::Unavailable);
+            }
+        }
+    }
+
+    /// The verified chunk, if `source` supplies all that `download` lacks.
+    async fn read_source(&self, download: &Rc<Download>, source: NodeId) -> Option<Bytes> {
+        let chunk = download.chunk;
+        let Some(link) = self.links.get(&source.site) else {
+            return self.replicas.read_replica(source, chunk, chunk.get_full_range()).await;
+        };
+        link.fetch_ranges(download, source).await;
+        let mut parts = download.take_parts()?;
+        let mut verify_parts = move || {
+            let data = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
+            (ChunkId::compute(&data) == chunk).then_some(data)
+        };
+        if chunk.is_small() { verify_parts() } else { self.replicas.runtime.run_blocking(verify_parts).await }
+    }
+}
+
+impl Transfer {
+    /// Starts the transfer, or joins it and raises its priority. Waits for as long as a holder answers.
+    pub async fn fetch_chunk(&self, origin: Option<SiteId>, priority: Priority) -> Result<Bytes, ChunkError> {
+        let wan = &self.wan;
+        let key = (priority, wan.replicas.runtime.get_monotonic_time(), wan.download_count.get());
+        wan.download_count.update(|count| count + 1);
+        let usable = self.started.take().filter(|started| !matches!(started.result.peek(), Some(Err(_))));
+        let started = usable.unwrap_or_else(|| {
+            let download = Rc::new(Download::new(self.chunk, key));
+            let result = wan.clone().run_download(download.clone(), origin).boxed_local().shared();
+            StartedTransfer { download, result }
+        });
+        let StartedTransfer { download, result } = self.started.borrow_mut().insert(started).clone();
+        if priority < download.key.get().0 {
+            let previous_key = download.key.replace(key);
+            download.source.get().inspect(|source| wan.links[&source.site].move_download(&previous_key));
+        }
+        result.await
+    }
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.wan.transfers.borrow_mut().remove(&self.chunk);
+    }
+}

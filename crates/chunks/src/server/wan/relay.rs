@@ -1,0 +1,126 @@
+//! A node reads from another site through one node there, its *relay*, which reads from the replicas.
+//!
+//! So two sites need connections in proportion to their nodes, not to the square. Few connections stay open and busy,
+//! and a transfer pays for no handshake and no TCP slow start.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{Either, join_all, select};
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{Stream, StreamExt};
+use pandofs_transport::{NodeId, REPLICA_COUNT, SiteId};
+
+use crate::chunk::ChunkId;
+use crate::placement::{list_members, list_previous_nodes, place_chunk};
+use crate::protocol::{Reply, Request, encode_message};
+use crate::replicas::Replicas;
+use crate::server::store::Store;
+use crate::wan_protocol::{ChunkRange, MAX_REQUEST_MARGIN, WanReply, WanRequest};
+
+/// How long a relay waits for its own disk before it asks the other replicas.
+const OWN_READ_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The relay of `node` at `site`, or one of the next two nodes while it is overdue.
+pub fn select_relay(replicas: &Replicas, node: NodeId, site: SiteId) -> NodeId {
+    let indexes = &replicas.membership.get_map(site).chunk_nodes.current;
+    let get_relay = |offset| NodeId { site, index: indexes[(usize::from(node.index) + offset) % indexes.len()] };
+    (0..REPLICA_COUNT).map(get_relay).find(|&relay| !replicas.rpc.check_overdue(relay)).unwrap_or_else(|| get_relay(0))
+}
+
+/// The nodes of all sites from which `node` can read `chunk`, in the order of their answers.
+pub fn find_sources(replicas: &Replicas, node: NodeId, chunk: ChunkId) -> impl Stream<Item = NodeId> {
+    let search_site = move |site| {
+        let sources = async move {
+            let (relay, candidates) = match site == node.site {
+                // A chunk that is being moved is not on the nodes where it is placed.
+                true => (None, list_members(&replicas.membership, site)),
+                false => ask_relay(replicas, select_relay(replicas, node, site), chunk).await,
+            };
+            stream::iter(relay).chain(replicas.find_holders(chunk, candidates))
+        };
+        stream::once(sources).flatten().boxed_local()
+    };
+    stream::select_all(replicas.layout.list_sites().map(search_site))
+}
+
+/// Returns `relay` if it can read `chunk`, and the other nodes of its site that are worth asking.
+async fn ask_relay(replicas: &Replicas, relay: NodeId, chunk: ChunkId) -> (Option<NodeId>, Vec<NodeId>) {
+    let request = Request::Wan(WanRequest::Locate { chunk });
+    let (query, overdue) = (pin!(replicas.send_query(relay, &request)), pin!(replicas.rpc.wait_until_overdue(relay)));
+    let placed_nodes = list_placed_nodes(replicas, relay.site, &chunk);
+    match select(query, overdue).await {
+        Either::Left((Some((Reply::Wan(WanReply::Held), _)), _)) => (Some(relay), placed_nodes),
+        Either::Left((Some((Reply::Wan(WanReply::NotHeld { candidate_indexes }), _)), _)) => {
+            (None, candidate_indexes.into_iter().map(|index| NodeId { index, ..relay }).collect())
+        }
+        _ => (None, placed_nodes),
+    }
+}
+
+fn list_placed_nodes(replicas: &Replicas, site: SiteId, chunk: &ChunkId) -> Vec<NodeId> {
+    [&place_chunk(&replicas.membership, site, chunk)[..], &list_previous_nodes(&replicas.membership, site, chunk)]
+        .concat()
+}
+
+/// Serves [`WanRequest::Locate`].
+pub async fn locate_chunk(replicas: &Replicas, chunk: ChunkId) -> WanReply {
+    let placed_nodes = list_placed_nodes(replicas, replicas.site, &chunk);
+    let mut other_nodes = list_members(&replicas.membership, replicas.site);
+    other_nodes.retain(|node| !placed_nodes.contains(node));
+    let probe_node = async |node| match select(
+        pin!(replicas.probe_node(node, vec![chunk])),
+        pin!(replicas.rpc.wait_until_overdue(node)),
+    )
+    .await
+    {
+        Either::Left((Some(flags), _)) => (node, Some(flags[0])),
+        _ => (node, None),
+    };
+    let mut candidate_indexes = Vec::new();
+    for (nodes, are_placed) in [(placed_nodes, true), (other_nodes, false)] {
+        let mut probes: FuturesUnordered<_> = nodes.into_iter().map(&probe_node).collect();
+        while let Some((node, is_held)) = probes.next().await {
+            match is_held {
+                Some(true) if are_placed => return WanReply::Held,
+                Some(false) => {}
+                Some(true) | None => candidate_indexes.push(node.index),
+            }
+        }
+    }
+    WanReply::NotHeld { candidate_indexes }
+}
+
+/// Serves [`WanRequest::ReadPiece`], and returns the encoded reply.
+pub async fn read_piece(
+    replicas: &Rc<Replicas>,
+    store: &Store,
+    ranges: Vec<ChunkRange>,
+    reply_time: Option<Duration>,
+) -> Bytes {
+    let arrival_time = replicas.runtime.get_monotonic_time();
+    let read_range = async |(chunk, range): ChunkRange| {
+        let own_read = replicas.runtime.run_with_timeout(OWN_READ_TIMEOUT, store.read_chunk(chunk, range.clone()));
+        if let Ok(Some(record)) = own_read.await {
+            store.counters.borrow_mut().read_bytes += record.data.len() as u64;
+            return Some(record.data);
+        }
+        match replicas.read_local(chunk, range.clone()).await {
+            Some(data) => Some(data),
+            // The own disk may be slow, and hold the only copy.
+            None => Some(store.read_chunk(chunk, range).await?.data),
+        }
+    };
+    let results = join_all(ranges.into_iter().map(read_range)).await;
+    let read_time = replicas.runtime.get_monotonic_time();
+    let reply_time = reply_time.unwrap_or_default().min(arrival_time + MAX_REQUEST_MARGIN);
+    let hold_duration = reply_time.saturating_sub(read_time);
+    if !hold_duration.is_zero() {
+        replicas.runtime.sleep(hold_duration).await;
+    }
+    let parts: Vec<_> = results.iter().flatten().map(|data| &data[..]).collect();
+    let are_present = results.iter().map(Option::is_some).collect();
+    encode_message(&Reply::Wan(WanReply::Piece { are_present, arrival_time, hold_duration }), &parts)
+}

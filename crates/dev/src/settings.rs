@@ -26,6 +26,9 @@ const ROUND_TRIP_MILLISECONDS: [[u64; 5]; 5] = [
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {
     pub has_delay: bool,
+    /// Replaces the default round-trip times.
+    #[serde(default)]
+    pub round_trip_milliseconds: Option<u32>,
     /// Of the packets in each direction.
     pub loss_percent: f64,
     /// In each direction. `None` is unlimited.
@@ -56,6 +59,8 @@ pub struct SettingsRequest {
     pub data_shard_count: Option<u16>,
     pub event_loop_count: Option<u8>,
     pub has_delay: Option<bool>,
+    /// 0 selects the default times.
+    pub round_trip_milliseconds: Option<u32>,
     pub loss_percent: Option<f64>,
     /// 0 is unlimited.
     pub megabits_per_second: Option<u32>,
@@ -64,7 +69,7 @@ pub struct SettingsRequest {
 impl Conditions {
     pub fn get_round_trip_time(&self, source: SiteId, destination: SiteId) -> Duration {
         let [row, column] = [source, destination].map(|site| site.to_index() % SITE_NAMES.len());
-        let milliseconds = ROUND_TRIP_MILLISECONDS[row][column];
+        let milliseconds = self.round_trip_milliseconds.map_or(ROUND_TRIP_MILLISECONDS[row][column], u64::from);
         Duration::from_millis(if self.has_delay { milliseconds } else { 0 })
     }
 }
@@ -78,7 +83,12 @@ impl Default for Settings {
             mount_count: 1,
             data_shard_count: DEFAULT_DATA_SHARD_COUNT,
             event_loop_count: Layout::get_default_loop_count(),
-            conditions: Conditions { has_delay: true, loss_percent: 0.0, megabits_per_second: None },
+            conditions: Conditions {
+                has_delay: true,
+                round_trip_milliseconds: None,
+                loss_percent: 0.0,
+                megabits_per_second: None,
+            },
         }
     }
 }
@@ -125,7 +135,7 @@ impl Settings {
 
 impl SettingsRequest {
     pub(crate) fn apply_to(&self, base: &Settings) -> Settings {
-        let to_limit = |megabits| (megabits > 0).then_some(megabits);
+        let to_option = |value| (value > 0).then_some(value);
         Settings {
             site_count: self.site_count.unwrap_or(base.site_count),
             added_site_names: base.added_site_names.clone(),
@@ -135,8 +145,11 @@ impl SettingsRequest {
             event_loop_count: self.event_loop_count.unwrap_or(base.event_loop_count),
             conditions: Conditions {
                 has_delay: self.has_delay.unwrap_or(base.conditions.has_delay),
+                round_trip_milliseconds: self
+                    .round_trip_milliseconds
+                    .map_or(base.conditions.round_trip_milliseconds, to_option),
                 loss_percent: self.loss_percent.unwrap_or(base.conditions.loss_percent),
-                megabits_per_second: self.megabits_per_second.map_or(base.conditions.megabits_per_second, to_limit),
+                megabits_per_second: self.megabits_per_second.map_or(base.conditions.megabits_per_second, to_option),
             },
         }
     }

@@ -43,6 +43,9 @@ enum Subcommand {
         /// The number of metadata event loops per node
         #[arg(long, default_value_t = 1)]
         loops: u8,
+        /// Mbit/s between each pair of sites, in each direction; 0 is unlimited
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        wan_mbit: u32,
         #[command(flatten)]
         recording: Recording,
         #[command(flatten)]
@@ -137,13 +140,11 @@ fn main() -> ExitCode {
 
 fn run_subcommand(subcommand: Subcommand) -> Result<()> {
     match subcommand {
-        Subcommand::Run { cluster, sites, loops, recording, load, options } => {
+        Subcommand::Run { cluster, sites, loops, wan_mbit, recording, load, options } => {
             ensure!(!cluster.directory.exists(), "--cluster {} already exists", cluster.directory.display());
+            let arguments = format!("--sites {sites} --loops {loops} --mounts 2 --wan-mbit {wan_mbit}");
             let result = cluster
-                .run_dev_command(
-                    &["up"],
-                    &["--sites", &sites.to_string(), "--loops", &loops.to_string(), "--mounts", "2"],
-                )
+                .run_dev_command(&["up"], &Vec::from_iter(arguments.split(' ')))
                 .and_then(|()| record_local_cluster(&cluster, &recording, &load));
             let shutdown_result = cluster.run_dev_command(&["down"], &[]);
             let check_result = check_directory(&recording.output_directory, &options);

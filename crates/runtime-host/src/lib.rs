@@ -30,6 +30,7 @@ mod revocation;
 mod runtime;
 mod send_queue;
 mod socket;
+mod socket_buffers;
 mod socket_writer;
 mod uncached;
 
@@ -45,6 +46,7 @@ use pandofs_runtime::SharedRuntime;
 use pandofs_transport::ShardRouter;
 pub use revocation::{exchange_revocations, follow_revocations, serve_revocations};
 pub use runtime::run_on_runtime;
+pub use socket_buffers::warn_about_socket_buffers;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HostError {

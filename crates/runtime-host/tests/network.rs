@@ -269,7 +269,30 @@ fn only_connections_between_sites_use_the_gateway() {
         for _ in 0..10 {
             call_node(&client, REMOTE, Service::Chunk).await.unwrap();
         }
-        assert_eq!(gateway.preambles.take(), [GatewayPreamble { node: REMOTE, plane: Plane::Data }; 4]);
+        assert_eq!(gateway.preambles.take(), [GatewayPreamble { node: REMOTE, plane: Plane::Data }]);
+    });
+}
+
+#[test]
+fn chunk_transfers_open_further_connections_only_while_all_are_busy() {
+    run_test(async |mut cluster| {
+        let gateway = start_gateway(&mut cluster).await;
+        let server = cluster.start_echo_node(REMOTE, Service::ChunkTransfer).await;
+        let node = HostNetwork::new(&cluster.directory, Identity::Node(LOCAL)).unwrap();
+        for _ in 0..10 {
+            call_node(&node, REMOTE, Service::ChunkTransfer).await.unwrap();
+        }
+        assert_eq!(gateway.preambles.borrow().len(), 1);
+
+        let requests = RefCell::new(Vec::new());
+        server.register_handler(Service::ChunkTransfer, Rc::new(move |request| requests.borrow_mut().push(request)));
+        let mut calls = Vec::new();
+        while gateway.preambles.borrow().len() < 16 || calls.len() < 100 {
+            assert!(calls.len() < 5000, "{} connections are open", gateway.preambles.borrow().len());
+            calls.push(node.call(REMOTE.into(), Service::ChunkTransfer, "piece".into(), Duration::MAX));
+            sleep(Duration::from_millis(5)).await;
+        }
+        assert_eq!(gateway.preambles.borrow().len(), 16);
     });
 }
 

@@ -69,6 +69,7 @@ pub fn run_seed(seed: u64) -> Outcome {
         simulation.set_time_limit(TIME_LIMIT);
         let scenario = Scenario::generate(simulation);
         tracing::info!("{scenario:?}");
+        simulation.set_wan_bandwidth(scenario.wan_megabits_per_second);
         let recorder = Recorder::install(scenario.list_lasting_sites());
         let cluster = SimulatedCluster::start(simulation, scenario.layout.clone(), scenario.options.clone()).await;
         let workloads = Workloads::create(&cluster, &scenario).await;

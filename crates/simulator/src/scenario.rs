@@ -26,6 +26,8 @@ pub struct Scenario {
     /// The conditions without faults.
     pub lan: LinkConditions,
     pub wan: LinkConditions,
+    /// Of each direction between two sites. `None` is unlimited.
+    pub wan_megabits_per_second: Option<u32>,
     pub disk_delay: Duration,
     /// How long faults and workloads run. The longest value exceeds the timeout of a client's call.
     pub fault_duration: Duration,
@@ -79,6 +81,7 @@ impl Scenario {
             replacing_site: random.generate_bool(20).then(choose_lasting_site),
             ends_with_power_loss: random.generate_bool(20),
             waits_for_collection: random.generate_bool(25),
+            wan_megabits_per_second: random.choose(&[None, None, Some(2), Some(5), Some(50)]),
         }
     }
 

@@ -96,7 +96,11 @@ mod tests {
     const ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 
     fn create_link(loss_percent: f64, megabits_per_second: Option<u32>) -> Link {
-        Link::new(ROUND_TRIP_TIME, &Conditions { has_delay: true, loss_percent, megabits_per_second }, 1)
+        Link::new(
+            ROUND_TRIP_TIME,
+            &Conditions { has_delay: true, round_trip_milliseconds: None, loss_percent, megabits_per_second },
+            1,
+        )
     }
 
     #[test]

@@ -20,7 +20,8 @@ use crate::settings::{Conditions, MAX_ADDED_NODE_COUNT, Settings};
 const AUSTIN: SiteId = SiteId(0);
 const MUNICH: SiteId = SiteId(1);
 const BENGALURU: SiteId = SiteId(2);
-const IDEAL: Conditions = Conditions { has_delay: false, loss_percent: 0.0, megabits_per_second: None };
+const IDEAL: Conditions =
+    Conditions { has_delay: false, round_trip_milliseconds: None, loss_percent: 0.0, megabits_per_second: None };
 /// How long a test observes that nothing happens.
 const SILENCE: Duration = Duration::from_millis(150);
 

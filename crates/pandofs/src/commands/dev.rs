@@ -125,6 +125,9 @@ pub struct UpCommand {
     /// The delay between sites [default: default]
     #[arg(long)]
     wan: Option<WanDelay>,
+    /// The round-trip time between every two sites; 0 selects the default times [default: 0]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(0..=1000))]
+    wan_rtt_ms: Option<u32>,
     /// Packet loss between sites, in each direction [default: 0]
     #[arg(long, value_name = "PERCENT", value_parser = parse_loss_percent)]
     loss: Option<f64>,
@@ -201,6 +204,7 @@ impl UpCommand {
             event_loop_count: self.loops,
             has_delay: self.wan.map(|delay| delay == WanDelay::Default),
             loss_percent: self.loss,
+            round_trip_milliseconds: self.wan_rtt_ms,
             megabits_per_second: self.wan_mbit,
         };
         print_summary(start_cluster(&self.directory, &current_exe()?, &request)?)

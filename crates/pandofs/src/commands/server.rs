@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use nix::sys::stat::{Mode, umask};
+use pandofs_runtime_host::warn_about_socket_buffers;
 use pandofs_server::run_node;
 
 use crate::arguments::ClusterArgument;
@@ -26,6 +27,12 @@ impl ServerCommand {
         // The data directory holds the names and contents of all users' files.
         umask(Mode::S_IRWXG | Mode::S_IRWXO);
         let cluster = self.cluster.load()?;
+        // Behind a gateway, the long connections are those of the gateway.
+        if let sites @ [_, _, ..] = &cluster.get_config().sites[..]
+            && sites.iter().any(|site| site.gateway.is_none())
+        {
+            warn_about_socket_buffers();
+        }
         run_node(&cluster, cluster.find_node(&self.node)?).with_context(|| format!("node {}", self.node))
     }
 }

@@ -172,15 +172,14 @@ impl CongestionController {
         self.mean_delay += (delay - self.mean_delay) * (sample.byte_count as f64 / in_flight_bytes).min(0.25);
         self.record_arrival(sample, delay, now);
 
-        if let Some(window_bytes) = &mut self.startup_window_bytes {
-            if delay < EMPTY_QUEUE_DELAY {
-                *window_bytes = window_bytes.max(in_flight_bytes * STARTUP_GAIN);
-            }
+        if let Some(mut window_bytes) = self.startup_window_bytes {
             // The link is idle between bursts, so a whole round understates its rate.
             self.rates[0] = self.rates[0].max(self.get_arrival_rate(BURST_SECONDS, now));
-            if self.mean_delay > BURST_SECONDS / 2.0 {
-                self.startup_window_bytes = None;
+            if delay < EMPTY_QUEUE_DELAY {
+                let max_bytes = self.rates[0] * self.get_round_seconds() * WINDOW_GAIN;
+                window_bytes = window_bytes.max(max_bytes.min(in_flight_bytes * STARTUP_GAIN));
             }
+            self.startup_window_bytes = (self.mean_delay <= BURST_SECONDS / 2.0).then_some(window_bytes);
             return;
         }
         let arrival_rate = self.get_arrival_rate(self.get_round_seconds(), now);
@@ -230,8 +229,8 @@ impl CongestionController {
     fn get_arrival_rate(&self, seconds: f64, now: Duration) -> f64 {
         let count = self.count_arrivals(seconds, now);
         let byte_count: u64 = self.arrivals.iter().take(count).map(|arrival| arrival.byte_count).sum();
-        let interval = self.arrivals.get(count).map_or(seconds, |earlier| (now - earlier.time).as_secs_f64());
-        byte_count as f64 / interval.min(seconds + MAX_PIECE_DURATION)
+        let interval = self.arrivals.get(count).map(|earlier| (now - earlier.time).as_secs_f64());
+        byte_count as f64 / interval.filter(|&interval| interval < seconds + MAX_PIECE_DURATION).unwrap_or(seconds)
     }
 
     fn start_round(&mut self, arrival_rate: f64, now: Duration) {

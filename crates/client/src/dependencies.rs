@@ -98,6 +98,8 @@ impl EditOrigins {
     }
 
     pub fn record_writer(&self, thread: ThreadId, number: u64) {
+        // The application has not been told of a failure of this edit.
+        self.health.update(|health| health.min(Health::Stalled));
         let mut writers = self.writers.borrow_mut();
         let is_listed = writers.iter().any(|(writer, _)| *writer == thread);
         let thread = if is_listed || writers.len() < MAX_WRITER_COUNT { thread } else { ThreadId::UNKNOWN };

@@ -61,6 +61,7 @@ pub enum Workload {
     Revivals,
     Directories,
     Attributes,
+    Publications,
 }
 
 /// One call of a client, which consists of one or more system calls.

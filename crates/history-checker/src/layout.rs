@@ -10,6 +10,10 @@ pub const MOVED_DIRECTORY_COUNT: usize = 6;
 pub const INITIAL_RECORD_ID: u64 = 0;
 
 pub const OVERWRITE_SUFFIX: &str = "overwrite";
+/// Overwritten in place, and read through handles that stay open.
+pub const UPDATE_SUFFIX: &str = "update";
+/// Several pages, of which the last is partial.
+pub const UPDATE_BODY_LENGTH: usize = 9001;
 pub const REPLACE_SUFFIX: &str = "replace";
 
 pub const EDIT_SUFFIX: &str = "edit";
@@ -67,6 +71,17 @@ pub fn get_access_path(round: i64) -> String {
 
 pub fn get_register_path(mount: &str, suffix: &str) -> String {
     format!("registers/{mount}.{suffix}")
+}
+
+pub const CAUSE_NAME: &str = "cause";
+pub const EFFECT_NAME: &str = "effect";
+/// A directory whose names are effects.
+pub const NAMES_NAME: &str = "names";
+pub const MAPPED_NAME: &str = "mapped";
+
+/// `name` is one of the four above.
+pub fn get_publication_path(mount: &str, name: &str) -> String {
+    format!("publications/{mount}/{name}")
 }
 
 pub fn get_flag_directory(site: &str, round: i64) -> String {

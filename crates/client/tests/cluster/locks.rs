@@ -30,7 +30,7 @@ impl Fixture {
         join_all((0..N).map(open)).await.try_into().ok().unwrap()
     }
 
-    fn create_pausable_client(&self) -> (Process, Client) {
+    pub fn create_pausable_client(&self) -> (Process, Client) {
         let process = self.cluster.simulation.start_client(AUSTIN, true);
         let router = ShardRouter::new(process.get_runtime(), process.get_network(), self.cluster.layout.clone());
         (process, Client::new(router, AUSTIN, Credentials::ROOT))

@@ -72,7 +72,7 @@ fn check_refusal_time(operation: &Operation, report: &mut Report) {
 fn check_error(operation: &Operation, report: &mut Report) {
     let Some(errno) = operation.get_errno() else { return };
     let is_expected = match operation.workload {
-        Workload::Registers | Workload::FlagWrites | Workload::FlagReads => false,
+        Workload::Registers | Workload::FlagWrites | Workload::FlagReads | Workload::Publications => false,
         Workload::Exclusive => errno == Errno::EEXIST,
         Workload::Appends => errno == Errno::ENOENT && operation.call == Call::Read,
         Workload::Tokens => errno == Errno::ENOENT,

@@ -12,6 +12,7 @@ mod directories;
 mod flags;
 mod history;
 mod names;
+mod publications;
 mod races;
 mod registers;
 mod report;
@@ -42,6 +43,7 @@ pub fn check_history(history: &History) -> Report {
     let registers = registers::check_registers(history, &mut report);
     causality::check_causality(history, &registers, &mut report);
     flags::check_flags(history, &mut report);
+    publications::check_publications(history, &mut report);
     appends::check_appends(history, &mut report);
     names::check_exclusive_creates(history, &mut report);
     names::check_tokens(history, &mut report);

@@ -23,6 +23,8 @@ pub enum Check {
     LagUpperBound,
     CausalOrder,
     CausalOrderViaThirdSite,
+    WriteOrder,
+    UnmapOrder,
     AtomicContent,
     AtomicRename,
     IdenticalTrees,

@@ -550,3 +550,19 @@ fn detects_a_changed_listing_with_an_unchanged_mtime() {
         create_history(&[create_listing(0, 1, (1, 0)), create_listing(10, 2, mtime)], &[])
     });
 }
+
+#[test]
+fn detects_an_effect_before_its_cause() {
+    assert_detected(Check::WriteOrder, 2, 1, |cause_id| {
+        let effect = create_read("munich-0", 0, "publications/austin-0/names", &[1, 2]);
+        create_history(&[effect, create_read("munich-0", 10, "publications/austin-0/cause", &[cause_id])], &[])
+    });
+}
+
+#[test]
+fn detects_a_stale_read_after_an_unmap() {
+    let path = "publications/austin-0/mapped";
+    assert_detected(Check::UnmapOrder, "munich-0", "austin-1", |reader| {
+        create_history(&[create_write("austin-0", 0, path, 1), create_read(reader, 10, path, &[0])], &[])
+    });
+}

@@ -7,6 +7,9 @@ mod attributes;
 mod client;
 mod directories;
 mod flags;
+mod handles;
+mod mapping;
+mod publications;
 mod revivals;
 mod walk;
 mod workloads;
@@ -75,6 +78,11 @@ pub fn prepare_tree(mount_point: &Path, mount_names: &[String]) -> Result<()> {
         fs::write(root.join(get_token_path(site, 0)), "")?;
     }
     for name in mount_names {
+        fs::write(
+            root.join(get_register_path(name, UPDATE_SUFFIX)),
+            encode_record(INITIAL_RECORD_ID, UPDATE_BODY_LENGTH),
+        )?;
+        publications::prepare_files(&root, name)?;
         for suffix in [OVERWRITE_SUFFIX, REPLACE_SUFFIX] {
             fs::write(
                 root.join(get_register_path(name, suffix)),

@@ -13,13 +13,15 @@ use super::attributes::run_attribute_step;
 use super::client::{Client, READ_BUFFER_LENGTH, WriteMode};
 use super::directories::run_directory_step;
 use super::flags::{run_flag_read_step, run_flag_write_step};
+use super::handles::run_handle_step;
+use super::publications::run_publication_step;
 use super::revivals::run_revival_step;
 use super::walk::walk_tree;
 use crate::content::MINIMUM_BODY_LENGTH;
 use crate::event::{Event, MILLISECOND, Microseconds, SECOND, Tree, Workload, get_site, get_time, sleep_until};
 use crate::layout::*;
 
-pub const WORKLOADS: [Workload; 11] = [
+pub const WORKLOADS: [Workload; 12] = [
     Workload::Registers,
     Workload::Exclusive,
     Workload::Appends,
@@ -31,6 +33,7 @@ pub const WORKLOADS: [Workload; 11] = [
     Workload::Revivals,
     Workload::Directories,
     Workload::Attributes,
+    Workload::Publications,
 ];
 
 const APPEND_FILE_PERIOD: Microseconds = 10 * SECOND;
@@ -39,10 +42,13 @@ const RACE_PERIOD: Microseconds = 3 * SECOND;
 const LARGE_WRITE_BYTE_RATE: f64 = 12_000.0;
 
 pub fn run_workload(mut client: Client, interval: Microseconds, end: Microseconds) -> Result<()> {
-    let mut token_indexes = BTreeMap::new();
+    let (mut token_indexes, mut handles) = (BTreeMap::new(), BTreeMap::new());
     while get_time() < end {
         match client.workload {
-            Workload::Registers => run_register_step(&mut client, interval)?,
+            Workload::Registers => {
+                run_register_step(&mut client, interval)?;
+                run_handle_step(&mut client, &mut handles)?;
+            }
             Workload::Exclusive => run_exclusive_step(&client)?,
             Workload::Appends => run_append_step(&mut client)?,
             Workload::Tokens => run_token_step(&mut client, &mut token_indexes)?,
@@ -53,6 +59,7 @@ pub fn run_workload(mut client: Client, interval: Microseconds, end: Microsecond
             Workload::Revivals => run_revival_step(&mut client)?,
             Workload::Attributes => run_attribute_step(&client)?,
             Workload::Directories => run_directory_step(&mut client)?,
+            Workload::Publications => run_publication_step(&mut client)?,
         }
         sleep_until(get_time() + client.random.random_range(0..=2 * interval));
     }
@@ -71,7 +78,7 @@ pub fn create_round_random(round_key: impl Hash) -> Pcg64 {
     Pcg64::seed_from_u64(BuildHasherDefault::<DefaultHasher>::new().hash_one(round_key))
 }
 
-fn choose_mount<'a>(client: &mut Client<'a>) -> &'a str {
+pub fn choose_mount<'a>(client: &mut Client<'a>) -> &'a str {
     client.mount_names.choose(&mut client.random).expect("the list has a mount")
 }
 

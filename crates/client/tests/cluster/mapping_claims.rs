@@ -1,0 +1,110 @@
+//! One client of a site at a time may map a file for writing, and readers wait for its pages.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_client::{Client, File, FileLock, LeasePolicy, LockOwner, LockRange, OpenOptions, PageCache};
+use pandofs_protocol::{CLAIM_SILENCE_TIME, LOCK_LEASE};
+use pandofs_runtime::LocalBoxFuture;
+use pandofs_transport::NodeId;
+
+use crate::fixture::{AUSTIN, MUNICH, open_path, run_test};
+
+/// A kernel that has queued one page, which arrives only while the client waits for it.
+#[derive(Default)]
+struct QueuedPage(RefCell<Option<Rc<File>>>);
+
+impl PageCache for QueuedPage {
+    fn start_invalidation(self: Rc<Self>, _: u64, _: u64) {}
+
+    fn wait_for_invalidation(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn wait_for_write_back(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {
+            if let Some(file) = self.0.take() {
+                file.write_back_pages(0, b"new".into()).await.unwrap();
+            }
+        })
+    }
+}
+
+async fn claim_file(client: &Client) -> Option<File> {
+    let mut file = open_path(client, "f", OpenOptions::READ_WRITE).await;
+    file.claim_mapping().await.unwrap().then_some(file)
+}
+
+#[test]
+fn a_reader_with_a_cache_waits_for_queued_pages() {
+    run_test(1, async |fixture| {
+        let (client, reader) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.write_file(b"f", b"old").await.unwrap();
+        reader.enable_cache(LeasePolicy::Always, Box::new(|_| None));
+        let read_repeatedly = async || {
+            for _ in 0..5 {
+                assert_eq!(reader.read_file(b"f").await.unwrap(), "old");
+                fixture.cluster.simulation.sleep(Duration::from_millis(600)).await;
+            }
+            reader.read_file(b"f").await.unwrap();
+            reader.read_file(b"f").await.unwrap();
+        };
+        read_repeatedly().await;
+        let (mut file, cache) = (claim_file(&client).await.unwrap(), Rc::new(QueuedPage::default()));
+        file.attach_cache(cache.clone(), true);
+        let file = Rc::new(file);
+        read_repeatedly().await;
+        cache.0.replace(Some(file.clone()));
+        assert_eq!(reader.read_file(b"f").await.unwrap(), "new");
+    });
+}
+
+#[test]
+fn a_claim_excludes_the_site_through_leader_changes_until_it_is_released() {
+    run_test(2, async |fixture| {
+        let (cluster, client, other) = (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.write_file(b"f", b"old").await.unwrap();
+        let file = claim_file(&client).await.unwrap();
+        cluster.wait_for_replication().await;
+        assert!(claim_file(&fixture.create_client(MUNICH)).await.is_some());
+        let lock = FileLock { owner: LockOwner::Fcntl(1), range: LockRange::WHOLE_FILE, is_exclusive: false, pid: 1 };
+        file.try_lock(lock).await.unwrap();
+        for index in [0, 1, 2, 0, 1, 2] {
+            let node = NodeId { site: AUSTIN, index };
+            cluster.get_process(node).pause();
+            for _ in 0..50 {
+                assert!(claim_file(&other).await.is_none(), "after the pause of node {index}");
+                cluster.simulation.sleep(Duration::from_millis(100)).await;
+            }
+            cluster.get_process(node).resume();
+            cluster.simulation.sleep(Duration::from_secs(1)).await;
+        }
+        file.close().await.unwrap();
+        cluster.simulation.sleep(Duration::from_secs(3)).await;
+        assert!(claim_file(&other).await.is_some());
+    });
+}
+
+#[test]
+fn a_silent_claimant_delays_readers_once_and_is_fenced() {
+    run_test(3, async |fixture| {
+        let (simulation, other) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        let (process, client) = fixture.create_pausable_client();
+        client.write_file(b"f", b"old").await.unwrap();
+        let file = claim_file(&client).await.unwrap();
+        simulation.sleep(Duration::from_secs(1)).await;
+        process.pause();
+        let start = simulation.get_time();
+        for _ in 0..10 {
+            assert_eq!(other.read_file(b"f").await.unwrap(), "old");
+        }
+        assert!(simulation.get_time() - start < CLAIM_SILENCE_TIME + Duration::from_secs(2));
+        assert!(claim_file(&other).await.is_none());
+        simulation.sleep(LOCK_LEASE).await;
+        let _successor = claim_file(&other).await.unwrap();
+        process.resume();
+        simulation.sleep(Duration::from_secs(3)).await;
+        assert!(file.write_back_pages(0, b"new".into()).await.is_err());
+    });
+}

@@ -1,0 +1,219 @@
+//! No change becomes visible before the unsaved edits on which it depends, and other edits do not delay it.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all, join3};
+use pandofs_client::{AttributeChanges, Client, Error, File, Inode, OpenOptions, ProcessModel, ThreadId};
+use pandofs_runtime::LocalBoxFuture;
+use pandofs_transport::NodeId;
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, rename_path, run_test};
+
+const WRITER: ThreadId = ThreadId(1);
+const CHILD: ThreadId = ThreadId(2);
+const UNRELATED: ThreadId = ThreadId(3);
+
+struct OneChild;
+
+impl ProcessModel for OneChild {
+    fn is_descendant(&self, caller: ThreadId, writer: ThreadId) -> bool {
+        caller == writer || (caller, writer) == (CHILD, WRITER)
+    }
+
+    fn write_back_mappings(&self, _: ThreadId, _: Option<u64>) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+}
+
+/// Creates the file in a directory of its own, so that the files of a test are on several shards.
+async fn create_log(client: &Client, name: &str) -> File {
+    let directory = client.create_directories(name.as_bytes(), 0o755).await.unwrap();
+    client.create_and_open(directory, b"log", 0o644, OpenOptions::WRITE).await.unwrap()
+}
+
+async fn get_size(client: &Client, name: &str) -> u64 {
+    client.get_attributes(client.resolve_path(format!("{name}/log").as_bytes()).await.unwrap()).await.unwrap().size
+}
+
+async fn run_faults(fixture: &Fixture) {
+    for round in 0..4 {
+        let (cluster, node) = (&fixture.cluster, NodeId { site: AUSTIN, index: round % 3 });
+        cluster.simulation.sleep(Duration::from_millis(300)).await;
+        cluster.kill_node(node);
+        cluster.simulation.sleep(Duration::from_secs(2)).await;
+        cluster.restart_node(node);
+        cluster.wait_for_voters().await;
+    }
+}
+
+#[test]
+fn each_kind_of_change_follows_the_earlier_edits() {
+    run_test(1, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        let (cause, effect) =
+            (create_log(&client.with_thread(WRITER), "cause").await, create_log(&client, "effect").await);
+        let inode = effect.get_known_attributes().inode;
+        for step in 0..6 {
+            cause.append(b"x").await.unwrap();
+            match step {
+                0 => drop(client.create_file(Inode::ROOT, b"a", 0o644, b"").await.unwrap()),
+                1 => rename_path(&client, "a", "b").await,
+                2 => client.remove_file(Inode::ROOT, b"b").await.unwrap(),
+                3 => drop(client.create_link(inode, Inode::ROOT, b"c").await.unwrap()),
+                4 => drop(client.set_attributes(inode, AttributeChanges::default()).await.unwrap()),
+                _ => effect.append(b"x").await.and(effect.sync().await).unwrap(),
+            }
+            assert_eq!(get_size(&other, "cause").await, step + 1);
+        }
+    });
+}
+
+/// Whichever file were committed first, a reader would find it ahead of the other.
+#[test]
+fn files_that_are_written_in_turn_advance_together_while_leaders_fail() {
+    for seed in 0..3 {
+        run_test(seed, async |fixture| {
+            let (client, simulation, is_finished) =
+                (fixture.create_client(AUSTIN), &fixture.cluster.simulation, Cell::new(false));
+            let names = ["a", "b", "c"];
+            let files = join_all(names.map(|name| create_log(&client, name))).await;
+            let write_files = async {
+                for file in files.iter().cycle().take_while(|_| !is_finished.get()) {
+                    file.append(b"x").await.unwrap();
+                    simulation.sleep(Duration::from_micros(700)).await;
+                }
+            };
+            let sync_files = async {
+                while !is_finished.get() {
+                    files[simulation.generate_random_below(3) as usize].sync().await.unwrap();
+                    simulation.sleep(Duration::from_millis(20)).await;
+                }
+            };
+            let read_files = async {
+                let reader = fixture.create_client(AUSTIN);
+                while !is_finished.get() {
+                    let [first, second] = [0, 1].map(|_| simulation.generate_random_below(3) as usize);
+                    let (earlier, later) =
+                        (get_size(&reader, names[first]).await, get_size(&reader, names[second]).await);
+                    assert!(
+                        later + u64::from(second > first) >= earlier,
+                        "{first} had {earlier}, then {second} had {later}"
+                    );
+                }
+            };
+            let inject_faults = async {
+                run_faults(&fixture).await;
+                is_finished.set(true);
+            };
+            join(join3(write_files, sync_files, read_files), inject_faults).await;
+            for (file, name) in files.iter().zip(names) {
+                file.sync().await.unwrap();
+                fixture.cluster.wait_for_replication().await;
+                assert_eq!(get_size(&fixture.create_client(MUNICH), name).await, file.get_size());
+            }
+        });
+    }
+}
+
+#[test]
+fn a_group_with_an_unknown_outcome_is_not_repeated() {
+    run_test(2, async |fixture| {
+        let (cluster, client, other) = (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        let files = [create_log(&client, "a").await, create_log(&client, "b").await];
+        let processes = [0, 1, 2].map(|index| cluster.get_process(NodeId { site: AUSTIN, index }));
+        for file in &files {
+            file.append(b"1").await.unwrap();
+        }
+        processes.iter().for_each(|process| process.pause());
+        // The change itself is never sent.
+        assert!(matches!(client.create_directory(Inode::ROOT, b"d", 0o755).await, Err(Error::Unavailable { .. })));
+        processes.iter().for_each(|process| process.resume());
+        cluster.simulation.sleep(Duration::from_secs(2)).await;
+        let foreign = open_path(&other, "b/log", OpenOptions::WRITE).await;
+        foreign.append(b"-").await.and(foreign.close().await).unwrap();
+        for file in files.iter().rev() {
+            file.append(b"2").await.unwrap();
+        }
+        client.create_directory(Inode::ROOT, b"d", 0o755).await.unwrap();
+        assert_eq!(other.read_file(b"a/log").await.unwrap(), "12");
+        assert!([&b"1-2"[..], b"-12"].contains(&&other.read_file(b"b/log").await.unwrap()[..]));
+    });
+}
+
+#[test]
+fn a_stream_is_committed_only_for_the_changes_that_evidently_depend_on_it() {
+    run_test(3, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.set_process_model(Box::new(OneChild));
+        let (stream, is_finished) = (create_log(&client.with_thread(WRITER), "stream").await, Cell::new(false));
+        let write_stream = async {
+            while !is_finished.get() {
+                stream.append(&[0; 1000]).await.unwrap();
+                fixture.cluster.simulation.sleep(Duration::from_micros(200)).await;
+            }
+        };
+        let create_files = async {
+            let create_file = async |thread, name: &str| {
+                let size = stream.get_size();
+                client.with_thread(thread).create_file(Inode::ROOT, name.as_bytes(), 0o644, b"").await.unwrap();
+                (size, get_size(&other, "stream").await)
+            };
+            let mut saved_sizes = BTreeSet::new();
+            for index in 0..100 {
+                saved_sizes.insert(create_file(UNRELATED, &index.to_string()).await.1);
+            }
+            assert_eq!(saved_sizes.len(), 1);
+            for (thread, name) in [(WRITER, "writer"), (CHILD, "child")] {
+                let (size, saved_size) = create_file(thread, name).await;
+                assert!(saved_size >= size, "{name}");
+            }
+            let seen_size = get_size(&client.with_thread(UNRELATED), "stream").await;
+            assert!(create_file(UNRELATED, "observer").await.1 >= seen_size);
+            is_finished.set(true);
+        };
+        join(write_stream, create_files).await;
+    });
+}
+
+/// P8: the edit cannot be saved until the rest of its file arrives.
+#[test]
+fn a_file_that_cannot_be_saved_delays_only_its_writer() {
+    run_test(4, async |fixture| {
+        let (client, simulation) = (fixture.create_client(AUSTIN), &fixture.cluster.simulation);
+        simulation.drop_wan_file_data();
+        fixture.create_client(MUNICH).write_file(b"remote", &generate_content(100_000)).await.unwrap();
+        simulation.sleep(Duration::from_secs(3)).await;
+        let (writer, unrelated) = (client.with_thread(WRITER), client.with_thread(UNRELATED));
+        let file = open_path(&writer, "remote", OpenOptions::WRITE).await;
+        file.write_at(0, b"x").await.unwrap();
+        let start = simulation.get_time();
+        for index in 0..10 {
+            unrelated.write_file(index.to_string().as_bytes(), b"text").await.unwrap();
+        }
+        assert!(simulation.get_time() - start < Duration::from_secs(1));
+        assert!(writer.create_directory(Inode::ROOT, b"done", 0o755).await.is_err());
+        // A writer that knows of the failure can clean up.
+        assert!(file.sync().await.is_err());
+        writer.remove_file(Inode::ROOT, b"remote").await.unwrap();
+    });
+}
+
+#[test]
+fn a_commit_does_not_separate_the_parts_of_an_append() {
+    run_test(5, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        let file = create_log(&client.with_thread(WRITER), "a").await;
+        let foreign = open_path(&other, "a/log", OpenOptions::WRITE).await;
+        file.append_part(b"(", true).await.unwrap();
+        let append_parts = async {
+            fixture.cluster.simulation.sleep(Duration::from_millis(20)).await;
+            foreign.append(b"-").await.and(foreign.sync().await).unwrap();
+            file.append_part(b")", false).await.unwrap();
+        };
+        join(client.with_thread(UNRELATED).create_directory(Inode::ROOT, b"d", 0o755), append_parts).await.0.unwrap();
+        file.close().await.unwrap();
+        assert_eq!(other.read_file(b"a/log").await.unwrap(), "-()");
+    });
+}

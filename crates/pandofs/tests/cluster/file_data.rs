@@ -162,8 +162,8 @@ fn a_stream_precedes_the_changes_that_follow_a_look_at_it() {
     let (cluster, [first, second]) = start_two_mounts();
     let script = format!(
         r#"first="{}" second="{}"
-        (exec 3> "$first/stream"; while [ ! -e stop ]; do printf x >&3; done) &
-        trap 'touch stop; wait' EXIT
+        dd if=/dev/zero of="$first/stream" bs=1 2> /dev/null &
+        trap "kill $!; wait" EXIT
         until [ -s "$first/stream" ]; do :; done
         for round in 1 2 3 4 5 6 7 8; do
             mkdir "$first/unrelated-$round"

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
-use pandofs_protocol::{Call, Claimant, Reply};
+use pandofs_protocol::{Call, Reply};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::{ShardRouter, SiteId};
 
@@ -13,6 +13,7 @@ use crate::dependencies::{ProcessModel, ThreadId, Trigger};
 use crate::entries::KnownDirectory;
 use crate::file_table::FileTable;
 use crate::hints::InodeCache;
+use crate::mapping_claim::Claims;
 use crate::{Credentials, Error};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
@@ -32,8 +33,7 @@ pub(crate) struct Shared {
     pub chunks: Rc<ChunkClient>,
     pub files: Rc<FileTable>,
     pub process_model: OnceCell<Box<dyn ProcessModel>>,
-    /// Set by the first claim.
-    pub claimant: OnceCell<Claimant>,
+    pub claims: Claims,
     pub directories: RefCell<InodeCache<KnownDirectory>>,
     /// The number of this client's renames that changed a parent.
     pub move_count: Cell<u64>,
@@ -48,7 +48,7 @@ impl Client {
             chunks: ChunkClient::new(runtime, network, layout, site, ChunkOptions::default()),
             files: Rc::default(),
             process_model: OnceCell::new(),
-            claimant: OnceCell::new(),
+            claims: Claims::default(),
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
             move_count: Cell::new(0),
         };
@@ -88,7 +88,7 @@ impl Client {
         }
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.recalls_own_cache = self.recalls_own_cache;
-        call.set_claimant(self.shared.claimant.get().copied());
+        call.set_claimant(self.shared.claims.claimant.get().copied());
         self.shared.connection.send_call(&mut call).await
     }
 }

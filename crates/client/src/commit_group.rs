@@ -82,6 +82,11 @@ impl Client {
         Ok(())
     }
 
+    /// Saves the edits on which a rename by this thread would depend.
+    pub async fn sync_earlier_edits(&self) -> Result<(), Error> {
+        self.commit_earlier_edits(Trigger::NewName).await
+    }
+
     /// Saves the edits on which a change depends that this thread is about to make.
     pub(crate) async fn commit_earlier_edits(&self, trigger: Trigger) -> Result<(), Error> {
         self.wait_for_barrier(trigger, None).await.map_err(|error| match error {

@@ -24,7 +24,7 @@ const MAX_WRITER_COUNT: usize = 16;
 pub struct ThreadId(pub u32);
 
 impl ThreadId {
-    /// That of a new client.
+    /// That of a new client. For a mount, a thread on which any other can depend.
     pub const UNKNOWN: Self = Self(0);
 }
 

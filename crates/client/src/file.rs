@@ -288,6 +288,11 @@ impl File {
         result.inspect_err(|_| self.state.origins.health.set(Health::FailureReported))
     }
 
+    /// Like [`Self::sync`], for edits whose writer has gone on without waiting for them.
+    pub async fn commit_edits(&self) -> Result<(), Error> {
+        self.get_caller().commit_edits(&self.state, Trigger::Call).await
+    }
+
     /// Saves the edits, if the handle is writable, and releases its locks. After an error they are discarded with the last handle.
     pub async fn close(mut self) -> Result<(), Error> {
         let released = self.release_locks().await;

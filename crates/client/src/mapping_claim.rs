@@ -1,34 +1,78 @@
-//! Holds the [claim](MappingClaim) on a file that may be mapped for writing, and saves its pages for other clients' reads.
+//! Holds the [claims](MappingClaim) on files that may be mapped for writing, and saves their pages for the reads of other
+//! clients. One watch serves all claims on a shard.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use pandofs_protocol::{Call, ClaimAction, ClaimOutcome, Claimant, MappingClaim};
+use futures_util::future::{join, join_all, select};
+use pandofs_protocol::{Call, ClaimAction, ClaimRequests, ClaimSession, ClaimWatch, Claimant, MappingClaim, ShardMap};
+use pandofs_runtime::HashMap;
+use pandofs_transport::ShardId;
 
 use crate::dependencies::Trigger;
 use crate::error::expect_reply;
 use crate::file_state::FileState;
-use crate::{Client, Error, File};
+use crate::{Client, Error, File, Inode};
 
 /// Most files are closed before this, and cost no watch.
 const WATCH_DELAY: Duration = Duration::from_millis(20);
 /// The interval of renewals while pages are saved, and of attempts after an error.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
 
+type ShardClaims = BTreeMap<(Inode, u64), Weak<HeldClaim>>;
+
+#[derive(Default)]
+pub(crate) struct Claims {
+    /// Set by the first claim.
+    pub claimant: OnceCell<Claimant>,
+    /// By inode and token. A shard is listed while it is watched.
+    shards: RefCell<HashMap<ShardId, ShardClaims>>,
+}
+
 /// Shared by the handles of one state, and released with the last.
 pub(crate) struct HeldClaim {
     client: Client,
+    state: Weak<FileState>,
     request: MappingClaim,
-    is_lost: Cell<bool>,
+    /// `None` if the claim is lost.
+    session: Cell<Option<ClaimSession>>,
+}
+
+impl HeldClaim {
+    fn get_shard(&self) -> ShardId {
+        ShardMap::new(&self.client.get_router().layout).get_home_shard(self.request.inode)
+    }
+
+    async fn restore_claim(&self) {
+        match self.client.send_claim(self.request, ClaimAction::Restore).await {
+            Ok(session) => self.session.set(session),
+            Err(error) if error.is_not_found() => self.session.set(None),
+            // The next watch repeats it.
+            Err(_) => return,
+        }
+        if let Some(state) = self.state.upgrade().filter(|state| state.pages.has_been_mapped.get())
+            && self.session.get().is_none()
+        {
+            tracing::warn!(inode = ?self.request.inode, "the claim on a mapped file is lost");
+            state.fence_handles();
+        }
+    }
 }
 
 impl Drop for HeldClaim {
     fn drop(&mut self) {
         let (client, request) = (self.client.clone(), self.request);
+        if let Some(claims) = client.shared.claims.shards.borrow_mut().get_mut(&self.get_shard()) {
+            claims.remove(&(request.inode, request.token));
+        }
         self.client.get_runtime().spawn(async move {
-            let _ = client.send_claim(request, ClaimAction::Release).await;
+            // The claim would otherwise last as long as any other on its shard.
+            while let Err(Error::Unavailable { .. }) = client.send_claim(request, ClaimAction::Release).await {
+                client.get_runtime().sleep(RENEWAL_INTERVAL).await;
+            }
         });
     }
 }
@@ -37,24 +81,34 @@ impl File {
     /// Returns whether this handle may be mapped shared and writable, which the handles of one client of a site may be at
     /// a time. Other clients then see the pages that [`crate::PageCache::wait_for_write_back`] delivers.
     pub async fn claim_mapping(&mut self) -> Result<bool, Error> {
-        self.claim = self.state.claim.borrow().upgrade().filter(|claim| !claim.is_lost.get());
+        self.claim = self.state.claim.borrow().upgrade().filter(|claim| claim.session.get().is_some());
         if self.claim.is_some() {
             return Ok(true);
         }
-        let (client, runtime) = (self.client.clone(), self.client.get_runtime());
+        let (client, runtime, claims) = (&self.client, self.client.get_runtime(), &self.client.shared.claims);
         let request = MappingClaim {
             inode: self.state.get_inode(),
-            claimant: *client.shared.claimant.get_or_init(|| Claimant(runtime.generate_random())),
+            claimant: *claims.claimant.get_or_init(|| Claimant(runtime.generate_random())),
             token: runtime.generate_random(),
             lease_holder: None,
             action: ClaimAction::Acquire,
         };
         // An attempt can have been granted without a reply, so the claim is released after an error too.
-        let claim = Rc::new(HeldClaim { client: client.clone(), request, is_lost: Cell::new(false) });
-        if client.send_claim(request, ClaimAction::Acquire).await? == ClaimOutcome::NotHeld {
+        let state = Rc::downgrade(&self.state);
+        let claim = Rc::new(HeldClaim { client: client.clone(), state, request, session: Cell::new(None) });
+        claim.session.set(client.send_claim(request, ClaimAction::Acquire).await?);
+        if claim.session.get().is_none() {
             return Ok(false);
         }
-        runtime.spawn(client.watch_claim(Rc::downgrade(&claim), Rc::downgrade(&self.state), request));
+        let start_watch = || {
+            runtime.spawn(client.clone().watch_claims(claim.get_shard(), request.claimant));
+            ShardClaims::new()
+        };
+        let mut shards = claims.shards.borrow_mut();
+        shards
+            .entry(claim.get_shard())
+            .or_insert_with(start_watch)
+            .insert((request.inode, request.token), Rc::downgrade(&claim));
         self.state.claim.replace(Rc::downgrade(&claim));
         self.claim = Some(claim);
         Ok(true)
@@ -62,14 +116,14 @@ impl File {
 
     /// Fences a mapped file that another client may have mapped too.
     pub(crate) fn check_claim(&self) {
-        if self.claim.as_ref().is_some_and(|claim| claim.is_lost.get()) {
+        if self.claim.as_ref().is_some_and(|claim| claim.session.get().is_none()) {
             self.state.fence_handles();
         }
     }
 }
 
 impl Client {
-    async fn send_claim(&self, request: MappingClaim, action: ClaimAction) -> Result<ClaimOutcome, Error> {
+    async fn send_claim(&self, request: MappingClaim, action: ClaimAction) -> Result<Option<ClaimSession>, Error> {
         let lease_holder = self.shared.connection.cache.get().map(|cache| cache.get_holder());
         expect_reply!(
             self.send_call(Call::ClaimMapping(MappingClaim { lease_holder, action, ..request })).await?,
@@ -77,45 +131,40 @@ impl Client {
         )
     }
 
-    async fn watch_claim(self, claim: Weak<HeldClaim>, state: Weak<FileState>, request: MappingClaim) {
-        let (runtime, mut saved) = (self.get_runtime(), 0);
+    async fn send_watch(&self, watch: ClaimWatch) -> Result<ClaimRequests, Error> {
+        expect_reply!(self.send_call(Call::WatchClaims(watch)).await?, ClaimRequests)
+    }
+
+    async fn watch_claims(self, shard: ShardId, claimant: Claimant) {
+        let (runtime, shards) = (self.get_runtime(), &self.shared.claims.shards);
+        let mut watch = ClaimWatch { shard, claimant, saved: 0, may_wait: true };
         runtime.sleep(WATCH_DELAY).await;
-        let watch = async |saved, may_wait| {
-            let outcome = self.send_claim(request, ClaimAction::Watch { saved, may_wait }).await;
-            // The watch has restored the claim if the release has overtaken it.
-            if claim.strong_count() == 0 && outcome != Ok(ClaimOutcome::NotHeld) {
-                let _ = self.send_claim(request, ClaimAction::Release).await;
-            }
-            outcome
-        };
-        while claim.strong_count() > 0 {
-            match watch(saved, true).await {
-                Ok(ClaimOutcome::Held { requested }) if requested > saved => {
-                    let mut save = pin!(self.save_mapped_pages(&state));
-                    while runtime.run_with_timeout(RENEWAL_INTERVAL, &mut save).await.is_err() {
-                        // A commit must keep running meanwhile.
-                        let client = self.clone();
-                        let action = ClaimAction::Watch { saved, may_wait: false };
-                        if let Some(claim) = claim.upgrade() {
-                            runtime.spawn(async move { drop((client.send_claim(request, action).await, claim)) });
-                        }
-                    }
-                    saved = requested;
+        while !shards.borrow()[&shard].is_empty() {
+            let Ok(requests) = self.send_watch(watch).await else {
+                runtime.sleep(RENEWAL_INTERVAL).await;
+                continue;
+            };
+            let renew_claims = async {
+                loop {
+                    runtime.sleep(RENEWAL_INTERVAL).await;
+                    let _ = self.send_watch(ClaimWatch { may_wait: false, ..watch }).await;
                 }
-                Ok(ClaimOutcome::Held { .. }) => {}
-                Ok(ClaimOutcome::NotHeld) => {
-                    let Some((claim, state)) = claim.upgrade().zip(state.upgrade()) else { return };
-                    claim.is_lost.set(true);
-                    if state.pages.has_been_mapped.get() {
-                        tracing::warn!(inode = ?request.inode, "another mount has claimed a file that is mapped here");
-                        state.fence_handles();
-                    }
-                    return;
-                }
-                Err(error) if error.is_not_found() => return,
-                Err(_) => runtime.sleep(RENEWAL_INTERVAL).await,
-            }
+            };
+            select(pin!(self.serve_requests(shard, &requests)), pin!(renew_claims)).await;
+            watch.saved = requests.timestamp;
         }
+        shards.borrow_mut().remove(&shard);
+    }
+
+    /// Holds no claim while it saves, so that the last handle's release reaches the node before the next watch.
+    async fn serve_requests(&self, shard: ShardId, requests: &ClaimRequests) {
+        let (mut outdated, mut states) = (Vec::new(), Vec::new());
+        for claim in self.shared.claims.shards.borrow()[&shard].values().filter_map(Weak::upgrade) {
+            states.extend(requests.inodes.binary_search(&claim.request.inode).map(|_| claim.state.clone()));
+            outdated.extend(claim.session.get().is_some_and(|session| session != requests.session).then_some(claim));
+        }
+        let restore_claims = join_all(outdated.into_iter().map(async |claim| claim.restore_claim().await));
+        join(restore_claims, join_all(states.iter().map(|state| self.save_mapped_pages(state)))).await;
     }
 
     async fn save_mapped_pages(&self, state: &Weak<FileState>) {

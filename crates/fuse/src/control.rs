@@ -162,6 +162,7 @@ impl Context {
                         encode(&self.client.read_earlier_version(&version, offset, VERSION_READ_BYTES).await?)
                     }
                     Command::WaitForReplication { site_names, timeout } => {
+                        self.client.sync_earlier_edits().await?;
                         encode(&self.wait_for_replication(&site_names, timeout.min(MAX_SYNC_TIMEOUT)).await)
                     }
                 };

@@ -40,13 +40,6 @@ pub(crate) struct OpenFile {
     page_version: Option<VersionId>,
 }
 
-impl OpenFile {
-    /// A read-only handle neither waits for the edits of other handles nor reports their errors.
-    async fn save_edits(&self) -> Result<(), pandofs_client::Error> {
-        if self.is_writable() { self.sync().await } else { Ok(()) }
-    }
-}
-
 impl Deref for OpenFile {
     type Target = File;
 
@@ -136,7 +129,7 @@ impl Context {
             let _guard = node.write_back_lock.read().await;
             node.write_back_count.update(|count| count + 1);
             // The request names the thread that started the write-back, and not the one that wrote.
-            file.set_thread(file.opener);
+            file.set_thread(ThreadId::UNKNOWN);
             return Ok(file.write_back_pages(offset, data).await.map(|()| length as u32)?);
         }
         if flags.0 & libc::O_APPEND == 0 {
@@ -193,7 +186,9 @@ impl Context {
         let file = self.mount.files.get(handle)?;
         file.is_flushed.set(true);
         let released = self.use_file(&file).release_owner(owner).await;
-        Ok(released.and(self.use_file(&file).save_edits().await)?)
+        // A read-only handle neither waits for the edits of other handles nor reports their errors.
+        let saved = if file.is_writable() { self.use_file(&file).sync().await } else { Ok(()) };
+        Ok(released.and(saved)?)
     }
 
     /// Releases the locks of the open file description, and saves what was written through a mapping after `close`.
@@ -201,7 +196,8 @@ impl Context {
     pub async fn release_file(&self, handle: FileHandle) -> Result<(), Failure> {
         let file = self.mount.files.get(handle)?;
         file.node.write_back_count.update(|count| count + u64::from(file.is_mappable));
-        let result = file.release_locks().await.and(file.save_edits().await);
+        let released = file.release_locks().await;
+        let result = released.and(if file.is_writable() { file.commit_edits().await } else { Ok(()) });
         self.mount.files.remove(handle);
         let version = file.get_known_attributes().version;
         if let Some(version) = version.filter(|_| version == file.page_version && !file.has_writers()) {

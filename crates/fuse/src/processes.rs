@@ -45,7 +45,7 @@ impl Processes {
         let mut threads =
             Vec::from_iter(openers.filter(|&opener| handles.len() > 1 || self.is_descendant(caller, opener)));
         // A mapping is inherited only by descendants, and a descriptor usually is.
-        threads.extend((!threads.is_empty()).then_some(caller));
+        threads.extend((!threads.is_empty() && caller != ThreadId::UNKNOWN).then_some(caller));
         threads
     }
 }

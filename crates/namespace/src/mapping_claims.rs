@@ -4,13 +4,14 @@
 //! a new leader. Until they can have done so, it gives no claim on a file that another client has locked.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_protocol::cache::{LeasedValue, get_inode_key};
 use pandofs_protocol::{
-    AccessMask, CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, Call, ClaimAction, ClaimOutcome, Claimant, Error, Inode,
-    LOCK_LEASE, MappingClaim, Reply, Request, Response,
+    AccessMask, CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, Call, ClaimAction, ClaimRequests, ClaimSession, ClaimWatch,
+    Claimant, Error, Inode, LOCK_LEASE, MappingClaim, Reply, Request, Response,
 };
 use pandofs_runtime::HashMap;
 use pandofs_store::StoreError;
@@ -22,27 +23,33 @@ use crate::permissions::User;
 use crate::revival::HandleTarget;
 use crate::service::{Failure, NamespaceService};
 
-/// For each metadata loop of a node. Further claims are refused.
-const MAX_CLAIM_COUNT: usize = 1 << 18;
+/// Bounds the claims, and the sessions, of each metadata loop of a node.
+const MAX_ENTRY_COUNT: usize = 1 << 18;
 const MAX_TOKEN_COUNT: usize = 64;
 /// The time in which a claimant finds a new leader.
 const RESTORATION_TIME: Duration = Duration::from_secs(3);
 
-struct Claim {
+struct Session {
+    id: ClaimSession,
+    shard: ShardId,
     claimant: Claimant,
-    tokens: RefCell<Vec<u64>>,
-    /// The start of the leadership under which it was given.
     leading_since: Duration,
-    /// Is in the future while a watch waits.
     heard_at: Cell<Duration>,
-    requested: Cell<u64>,
+    /// The timestamp of the latest unanswered request for each file.
+    requests: RefCell<BTreeMap<Inode, u64>>,
     saved: Cell<u64>,
     changed: Notify,
 }
 
+struct Claim {
+    session: Rc<Session>,
+    tokens: Vec<u64>,
+}
+
 #[derive(Default)]
 pub(crate) struct MappingClaims {
-    claims: HashMap<Inode, Rc<Claim>>,
+    claims: HashMap<Inode, Claim>,
+    sessions: HashMap<(ShardId, u64), Rc<Session>>,
     pruned_at: Duration,
 }
 
@@ -51,105 +58,118 @@ impl NamespaceService {
         &self,
         shard: ShardId,
         user: &User,
-        request: MappingClaim,
-    ) -> Result<ClaimOutcome, Failure<StoreError>> {
-        let MappingClaim { inode, claimant, token, .. } = request;
-        let own = self.find_claim(shard, inode).filter(|claim| claim.claimant == claimant);
-        match (request.action, own.filter(|claim| claim.tokens.borrow().contains(&token))) {
-            (ClaimAction::Release, own) => {
-                if let Some(claim) = own {
-                    claim.tokens.borrow_mut().retain(|other| *other != token);
-                    if claim.tokens.borrow().is_empty() {
-                        self.mapping_claims.borrow_mut().claims.remove(&inode);
-                    }
-                    claim.changed.notify_waiters();
-                }
-                Ok(ClaimOutcome::NotHeld)
-            }
-            (ClaimAction::Watch { saved, may_wait }, Some(claim)) => {
-                claim.saved.update(|previous| previous.max(saved));
-                claim.changed.notify_waiters();
-                let is_idle = || claim.requested.get() <= saved && claim.tokens.borrow().contains(&token);
-                let deadline = self.get_time() + if may_wait { CLAIM_WATCH_TIME } else { Duration::ZERO };
-                claim.heard_at.set(deadline);
-                while is_idle() && self.wait_for_change(&claim, deadline).await {}
-                claim.heard_at.set(self.get_time());
-                claim.changed.notify_waiters();
-                let is_held = claim.tokens.borrow().contains(&token);
-                Ok(if is_held {
-                    ClaimOutcome::Held { requested: claim.requested.get() }
-                } else {
-                    ClaimOutcome::NotHeld
-                })
-            }
-            _ => self.acquire_claim(shard, user, request).await,
-        }
-    }
-
-    async fn acquire_claim(
-        &self,
-        shard: ShardId,
-        user: &User,
         MappingClaim { inode, claimant, token, lease_holder, action }: MappingClaim,
-    ) -> Result<ClaimOutcome, Failure<StoreError>> {
+    ) -> Result<Option<ClaimSession>, Failure<StoreError>> {
+        if action == ClaimAction::Release {
+            self.release_claim(inode, claimant, token);
+            // After a change of leader, the client must go on to the new one.
+            self.store.reads.read(shard, |_| Ok(())).await?;
+            return Ok(None);
+        }
         // A claimant whose last process has exited releases the claim before it answers.
-        self.wait_for_claimant(shard, inode, Some(claimant)).await;
+        self.wait_for_claimant(inode, Some(claimant)).await;
         let read = self.store.reads.read(shard, |view| {
             Ok((HandleTarget::load(inode, view)?, FileLocks::load(inode, |lock, key| view.get(lock, key))?))
         });
         let (target, locks) = read.await?;
         user.check_handle_access(target.ok_or(Error::StaleInode)?.file.get_ownership(), AccessMask::READ_WRITE)?;
-        let (now, leading_since) =
-            (self.get_time(), self.store.shards.get_leadership_start(shard).ok_or(StoreError::Aborted)?);
-        let claim = match self.find_claim(shard, inode) {
-            Some(claim) => Some(claim).filter(|claim| claim.claimant == claimant),
-            None if action == ClaimAction::Acquire && now < leading_since + RESTORATION_TIME && !locks.is_empty() => {
-                None
+        let session = self.open_session(shard, claimant)?;
+        let is_free = match self.find_claimant(inode) {
+            Some(holder) => holder.id == session.id,
+            None => {
+                let is_restoring = self.get_time() < session.leading_since + RESTORATION_TIME;
+                action == ClaimAction::Restore || !is_restoring || locks.is_empty()
             }
-            None => self.insert_claim(inode, claimant, leading_since),
         };
-        let Some(claim) = claim.filter(|claim| claim.tokens.borrow().len() < MAX_TOKEN_COUNT) else {
-            return Ok(ClaimOutcome::NotHeld);
-        };
-        claim.tokens.borrow_mut().push(token);
+        if !is_free || !self.insert_claim(inode, &session, token) {
+            return Ok(None);
+        }
         self.store.reads.recall_key(shard, get_inode_key(inode).lease, lease_holder).await?;
-        claim.heard_at.update(|time| time.max(self.get_time()));
-        Ok(ClaimOutcome::Held { requested: claim.requested.get() })
+        Ok(Some(session.id))
     }
 
-    fn insert_claim(&self, inode: Inode, claimant: Claimant, leading_since: Duration) -> Option<Rc<Claim>> {
+    pub async fn watch_claims(
+        &self,
+        ClaimWatch { shard, claimant, saved, may_wait }: ClaimWatch,
+    ) -> Result<ClaimRequests, Failure<StoreError>> {
+        self.store.reads.read(shard, |_| Ok(())).await?;
+        let session = self.open_session(shard, claimant)?;
+        session.saved.update(|previous| previous.max(saved));
+        session.requests.borrow_mut().retain(|_, timestamp| *timestamp > saved);
+        session.changed.notify_waiters();
+        let deadline = self.get_time() + if may_wait { CLAIM_WATCH_TIME } else { Duration::ZERO };
+        while session.requests.borrow().is_empty() && self.wait_for_change(&session, deadline).await {}
+        let requests = session.requests.borrow();
+        let timestamp = requests.values().copied().max().unwrap_or(saved);
+        Ok(ClaimRequests { session: session.id, inodes: requests.keys().copied().collect(), timestamp })
+    }
+
+    /// Renews the session of `claimant`, or starts one.
+    fn open_session(&self, shard: ShardId, claimant: Claimant) -> Result<Rc<Session>, StoreError> {
+        let leading_since = self.store.shards.get_leadership_start(shard).ok_or(StoreError::Aborted)?;
         let (now, table) = (self.get_time(), &mut *self.mapping_claims.borrow_mut());
         if now > table.pruned_at + LOCK_LEASE {
-            table.claims.retain(|_, claim| now < claim.heard_at.get() + LOCK_LEASE);
+            table.claims.retain(|_, claim| self.is_valid(&claim.session));
+            table.sessions.retain(|_, session| self.is_valid(session));
             table.pruned_at = now;
         }
-        (table.claims.len() < MAX_CLAIM_COUNT).then(|| {
-            let claim = Rc::new(Claim {
-                claimant,
-                tokens: RefCell::default(),
-                leading_since,
-                heard_at: Cell::new(now),
-                requested: Cell::new(0),
-                saved: Cell::new(0),
-                changed: Notify::new(),
-            });
-            table.claims.insert(inode, claim.clone());
-            claim
-        })
+        if let Some(session) = table.sessions.get(&(shard, claimant.0)).filter(|session| self.is_valid(session)) {
+            session.heard_at.set(now);
+            return Ok(session.clone());
+        } else if table.sessions.len() >= MAX_ENTRY_COUNT {
+            return Err(StoreError::Aborted);
+        }
+        let session = Rc::new(Session {
+            id: ClaimSession(self.store.router.runtime.generate_random()),
+            shard,
+            claimant,
+            leading_since,
+            heard_at: Cell::new(now),
+            requests: RefCell::default(),
+            saved: Cell::new(0),
+            changed: Notify::new(),
+        });
+        table.sessions.insert((shard, claimant.0), session.clone());
+        Ok(session)
+    }
+
+    /// Replaces a claim of any other session. Returns `false` at a limit.
+    fn insert_claim(&self, inode: Inode, session: &Rc<Session>, token: u64) -> bool {
+        let claims = &mut self.mapping_claims.borrow_mut().claims;
+        let is_full = claims.len() >= MAX_ENTRY_COUNT;
+        match claims.get_mut(&inode).filter(|claim| claim.session.id == session.id) {
+            Some(claim) if claim.tokens.contains(&token) => {}
+            Some(claim) if claim.tokens.len() >= MAX_TOKEN_COUNT => return false,
+            Some(claim) => claim.tokens.push(token),
+            None if is_full => return false,
+            None => drop(claims.insert(inode, Claim { session: session.clone(), tokens: vec![token] })),
+        }
+        true
+    }
+
+    fn release_claim(&self, inode: Inode, claimant: Claimant, token: u64) {
+        let claims = &mut self.mapping_claims.borrow_mut().claims;
+        let Some(claim) = claims.get_mut(&inode).filter(|claim| claim.session.claimant == claimant) else { return };
+        claim.tokens.retain(|other| *other != token);
+        if claim.tokens.is_empty() {
+            claim.session.requests.borrow_mut().remove(&inode);
+            claim.session.changed.notify_waiters();
+            claims.remove(&inode);
+        }
     }
 
     /// Delays a read of a file that another client has claimed.
-    pub async fn wait_for_mapped_writes(&self, shard: ShardId, request: &Request) {
+    pub async fn wait_for_mapped_writes(&self, request: &Request) {
         if let Call::Open { inode, .. } | Call::GetAttributes { inode, .. } = request.call
-            && self.find_claim(shard, inode).is_some()
+            && self.find_claimant(inode).is_some()
         {
-            Box::pin(self.wait_for_claimant(shard, inode, request.claimant)).await;
+            Box::pin(self.wait_for_claimant(inode, request.claimant)).await;
         }
     }
 
     /// Removes from `response` what would let `reader` use a file that another client has claimed without such a read.
-    pub fn hide_claimed_files(&self, shard: ShardId, reader: Option<Claimant>, response: &mut Response) {
-        let is_claimed = |inode| self.find_claim(shard, inode).is_some_and(|claim| Some(claim.claimant) != reader);
+    pub fn hide_claimed_files(&self, reader: Option<Claimant>, response: &mut Response) {
+        let is_claimed = |inode| self.find_claimant(inode).is_some_and(|session| Some(session.claimant) != reader);
         if let Response::Reply(Reply::Entry(entry)) | Response::Leased(Ok(Reply::Entry(entry)), _) = response {
             entry.attributes.take_if(|attributes| is_claimed(attributes.inode));
         }
@@ -160,32 +180,36 @@ impl NamespaceService {
         }
     }
 
-    async fn wait_for_claimant(&self, shard: ShardId, inode: Inode, reader: Option<Claimant>) {
-        let Some(claim) = self.find_claim(shard, inode).filter(|claim| Some(claim.claimant) != reader) else { return };
+    async fn wait_for_claimant(&self, inode: Inode, reader: Option<Claimant>) {
+        let Some(session) = self.find_claimant(inode).filter(|session| Some(session.claimant) != reader) else {
+            return;
+        };
         let (request, end) = (self.store.router.clock.generate_timestamp(), self.get_time() + LOCK_LEASE);
-        claim.requested.set(request);
-        claim.changed.notify_waiters();
-        while claim.saved.get() < request && !claim.tokens.borrow().is_empty() {
-            if !self.wait_for_change(&claim, end.min(claim.heard_at.get() + CLAIM_SILENCE_TIME)).await {
+        session.requests.borrow_mut().insert(inode, request);
+        session.changed.notify_waiters();
+        while session.saved.get() < request && session.requests.borrow().contains_key(&inode) {
+            if !self.wait_for_change(&session, end.min(session.heard_at.get() + CLAIM_SILENCE_TIME)).await {
                 return;
             }
         }
     }
 
     /// Returns `false` if `deadline` has already passed.
-    async fn wait_for_change(&self, claim: &Claim, deadline: Duration) -> bool {
+    async fn wait_for_change(&self, session: &Session, deadline: Duration) -> bool {
         let timeout = deadline.saturating_sub(self.get_time());
         if !timeout.is_zero() {
-            let _ = self.store.router.runtime.run_with_timeout(timeout, claim.changed.notified()).await;
+            let _ = self.store.router.runtime.run_with_timeout(timeout, session.changed.notified()).await;
         }
         !timeout.is_zero()
     }
 
-    fn find_claim(&self, shard: ShardId, inode: Inode) -> Option<Rc<Claim>> {
-        let claim = self.mapping_claims.borrow().claims.get(&inode)?.clone();
-        let is_valid = self.store.shards.get_leadership_start(shard) == Some(claim.leading_since)
-            && self.get_time() < claim.heard_at.get() + LOCK_LEASE;
-        is_valid.then_some(claim)
+    fn find_claimant(&self, inode: Inode) -> Option<Rc<Session>> {
+        Some(self.mapping_claims.borrow().claims.get(&inode)?.session.clone()).filter(|session| self.is_valid(session))
+    }
+
+    fn is_valid(&self, session: &Session) -> bool {
+        self.store.shards.get_leadership_start(session.shard) == Some(session.leading_since)
+            && self.get_time() < session.heard_at.get() + LOCK_LEASE
     }
 
     fn get_time(&self) -> Duration {

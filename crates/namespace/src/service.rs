@@ -99,7 +99,7 @@ impl NamespaceService {
         if let Call::SetLocks(request) = &body.call {
             self.renew_lease(request.holder);
         }
-        self.wait_for_mapped_writes(shard, &body).await;
+        self.wait_for_mapped_writes(&body).await;
         let user = User::new(body.credentials, caller.role);
         let start_time = self.store.router.runtime.get_monotonic_time();
         let mut response = match (body.request_id, &body.cache) {
@@ -114,9 +114,9 @@ impl NamespaceService {
             (None, _) => Err(StoreError::InvalidRequest),
         };
         if let Ok(response) = &mut response {
-            self.hide_claimed_files(shard, body.claimant, response);
+            self.hide_claimed_files(body.claimant, response);
         }
-        let is_call = !matches!(body.call, Call::PollLease { .. } | Call::ClaimMapping(_))
+        let is_call = !matches!(body.call, Call::PollLease { .. } | Call::WatchClaims(_))
             && matches!(caller.role, Role::Client { .. });
         if is_call && matches!(response, Ok(Response::Reply(_) | Response::Error(_) | Response::Leased(..))) {
             let latency = self.store.router.runtime.get_monotonic_time() - start_time;

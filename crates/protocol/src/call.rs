@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, AttributeChanges, ChangeToken, Claimant, Credentials, DisplacementFilter, FileKind, FileLock, Inode,
-    InodeToken, ListingId, LockHolder, LockRegistration, MappingClaim, NameHash, PROTOCOL_VERSION, RequestId, SetLocks,
-    ShardMap, TimeUpdate, VersionId,
+    AccessMask, AttributeChanges, ChangeToken, ClaimWatch, Claimant, Credentials, DisplacementFilter, FileKind,
+    FileLock, Inode, InodeToken, ListingId, LockHolder, LockRegistration, MappingClaim, NameHash, PROTOCOL_VERSION,
+    RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +95,8 @@ pub enum Call {
     RenewLocks { inode: Inode, holder: LockHolder },
     /// `Claim`.
     ClaimMapping(MappingClaim),
+    /// `ClaimRequests`.
+    WatchClaims(ClaimWatch),
     /// `Page`.
     ListDirectory(ListDirectory),
     /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path. A name is
@@ -267,7 +269,7 @@ impl Call {
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
-            Self::PollLease { shard, .. } => *shard,
+            Self::PollLease { shard, .. } | Self::WatchClaims(ClaimWatch { shard, .. }) => *shard,
             Self::CommitGroup(commits) => {
                 commits.first().map_or(ShardId::TOPOLOGY, |(_, commit)| shards.get_home_shard(commit.inode))
             }

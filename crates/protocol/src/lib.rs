@@ -27,7 +27,9 @@ pub use fallback::{
     DisplacedVersion, Displacement, DisplacementFilter, DisplacementPage, PendingFile, PendingFilePage,
 };
 pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks};
-pub use mapping_claim::{CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimOutcome, Claimant, MappingClaim};
+pub use mapping_claim::{
+    CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimRequests, ClaimSession, ClaimWatch, Claimant, MappingClaim,
+};
 pub use pandofs_crdt::{FileKind, FileTime, Inode, Location, Ownership};
 pub use pandofs_types::RequestId;
 pub use reply::{

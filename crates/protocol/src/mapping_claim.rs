@@ -6,13 +6,14 @@
 
 use std::time::Duration;
 
+use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::Inode;
 
-/// A node answers [`ClaimAction::Watch`] after this time at the latest, which is below the timeout of an attempt.
+/// A node answers a [`ClaimWatch`] after this time at the latest, which is below the timeout of an attempt.
 pub const CLAIM_WATCH_TIME: Duration = Duration::from_millis(700);
-/// Readers do not wait for a claimant that has been silent for this long. It keeps its claim for
+/// Readers do not wait for a claimant that has been silent for this long. It keeps its claims for
 /// [`LOCK_LEASE`](crate::LOCK_LEASE).
 pub const CLAIM_SILENCE_TIME: Duration = Duration::from_secs(5);
 
@@ -35,20 +36,32 @@ pub struct MappingClaim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClaimAction {
     Acquire,
-    /// Renews the claim, or restores it at a new leader. The pages that the kernel had sent before the reader's request
-    /// `saved` are saved. If `may_wait` is set, the reply is delayed until there is a later request.
-    Watch {
-        saved: u64,
-        may_wait: bool,
-    },
+    /// For a claim of an earlier session.
+    Restore,
     Release,
 }
 
+/// The claims of one client under one leader, until they expire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ClaimOutcome {
-    /// `requested` is the timestamp of the latest request by a reader, or 0.
-    Held {
-        requested: u64,
-    },
-    NotHeld,
+pub struct ClaimSession(pub u64);
+
+/// Renews all claims of a client on `shard`, and asks which files others are waiting to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimWatch {
+    pub shard: ShardId,
+    pub claimant: Claimant,
+    /// The last [`ClaimRequests::timestamp`] whose files are saved.
+    pub saved: u64,
+    /// Delays the reply until there is a later request.
+    pub may_wait: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimRequests {
+    /// The claims of any other session are gone.
+    pub session: ClaimSession,
+    /// The files whose queued pages the claimant must save.
+    pub inodes: Vec<Inode>,
+    /// That of the latest request.
+    pub timestamp: u64,
 }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;
 use crate::{
-    Attributes, ClaimOutcome, Content, DisplacementPage, Error, FileKind, FileLock, Inode, InodeToken, LockOutcome,
-    NameHash, PendingFilePage, VersionId,
+    Attributes, ClaimRequests, ClaimSession, Content, DisplacementPage, Error, FileKind, FileLock, Inode, InodeToken,
+    LockOutcome, NameHash, PendingFilePage, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,9 @@ pub enum Reply {
     CommitGroup(GroupOutcome),
     Locks(LockOutcome),
     ConflictingLock(Option<FileLock>),
-    Claim(ClaimOutcome),
+    /// `None` if the client does not hold the claim.
+    Claim(Option<ClaimSession>),
+    ClaimRequests(ClaimRequests),
     Xattr(Bytes),
     XattrNames(Vec<Bytes>),
     Page(DirectoryPage),

@@ -52,6 +52,7 @@ impl Call {
             | Self::ListPendingFiles { .. }
             | Self::GetStatistics { .. }
             | Self::PollLease { .. }
+            | Self::WatchClaims(_)
             | Self::Peer { .. } => Vec::new(),
         };
         inodes.retain(|&inode| inode != Inode::ROOT);

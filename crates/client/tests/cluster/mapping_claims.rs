@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_client::{Client, File, FileLock, LeasePolicy, LockOwner, LockRange, OpenOptions, PageCache};
+use futures_util::future::join_all;
+use pandofs_client::{Client, File, FileLock, Inode, LeasePolicy, LockOwner, LockRange, OpenOptions, PageCache};
 use pandofs_protocol::{CLAIM_SILENCE_TIME, LOCK_LEASE};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::NodeId;
@@ -106,5 +107,30 @@ fn a_silent_claimant_delays_readers_once_and_is_fenced() {
         process.resume();
         simulation.sleep(Duration::from_secs(3)).await;
         assert!(file.write_back_pages(0, b"new".into()).await.is_err());
+    });
+}
+
+/// A client runs at most 4,096 calls at once, so a watch for each file would block all others.
+#[test]
+fn many_claims_delay_no_call() {
+    run_test(4, async |fixture| {
+        let (client, simulation) = (fixture.create_client(AUSTIN), &fixture.cluster.simulation);
+        let create_claimed_file = async |index: u32| {
+            let name = index.to_string();
+            let mut file =
+                client.create_and_open(Inode::ROOT, name.as_bytes(), 0o644, OpenOptions::READ_WRITE).await.unwrap();
+            assert!(file.claim_mapping().await.unwrap());
+            file
+        };
+        let mut files = Vec::new();
+        for batch in 0..45 {
+            files.extend(join_all((100 * batch..100 * (batch + 1)).map(create_claimed_file)).await);
+        }
+        simulation.sleep(Duration::from_secs(3)).await;
+        let start = simulation.get_time();
+        for index in 0..20 {
+            client.write_file(format!("other-{index}").as_bytes(), b"").await.unwrap();
+        }
+        assert!(simulation.get_time() - start < Duration::from_millis(500));
     });
 }

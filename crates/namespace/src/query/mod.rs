@@ -53,6 +53,7 @@ impl NamespaceService {
             Call::TestLock { inode, holder, lock } => Box::pin(self.test_lock(shard, *inode, *holder, *lock)).await,
             Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,
             Call::ClaimMapping(claim) => Box::pin(self.serve_claim(shard, user, *claim)).await.map(Reply::Claim),
+            Call::WatchClaims(watch) => Box::pin(self.watch_claims(*watch)).await.map(Reply::ClaimRequests),
             Call::PollLease { poll, .. } => {
                 let renewal = Box::pin(self.store.reads.poll_lease(shard, *poll)).await?;
                 Ok(Reply::Lease { renewal, is_root_trusted: user.is_root_trusted })

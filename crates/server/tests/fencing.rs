@@ -90,6 +90,25 @@ fn a_drained_node_does_not_count_toward_a_quorum() {
     });
 }
 
+#[test]
+fn a_draining_node_is_needed_while_a_new_holder_of_its_chunks_is_dead() {
+    Simulation::run(7, async |simulation| {
+        let cluster = start_cluster(simulation, 3).await;
+        let client = create_client(&cluster);
+        for index in 0..20 {
+            client.write_file(&[b'a' + index], &[index; CHUNKED_LENGTH]).await.unwrap();
+        }
+        add_nodes(&cluster, 1).await;
+        cluster.kill_node(get_node(3));
+        cluster.drain_node(get_node(0)).await.unwrap();
+        simulation.sleep(40 * SECOND).await;
+        assert!(cluster.get_map(SITE).chunk_nodes.previous.iter().any(|nodes| nodes.contains(&0)));
+        cluster.restart_node(get_node(3));
+        remove_nodes(&cluster, &[0]).await;
+        assert_eq!(get_stored_bytes(&cluster, 0).await, 0);
+    });
+}
+
 /// Nodes 0 and 3 share no shard. They hear only clients, so they never learn of their removal.
 #[test]
 fn a_commit_is_refused_if_its_quorum_consists_of_nodes_that_missed_their_removal() {

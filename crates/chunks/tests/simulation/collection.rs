@@ -386,3 +386,25 @@ fn committed_files_survive_rounds_that_race_with_writers_and_crashes() {
         });
     }
 }
+
+#[test]
+fn leases_of_unreadable_pages_delay_a_round_only_briefly() {
+    Simulation::run(10, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 2, 3).await, Files::default());
+        // Their pages exist only at the other site, which answers too slowly.
+        let (writer, reader) =
+            (cluster.start_client(SITES[1], create_tiny_options()), cluster.start_client(HOME, create_tiny_options()));
+        let mut editors = Vec::new();
+        for _ in 0..1000 {
+            let manifest = writer.write_content(&cluster.generate_bytes(100)).await.unwrap();
+            editors.push(FileEditor::new(reader.clone(), manifest));
+        }
+        simulation.set_wan_conditions(pandofs_runtime_sim::LinkConditions::with_delay(
+            Duration::from_millis(1500),
+            Duration::ZERO,
+        ));
+        let start = simulation.get_time();
+        files.run_round(&cluster).await.unwrap();
+        assert!(simulation.get_time() - start < Duration::from_secs(90));
+    });
+}

@@ -104,7 +104,7 @@ fn a_draining_node_is_needed_while_a_new_holder_of_its_chunks_is_dead() {
         simulation.sleep(40 * SECOND).await;
         assert!(cluster.get_map(SITE).chunk_nodes.previous.iter().any(|nodes| nodes.contains(&0)));
         cluster.restart_node(get_node(3));
-        remove_nodes(&cluster, &[0]).await;
+        cluster.wait_for_map(SITE, |map| map.is_vacant(0)).await;
         assert_eq!(get_stored_bytes(&cluster, 0).await, 0);
     });
 }
@@ -114,9 +114,11 @@ fn a_draining_node_is_needed_while_a_new_holder_of_its_chunks_is_dead() {
 fn a_commit_is_refused_if_its_quorum_consists_of_nodes_that_missed_their_removal() {
     Simulation::run(3, async |simulation| {
         let cluster = start_cluster(simulation, 6).await;
-        let (client, names) = (create_client(&cluster), Vec::from_iter((b'a'..=b'z').map(|name| [name])));
+        let names = Vec::from_iter((b'a'..=b'z').map(|name| [name]));
         let open_file = async |name: &[u8; 1]| {
-            let file = client.create_and_open(Inode::ROOT, name, 0o644, OpenOptions::WRITE).await.unwrap();
+            // One client would save its files one after the other.
+            let file =
+                create_client(&cluster).create_and_open(Inode::ROOT, name, 0o644, OpenOptions::WRITE).await.unwrap();
             file.sync().await.map(|()| file).unwrap()
         };
         let files = join_all(names.iter().map(open_file)).await;

@@ -107,7 +107,8 @@ impl Client {
     ) -> Result<History, Error> {
         let mut history = History::default();
         let names = files.iter().flat_map(|file| file.ancestors.iter().map(|each| &each.name).chain([&file.name]));
-        for names in Vec::from_iter(BTreeSet::from_iter(names.cloned())).chunks(MAX_FILTER_LENGTH) {
+        for names in Vec::from_iter(BTreeSet::from_iter(names.cloned().chain([Bytes::new()]))).chunks(MAX_FILTER_LENGTH)
+        {
             let filter = DisplacementFilter { names: names.into(), inodes: Vec::new() };
             load_displacements(site_clients, &filter, &mut history).await?;
         }
@@ -133,7 +134,8 @@ impl Client {
         let mut parents = BTreeMap::from([(Inode::ROOT, PRESENT)]);
         for component in &file.ancestors {
             if !history.directories.contains_key(&component.inode) {
-                let mut directories = BTreeMap::from([(component.inode, PRESENT)]);
+                let members = component.members.iter().copied().chain([component.inode]);
+                let mut directories = BTreeMap::from_iter(members.map(|member| (member, PRESENT)));
                 for (&parent, &parent_until) in &parents {
                     let remaining = self.find_remaining_entry(parent, parent_until, &component.name).await?;
                     let departures = history.list_departures(parent, &component.name);
@@ -142,6 +144,12 @@ impl Client {
                             let until = directories.entry(inode).or_default();
                             *until = time.min(parent_until).max(*until);
                         }
+                    }
+                }
+                // A member of a removed union has left the empty name by which it had joined another.
+                for (directory, until) in directories.clone() {
+                    for (member, time) in history.list_departures(directory, &Bytes::new()) {
+                        directories.entry(member).or_insert(time.min(until));
                     }
                 }
                 history.directories.insert(component.inode, directories);

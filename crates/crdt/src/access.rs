@@ -104,6 +104,13 @@ impl AccessRegister {
         combined.map(|(_, value)| value).unwrap_or_default()
     }
 
+    /// The timestamp of the newest current assignment of `members` that gives other access than their union does.
+    pub fn find_overridden_member<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Option<Timestamp> {
+        let class = AccessClass::from(Self::combine_members(members.clone()));
+        let assignments = members.flat_map(Self::list_current_assignments);
+        assignments.filter(|(_, assigned)| AccessClass::from(*assigned) != class).max()?.0
+    }
+
     /// The owner and group of the newest current assignment, and the mode that all of them allow.
     pub fn get_value(&self) -> Ownership {
         let combined = self.list_current_assignments().reduce(|left, right| {

@@ -60,7 +60,7 @@ pub struct ParseError {
     pub reason: String,
 }
 
-/// The scenarios of this repository that have no [`Command::Pull`], which a cluster cannot be made to do.
+/// The scenarios of this repository that have no [`Command::Pull`], which needs links that work in one direction.
 pub fn load_scenarios() -> Vec<Scenario> {
     let is_pull = |step: &Step| matches!(step.command, Command::Pull { .. });
     load_all_scenarios().into_iter().filter(|scenario| !scenario.phases.iter().flatten().any(is_pull)).collect()

@@ -153,6 +153,10 @@ impl SiteChecker {
             }
             RowKey::Union(inode) => tables.unions.entry(inode).or_default().push((shard, decode(value)?)),
             RowKey::Collision(collision) => drop(tables.collisions.insert((shard, collision))),
+            RowKey::UnionAccessRace(inode) => {
+                decode::<AccessRace>(value)?;
+                tables.union_access_races.insert((shard, inode));
+            }
             RowKey::UnionScan(inode) => drop(tables.union_scans.insert((shard, inode))),
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
             RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),

@@ -26,7 +26,8 @@ pub struct Tables {
     /// The `Union` rows of each member.
     pub unions: HashMap<Inode, Vec<(ShardId, Union)>>,
     pub collisions: BTreeSet<(ShardId, Collision)>,
-    /// The partitions whose `Collision` rows can be outdated.
+    pub union_access_races: BTreeSet<(ShardId, Inode)>,
+    /// The partitions whose `Collision` and `UnionAccessRace` rows can be outdated.
     pub union_scans: BTreeSet<(ShardId, Inode)>,
     pub split_markers: HashMap<Inode, Vec<ShardId>>,
     /// The conflict, access race, alias and inactive rows.

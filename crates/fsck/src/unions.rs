@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pandofs_crdt::{Collision, Inode, Location, Union};
+use pandofs_crdt::{Collision, Inode, Location, Ownership, Union};
 use pandofs_namespace::rows::RowKey;
 use pandofs_protocol::ShardMap;
 use pandofs_runtime::HashSet;
@@ -14,7 +14,7 @@ use crate::tables::{Entry, Tables};
 /// `unions` has the members of each, as resolved from the records.
 pub fn check_unions(tables: &Tables, unions: &[Vec<Inode>], shards: ShardMap, violations: &mut Violations) {
     let list_shards = |member| shards.list_partition_shards(member, tables.split_markers.contains_key(&member));
-    let mut collisions = BTreeSet::new();
+    let (mut collisions, mut access_races) = (BTreeSet::new(), BTreeSet::new());
     for members in unions {
         let handle = tables.get_union(members[0]).map(|union| union.handle).filter(|handle| members.contains(handle));
         let expected = Union { members: members.clone(), handle: handle.unwrap_or(members[0]) };
@@ -35,6 +35,16 @@ pub fn check_unions(tables: &Tables, unions: &[Vec<Inode>], shards: ShardMap, vi
             }
         }
         collisions.extend(list_collisions(tables, members));
+        access_races.extend(has_access_race(tables, members).then(|| (shards.get_home_shard(members[0]), members[0])));
+    }
+    for race @ (shard, directory) in access_races.symmetric_difference(&tables.union_access_races) {
+        if !tables.union_scans.contains(race) {
+            report!(
+                violations,
+                WrongDerivedState,
+                "{shard} lacks the access race of union {directory}, or should not have it"
+            );
+        }
     }
     let members = HashSet::from_iter(unions.iter().flatten());
     for directory in tables.unions.keys().filter(|directory| !members.contains(directory)) {
@@ -58,4 +68,12 @@ fn list_collisions(tables: &Tables, members: &[Inode]) -> Vec<(ShardId, Collisio
     };
     let groups = entries.chunk_by(|left, right| left.name == right.name);
     groups.filter(|group| group.len() > 1).flatten().map(describe_entry).collect()
+}
+
+/// Whether the members differ in group or mode, or in an owner who has other permissions than the group.
+fn has_access_race(tables: &Tables, members: &[Inode]) -> bool {
+    let headers = members.iter().flat_map(|&member| tables.get_headers(member));
+    let assignments = headers.flat_map(|(_, header)| header.attributes.common.ownership.list_current_assignments());
+    let get_access = |(_, Ownership { uid, gid, mode })| (gid, mode, ((mode ^ mode >> 3) & 0o070 != 0).then_some(uid));
+    HashSet::from_iter(assignments.map(get_access)).len() > 1
 }

@@ -62,6 +62,7 @@ pub enum Workload {
     Directories,
     Attributes,
     Publications,
+    Jobs,
 }
 
 /// One call of a client, which consists of one or more system calls.

@@ -52,6 +52,11 @@ pub fn parse_race_path(path: &str) -> Option<RacePath<'_>> {
     Some(RacePath { root: path.strip_suffix(relative_path)?, owner: name.split_once('.')?.0, relative_path })
 }
 
+/// The directories in which all mounts run a job of `round`, from the outermost.
+pub fn list_job_directories(round: i64) -> [String; 2] {
+    [format!("jobs/{round}"), format!("jobs/{round}/results")]
+}
+
 pub fn get_revival_directory(site: &str, round: i64) -> String {
     format!("revivals/{site}.{round}")
 }

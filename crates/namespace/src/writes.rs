@@ -217,7 +217,10 @@ pub(crate) fn write_union(shard: ShardId, member: Inode, union: Option<&Union>, 
     match union {
         _ if shard == ShardId::TOPOLOGY => {}
         // The scan of the representative covers all members.
-        Some(union) if union.get_representative() != member => write(Write::Delete { key: scan_key }),
+        Some(union) if union.get_representative() != member => {
+            write(Write::Delete { key: scan_key });
+            write(Write::Delete { key: &RowKey::UnionAccessRace(member).encode_inline() });
+        }
         _ => write(Write::Put { key: scan_key, value: &encode_inline(&NameHash::START) }),
     }
 }

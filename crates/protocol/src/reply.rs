@@ -155,6 +155,8 @@ impl DirectoryEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PathComponent {
     pub inode: Inode,
+    /// Empty unless the directory is a union.
+    pub members: Vec<Inode>,
     pub name: Bytes,
 }
 

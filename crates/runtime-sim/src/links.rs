@@ -93,6 +93,8 @@ pub(crate) struct Links {
     pub wan: LinkConditions,
     /// Pairs of source and destination.
     pub blocked: Vec<(Endpoint, Endpoint)>,
+    /// Like `blocked`, but replies pass.
+    pub blocked_requests: Vec<(Endpoint, Endpoint)>,
     pub drops_wan_file_data: bool,
     pub wan_megabits_per_second: Option<u32>,
     /// Keyed by source and destination.
@@ -105,6 +107,7 @@ impl Default for Links {
             lan: LinkConditions::LAN,
             wan: LinkConditions::WAN,
             blocked: Vec::new(),
+            blocked_requests: Vec::new(),
             drops_wan_file_data: false,
             wan_megabits_per_second: None,
             wan_queues: BTreeMap::new(),
@@ -148,6 +151,10 @@ impl Links {
     pub fn is_dropped(&self, source: Endpoint, destination: Endpoint, plane: Plane) -> bool {
         let sites = source.get_site().zip(destination.get_site());
         self.drops_wan_file_data && plane == Plane::Data && sites.is_some_and(|(first, second)| first != second)
+    }
+
+    pub fn is_request_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {
+        self.blocked_requests.iter().any(|blocked| blocked.0.contains(source) && blocked.1.contains(destination))
     }
 
     pub fn is_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {

@@ -124,7 +124,8 @@ impl Process {
         let world = &self.0.world;
         // A sender may or may not have noticed that a link is down.
         let is_known_blocked = world.links.borrow().is_blocked(self.0.endpoint, node.into())
-            && world.executor.borrow_random().generate_bool(0.5);
+            && world.executor.borrow_random().generate_bool(0.5)
+            || world.links.borrow().is_request_blocked(self.0.endpoint, node.into());
         let destination = world.nodes.borrow().get(&node).cloned();
         destination
             .filter(|process| self.is_alive() && process.is_alive() && !is_known_blocked)

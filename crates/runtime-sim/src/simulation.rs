@@ -197,6 +197,11 @@ impl Simulation {
         self.0.world.links.borrow_mut().blocked.push((source.into(), destination.into()));
     }
 
+    /// Like [`Self::block_link`], but `source` can still reply to the calls of `destination`.
+    pub fn block_requests(&self, source: impl Into<Endpoint>, destination: impl Into<Endpoint>) {
+        self.0.world.links.borrow_mut().blocked_requests.push((source.into(), destination.into()));
+    }
+
     /// Drops the messages in both directions.
     pub fn cut_link(&self, first: impl Into<Endpoint>, second: impl Into<Endpoint>) {
         let (first, second) = (first.into(), second.into());
@@ -225,5 +230,6 @@ impl Simulation {
     /// Unblocks all links. Their conditions stay.
     pub fn heal_network(&self) {
         self.0.world.links.borrow_mut().blocked.clear();
+        self.0.world.links.borrow_mut().blocked_requests.clear();
     }
 }

@@ -117,7 +117,7 @@ pub async fn describe_conflicts(client: &Client, directory: Inode) -> Vec<String
 async fn run_command(client: &Client, command: Command) -> Result<(), Error> {
     match command {
         Command::MakeDirectory { path, mode } => client.create_directories(path.as_bytes(), mode).await.map(drop),
-        Command::Pull { .. } => unreachable!("a cluster cannot pull"),
+        Command::Pull { .. } => unreachable!("a pull is no call"),
         Command::Create { path, content } | Command::Write { path, content } => {
             client.write_file(path.as_bytes(), content.as_bytes()).await
         }

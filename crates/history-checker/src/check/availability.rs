@@ -74,6 +74,7 @@ fn check_error(operation: &Operation, report: &mut Report) {
     let is_expected = match operation.workload {
         Workload::Registers | Workload::FlagWrites | Workload::FlagReads | Workload::Publications => false,
         Workload::Exclusive => errno == Errno::EEXIST,
+        Workload::Jobs => errno == Errno::EEXIST && operation.call == Call::Create,
         Workload::Appends => errno == Errno::ENOENT && operation.call == Call::Read,
         Workload::Tokens => errno == Errno::ENOENT,
         Workload::Races | Workload::Attributes => matches!(errno, Errno::ENOENT | Errno::EEXIST),

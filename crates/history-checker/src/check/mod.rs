@@ -11,6 +11,7 @@ mod causality;
 mod directories;
 mod flags;
 mod history;
+mod jobs;
 mod names;
 mod publications;
 mod races;
@@ -51,6 +52,7 @@ pub fn check_history(history: &History) -> Report {
     revivals::check_revivals(history, &mut report);
     directories::check_directories(history, &mut report);
     attributes::check_attributes(history, &mut report);
+    jobs::check_jobs(history, &mut report);
     trees::check_trees(history, &mut report);
     availability::check_availability(history, &mut report);
     report

@@ -36,6 +36,8 @@ pub enum Check {
     CreateSurvivesRemoval,
     RestrictionKept,
     ListingChangesMtime,
+    OneDirectoryPerName,
+    OwnPathResolves,
     CloseToOpen,
     ExclusiveCreate,
     AppendOrder,

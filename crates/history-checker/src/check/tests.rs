@@ -566,3 +566,20 @@ fn detects_a_stale_read_after_an_unmap() {
         create_history(&[create_write("austin-0", 0, path, 1), create_read(reader, 10, path, &[0])], &[])
     });
 }
+
+#[test]
+fn mkdirs_of_one_name_at_two_sites_leave_one_directory() {
+    let mkdirs =
+        ["austin-0", "munich-0"].map(|mount| create_operation(mount, 0, "jobs/1", Call::Create, Outcome::Done));
+    assert_detected(Check::OneDirectoryPerName, "jobs/1/munich-0", "jobs/1.conflict-munich-3/munich-0", |path| {
+        create_history(&mkdirs, &[(path, &[1])])
+    });
+}
+
+#[test]
+fn job_finds_its_file_at_every_moment() {
+    let (path, read) = ("jobs/1/results/austin-0", create_read("austin-0", 10, "jobs/1/results/austin-0", &[1]));
+    assert_detected(Check::OwnPathResolves, read.clone(), set_error(read, Errno::ENOENT), |read| {
+        create_history(&[create_write("austin-0", 0, path, 1), read], &[(path, &[1])])
+    });
+}

@@ -8,6 +8,7 @@ mod client;
 mod directories;
 mod flags;
 mod handles;
+mod jobs;
 mod mapping;
 mod publications;
 mod revivals;
@@ -65,7 +66,9 @@ impl FromStr for Mount {
 pub fn prepare_tree(mount_point: &Path, mount_names: &[String]) -> Result<()> {
     let root = mount_point.join(ROOT_DIRECTORY);
     fs::create_dir(&root).with_context(|| format!("cannot create {}", root.display()))?;
-    for directory in ["registers", "staging", "appends", "tokens/0", "tokens/1", "races", "revivals", "directories"] {
+    for directory in
+        ["registers", "staging", "appends", "tokens/0", "tokens/1", "races", "revivals", "directories", "jobs"]
+    {
         fs::create_dir_all(root.join(directory))?;
     }
     fs::create_dir_all(root.join(LISTED_DIRECTORY))?;

@@ -14,6 +14,7 @@ use super::client::{Client, READ_BUFFER_LENGTH, WriteMode};
 use super::directories::run_directory_step;
 use super::flags::{run_flag_read_step, run_flag_write_step};
 use super::handles::run_handle_step;
+use super::jobs::run_job_step;
 use super::publications::run_publication_step;
 use super::revivals::run_revival_step;
 use super::walk::walk_tree;
@@ -21,7 +22,7 @@ use crate::content::MINIMUM_BODY_LENGTH;
 use crate::event::{Event, MILLISECOND, Microseconds, SECOND, Tree, Workload, get_site, get_time, sleep_until};
 use crate::layout::*;
 
-pub const WORKLOADS: [Workload; 12] = [
+pub const WORKLOADS: [Workload; 13] = [
     Workload::Registers,
     Workload::Exclusive,
     Workload::Appends,
@@ -34,6 +35,7 @@ pub const WORKLOADS: [Workload; 12] = [
     Workload::Directories,
     Workload::Attributes,
     Workload::Publications,
+    Workload::Jobs,
 ];
 
 const APPEND_FILE_PERIOD: Microseconds = 10 * SECOND;
@@ -60,6 +62,7 @@ pub fn run_workload(mut client: Client, interval: Microseconds, end: Microsecond
             Workload::Attributes => run_attribute_step(&client)?,
             Workload::Directories => run_directory_step(&mut client)?,
             Workload::Publications => run_publication_step(&mut client)?,
+            Workload::Jobs => run_job_step(&mut client)?,
         }
         sleep_until(get_time() + client.random.random_range(0..=2 * interval));
     }

@@ -19,6 +19,7 @@ use super::unions;
 use crate::application::NodeState;
 use crate::locks::{get_group_lock, get_header_lock};
 use crate::rows::{Header, HeaderDelta, RowKey};
+use crate::union::scan::request_access_scan;
 use crate::writes::{write_directory_access_race, write_entry, write_header};
 
 /// A merge checks the size of a directory about this many times while it grows to the size at which it is split.
@@ -274,6 +275,7 @@ async fn write_headers(
             write_directory_access_race(directory, &read_header(step, directory), &delta, &mut |write| {
                 step.write(write)
             });
+            state.get_union(shard, directory).inspect(|union| request_access_scan(state, shard, step, union));
         }
         delta.set_xattr_horizon(|| state.get_stable_timestamps(shard).horizon);
         let is_inactive = delta.state.is_some() && state.is_inactive(shard, directory);

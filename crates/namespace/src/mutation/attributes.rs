@@ -5,10 +5,11 @@ use pandofs_crdt::{
     Plan, Stamp, Timestamp,
 };
 use pandofs_protocol::{Attributes, Error, is_directory_inode};
+use pandofs_store::Write;
 
 use super::{CallResult, Mutation};
 use crate::file::File;
-use crate::rows::HeaderDelta;
+use crate::rows::{HeaderDelta, RowKey};
 use crate::writes::write_directory_access_race;
 
 impl Mutation<'_, '_> {
@@ -38,6 +39,10 @@ impl Mutation<'_, '_> {
         let mtime_anchor = combined.attributes.mtime.get_anchor(self.service.store.site);
         let update = AttributeUpdate { mtime_anchor, ..authorize(FileKind::Directory, &combined.attributes.common)? };
         let home = self.state.shards.get_home_shard(inode);
+        if let Some(union) = members.union.as_ref().filter(|_| update.ownership.is_some()) {
+            let key = RowKey::UnionAccessRace(union.get_representative()).encode();
+            self.transaction.write(home, Write::Delete { key });
+        }
         // Each member of a union gets the update, and keeps it if they separate.
         for &mut (member, ref mut header) in &mut members.headers {
             let update = update.clone().observe_ownership(&header.attributes.common.ownership);

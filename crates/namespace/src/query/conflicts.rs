@@ -129,7 +129,7 @@ impl PathResolver<'_> {
                     candidates.extend(self.describe_move(discarded, Some(expires_at)));
                 }
             }
-            Some(RowKey::AccessRace(inode)) => {
+            Some(RowKey::AccessRace(inode) | RowKey::UnionAccessRace(inode)) => {
                 candidates.extend(self.describe_access_race(inode, decode_stored(&row.1)))
             }
             _ => candidates.extend(describe_entry(&decode_entry_row(row))),
@@ -195,7 +195,12 @@ impl NamespaceService {
 
     fn list_sources(&self) -> impl Iterator<Item = (ShardId, KeyRange)> {
         let shards = self.store.router.layout.list_shards();
-        let ranges = [ranges::get_all_conflicts_range, ranges::get_all_collisions_range, ranges::get_access_race_range];
+        let ranges = [
+            ranges::get_all_conflicts_range,
+            ranges::get_all_collisions_range,
+            ranges::get_access_race_range,
+            ranges::get_union_access_race_range,
+        ];
         let data_sources = shards.clone().skip(1).flat_map(move |shard| ranges.map(|get_range| (shard, get_range())));
         data_sources.chain(shards.map(|shard| (shard, ranges::get_move_log_range())))
     }

@@ -27,7 +27,8 @@ impl PathResolver<'_> {
         let mut components = Vec::new();
         while directory != Inode::ROOT {
             let Location { parent, name } = self.get_location(directory)?;
-            components.push(PathComponent { inode: self.topology.get_handle(directory), name });
+            let members = self.topology.get_union(directory).map(|union| union.members.clone()).unwrap_or_default();
+            components.push(PathComponent { inode: self.topology.get_handle(directory), members, name });
             directory = parent;
         }
         components.reverse();

@@ -32,6 +32,7 @@ const TOKEN_SECRET: u8 = 28;
 const UNION: u8 = 32;
 const COLLISION: u8 = 33;
 const UNION_SCAN: u8 = 34;
+const UNION_ACCESS_RACE: u8 = 35;
 const DISPLACED: u8 = 40;
 const LAST_TAG: u8 = DISPLACED;
 
@@ -75,6 +76,7 @@ pub enum RowKey {
     Union(Inode),
     Collision(Collision),
     UnionScan(Inode),
+    UnionAccessRace(Inode),
 }
 
 impl RowKey {
@@ -126,6 +128,7 @@ impl RowKey {
             Self::Collision(Collision { is_directory, location }) => {
                 encode_location(&[COLLISION, u8::from(!is_directory)], location, &[])
             }
+            Self::UnionAccessRace(inode) => encode_prefix(&[UNION_ACCESS_RACE], *inode, &[]),
             Self::UnionScan(inode) => encode_prefix(&[UNION_SCAN], *inode, &[]),
             Self::Counts => join_fields([&[COUNTS]]),
         }
@@ -163,6 +166,7 @@ impl RowKey {
             (CONFLICT, rest) => Some(Self::Conflict { is_directory, location: decode_location(rest)? }),
             (COLLISION, rest) => Some(Self::Collision(Collision { is_directory, location: decode_location(rest)? })),
             (UNION, []) => Some(Self::Union(inode)),
+            (UNION_ACCESS_RACE, []) => Some(Self::UnionAccessRace(inode)),
             (UNION_SCAN, []) => Some(Self::UnionScan(inode)),
             (SPLIT, []) => Some(Self::Split(inode)),
             (INACTIVE, []) => Some(Self::Inactive(inode)),
@@ -278,6 +282,10 @@ pub(crate) mod ranges {
         KeyRange { start: encode(&(start.0 << HASH_SHIFT).to_be_bytes()).into(), ..KeyRange::with_prefix(encode(&[])) }
     }
 
+    pub fn get_union_access_race_range() -> KeyRange {
+        KeyRange::with_prefix([UNION_ACCESS_RACE])
+    }
+
     pub fn get_union_range() -> KeyRange {
         KeyRange::with_prefix([UNION])
     }
@@ -373,6 +381,7 @@ mod tests {
             RowKey::Collision(Collision { is_directory: true, location: location.clone() }),
             RowKey::Union(inode),
             RowKey::UnionScan(inode),
+            RowKey::UnionAccessRace(inode),
             RowKey::Entry(location),
             RowKey::Counts,
             RowKey::SplitRequest(inode),
@@ -394,6 +403,17 @@ mod tests {
         for key in keys.map(|create| create(inode)).into_iter().chain(conflicts).chain(others) {
             assert_eq!(RowKey::decode(&key.encode()), Some(key));
         }
+    }
+
+    #[test]
+    fn union_rows_have_their_stored_encoding() {
+        let keys = [RowKey::Union, RowKey::UnionScan, RowKey::UnionAccessRace].map(|create| create(Inode(7)).encode());
+        assert_eq!(keys, [32, 34, 35].map(|tag| vec![tag, 0, 0, 0, 0, 0, 0, 0, 7]));
+        let location = Location::new(Inode(7), "f");
+        let key = RowKey::Collision(Collision { is_directory: false, location: location.clone() }).encode();
+        assert_eq!(key, [&[33, 1, 0, 0, 0, 0, 0, 0, 0, 7], &RowKey::Entry(location).encode()[HASH_OFFSET..]].concat());
+        let union = pandofs_crdt::Union { members: vec![Inode(7), Inode(3)], handle: Inode(3) };
+        assert_eq!(pandofs_runtime::codec::encode(&union)[..], [2, 7, 3, 3]);
     }
 
     #[test]

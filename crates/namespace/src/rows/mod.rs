@@ -30,7 +30,8 @@
 //! | `VersionIndex` | `1B` inode term timestamp, see [`list_version_terms`] | empty | the inode's home |
 //! | `Union` | `20` member | [`Union`](pandofs_crdt::Union) | topology, and each partition of the member |
 //! | `Collision` | `21` is-file member hash name | empty: another member of the union has that name too | the entry's |
-//! | `UnionScan` | `22` directory whose union has changed | the hash from which its `Collision` rows are outdated | each partition |
+//! | `UnionScan` | `22` directory whose union or access has changed | the hash from which its `Collision` rows are outdated | each partition |
+//! | `UnionAccessRace` | `23` representative whose members give different access | [`AccessRace`] | its home |
 //! | `Inactive` | `04` directory whose header is not live | empty | each partition of the directory |
 //!
 //! `File`, `Tombstone`, `Version`, `Link`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,

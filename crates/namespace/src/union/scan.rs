@@ -1,14 +1,14 @@
-//! The maintenance job that brings the `Collision` rows of a directory up to date after its union has changed.
+//! The maintenance job that updates the `Collision` and `UnionAccessRace` rows of a directory whose union has changed.
 //!
-//! Those rows only index name clashes for the list of conflicts. The tree does not depend on them, so a merge that
+//! Those rows are only an index for the list of conflicts. The tree does not depend on them, so a merge that
 //! unites or separates large directories leaves them to this job, which takes a bounded number of rows at a time.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 
-use pandofs_crdt::{Collision, CollisionChange, EntrySource, Inode, Location, list_collisions};
+use pandofs_crdt::{AccessRegister, Collision, CollisionChange, EntrySource, Inode, Location, Union, list_collisions};
 use pandofs_protocol::NameHash;
-use pandofs_runtime::codec::encode_inline;
+use pandofs_runtime::codec::{encode, encode_inline};
 use pandofs_runtime::probe;
 use pandofs_storage::{ScanLimit, Table};
 use pandofs_store::{JobAborted, JobStep, LockMode, Row, Write};
@@ -17,7 +17,7 @@ use pandofs_transport::ShardId;
 use super::{MemberRows, StoredEntries, scan_members};
 use crate::application::NodeState;
 use crate::locks::{get_group_lock, get_header_lock};
-use crate::rows::{RowKey, decode_entry_row, decode_stored, ranges, read_entry_hash};
+use crate::rows::{AccessRace, Header, RowKey, decode_entry_row, decode_stored, ranges, read_entry_hash};
 use crate::writes::write_collision;
 
 /// The pages that one job scans on one shard. A page has one directory.
@@ -31,6 +31,9 @@ pub(crate) async fn scan_unions(state: &NodeState, shard: ShardId, step: &mut Jo
         let key = &RowKey::UnionScan(directory).encode_inline()[..];
         let Some(mut cursor) = step.get_table().get(key).map(|value| decode_stored(&value)) else { continue };
         let members = state.get_union(shard, directory).map_or(vec![directory], |union| union.members.clone());
+        if shard == state.shards.get_home_shard(directory) {
+            write_access_race(step, &members);
+        }
         while cursor < NameHash::END && page_count < PAGE_COUNT {
             let (outdated, end) = find_outdated_names(step.get_table(), &members, cursor);
             correct_collisions(step, &members, outdated).await?;
@@ -43,6 +46,26 @@ pub(crate) async fn scan_unions(state: &NodeState, shard: ShardId, step: &mut Jo
         }
     }
     Ok(())
+}
+
+/// Requests a scan of the access alone, after a merge has changed the ownership of a member of `union`.
+pub(crate) fn request_access_scan(state: &NodeState, home: ShardId, step: &mut JobStep, union: &Union) {
+    let representative = union.get_representative();
+    if !state.has_union_scan(home, representative) {
+        step.write(Write::Put { key: RowKey::UnionScan(representative).encode(), value: encode(&NameHash::END) });
+    }
+}
+
+fn write_access_race(step: &mut JobStep, members: &[Inode]) {
+    let read_header =
+        |&member| Header::decode(member, step.get_table().get(&RowKey::Header(member).encode()).as_deref());
+    let headers = Vec::from_iter(members.iter().map(read_header));
+    let race = AccessRegister::find_overridden_member(headers.iter().map(|header| &header.attributes.common.ownership));
+    let key = RowKey::UnionAccessRace(members[0]).encode();
+    step.write(match race.filter(|_| members.len() > 1) {
+        Some(overridden_at) => Write::Put { key, value: encode(&AccessRace { overridden_at, location: None }) },
+        None => Write::Delete { key },
+    });
 }
 
 /// The collisions in one page from `start` on that lack a row, the rows that lack a collision, and the end of the page.

@@ -1,9 +1,12 @@
 //! The races of `tests/scenarios.txt`.
 
-use pandofs_crdt::testing::{Command, SITE_NAMES, Scenario, load_scenarios, mask_suffix_ids};
+use std::time::Duration;
+
+use pandofs_crdt::testing::{Command, SITE_NAMES, Scenario, load_all_scenarios, mask_suffix_ids};
 use pandofs_fsck::check_cluster;
 use pandofs_protocol::{CommitOutcome, Inode};
 use pandofs_runtime_sim::Simulation;
+use pandofs_transport::SiteId;
 
 use crate::session::Session;
 use crate::tree::{Node, Tree, read_common_tree, read_tree};
@@ -23,7 +26,7 @@ async fn run_command(session: &Session, command: &Command) {
     let tree = read_tree(session).await;
     let get_node = |path| find_node(&tree, path).unwrap();
     let result = match command {
-        Command::Pull { .. } => unreachable!("a cluster cannot pull"),
+        Command::Pull { .. } => unreachable!("a pull is no call"),
         Command::MakeDirectory { path, mode } => {
             let (parent, name) = locate_path(&tree, path);
             session.make_directory_with_mode(parent, name, *mode).await.map(drop)
@@ -53,10 +56,19 @@ async fn run_command(session: &Session, command: &Command) {
 
 async fn run_scenario(simulation: &Simulation, scenario: &Scenario, split_threshold: u64) {
     let cluster = start_cluster(simulation, SITE_NAMES.len(), split_threshold).await;
+    // A site sends nothing until it has heard from all others once.
+    simulation.sleep(Duration::from_secs(1)).await;
     for phase in &scenario.phases {
         isolate_sites(simulation);
         for step in phase {
-            run_command(&Session::open(&cluster, step.site_index as u16), &step.command).await;
+            let site_index = step.site_index as u16;
+            match &step.command {
+                Command::Pull { site_indexes } => {
+                    let origins = Vec::from_iter(site_indexes.iter().map(|&index| SiteId(index as u16)));
+                    cluster.pull_operations(SiteId(site_index), &origins).await;
+                }
+                command => run_command(&Session::open(&cluster, site_index), command).await,
+            }
         }
         merge_sites(&cluster).await;
     }
@@ -76,7 +88,7 @@ async fn run_scenario(simulation: &Simulation, scenario: &Scenario, split_thresh
 }
 
 fn run_scenarios(split_threshold: u64) {
-    for (seed, scenario) in (0..).zip(load_scenarios()) {
+    for (seed, scenario) in (0..).zip(load_all_scenarios()) {
         Simulation::run(seed, async |simulation| run_scenario(simulation, &scenario, split_threshold).await);
     }
 }

@@ -31,7 +31,7 @@ fn run_command(root: &Path, command: &Command) -> io::Result<()> {
     let resolve = |path| resolve_path(root, path);
     match command {
         Command::MakeDirectory { path, mode } => fs::DirBuilder::new().mode((*mode).into()).create(resolve(path)),
-        Command::Pull { .. } => unreachable!("a cluster cannot pull"),
+        Command::Pull { .. } => unreachable!("a pull is no call"),
         Command::Create { path, content } | Command::Write { path, content } => fs::write(resolve(path), content),
         Command::Remove { path } if resolve(path).is_dir() => fs::remove_dir(resolve(path)),
         Command::Remove { path } => fs::remove_file(resolve(path)),

@@ -22,6 +22,8 @@ use crate::{
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(100);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Exceeds the time after which a stream is sent again.
+const PULL_TIME: Duration = Duration::from_secs(4);
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Everything of an event loop that outlives its process. Clones refer to the same storage.
@@ -203,6 +205,20 @@ impl SimulatedCluster {
         let sites = Vec::from_iter(self.layout.list_sites());
         let result = wait_for_replication(&self.administrator, &sites, &sites, REPLICATION_TIMEOUT).await;
         result.expect("replication completes");
+    }
+
+    /// Lets `receiver` merge what `origins` have written, and no other site merge anything. The sites are partitioned
+    /// afterwards. It needs a cluster without faults, and a short backlog.
+    pub async fn pull_operations(&self, receiver: SiteId, origins: &[SiteId]) {
+        let sites = Vec::from_iter(self.layout.list_sites());
+        self.simulation.heal_network();
+        for (&source, &destination) in sites.iter().flat_map(|source| sites.iter().map(move |each| (source, each))) {
+            if source != destination && (destination != receiver || !origins.contains(&source)) {
+                self.simulation.block_requests(source, destination);
+            }
+        }
+        self.simulation.sleep(PULL_TIME).await;
+        self.simulation.partition_sites(&Vec::from_iter(sites.chunks(1)));
     }
 
     /// Returns when every node is up and has caught up after an empty or old disk. Until then, a shard does not survive

@@ -74,7 +74,7 @@ fn is_caused_by_race(error: &Error) -> bool {
     )
 }
 
-fn get_effect(result: Result<(), Error>) -> Effect {
+pub(super) fn get_effect(result: Result<(), Error>) -> Effect {
     if result.as_ref().is_err_and(is_caused_by_race) { Effect::NotApplied } else { Effect::from_result(&result) }
 }
 

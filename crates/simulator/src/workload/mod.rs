@@ -9,6 +9,7 @@ mod races;
 mod register;
 mod revivals;
 mod tree;
+mod unions;
 mod updates;
 
 use std::time::Duration;
@@ -29,6 +30,7 @@ use self::observers::Observers;
 use self::races::Races;
 use self::register::Register;
 use self::revivals::Revivals;
+use self::unions::Unions;
 pub use self::updates::Updates;
 use crate::random::Random;
 use crate::recorder::Recorder;
@@ -50,6 +52,7 @@ pub struct Workloads {
     revivals: Revivals,
     attributes: AttributeRaces,
     observers: Observers,
+    unions: Unions,
     register: Option<Register>,
     updates: Option<Updates>,
 }
@@ -76,7 +79,8 @@ impl Workloads {
         )
         .await;
         let attributes = AttributeRaces::create(&simulation, &clients).await;
-        let observers = Observers::create(&simulation, &clients).await;
+        let (observers, unions) =
+            join(Observers::create(&simulation, &clients), Unions::create(&simulation, &clients)).await;
         let register = OptionFuture::from(scenario.register_site.map(|site| Register::create(cluster, site))).await;
         let is_site_lost = scenario.site_change == Some(SiteChange::Loss);
         let updates = OptionFuture::from(is_site_lost.then(|| Updates::create(&simulation, &clients[0]))).await;
@@ -84,6 +88,10 @@ impl Workloads {
         wait_for_replication(&cluster.administrator, &sites, &sites, SETUP_TIMEOUT)
             .await
             .expect("no fault is injected yet");
+        if sites.len() >= 3 && simulation.generate_bool(20) {
+            let clients = [0, 1, 2].map(|index| &clients[index * scenario.client_count_per_site]);
+            Unions::prepare_popped_join(cluster, clients).await.expect("no fault is injected yet");
+        }
         Self {
             simulation,
             clients,
@@ -94,6 +102,7 @@ impl Workloads {
             revivals,
             attributes,
             observers,
+            unions,
             register,
             updates,
         }
@@ -106,9 +115,11 @@ impl Workloads {
         let ledger_schedule = create_schedule(&[4, 8, 16]);
         let contention_schedule = create_schedule(&[0, 8, 16, 24]);
         let append_schedule = create_schedule(&[0, 2, 6]);
-        let run_client = async |client| {
+        let union_schedule = create_schedule(&[0, 0, 3, 6, 9]);
+        let run_client = async |(index, client)| {
             let contention = contention_schedule.run_steps(|| self.contention.run_step(client, true));
-            join(contention, append_schedule.run_steps(|| self.appends.run_step(client))).await
+            let unions = union_schedule.run_steps(|| self.unions.run_step(client, index));
+            join3(contention, unions, append_schedule.run_steps(|| self.appends.run_step(client))).await
         };
         let run_ledger = |index| ledger_schedule.run_steps(move || self.ledgers.run_step(index, recorder));
         let ledgers = join_all((0..self.ledgers.get_count()).map(run_ledger));
@@ -122,7 +133,7 @@ impl Workloads {
             listing_schedule.run_steps(|| self.attributes.run_listing_race(&self.clients)),
         );
         join5(
-            join_all(self.clients.iter().map(run_client)),
+            join_all(self.clients.iter().enumerate().map(run_client)),
             ledgers,
             self.races.run(end_time),
             revival_schedule.run_steps(|| self.revivals.run_race(&self.clients)),
@@ -163,6 +174,7 @@ impl Workloads {
         self.contention.check_final_files(&trees[0]);
         self.appends.check_final_files(&trees[0]);
         self.races.check_final_files(&trees[0]);
+        self.unions.check_final_files(&trees[0]);
         self.revivals.check_final_files(&trees[0]);
         self.attributes.check_final_attributes(&self.clients).await;
         Updates::check_final_files(&trees[0]);

@@ -12,7 +12,7 @@ its alternative. The resulting format is documented in `crates/namespace/src/row
 | File or directory, given an inode | The lowest bit of the inode number | Trying both rows costs a failed read on each `stat` of a directory, and a round trip when the shard is remote. |
 | Permissions of an open handle | Not checked again, unless root owns the file and the host's root is squashed | Checking each commit breaks `open`, `chmod`, `write`. Never checking lets a squashed host read and overwrite root's files. A host can claim any other owner anyway. |
 | Paths of conflicts | The in-memory topology, plus the conflict rows of directories | Reading each ancestor's entry costs a round trip per level. Only a directory with a conflict row can have a visible name that the topology does not know. |
-| Concurrent versions of a file | All in the record's row | One row per version saves writes only for a file with many unresolved versions, and the merge rules read all versions anyway. The row grows by up to one manifest per conflict copy. |
+| Concurrent versions of a file | At first all in the record's row, which grew by one manifest per conflict copy. See [deep-trees.md](deep-trees.md) for the rows that replaced this. | One row per version seemed to save only writes, because the merge rules read all versions. |
 
 **Wrong guesses.**
 

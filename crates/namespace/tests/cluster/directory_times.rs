@@ -14,7 +14,7 @@ const OLD_TIME: FileTime = FileTime { seconds: 1000, nanoseconds: 999_999_999 };
 const SPLIT_THRESHOLD: u64 = 8;
 
 /// Each race runs in a directory that has `a/file`, `a/sub/`, `b/` and `c/`. A step is a site and a command.
-const RACES: [&str; 10] = [
+const RACES: [&str; 11] = [
     "1 create a/older; 0 create a/newer",
     "1 remove a/file; 0 create a/newer",
     "1 create a/older; 0 utimens a",
@@ -25,6 +25,7 @@ const RACES: [&str; 10] = [
     "0 move a/file b/file; 1 move a/file c/file",
     "0 move a/sub b/sub; 1 move a/sub c/sub",
     "0 move a/sub b/sub; 1 move b a/sub/b",
+    "1 mkdir a/union; 1 create a/union/older; 0 mkdir a/union; 0 create a/union/newer",
 ];
 
 type Listings = BTreeMap<Inode, (Vec<(String, Inode)>, Attributes)>;

@@ -22,6 +22,7 @@ pub const CLASH_SUFFIX: &str = "clash";
 pub const CONFLICT_MARKER: &str = ".conflict-";
 
 pub const LISTED_DIRECTORY: &str = "attributes/listed";
+pub const ACCESS_FILE_COUNT: i64 = 128;
 pub const PRIVATE_MODE: u32 = 0o600;
 
 /// The directories of a race when it starts, relative to its root.
@@ -71,7 +72,7 @@ pub fn parse_revival_site(path: &str) -> Option<&str> {
 }
 
 pub fn get_access_path(round: i64) -> String {
-    format!("attributes/{round}")
+    format!("attributes/{}", round % ACCESS_FILE_COUNT)
 }
 
 pub fn get_register_path(mount: &str, suffix: &str) -> String {

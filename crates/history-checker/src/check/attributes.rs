@@ -6,7 +6,7 @@ use crate::layout::PRIVATE_MODE;
 
 pub fn check_attributes(history: &History, report: &mut Report) {
     for operations in history.group_operations(Workload::Attributes, |operation| &operation.mount).into_values() {
-        // Each file has one `chmod`. The other calls keep the mode that they find.
+        // Every `chmod` sets the same mode. The other calls keep the mode that they find.
         for chmod in
             operations.iter().filter(|operation| operation.call == Call::ChangeMode && operation.is_acknowledged())
         {

@@ -25,7 +25,6 @@ pub fn run_attribute_step(client: &Client) -> Result<()> {
     if client.mount_name == client.mount_names[round as usize % client.mount_names.len()] {
         let permissions = Permissions::from_mode(PRIVATE_MODE);
         client.run_single_call(&path, Call::ChangeMode, "chmod", |path| fs::set_permissions(path, permissions))?;
-        client.create_file(&get_access_path(round + 2))?;
     } else {
         client
             .run_single_call(&path, Call::ChangeGroup, "chown", |path| chown(path, None, Some(getegid().as_raw())))?;

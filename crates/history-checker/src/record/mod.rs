@@ -72,6 +72,9 @@ pub fn prepare_tree(mount_point: &Path, mount_names: &[String]) -> Result<()> {
         fs::create_dir_all(root.join(directory))?;
     }
     fs::create_dir_all(root.join(LISTED_DIRECTORY))?;
+    for round in 0..ACCESS_FILE_COUNT {
+        fs::write(root.join(get_access_path(round)), "")?;
+    }
     for index in 0..MOVED_DIRECTORY_COUNT {
         fs::create_dir_all(root.join(MOVES_DIRECTORY).join(get_moved_directory_name(index, 0)))?;
     }

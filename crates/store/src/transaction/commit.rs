@@ -83,6 +83,7 @@ impl TransactionManager {
         loop {
             let now = leader.runtime.get_monotonic_time();
             leader.snapshots.borrow_mut().expire(now);
+            self.check_coordinators(&leader, now);
             let stalled = self.collect_stalled(&leader, now);
             let recoveries: FuturesUnordered<_> = stalled.iter().map(|each| self.recover_transaction(each)).collect();
             recoveries.count().await;

@@ -22,6 +22,7 @@ use super::TransactionManager;
 use crate::shard::command::Effects;
 use crate::shard::leader::Leader;
 use crate::transaction::body::{Access, Branch, Query};
+use crate::transaction::orphans::Coordinator;
 use crate::transaction::participant::{LockWait, ParticipantReply, ParticipantRequest};
 use crate::{Interrupt, RequestId, Shards, StoreError, Transaction};
 
@@ -222,10 +223,13 @@ impl Transaction<'_> {
     }
 
     async fn fetch_missing(&mut self, wait: LockWait) -> Result<(), Failure> {
-        let (manager, id) = (self.manager, self.id);
+        let (manager, id, shard) = (self.manager, self.id, self.coordinator.shard);
+        let coordinator =
+            manager.shards.consensus.get_leader_index(shard).map(|node_index| Coordinator { shard, node_index });
         let fetch = async |branch: &mut Branch| {
             let (accesses, _join_permit) = (std::mem::take(&mut branch.missing), branch.join_permit.take());
-            let request = ParticipantRequest::Acquire { id, token: branch.token, accesses: accesses.clone(), wait };
+            let request =
+                ParticipantRequest::Acquire { id, token: branch.token, coordinator, accesses: accesses.clone(), wait };
             match manager.call_participant(branch.shard, request).await {
                 Ok(ParticipantReply::Acquired { token, results }) => {
                     branch.token = Some(token);

@@ -4,6 +4,7 @@ pub(crate) mod body;
 mod commit;
 pub(crate) mod execution;
 pub(crate) mod lock;
+mod orphans;
 pub(crate) mod participant;
 pub(crate) mod pending;
 pub(crate) mod session;

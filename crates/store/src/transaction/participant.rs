@@ -10,6 +10,7 @@ use super::TransactionManager;
 use crate::shard::command::{Command, Effects, Intent, Proposal, TransactionId};
 use crate::shard::leader::Leader;
 use crate::transaction::body::{Access, QueryResult};
+use crate::transaction::orphans::Coordinator;
 use crate::transaction::table::{Phase, Token};
 use crate::{Application, PendingValues, StoreError};
 
@@ -28,6 +29,7 @@ pub(crate) enum ParticipantRequest {
     Acquire {
         id: TransactionId,
         token: Option<Token>,
+        coordinator: Option<Coordinator>,
         accesses: Vec<Access>,
         wait: LockWait,
     },
@@ -101,8 +103,8 @@ impl TransactionManager {
         request: ParticipantRequest,
     ) -> Result<ParticipantReply, StoreError> {
         let result = match request {
-            ParticipantRequest::Acquire { id, token, accesses, wait } => {
-                acquire(leader, self.shards.get_application(), id, token, accesses, wait).await
+            ParticipantRequest::Acquire { id, token, coordinator, accesses, wait } => {
+                acquire(leader, self.shards.get_application(), id, token, coordinator, accesses, wait).await
             }
             ParticipantRequest::Prepare { proposal, token, effects } => prepare(leader, proposal, token, effects).await,
             ParticipantRequest::GetOutcome { id, timestamp } => self.get_outcome(leader, id, timestamp).await,
@@ -163,10 +165,12 @@ async fn acquire(
     application: &dyn Application,
     id: TransactionId,
     token: Option<Token>,
+    coordinator: Option<Coordinator>,
     accesses: Vec<Access>,
     wait: LockWait,
 ) -> Result<ParticipantReply, StoreError> {
     let token = leader.join(id, token)?;
+    leader.transactions.borrow_mut().participants.entry(id).and_modify(|joined| joined.coordinator = coordinator);
     for (index, &Access { lock, mode, .. }) in accesses.iter().enumerate() {
         let is_blocked_by_job = || {
             let transactions = leader.transactions.borrow();

@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 use crate::merge::job::{Epoch, JobState};
 use crate::shard::command::TransactionId;
 use crate::transaction::lock::{Acquisition, LockList, LockTable};
+use crate::transaction::orphans::Coordinator;
 use crate::{LockId, LockMode};
 
 /// Proves that a transaction has been registered without interruption, so that it still holds its locks.
@@ -33,6 +34,7 @@ pub(crate) struct Participant {
     pub hold: u64,
     pub locks: LockList,
     pub last_activity: Duration,
+    pub coordinator: Option<Coordinator>,
     pub job: Option<Box<JobState>>,
     /// Dropped when the locks are released.
     pub watchers: Vec<oneshot::Sender<()>>,
@@ -92,8 +94,10 @@ impl TransactionTable {
 
     pub fn add(&mut self, id: TransactionId, token: Option<Token>, phase: Phase, hold: u64, now: Duration) {
         let (locks, watchers) = (LockList::default(), Vec::new());
-        self.participants
-            .insert(id, Participant { token, phase, hold, locks, last_activity: now, job: None, watchers });
+        self.participants.insert(
+            id,
+            Participant { token, phase, hold, locks, last_activity: now, coordinator: None, job: None, watchers },
+        );
     }
 
     /// `None` unless the transaction is in `phase`.

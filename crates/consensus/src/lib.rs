@@ -37,6 +37,7 @@ mod node;
 mod peers;
 mod transfer;
 mod wal;
+mod write_latency;
 
 pub use api::{
     ConsensusError, ConsensusOptions, ConsensusStatus, GroupStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine,

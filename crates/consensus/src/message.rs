@@ -118,6 +118,8 @@ pub enum Body {
     HeartbeatReply {
         can_lead: bool,
         is_disk_full: bool,
+        /// The sender's longest recent log write.
+        write_ticks: usize,
     },
     VoteRequest {
         kind: VoteKind,
@@ -139,6 +141,7 @@ pub enum Body {
     },
     LastEntryRequest {
         commit_index: u64,
+        last: EntryId,
     },
     LastEntryReply {
         last: EntryId,
@@ -146,7 +149,7 @@ pub enum Body {
         /// The process that this answer alone may admit: see [`HardState`](crate::wal::HardState).
         learner_session: Option<u64>,
     },
-    /// `entries` follow `previous`, which is not before the commit index of the request.
+    /// `entries` follow `previous`, which is the last entry or the commit index of the request.
     PredecessorReply {
         last: EntryId,
         previous: EntryId,

@@ -14,6 +14,7 @@ use crate::idle::IdleDetector;
 use crate::message::{GreetingReply, NUMBER_LIMIT, Packet, SnapshotReply, SnapshotRequest};
 use crate::peers::{Peers, SessionChange};
 use crate::wal::{Wal, Written};
+use crate::write_latency::WriteLatency;
 use crate::{ConsensusError, ConsensusOptions, ConsensusStatus};
 
 /// Back-pressure starts at this multiple of `checkpoint_dirty_bytes`.
@@ -24,7 +25,7 @@ const CATCH_UP_FACTOR: u64 = 16;
 /// A node is idle if its log grows by less than `checkpoint_log_bytes` divided by this in an interval. It then divides
 /// `checkpoint_dirty_bytes` by this.
 const IDLE_DIVISOR: u64 = 64;
-/// A node hands over its leaderships when a log write takes this long.
+/// A node hands over its leaderships to faster nodes when a log write takes this long.
 const DISK_STALL_TICKS: usize = 30;
 
 /// The reasons for which the disk counts as full.
@@ -60,10 +61,9 @@ pub struct Node {
     recovered_position: Option<u64>,
     /// Proposed bytes that are not yet applied.
     pub unapplied_bytes: u64,
-    /// The ticks since the start of the log write that is in progress.
-    write_ticks: usize,
+    write_latency: WriteLatency,
     pub disk_space: DiskSpace,
-    /// The process is about to exit, so it must not lead, like one whose disk has stalled.
+    /// The process is about to exit, so it must not lead.
     pub is_resigning: bool,
     idle_detector: IdleDetector,
     is_checkpointing: bool,
@@ -112,7 +112,7 @@ impl Node {
             recovered_position: Some(wal.durable_position),
             wal,
             unapplied_bytes: 0,
-            write_ticks: 0,
+            write_latency: WriteLatency::default(),
             disk_space: DiskSpace::default(),
             is_resigning: false,
             idle_detector: IdleDetector::default(),
@@ -230,14 +230,15 @@ impl Node {
 
     pub fn handle_tick(&mut self) {
         self.peers.handle_tick(self.wal.get_position());
-        self.write_ticks += usize::from(self.wal.is_writing);
-        let disk_state = match self.write_ticks {
+        self.write_latency.handle_tick(self.wal.is_writing);
+        let disk_state = match self.write_latency.current_ticks {
             _ if self.disk_space.is_full() => DiskState::Full,
-            _ if self.is_resigning => DiskState::Stalled,
+            _ if self.is_resigning => DiskState::Resigning,
             DISK_STALL_TICKS.. => DiskState::Stalled,
             _ => DiskState::Healthy,
         };
-        self.groups.iter_mut().for_each(|group| group.handle_tick(disk_state, &self.peers));
+        let write_ticks = self.write_latency.get_peak_ticks();
+        self.groups.iter_mut().for_each(|group| group.handle_tick(disk_state, write_ticks, &self.peers));
         while let Some(group) = self.groups.iter().find(|group| group.is_given_up) {
             tracing::warn!("{} has continued without this node, which therefore copies it again", group.shard);
             self.discard_group(group.shard);
@@ -258,7 +259,7 @@ impl Node {
 
     pub fn complete_write(&mut self, written: Written) {
         self.wal.complete_write(written);
-        (self.write_ticks, self.disk_space.is_log_refused) = (0, false);
+        (self.write_latency.current_ticks, self.disk_space.is_log_refused) = (0, false);
         self.peers.release_messages(self.wal.durable_position);
         for group in &mut self.groups {
             group.handle_durable_position(self.wal.durable_position);

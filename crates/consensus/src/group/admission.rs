@@ -16,8 +16,8 @@
 //! group starts only when all three replicas are up, and a group in which two replicas lost their disks elects no
 //! leader.
 //!
-//! The answer of the rank's predecessor, which has durably stopped, replaces both others, and includes the end of its
-//! log. So a planned move survives the loss of a peer. That answer is valid only for the rank's first admission, which
+//! The answer of the rank's predecessor, which has durably stopped, replaces both others, and it passes on the end of its
+//! log. So a planned move survives the loss of a peer or of its disk. That answer is valid only for the rank's first admission, which
 //! the map ensures by naming the one process that may use it. A later process may too, if it has that one's disk intact.
 //!
 //! So does the answer of one peer that has stored, in this generation, that it has all entries which were committed in
@@ -129,30 +129,38 @@ impl Group {
         matches!(self.placement.replica_move, Some(ReplicaMove::Promoting { rank, .. }) if get_id(rank.into()) == id)
     }
 
+    /// Without a leader, the peer that has the target may have lost its disk.
+    fn needs_answers(&self) -> bool {
+        !self.is_voter() && self.raft.leader_id == INVALID_ID
+    }
+
     pub fn query_peers(&mut self) {
-        let (is_missing, predecessor_id) = match self.admission {
-            Admission::Querying { answers } if self.raft.id != EXTRA_ID => {
-                (answers.map(|answer| answer.is_none()), self.is_successor(self.raft.id).then_some(EXTRA_ID))
+        let is_missing = match self.admission {
+            _ if self.raft.id == EXTRA_ID => return,
+            Admission::Querying { answers } => answers.map(|answer| answer.is_none()),
+            Admission::CatchingUp { .. } if self.learner_session.is_some() && self.needs_answers() => {
+                [true; REPLICA_COUNT]
             }
-            Admission::CatchingUp { is_incomplete, .. } if self.raft.id != EXTRA_ID => (is_incomplete, None),
-            _ => return,
+            Admission::CatchingUp { is_incomplete, .. } => is_incomplete,
+            Admission::Voter => return,
         };
+        let predecessor_id = (self.is_successor(self.raft.id) && self.needs_answers()).then_some(EXTRA_ID);
         for id in self.list_peer_ids().filter(|&id| is_missing[get_rank(id)]).chain(predecessor_id) {
             self.send_message(
                 id,
                 self.raft.term,
-                Body::LastEntryRequest { commit_index: self.raft.raft_log.committed },
+                Body::LastEntryRequest { commit_index: self.raft.raft_log.committed, last: self.get_last_entry() },
             );
         }
     }
 
-    pub(super) fn answer_query(&mut self, from: u64, commit_index: u64) {
+    pub(super) fn answer_query(&mut self, from: u64, commit_index: u64, sender_last: EntryId) {
         let last = self.get_last_entry();
         let body = match self.admission {
             Admission::Voter if self.is_predecessor() && self.is_started && self.is_successor(from) => {
                 let Some(floor) = self.find_floor() else { return };
-                let byte_count = if last >= floor { MAX_APPEND_BYTES } else { 0 };
-                let (previous, entries) = self.get_log().read_suffix(commit_index, byte_count);
+                let (previous, entries) = self.get_log().read_suffix(sender_last, commit_index, MAX_APPEND_BYTES);
+                let entries = if last >= floor { entries } else { Vec::new() };
                 Body::PredecessorReply { last: last.max(floor), previous, entries }
             }
             _ if self.raft.id == EXTRA_ID => return,
@@ -176,12 +184,23 @@ impl Group {
         if from == EXTRA_ID || self.raft.id == EXTRA_ID {
             return;
         }
-        let is_querying = matches!(self.admission, Admission::Querying { .. });
-        if is_querying && self.is_started && learner_session.is_some() && learner_session == self.learner_session {
+        if self.needs_answers()
+            && self.is_started
+            && learner_session.is_some()
+            && learner_session == self.learner_session
+        {
             probe!("consensus.successor_admitted_by_one_peer");
-            return self.start_catching_up(answer.term, answer.last, Default::default());
+            return self.record_sufficient_answer(answer);
         }
         self.record_admission_answer(from, answer);
+    }
+
+    /// `answer` replaces those of both peers. Of several such answers, the lowest is the target.
+    fn record_sufficient_answer(&mut self, answer: Answer) {
+        let is_redundant = matches!(self.admission, Admission::CatchingUp { target, is_incomplete } if target <= answer.last && !is_incomplete.contains(&true));
+        if !is_redundant {
+            self.start_catching_up(answer.term, answer.last, Default::default());
+        }
     }
 
     pub(super) fn record_admission_answer(&mut self, from: u64, answer: Answer) {
@@ -210,14 +229,16 @@ impl Group {
         entries: Vec<Entry>,
     ) {
         let Some(ReplicaMove::Promoting { successor_session, .. }) = self.placement.replica_move else { return };
-        let is_querying = matches!(self.admission, Admission::Querying { .. });
         // As for a voter, a stored state counts only once the peers could have reported the disk as old.
         let has_learner_disk = self.is_started && self.learner_session == Some(successor_session);
-        if !is_querying || !self.is_successor(self.raft.id) || successor_session != own_session && !has_learner_disk {
+        if !self.needs_answers()
+            || !self.is_successor(self.raft.id)
+            || successor_session != own_session && !has_learner_disk
+        {
             return;
         }
-        self.start_catching_up(answer.term, answer.last, Default::default());
-        // This replica has promised nothing about its own entries, so a more up-to-date log may replace them.
+        self.record_sufficient_answer(answer);
+        // No entry of this replica was committed with its help unless its log is later than the predecessor's.
         let append = self.create_message(self.raft.term, Body::Append { previous, commit_index: 0, entries });
         if let Some(append) = append.into_raft(EXTRA_ID)
             && self.install.is_none()

@@ -17,6 +17,7 @@ pub struct Follower {
     silent_ticks: usize,
     can_lead: bool,
     is_disk_full: bool,
+    pub write_ticks: usize,
     /// The leader's last index at the previous tick, and the consecutive ticks at which the follower had reached it.
     target_index: u64,
     stable_ticks: usize,
@@ -28,8 +29,9 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn handle_heartbeat_reply(&mut self, can_lead: bool, is_disk_full: bool) {
-        (self.silent_ticks, self.can_lead, self.is_disk_full) = (0, can_lead, is_disk_full);
+    pub fn handle_heartbeat_reply(&mut self, can_lead: bool, is_disk_full: bool, write_ticks: usize) {
+        (self.silent_ticks, self.can_lead, self.is_disk_full, self.write_ticks) =
+            (0, can_lead, is_disk_full, write_ticks);
     }
 }
 

@@ -8,8 +8,8 @@ use crate::message::{Body, EntryId, Message, NUMBER_LIMIT, VoteKind};
 use crate::peers::Peers;
 
 impl Group {
-    pub fn handle_tick(&mut self, disk_state: DiskState, peers: &Peers) {
-        self.disk_state = disk_state;
+    pub fn handle_tick(&mut self, disk_state: DiskState, write_ticks: usize, peers: &Peers) {
+        (self.disk_state, self.write_ticks) = (disk_state, write_ticks);
         self.query_peers();
         self.continue_verification(peers);
         self.tick_coverage(peers);
@@ -46,7 +46,7 @@ impl Group {
         let (term, log) = (message.term, &self.raft.raft_log);
         let (last_index, is_durable) = (log.last_index(), log.persisted == log.last_index());
         match message.body {
-            Body::LastEntryRequest { commit_index } => return self.answer_query(from, commit_index),
+            Body::LastEntryRequest { commit_index, last } => return self.answer_query(from, commit_index, last),
             Body::LastEntryReply { last, is_complete, learner_session } if last.is_valid() => {
                 return self.handle_query_reply(from, Answer { term, last, is_complete }, learner_session);
             }
@@ -93,8 +93,8 @@ impl Group {
                     self.record_promotion_if(term == self.raft.term && self.get_last_entry() >= committed);
                 }
             }
-            Body::HeartbeatReply { can_lead, is_disk_full } => {
-                self.followers[get_rank(from)].handle_heartbeat_reply(can_lead, is_disk_full);
+            Body::HeartbeatReply { can_lead, is_disk_full, write_ticks } => {
+                self.followers[get_rank(from)].handle_heartbeat_reply(can_lead, is_disk_full, write_ticks);
                 if self.is_raft_leader() && term == self.raft.term && from != EXTRA_ID {
                     self.cover_by_heartbeat(from, self.find_committed_entry().unwrap_or_default(), peers);
                     self.record_promotion_if(!self.is_successor(from));

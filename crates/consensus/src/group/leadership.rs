@@ -11,13 +11,17 @@ use raft::eraftpb;
 
 use super::barrier::{Barrier, BarrierReceiver};
 use super::placement::encode_map_entry;
-use super::{DiskState, Event, Group};
+use super::{DiskState, Event, Group, get_rank};
 use crate::NotLeader;
 use crate::commands::CommandQueue;
 use crate::message::Body;
 
 /// How long a handover waits for its target before it accepts the other follower.
 const HANDOVER_TICKS: usize = 2;
+/// A leader with a stalled disk hands over to a follower whose writes are this many times faster.
+const LATENCY_RATIO: usize = 4;
+/// With a recent write that was longer, the preferred replica takes over only from a leader that is being replaced.
+const SLOW_WRITE_TICKS: usize = 10;
 
 #[derive(Clone, Copy)]
 struct Handover {
@@ -168,10 +172,22 @@ impl Group {
         candidates.find(|&id| self.get_matched_index(id) == self.applied.index)
     }
 
+    /// A handover refuses proposals for three log writes, so it must not alternate between equally slow disks.
+    fn is_better_leader(&self, id: u64) -> bool {
+        let follower_ticks = self.followers[get_rank(id)].write_ticks;
+        match self.disk_state {
+            DiskState::Full | DiskState::Resigning => true,
+            DiskState::Stalled => follower_ticks <= self.write_ticks / LATENCY_RATIO,
+            DiskState::Healthy => {
+                let is_moving =
+                    self.placement.replica_move.is_some_and(|each| each.get_rank() == get_rank(self.raft.id));
+                id == self.get_preferred_id() && (follower_ticks <= SLOW_WRITE_TICKS || is_moving)
+            }
+        }
+    }
+
     pub(super) fn tick_leadership(&mut self) {
-        let mut eligible =
-            self.list_peer_ids().filter(|&id| id == self.get_preferred_id() || self.disk_state != DiskState::Healthy);
-        let target = eligible.find(|&id| self.is_ready_to_lead(id));
+        let target = self.list_peer_ids().find(|&id| self.is_better_leader(id) && self.is_ready_to_lead(id));
         let Some(leadership) = self.get_leadership() else { return };
         match &mut leadership.handover {
             Some(handover) => handover.elapsed_ticks += 1,

@@ -123,16 +123,16 @@ impl GroupLog {
         Some(Entry { term: self.find_run(index)?.term, data: data.clone() })
     }
 
-    /// The first entries after `index` that are in memory, up to the one that exceeds `byte_count`, and the entry before
-    /// them.
-    pub fn read_suffix(&self, index: u64, byte_count: u64) -> (EntryId, Vec<Entry>) {
-        let index = index.clamp(self.get_first_cached_index() - 1, self.last_index);
-        let mut total = 0;
-        let entries = (index + 1..).map_while(|index| self.get_entry(index)).take_while(|entry| {
-            total += get_entry_size(&entry.data);
-            total - get_entry_size(&entry.data) < byte_count
-        });
-        (EntryId { term: self.get_term(index).unwrap_or(0), index }, entries.collect())
+    /// The next entries for a log that ends with `last` and is committed up to `commit_index`, and the entry before them.
+    /// If they are only on the disk, there are none until they have been fetched.
+    pub fn read_suffix(&self, last: EntryId, commit_index: u64, byte_count: u64) -> (EntryId, Vec<Entry>) {
+        let index = if self.get_term(last.index) == Some(last.term) { last.index } else { commit_index };
+        let index = index.clamp(self.base.index, self.last_index);
+        let entries = self.entries(index + 1, self.last_index + 1, byte_count, GetEntriesContext::empty(false));
+        (
+            EntryId { term: self.get_term(index).unwrap_or(0), index },
+            entries.iter().flatten().map(Entry::from_raft).collect(),
+        )
     }
 
     /// Replaces the entries from `first_index` on.

@@ -59,6 +59,8 @@ pub enum DiskState {
     Healthy,
     Stalled,
     Full,
+    /// The process is about to exit.
+    Resigning,
 }
 
 /// A call of the state machine, or the commit of a site map.
@@ -102,6 +104,8 @@ pub struct Group {
     /// Set in a replica that need not wait for its election timeout, until a leader is known or an election starts.
     is_campaigning: bool,
     disk_state: DiskState,
+    /// The longest recent log write of this node.
+    write_ticks: usize,
     leadership: Option<Leadership>,
     /// By rank. Meaningful while Raft is the leader.
     followers: [Follower; REPLICA_COUNT + 1],
@@ -194,6 +198,7 @@ impl Group {
             has_seen_leader: false,
             is_campaigning: false,
             disk_state: DiskState::Healthy,
+            write_ticks: 0,
             leadership: None,
             followers: Default::default(),
             install: None,
@@ -388,9 +393,11 @@ impl Group {
                 replicated_index: self.get_replicated_index(),
                 committed: self.find_committed_entry().filter(|_| self.is_in_contact(message.to)),
             },
-            MessageType::MsgHeartbeatResponse => {
-                Body::HeartbeatReply { can_lead: self.can_lead(), is_disk_full: self.disk_state == DiskState::Full }
-            }
+            MessageType::MsgHeartbeatResponse => Body::HeartbeatReply {
+                can_lead: self.can_lead(),
+                is_disk_full: self.disk_state == DiskState::Full,
+                write_ticks: self.write_ticks,
+            },
             _ => Body::from_raft(message),
         }
     }

@@ -87,9 +87,12 @@ impl Group {
             .min(self.get_replicated_index().max(log.find_last_index_before(first_segment)))
             .min(self.get_reachable_replicated_index().max(log.find_last_index_before(first_catch_up_segment)));
         let fetched_index = self.get_reachable_replicated_index();
+        let is_predecessor = self.is_predecessor();
         let log = self.raft.mut_store();
         log.trim_entries(last_index);
-        log.release_fetched_entries(fetched_index);
+        if !is_predecessor {
+            log.release_fetched_entries(fetched_index);
+        }
         log.get_segment(log.get_base_index() + 1)
     }
 
@@ -103,8 +106,10 @@ impl Group {
 
     pub fn complete_fetch(&mut self, first_index: u64, records: Vec<Record>) {
         self.is_fetching = false;
-        if self.is_raft_leader() {
+        if self.is_raft_leader() || self.is_predecessor() {
             self.raft.mut_store().store_fetched_records(first_index, records);
+        }
+        if self.is_raft_leader() {
             self.raft.bcast_append();
         }
     }

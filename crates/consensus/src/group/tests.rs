@@ -134,7 +134,7 @@ fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
         3 => Body::AppendAccepted { index },
         4 => Body::AppendRejected { index, hint: id },
         5 => Body::Heartbeat { commit_index: index, replicated_index: id.index, committed: Some(id) },
-        6 => Body::HeartbeatReply { can_lead: generate_bool(), is_disk_full: false },
+        6 => Body::HeartbeatReply { can_lead: generate_bool(), is_disk_full: false, write_ticks: index as usize },
         7 => {
             let kinds = [VoteKind::PreVote, VoteKind::Election, VoteKind::Transfer];
             Body::VoteRequest { kind: kinds[simulation.generate_random_below(3) as usize], last: id }
@@ -168,7 +168,7 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
             match simulation.generate_random_below(40) {
                 0 => {
                     peers.uptime_ticks += 1;
-                    group.handle_tick(DiskState::Healthy, &peers);
+                    group.handle_tick(DiskState::Healthy, 0, &peers);
                 }
                 1 => _ = group.propose(Bytes::new()),
                 2 => {

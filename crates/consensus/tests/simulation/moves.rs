@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use pandofs_consensus::ConsensusOptions;
 use pandofs_runtime_sim::Simulation;
 use pandofs_transport::{Placement, ReplicaMove, ShardId, SiteMap};
 
@@ -177,6 +178,41 @@ fn a_successor_that_was_declared_dead_is_admitted_after_the_loss_of_a_disk() {
             simulation.wait_until(from_millis(5000), || !cluster.has_replica(2)).await;
             (0..3).for_each(|index| cluster.cut_power(index));
             cluster.wipe_node(wiped_index);
+            cluster.start_stopped_nodes();
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+#[test]
+fn a_successor_copies_the_entries_that_only_its_predecessor_still_has() {
+    for restarts_predecessor in [false, true] {
+        Simulation::run(7, async |simulation| {
+            let options = ConsensusOptions { retained_log_bytes: 64 << 20, ..create_tiny_options() };
+            let mut cluster = Cluster::new(simulation, 4, 1, options);
+            cluster.start_stopped_nodes();
+            cluster.check_convergence().await;
+            cluster.add_learner().await;
+            // Only the leader and the outgoing node have the last entries, which fill several segments.
+            [1, 3].into_iter().for_each(|index| simulation.isolate_node(get_node_id(index)));
+            for _ in 0..20 {
+                cluster.commit_command(0, 2000).await;
+            }
+            cluster.commit_placement(|placement| placement.promote_learner(cluster.get_status(3).sessions[0])).await;
+            (1..4).for_each(|index| cluster.publish_map(index, cluster.get_map()));
+            simulation.sleep(from_millis(2000)).await;
+            // The successor gets its target from its two peers, and then the one that has those entries loses them.
+            simulation.heal_network();
+            simulation.cut_link(get_node_id(0), get_node_id(1));
+            simulation.isolate_node(get_node_id(2));
+            let has_target = || cluster.get_group_status(3).awaited_nodes.is_empty();
+            simulation.wait_until(from_millis(2000), has_target).await;
+            cluster.wipe_node(0);
+            assert!(!cluster.get_group_status(3).is_voter);
+            if restarts_predecessor {
+                cluster.cut_power(2);
+            }
+            simulation.heal_network();
             cluster.start_stopped_nodes();
             cluster.check_convergence().await;
         });

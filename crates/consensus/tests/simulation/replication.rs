@@ -175,6 +175,23 @@ fn a_leader_with_a_stalled_disk_hands_over_and_does_not_return() {
 }
 
 #[test]
+fn leadership_does_not_alternate_between_slow_disks() {
+    for (seed, slow_count) in (0..10).zip([3, 1].into_iter().cycle()) {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            (0..slow_count).for_each(|index| cluster.get_process(index).set_blocking_delay(from_millis(5000)));
+            cluster.load_interval.set(from_millis(1000));
+            cluster.run_load(8, from_millis(60_000)).await;
+            let terms = cluster.history.borrow().last_terms.clone();
+            cluster.run_load(8, from_millis(120_000)).await;
+            assert_eq!(cluster.history.borrow().last_terms, terms);
+            (0..slow_count).for_each(|index| cluster.get_process(index).set_blocking_delay(from_millis(1)));
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+#[test]
 fn short_stalls_and_a_partitioned_follower_cause_no_election() {
     Simulation::run(1, async |simulation| {
         let cluster = Cluster::start(simulation, ConsensusOptions::default()).await;

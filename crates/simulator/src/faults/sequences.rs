@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use pandofs_runtime::probe;
 use pandofs_transport::{NodeId, REPLICA_COUNT, Service, SiteId};
 
@@ -88,13 +89,12 @@ impl FaultInjector<'_> {
     }
 
     async fn assert_leaders(&self, site: SiteId, timeout: Duration) {
-        let deadline = self.simulation.get_time() + timeout;
-        for shard in self.cluster.layout.list_shards() {
-            let (router, remaining) =
-                (&self.cluster.administrator, deadline.saturating_sub(self.simulation.get_time()));
+        let router = &self.cluster.administrator;
+        let assert_leader = async |shard| {
             let reply: Result<(), _> =
-                router.call_with_retries(site, shard, Service::Leadership, &(), timeout, remaining).await;
+                router.call_with_retries(site, shard, Service::Leadership, &(), timeout, timeout).await;
             assert!(reply.is_ok(), "{shard} of {site:?} has no leader after {timeout:?}");
-        }
+        };
+        join_all(self.cluster.layout.list_shards().map(assert_leader)).await;
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pandofs_client::{Client, Inode, OpenOptions};
+use pandofs_progress::get_site_progress;
 use pandofs_runtime_sim::LinkConditions;
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, rename_path, run_test};
@@ -102,5 +103,25 @@ fn appends_ship_about_what_they_add() {
         fixture.cluster.wait_for_replication().await;
         let bytes_per_append = get_received_bytes(&fixture).await as usize / APPEND_COUNT;
         assert!(bytes_per_append < 3 * LINE_BYTES, "an append of {LINE_BYTES} bytes has shipped {bytes_per_append}");
+    });
+}
+
+#[test]
+fn the_lag_of_a_growing_log_does_not_grow() {
+    run_test(4, async |fixture| {
+        let (cluster, writer) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        cluster.simulation.set_wan_conditions(WAN);
+        writer.write_file(b"log", b"").await.unwrap();
+        let (file, mut max_lag) = (open_path(&writer, "log", OpenOptions::WRITE).await, Duration::ZERO);
+        let router = cluster.create_client_router(AUSTIN, true);
+        for index in 1..=3000 {
+            file.append(&generate_version(index)[..104]).await.unwrap();
+            file.sync().await.unwrap();
+            if index % 100 == 0 {
+                let progress = get_site_progress(&router, AUSTIN, Duration::from_secs(5)).await;
+                max_lag = max_lag.max(progress.lag.unwrap()[0].data_age);
+            }
+        }
+        assert!(max_lag < 12 * 2 * WAN.delay, "the lag has reached {max_lag:?}");
     });
 }

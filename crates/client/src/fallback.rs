@@ -146,18 +146,26 @@ impl Client {
                         }
                     }
                 }
-                // A member of a removed union has left the empty name by which it had joined another.
-                for (directory, until) in directories.clone() {
-                    for (member, time) in history.list_departures(directory, &Bytes::new()) {
-                        directories.entry(member).or_insert(time.min(until));
-                    }
-                }
+                self.add_members(&mut directories, history).await?;
                 history.directories.insert(component.inode, directories);
             }
             parents = history.directories[&component.inode].clone();
         }
         parents.insert(file.parent, PRESENT);
         Ok(parents)
+    }
+
+    /// An entry of a union is in any of its members. One that has been deleted since was joined by an empty name.
+    async fn add_members(&self, directories: &mut BTreeMap<Inode, u64>, history: &History) -> Result<(), Error> {
+        for (directory, until) in directories.clone() {
+            let path = if until == PRESENT { None } else { ignore_inaccessible(self.get_path(directory).await)? };
+            let members = path.and_then(|mut path| path.pop()).into_iter().flat_map(|component| component.members);
+            for member in members.chain(history.list_departures(directory, &Bytes::new()).map(|(inode, _)| inode)) {
+                let member_until = directories.entry(member).or_default();
+                *member_until = until.max(*member_until);
+            }
+        }
+        Ok(())
     }
 
     /// What a directory that has left its path at the time `until` still has under `name`.

@@ -180,7 +180,11 @@ fn convert_retained_rows(mut table: &Table, generate_serial: impl Fn() -> u64, w
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use pandofs_crdt::{Ownership, Timestamp};
+    use pandofs_runtime_sim::Simulation;
+    use pandofs_storage::{Database, KeyRange, MemoryEngine};
 
     use super::*;
 
@@ -199,5 +203,37 @@ mod tests {
         };
         assert_eq!(key[..], [40, 0, 5, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 12]);
         assert_eq!(value[..], [1, 1, 2, 1, 3, 1, b'f', 1, 4, 5, 6, 1, b'm', 14, 8, 9, 10, 11]);
+    }
+
+    #[test]
+    fn retained_rows_of_version_1_become_displacements() {
+        let database = Database::new(Simulation::new(0).get_runtime(), Arc::new(MemoryEngine::new()));
+        let (table, inode, version_count) =
+            (database.get_table(ShardId(1)), Inode(7), BATCH_LIMIT.row_count as u64 + 10);
+        table.put(RowKey::File(inode).encode(), encode(&FileRecord::default()));
+        for time in 1..=version_count {
+            let timestamp = Timestamp { time, origin: SiteId(1), sequence: 0 };
+            // The manifest "m", an mtime, no conflict copy, and incomplete.
+            table.put(RowKey::Retained { inode, timestamp }.encode(), [1, b'm', 14, 8, 0, 0]);
+            table.put(RowKey::Incomplete { timestamp, inode }.encode(), []);
+        }
+        let mut times = Vec::new();
+        for _ in 0..2 {
+            let mut writes = WriteBatch::default();
+            convert_retained_rows(&table, || 0, &mut writes);
+            for write in writes.iter() {
+                let Write::Insert { value, .. } = write else {
+                    table.delete(write.get_key());
+                    continue;
+                };
+                let [Displacement { time, version: Some(version), .. }] = &decode_stored::<Vec<_>>(value)[..] else {
+                    panic!("{value:?}")
+                };
+                assert_eq!((&version.manifest[..], version.mtime.seconds), (&b"m"[..], 7));
+                times.push((version.timestamp.time, *time));
+            }
+        }
+        assert_eq!(times, Vec::from_iter((1..version_count).map(|time| (time, time + 1))));
+        assert_eq!(table.scan(&KeyRange::all(), BATCH_LIMIT).len(), 1);
     }
 }

@@ -240,3 +240,19 @@ fn a_new_leader_does_not_wait_for_data_that_its_site_has_fetched_and_freed() {
         cluster.wait_for_replication().await;
     });
 }
+
+#[test]
+fn a_deletion_at_another_site_makes_room_for_the_data_that_precedes_it() {
+    run_test(23, async |fixture| {
+        for node in fixture.cluster.layout.list_nodes(MUNICH) {
+            fixture.cluster.get_storage(node).chunks.disk.set_capacity(16 << 20);
+        }
+        let client = fixture.create_client(AUSTIN);
+        client.write_file(b"a", &fixture.generate_bytes(10 * MIB)).await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        client.write_file(b"b", &fixture.generate_bytes(10 * MIB)).await.unwrap();
+        client.remove_file(Inode::ROOT, b"a").await.unwrap();
+        fixture.cluster.simulation.sleep(Duration::from_secs(40)).await;
+        fixture.cluster.wait_for_replication().await;
+    });
+}

@@ -92,6 +92,7 @@ async fn check_updates(fixture: &Fixture, scripts: &[&str], old_content: impl Fn
         reader.create_directories(format!("{index}/d/sub").as_bytes(), 0o755).await.unwrap();
         reader.write_file(get_path(index).as_bytes(), &old_content(index)).await.unwrap();
     }
+    fixture.cluster.simulation.heal_network();
     fixture.cluster.wait_for_replication().await;
     fixture.cluster.simulation.drop_wan_file_data();
     let run = async |(index, script): (usize, &&str)| run_script(fixture, &writer, &index.to_string(), script).await;
@@ -117,6 +118,22 @@ async fn check_updates(fixture: &Fixture, scripts: &[&str], old_content: impl Fn
 fn every_kind_of_update_falls_back_to_the_old_content() {
     run_test(1, async |fixture| check_updates(&fixture, &UPDATES, generate_content).await);
     run_test(2, async |fixture| check_updates(&fixture, &UPDATES, |index| index.to_string().into()).await);
+}
+
+#[test]
+fn a_file_falls_back_to_one_in_another_member_of_its_directory() {
+    run_test(9, async |fixture| {
+        let writer = fixture.create_client(MUNICH);
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        // The second move takes the other members along without changing their records.
+        let second_move = "mv d e; mv e d; mkdir new/sub; write new/sub/f; mv d old; rm old/sub/f; mv new d";
+        let scripts = [&UPDATES[..], &[second_move]].concat();
+        for index in 0..scripts.len() {
+            writer.create_directories(format!("{index}/d/sub").as_bytes(), 0o755).await.unwrap();
+        }
+        check_updates(&fixture, &scripts, generate_content).await;
+    });
 }
 
 /// Alone, so that no other incomplete file holds back the release.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use pandofs_client::{Client, Inode, OpenOptions};
 use pandofs_progress::get_site_progress;
 use pandofs_runtime_sim::LinkConditions;
@@ -68,21 +69,21 @@ fn catch_up_fetches_only_the_live_version() {
 #[test]
 fn a_small_file_is_fetched_behind_any_number_of_large_ones() {
     run_test(2, async |fixture| {
-        let (cluster, writer) = (&fixture.cluster, fixture.create_client(AUSTIN));
-        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
-        let content = generate_content((1 << 20) + 1);
+        let (simulation, writer) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_conditions(WAN);
+        simulation.set_wan_bandwidth(Some(5));
+        let mut content = generate_content((1 << 20) + 1);
         for index in 0..150 {
+            content[0] = index;
             writer.create_file(Inode::ROOT, index.to_string().as_bytes(), 0o644, &content).await.unwrap();
         }
-        // Their transfers then never end.
-        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.wipe_chunks_and_restart_node(node));
-        cluster.simulation.heal_network();
-        cluster.simulation.sleep(Duration::from_secs(10)).await;
+        simulation.sleep(Duration::from_secs(5)).await;
 
-        writer.write_file(b"small", &generate_version(0)).await.unwrap();
-        cluster.simulation.sleep(Duration::from_secs(2)).await;
-        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
-        assert!(fixture.create_client(MUNICH).read_file(b"small").await.unwrap() == generate_version(0));
+        writer.write_file(b"small", &content[..300_000]).await.unwrap();
+        // Its transfer takes 0.5 s.
+        simulation.sleep(Duration::from_millis(2500)).await;
+        simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        assert!(fixture.create_client(MUNICH).read_file(b"small").await.unwrap() == content[..300_000]);
     });
 }
 
@@ -123,5 +124,27 @@ fn the_lag_of_a_growing_log_does_not_grow() {
             }
         }
         assert!(max_lag < 12 * 2 * WAN.delay, "the lag has reached {max_lag:?}");
+    });
+}
+
+#[test]
+fn thousands_of_small_files_are_in_flight() {
+    const FILE_COUNT: usize = 4000;
+    run_test(5, async |fixture| {
+        let (simulation, writer) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_conditions(WAN);
+        let create_file = async |index: usize| {
+            writer
+                .create_file(Inode::ROOT, index.to_string().as_bytes(), 0o644, &generate_version(index))
+                .await
+                .unwrap();
+        };
+        fixture.cluster.wait_for_replication().await;
+        let start = simulation.get_time();
+        stream::iter(0..FILE_COUNT).for_each_concurrent(64, create_file).await;
+        let write_time = simulation.get_time() - start;
+        fixture.cluster.wait_for_replication().await;
+        let round_trip_count = (simulation.get_time() - start - write_time).div_duration_f64(2 * WAN.delay);
+        assert!(round_trip_count < 16.0, "{FILE_COUNT} files took {round_trip_count} round trips");
     });
 }

@@ -122,18 +122,19 @@ fn every_kind_of_update_falls_back_to_the_old_content() {
 
 #[test]
 fn a_file_falls_back_to_one_in_another_member_of_its_directory() {
-    run_test(9, async |fixture| {
-        let writer = fixture.create_client(MUNICH);
-        fixture.cluster.wait_for_replication().await;
-        fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
-        // The second move takes the other members along without changing their records.
-        let second_move = "mv d e; mv e d; mkdir new/sub; write new/sub/f; mv d old; rm old/sub/f; mv new d";
-        let scripts = [&UPDATES[..], &[second_move]].concat();
-        for index in 0..scripts.len() {
-            writer.create_directories(format!("{index}/d/sub").as_bytes(), 0o755).await.unwrap();
-        }
-        check_updates(&fixture, &scripts, generate_content).await;
-    });
+    // The last moves take the joined member along without changing its record.
+    let swap = "mv d e; mv e d; sleep 40; mkdir new/sub; write new/sub/f; mv d old; rm old/sub/f; mv new d";
+    for scripts in [&UPDATES[..], &[swap]] {
+        run_test(9, async |fixture| {
+            let writer = fixture.create_client(MUNICH);
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+            for index in 0..scripts.len() {
+                writer.create_directories(format!("{index}/d/sub").as_bytes(), 0o755).await.unwrap();
+            }
+            check_updates(&fixture, scripts, generate_content).await;
+        });
+    }
 }
 
 /// Alone, so that no other incomplete file holds back the release.

@@ -1,0 +1,51 @@
+# Keeping what a remote change displaces
+
+## Problem
+
+`site retire` emptied files that every survivor had held in full. A site kept one inode's last complete version, and only from
+the merge of a version with missing chunks. Most tools replace a file otherwise. A shell commits the truncation by itself,
+so the "last complete version" was empty. `rsync`, editors and `mv` bring a new inode, and the old one was purged two
+generations later. The simulator missed it: its lost site only overwrote in place, and nothing compared the result with the
+old content.
+
+## Options
+
+Only the last one was built.
+
+| Option | Why not |
+|---|---|
+| Merge an operation only when its data has arrived | On a saturated link, names would lag by hours. |
+| Move the final cut back to the last complete one | Survivors have already merged, shown and built on the later operations. |
+| Delay the purge of tombstones | It covers neither `mv f f.bak` nor a swapped directory. It also holds local deletions, and keeps dead files in the fetch queue. |
+| Link the new inode to the old one at the origin | `rm f` and the later `create f` are unrelated calls, and a directory swap touches no file. |
+| Log each displacement at the receiver, and match paths only when recovering | Chosen. |
+
+A merge appends its displacements to a few packed rows per shard: one insert and one delete for up to 32 KiB, in place of two
+rows for each version. It reads nothing more, so records with chunks now stay on the worker threads. All the matching runs in
+the client, and only after a loss.
+
+## When a displacement may go
+
+Each simpler rule loses a file. The tests of the second to fifth fail when their rule is removed.
+
+| Rule | Counterexample |
+|---|---|
+| When the origin's data is complete up to the operation | `rm f` is complete at once; the new `f` comes a moment later. Hence the 30 s. |
+| When it is complete up to 30 s later | A second site renames the first site's file over `f`. So missing data of any origin holds everything later. |
+| When all origins are | `f` is replaced every 20 s, and each new file is purged before it is fetched, so "complete" advances although the site holds none. A skip therefore restarts the 30 s. |
+| The same, without exception | A full site cannot fetch, so it never frees what the other site deletes to make room. |
+| The same, by timestamps only | An idle origin's timestamps stand still, and a clock can jump by an hour. The local clock covers both. |
+
+On a saturated link skips never stop, so their extension is capped at an hour. The exact rule would check the present occupant of
+each path before a release. That costs a lookup across shards for every remote deletion.
+
+## Which content wins
+
+A renamed file can have two candidates: its own last version, and the file that it replaced. For `rsync` the first is half a
+temporary file; for `mv log log.1` it is the only copy of the log. Nothing tells them apart, so both are kept.
+
+A periodic commit looks like an `fsync`. So a large file that is rewritten in place can fall back to a prefix of the new content, as after
+a local crash. A flag in the operation could tell them apart.
+
+Restoring by path can reveal a private file to whoever made its replacement. The old owner therefore returns with the content, and the
+mode is the intersection of both.

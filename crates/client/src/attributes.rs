@@ -15,6 +15,9 @@ use crate::{
 
 impl Client {
     pub async fn get_attributes(&self, inode: Inode) -> Result<Attributes, Error> {
+        if let Some(cache) = self.shared.connection.cache.get().filter(|_| self.shared.connection.is_split(inode)) {
+            return self.fetch_split_attributes(cache, inode).await;
+        }
         match (
             self.fetch_attributes(self.shared.files.resolve_inode(inode), true).await,
             self.shared.files.get_state(inode),

@@ -105,6 +105,10 @@ impl Connection {
         self.split_directories.borrow_mut().insert(directory, ());
     }
 
+    pub fn is_split(&self, directory: Inode) -> bool {
+        self.split_directories.borrow_mut().get(directory).is_some()
+    }
+
     /// The shard that holds `name` of `parent`, as far as this client knows.
     pub fn get_entry_shard(&self, parent: Inode, name: &[u8]) -> ShardId {
         let shards = ShardMap::new(&self.router.layout);
@@ -210,7 +214,7 @@ impl Connection {
         if call.needs_topology {
             return ShardId::TOPOLOGY;
         }
-        let is_split = |directory| self.split_directories.borrow_mut().get(directory).is_some();
+        let is_split = |directory| self.is_split(directory);
         call.request.call.get_shard(ShardMap::new(&self.router.layout), is_split)
     }
 

@@ -157,6 +157,7 @@ impl NamespaceService {
             }
             Call::ListDirectory(ListDirectory { directory, .. })
             | Call::GetPath { directory }
+            | Call::LeasePartition { directory, .. }
             | Call::GetParent { directory }
             | Call::ListConflicts { directory, .. } => {
                 validate_directory(directory)?;

@@ -36,6 +36,10 @@ pub enum LeasedValue {
         attributes: Attributes,
         content: Option<Content>,
     },
+    /// The entries and the attributes of `directory` on this shard stay as they are.
+    Partition {
+        directory: Inode,
+    },
     /// The page in the reply has all entries of `directory`.
     Listing {
         directory: Inode,
@@ -48,7 +52,7 @@ impl LeasedValue {
             Self::Access { directory, .. } => get_access_key(*directory),
             Self::Name { parent, name, .. } => get_name_key(*parent, name),
             Self::Inode { attributes, .. } => get_inode_key(attributes.inode),
-            Self::Listing { directory } => get_inode_key(*directory),
+            Self::Listing { directory } | Self::Partition { directory } => get_inode_key(*directory),
         }
     }
 }

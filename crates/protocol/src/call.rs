@@ -119,6 +119,8 @@ pub enum Call {
     PollLease { shard: ShardId, poll: LeasePoll },
     /// `Done`. Leases the entries and the attributes of those `names` that are on the shard of the first.
     LeaseNames { parent: Inode, names: Vec<Bytes> },
+    /// `Done`. Leases the times of the partition of `directory` on `shard`.
+    LeasePartition { directory: Inode, shard: ShardId },
     /// `Done`, with the token of `inode` if the user may search all directories above it. The cost grows with its depth.
     RequestToken { inode: Inode },
     /// `Peer`. One partition's share of a call that another node serves. Needs a node certificate.
@@ -245,6 +247,7 @@ impl Call {
             self,
             Self::Lookup { .. }
                 | Self::LeaseNames { .. }
+                | Self::LeasePartition { .. }
                 | Self::GetAttributes { .. }
                 | Self::CheckAccess { .. }
                 | Self::Open { .. }
@@ -269,7 +272,9 @@ impl Call {
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
-            Self::PollLease { shard, .. } | Self::WatchClaims(ClaimWatch { shard, .. }) => *shard,
+            Self::PollLease { shard, .. }
+            | Self::WatchClaims(ClaimWatch { shard, .. })
+            | Self::LeasePartition { shard, .. } => *shard,
             Self::CommitGroup(commits) => {
                 commits.first().map_or(ShardId::TOPOLOGY, |(_, commit)| shards.get_home_shard(commit.inode))
             }

@@ -38,6 +38,7 @@ impl Call {
             | Self::TestLock { inode, .. }
             | Self::RenewLocks { inode, .. }
             | Self::ListDirectory(ListDirectory { directory: inode, .. })
+            | Self::LeasePartition { directory: inode, .. }
             | Self::GetPath { directory: inode }
             | Self::GetParent { directory: inode }
             | Self::ListConflicts { directory: inode, .. } => vec![*inode],

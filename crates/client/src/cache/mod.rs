@@ -10,6 +10,7 @@ mod changes;
 mod demand;
 mod mutation;
 mod session;
+mod split_attributes;
 mod values;
 
 use std::cell::{Cell, RefCell};
@@ -30,6 +31,7 @@ use self::demand::BUSY_READ_COUNT;
 pub use self::demand::LeasePolicy;
 pub(crate) use self::mutation::Mutation;
 use self::session::Session;
+use self::split_attributes::{SPLIT_ATTRIBUTES_GENERATION_SIZE, SplitAttributes};
 use self::values::{Target, Value, Values};
 use crate::hints::InodeCache;
 use crate::{Attributes, Client, Inode};
@@ -51,6 +53,7 @@ pub(crate) struct Cache {
     shards: Vec<RefCell<ShardCache>>,
     changes: RefCell<ChangeLog>,
     absent_counts: RefCell<InodeCache<u32>>,
+    split_attributes: RefCell<InodeCache<SplitAttributes>>,
     policy: LeasePolicy,
     recall_handler: RecallHandler,
     lease_renewed: Notify,
@@ -80,6 +83,7 @@ impl Cache {
             shards: router.layout.list_shards().map(|_| RefCell::default()).collect(),
             changes: RefCell::default(),
             absent_counts: RefCell::new(InodeCache::new(ABSENT_COUNT_GENERATION_SIZE)),
+            split_attributes: RefCell::new(InodeCache::new(SPLIT_ATTRIBUTES_GENERATION_SIZE)),
             policy,
             recall_handler,
             lease_renewed: Notify::new(),
@@ -221,10 +225,15 @@ impl Client {
     /// this client changes it. The attributes of an open file have no lease.
     pub fn get_attribute_lease(&self, attributes: &Attributes) -> Duration {
         let get_lease = |cache: &Rc<Cache>| {
-            let is_excluded = attributes.is_split || self.shared.files.get_state(attributes.inode).is_some();
+            if attributes.is_split {
+                return cache
+                    .find_split_attributes(attributes.inode)
+                    .filter(|(cached, _)| cached == attributes)
+                    .map(|(_, lease)| lease);
+            }
             let shard = cache.shard_map.get_home_shard(attributes.inode);
             let cached = cache.read_value(shard, get_inode_key(attributes.inode), Value::get_attributes)?;
-            (!is_excluded && cached == *attributes).then(|| cache.get_sublease(shard))
+            (!self.is_file_open(attributes.inode) && cached == *attributes).then(|| cache.get_sublease(shard))
         };
         self.shared.connection.cache.get().and_then(get_lease).unwrap_or_default()
     }

@@ -155,6 +155,7 @@ impl Values {
                     .map(|entry| ((entry.hash, entry.name.clone()), ((entry.inode, entry.kind), entry.representative)));
                 self.update_inode(key, |value| value.entries = Some(entries.collect()));
             }
+            (LeasedValue::Partition { .. }, _) => self.update_inode(key, |_| {}),
             (LeasedValue::Listing { .. }, _) => {}
         }
     }

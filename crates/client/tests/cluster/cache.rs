@@ -187,7 +187,22 @@ fn the_cache_grants_no_access_that_a_node_refuses() {
         assert_eq!(other.list_directory(directory).await.err(), denied);
         assert_eq!(other.check_access(file, AccessMask::READ).await.err(), denied);
         assert_eq!(other.open_file(file, OpenOptions::READ).await.err(), denied);
-        assert_eq!(owner.get_entry_lease(directory, b"f", file), Duration::ZERO);
+
+        // The kernel would let a squashed root use a name that it has cached for the owner.
+        owner
+            .set_attributes(directory, AttributeChanges { uid: Some(7), ..AttributeChanges::default() })
+            .await
+            .unwrap();
+        let router = fixture.cluster.create_client_router(AUSTIN, false);
+        let squashed = Client::new(router, AUSTIN, Credentials::new(7, 7, Vec::new()));
+        squashed.enable_cache(LeasePolicy::Always, Box::new(|_| None));
+        for (client, is_leased) in [(&owner, true), (&squashed, false)] {
+            for _ in 0..3 {
+                client.lookup(directory, b"f").await.unwrap();
+                client.get_runtime().sleep(Duration::from_millis(50)).await;
+            }
+            assert_eq!(!client.get_entry_lease(directory, b"f", file).is_zero(), is_leased);
+        }
     });
 }
 

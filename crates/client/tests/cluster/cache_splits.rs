@@ -59,6 +59,30 @@ fn listing_of_an_emptied_split_directory_shows_later_entries() {
 }
 
 #[test]
+fn attributes_of_a_split_directory_are_cached_until_any_partition_changes() {
+    run_test_with_options(1, create_options(), async |fixture| {
+        let (reader, writer) = (create_caching_client(&fixture), fixture.create_client(AUSTIN));
+        let directory = writer.create_directories(b"d", 0o755).await.unwrap();
+        split_directory(&writer, directory).await;
+        for (index, name) in generate_names("f").iter().enumerate() {
+            fixture.cluster.simulation.sleep(SETTLING_TIME).await;
+            for _ in 0..4 {
+                reader.get_attributes(directory).await.unwrap();
+                fixture.cluster.simulation.sleep(Duration::from_millis(150)).await;
+            }
+            let start = reader.get_runtime().get_monotonic_time();
+            let cached = reader.get_attributes(directory).await.unwrap();
+            assert_eq!(reader.get_runtime().get_monotonic_time(), start, "round {index} has sent a request");
+            assert!(!reader.get_attribute_lease(&cached).is_zero());
+            [&writer, &reader][index % 2].create_file(directory, name.as_bytes(), 0o644, b"").await.unwrap();
+            let current = reader.get_attributes(directory).await.unwrap();
+            assert_ne!(current.mtime, cached.mtime);
+            assert_eq!(current, writer.get_attributes(directory).await.unwrap());
+        }
+    });
+}
+
+#[test]
 fn name_that_was_created_before_a_split_is_not_cached_in_its_new_partition() {
     run_test_with_options(2, create_options(), async |fixture| {
         let (creator, other) = (create_caching_client(&fixture), fixture.create_client(AUSTIN));

@@ -27,6 +27,11 @@ impl LeaseReader<'_, '_> {
             Call::GetAttributes { inode, .. } | Call::CheckAccess { inode, .. } | Call::Open { inode, .. } => {
                 self.lease_inode(*inode, true)?
             }
+            &Call::LeasePartition { directory, .. }
+                if self.reader.view.grant_lease(self.session, get_inode_key(directory).lease) =>
+            {
+                self.values.push(LeasedValue::Partition { directory })
+            }
             _ => {}
         }
         Ok(self.values)

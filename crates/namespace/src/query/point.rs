@@ -62,7 +62,7 @@ impl PointReader<'_, '_> {
                 Reply::XattrNames(list_xattr_names(user, &self.read_stored_attributes(*inode)?.1))
             }
             Call::LocateFile { inode } => Reply::Location(self.read_handle_target(*inode)?.file.get_location(site)),
-            Call::LeaseNames { .. } => Reply::Done,
+            Call::LeaseNames { .. } | Call::LeasePartition { .. } => Reply::Done,
             Call::GetStatistics { .. } => Reply::Statistics(self.read_statistics()?),
             _ => unreachable!("{call:?} is not a point read"),
         })

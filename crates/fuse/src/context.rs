@@ -19,7 +19,7 @@ use crate::page_notifications::PageNotifications;
 use crate::page_versions::PageVersions;
 use crate::processes::Processes;
 use crate::revalidation::Denials;
-use crate::splices::LockUses;
+use crate::splices::{LockUses, Walks};
 
 pub(crate) struct MountState {
     pub client: Client,
@@ -32,6 +32,7 @@ pub(crate) struct MountState {
     pub last_lookups: LastLookups,
     pub denials: Denials,
     pub lock_uses: LockUses,
+    pub walks: Walks,
     pub nodes: RefCell<NodeTable>,
     pub page_versions: RefCell<PageVersions>,
 }
@@ -59,6 +60,7 @@ impl MountState {
             last_lookups: LastLookups::default(),
             denials: Denials::default(),
             lock_uses: LockUses::default(),
+            walks: Walks::default(),
             nodes: RefCell::default(),
             page_versions: RefCell::default(),
         });

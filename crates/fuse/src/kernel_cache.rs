@@ -237,6 +237,12 @@ impl KernelCache {
         self.generations.borrow_mut().iter_mut().for_each(|generation| drop(generation.dentry_keys.remove(&key)));
     }
 
+    /// Whether the kernel may be using attributes of `inode` without a request.
+    pub fn has_attributes(&self, inode: Inode) -> bool {
+        let now = self.runtime.get_monotonic_time();
+        self.find_grant(get_inode_key(inode).lease, now).is_some_and(|grant| grant.end_time > now)
+    }
+
     /// Whether a request is on the directory `node`.
     pub fn is_busy(&self, node: NodeId) -> bool {
         self.busy_nodes.borrow().contains_key(&node)

@@ -106,8 +106,8 @@ impl Context {
         let rename_count = mount.nodes.borrow().get_rename_count();
         let attributes = mount.follow_lookup(find_entry(&self, parent_inode, name.clone()).await?).await?;
         let old_parent = mount.nodes.borrow().find_parent(attributes.inode).filter(|&node| node != parent.0);
-        let needs_alias =
-            mount.last_lookups.has_moved(thread_id) || old_parent.is_some_and(|node| self.is_splice_contended(node));
+        let needs_alias = mount.last_lookups.has_moved(thread_id)
+            || old_parent.is_some_and(|node| self.is_splice_unsafe(attributes.inode, node));
         Ok(Box::new(move || {
             let (mut nodes, location) = (mount.nodes.borrow_mut(), (parent.0, name));
             let node = if attributes.kind == FileKind::Directory {

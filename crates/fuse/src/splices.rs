@@ -3,8 +3,13 @@
 //! A splice only tries to take the mount's rename mutex and the lock of the old parent. If that fails, most system calls
 //! are repeated, but `mkdir`, `mknod`, `link`, `symlink` and `bind` return `ESTALE`. FUSE does not tell which call a lookup
 //! belongs to, so no splice is tried while another thread is using one of the two locks.
+//!
+//! A `rename` holds the mutex during its own lookups, so its splice always fails. The mount notices that because the next
+//! request is not on the directory. But it is if a path of the call starts there or leads through it. So no splice is tried
+//! either if the thread may just have walked through the directory.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use fuser::INodeNo;
@@ -18,6 +23,8 @@ use crate::nodes::NodeId;
 const RENAME_MUTEX: NodeId = 0;
 /// The kernel takes a lock before it sends the request, so a thread that has just released one is expected to have it again.
 const REUSE_TIME: Duration = Duration::from_millis(50);
+/// The time from a permission check to a lookup of the same system call, on a busy machine.
+const WALK_TIME: Duration = Duration::from_millis(250);
 const MIN_PRUNED_COUNT: usize = 1024;
 
 #[derive(Clone, Copy)]
@@ -46,10 +53,29 @@ impl LockUses {
     }
 }
 
+/// The directories whose attributes each thread has asked for since it last changed or opened one, and when.
+#[derive(Default)]
+pub(crate) struct Walks(RefCell<HashMap<u32, VecDeque<(Inode, Duration)>>>);
+
 impl Context {
+    pub fn record_walk(&self, directory: Inode) {
+        let (mut walks, now) = (self.mount.walks.0.borrow_mut(), self.client.get_runtime().get_monotonic_time());
+        if walks.len() >= walks.capacity().max(MIN_PRUNED_COUNT) {
+            walks.retain(|_, walk| walk.back().is_some_and(|(_, time)| *time + WALK_TIME > now));
+        }
+        let walk = walks.entry(self.thread_id).or_default();
+        while walk.pop_front_if(|(_, time)| *time + WALK_TIME <= now).is_some() {}
+        walk.push_back((directory, now));
+    }
+
+    pub fn end_walk(&self) {
+        self.mount.walks.0.borrow_mut().remove(&self.thread_id);
+    }
+
     /// Like [`Self::resolve_node`], for a directory whose entries this request changes.
     pub fn resolve_locked_node(&self, node: INodeNo) -> Inode {
         self.mount.lock_uses.record_use(node.0, self.thread_id, self.client.get_runtime().get_monotonic_time());
+        self.end_walk();
         self.resolve_node(node)
     }
 
@@ -59,11 +85,15 @@ impl Context {
         self.mount.lock_uses.record_use(RENAME_MUTEX, self.thread_id, self.client.get_runtime().get_monotonic_time());
     }
 
-    /// Whether a splice from `old_parent` is likely to fail.
-    pub fn is_splice_contended(&self, old_parent: NodeId) -> bool {
-        let now = self.client.get_runtime().get_monotonic_time();
-        [RENAME_MUTEX, old_parent].into_iter().any(|lock| {
-            self.mount.kernel_cache.is_busy(lock) || self.mount.lock_uses.is_contended(lock, self.thread_id, now)
-        })
+    /// Whether a splice of `directory` from `old_parent` is likely to fail, or could fail unnoticed.
+    pub fn is_splice_unsafe(&self, directory: Inode, old_parent: NodeId) -> bool {
+        let (mount, now) = (&self.mount, self.client.get_runtime().get_monotonic_time());
+        let is_contended =
+            |lock| mount.kernel_cache.is_busy(lock) || mount.lock_uses.is_contended(lock, self.thread_id, now);
+        let walks = mount.walks.0.borrow();
+        let mut walk = walks.get(&self.thread_id).into_iter().flatten();
+        [RENAME_MUTEX, old_parent].into_iter().any(is_contended)
+            || mount.kernel_cache.has_attributes(directory)
+            || walk.any(|&(inode, time)| inode == directory && time + WALK_TIME > now)
     }
 }

@@ -23,6 +23,7 @@ mod replication;
 mod retirement;
 mod scenarios;
 mod stored_cluster;
+mod united_directories;
 mod usage;
 mod user_commands;
 mod web_page;

@@ -1,8 +1,11 @@
 //! The program under the name by which mount(8) runs it.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use nix::unistd::{Pid, getpgid, getpgrp};
+use rustix::fs::Dir;
 
 use crate::harness::{TestCluster, create_shell, run_script, wait_until};
 
@@ -29,6 +32,41 @@ touch: cannot touch 'mnt/other': Read-only file system
 pandofs:austin fuse.pandofs ro,nosuid,nodev,noexec,noatime
 "#;
     assert_eq!(run_script(&cluster.get_directory(), script), expected);
+}
+
+/// A 32-bit program without large file support gets `EOVERFLOW` for any larger value.
+#[test]
+fn inode32_fits_inode_numbers_offsets_and_counts_into_32_bits() {
+    let cluster = TestCluster::start("--sites 1 --shards 4");
+    let script = r#"
+        ln -s "$(command -v pandofs)" mount.fuse.pandofs
+        mkdir mnt
+        ./mount.fuse.pandofs pandofs:austin mnt -o "inode32,cluster=$PWD,log_file=logs/helper.log"
+        cd mnt
+        mkdir $(seq 20)
+        touch $(seq -f '1/%g' 2000) $(seq -f '%g/file' 20)"#;
+    run_script(&cluster.get_directory(), script);
+    let mount = cluster.get_directory().join("mnt");
+    let result = std::panic::catch_unwind(|| {
+        let mut numbers = BTreeSet::new();
+        for path in (1..=20).map(|index| mount.join(index.to_string())) {
+            let mut directory = Dir::new(fs::File::open(&path).unwrap()).unwrap();
+            let entries = Vec::from_iter(directory.by_ref().map(Result::unwrap));
+            for entry in &entries {
+                assert_eq!(entry.ino(), path.join(entry.file_name().to_str().unwrap()).metadata().unwrap().ino());
+                assert!(u32::try_from(entry.ino()).is_ok() && i32::try_from(entry.offset()).is_ok(), "{entry:?}");
+                numbers.insert(entry.ino());
+            }
+            let middle = (entries.len() - 1) / 2;
+            directory.seek(entries[middle].offset()).unwrap();
+            assert_eq!(directory.read().unwrap().unwrap().file_name(), entries[middle + 1].file_name());
+        }
+        assert_eq!(numbers.len(), 1 + 20 + 2000 + 20);
+        let usage = rustix::fs::statvfs(&mount).unwrap();
+        assert!([usage.f_blocks, usage.f_files, usage.f_ffree].into_iter().all(|count| u32::try_from(count).is_ok()));
+    });
+    run_script(&cluster.get_directory(), "fusermount3 -uz mnt");
+    result.unwrap();
 }
 
 /// With `x-systemd.automount`, a process outside the group would wait for its own mount.

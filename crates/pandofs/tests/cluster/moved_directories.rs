@@ -9,6 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
+use rustix::fs::renameat;
+use rustix::io::Errno;
+
 use crate::mount::start_two_mounts;
 
 fn create_directories(root: &Path, paths: &[&str]) {
@@ -75,6 +78,22 @@ fn open_directory_follows_moves_and_can_reach_its_former_parent() {
     move_entry(&second, "q/a", "c/a");
     assert_eq!(get_inode(path.join("a")), inode);
     assert_eq!(get_inode(first.join("c/a")), inode);
+}
+
+/// The kernel checks the permissions of the directory between the two attempts of the call.
+#[test]
+fn rename_can_name_a_moved_directory_by_a_descriptor_and_by_its_new_name() {
+    let (_cluster, mounts) = start_two_mounts();
+    for round in 0..10 {
+        let [first, second] = mounts.each_ref().map(|mount| mount.join(round.to_string()));
+        create_directories(&first, &["a/c/child", "b"]);
+        let [moved, parent] = ["a/c", "b"].map(|path| File::open(first.join(path)).unwrap());
+        move_entry(&second, "a/c", "b/d");
+        match round % 2 {
+            0 => assert_eq!(renameat(&parent, "d", &moved, "d"), Err(Errno::INVAL)),
+            _ => assert_eq!(renameat(&moved, "child", &parent, "d"), Err(Errno::NOTEMPTY)),
+        }
+    }
 }
 
 /// Runs `access` on each new path of a directory that the second mount moves, while the first mount is busy with renames.

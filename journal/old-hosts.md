@@ -1,0 +1,47 @@
+# Old kernels, old C libraries and 32-bit programs
+
+## Failed revalidations
+
+In Linux 5.10 and 6.1, `fuse_dentry_revalidate` invalidates a dentry after any error but `ENOMEM` and `EINTR`. One denied
+`stat` broke another user's `getcwd` and detached a bind mount. Linux 7.3 keeps the dentry.
+
+With [`default_permissions`](permissions.md), most denials and outages end a call at the parent's attributes. Two cases remain.
+
+| Case | Chosen | Rejected |
+|---|---|---|
+| A node denies what the kernel allows, as for a squashed root | The lookup succeeds without timeouts, and the `getattr` that must follow gets `EACCES`. | `ENOMEM`: users expect `EACCES`. |
+| The site fails between the permission check and the lookup | `ENOMEM` | Deferring `EIO` likewise: `mkdir` sends no further request, and would report a name that may be gone. `EINTR`: programs repeat it without end. |
+
+## Without `/proc/TID/syscall`
+
+The mount read that file to keep `mkdir` and `rename` away from a splice of a moved directory, which can fail with `ESTALE`.
+On Linux 4.18 the read waits for a lock that `execve` holds while it waits for the mount.
+
+| Option | Result |
+|---|---|
+| Never splice | Not built. `getcwd` would never follow another mount's move. |
+| Reply with an alias, fail the next `getattr` with `ESTALE`, and splice in the repetition | Not built. It uses up the one repetition of `open`. |
+| Splice unless another thread is using one of the two locks that the splice needs | Built. The history checker then found a `rename` with `ESTALE`. |
+| And unless the thread has just walked through the directory | Chosen |
+
+That `rename` named the moved directory both by a descriptor and by its new name. The permission check of its second attempt
+looked like the request that confirms a splice.
+
+## glibc 2.28
+
+| Option | Result |
+|---|---|
+| Build in a RHEL 8 container | Not built. It needs a container runtime. |
+| musl | Not built. It would replace the C library under which everything was measured. |
+| `cargo-zigbuild`, which links against the symbol versions of a chosen glibc | Chosen. The binary starts with the loader and libraries of glibc 2.28. |
+
+`dpkg-shlibdeps` still demanded 2.34 for that binary, so the package takes the version from its symbols.
+
+## `inode32`
+
+A table that hands out unique 32-bit numbers would grow with each file seen, and differ between mounts. So the number is the
+low half plus a hash of the high half, and can collide, as with NFS's `enable_ino64=0`. A directory offset cut to 31 bits would
+collide about 60 times in 500,000 entries, so each handle numbers its offsets instead.
+
+`fuser` sends one value as both node id and inode number. Where they differ, the reply to a lookup has no attribute timeout,
+and one `getattr` follows.

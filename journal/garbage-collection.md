@@ -101,3 +101,10 @@ The medians meet the aim of 1.2, except for the listing of an emptied directory:
 3.6. With one million deletes it was 1.00. Such a directory stays split, so a listing asks 12 shards; why that is slower
 while cleanup is blocked is not established. Joining the partitions of an emptied directory would remove the fan-out.
 The run needed 52 GiB of disk, and nearly filled it. [Backlog storage](backlog-storage.md) has the cause, and what replaced the purge job.
+
+## Directories under overload
+
+Ten minutes of overload took a site from 0.4 to 1.5 million tombstones. A job purged at most 512 directories, and during a backlog
+one ran every 1.5 to 2 s: about 300 a second, against 2,300 `rmdir` calls a second of all sites. That difference is the whole growth.
+A larger constant would move the limit, and would stall local calls after every long partition. A job now takes 512 more than
+have become garbage since the previous one, so its cost is in proportion to the merges before it.

@@ -17,8 +17,10 @@ use crate::maintenance::Message;
 use crate::rows::{Counts, RowKey};
 use crate::writes::{write_counts, write_directory};
 
-/// The records that one job purges, and that it prunes. Each replica applies them without yielding.
-const BATCH_SIZE: usize = 512;
+/// One job purges and prunes this many more records than have become garbage since the previous one. So collection keeps up
+/// with any load, however seldom it runs, and an old backlog goes in small jobs: each replica applies one without yielding.
+const MIN_BATCH_SIZE: usize = 512;
+const MAX_BATCH_SIZE: usize = 1 << 15;
 /// The records that one poll tries to prune.
 const PROBE_COUNT: usize = 32;
 
@@ -48,13 +50,14 @@ fn prune_record(state: &NodeState, inode: Inode, horizon: u64) -> Option<Directo
 }
 
 pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
-    let candidates = HashSet::from_iter(list_purgeable(state, BATCH_SIZE));
+    let batch_size = MAX_BATCH_SIZE.min(MIN_BATCH_SIZE + state.directory_index.borrow_mut().take_new_garbage_count());
+    let candidates = HashSet::from_iter(list_purgeable(state, batch_size));
     let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
-    let prunable = state.directory_index.borrow().list_prunable(horizon, BATCH_SIZE);
+    let prunable = state.directory_index.borrow().list_prunable(horizon, batch_size);
     step.lock_all(candidates.iter().chain(&prunable).map(|&inode| (get_directory_lock(inode), LockMode::Exclusive)))
         .await?;
     // A call that held one of the locks can have changed the directory, or referred to it.
-    let mut purged = list_purgeable(state, BATCH_SIZE);
+    let mut purged = list_purgeable(state, batch_size);
     purged.retain(|inode| candidates.contains(inode));
     let mut messages: BTreeMap<ShardId, Vec<Inode>> = BTreeMap::new();
     for &inode in &purged {

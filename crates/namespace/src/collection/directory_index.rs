@@ -5,6 +5,7 @@
 //! not dropped that placement can still make the directory visible.
 
 use std::collections::BTreeSet;
+use std::mem;
 
 use pandofs_crdt::{DirectoryRecord, Inode};
 use pandofs_runtime::HashMap;
@@ -47,6 +48,8 @@ pub(crate) struct DirectoryIndex {
     last_change: u64,
     /// No grace period starts earlier: rows do not tell when the placements that they lack were dropped.
     loaded_at: u64,
+    /// The deletions and moves since [`Self::take_new_garbage_count`].
+    new_garbage_count: usize,
 }
 
 impl DirectoryIndex {
@@ -64,17 +67,23 @@ impl DirectoryIndex {
         for placement in old_placements.iter().filter(|placement| !placements.contains(placement)) {
             self.drop_reference(placement.location.parent, dropped_at);
         }
-        match after.filter(|record| record.tokens.is_empty() && record.file_partitions == 0) {
-            Some(_) => self.grace_starts.insert(inode, self.last_change),
-            None => self.grace_starts.remove(&inode),
-        };
+        let is_deleted = after.is_some_and(|record| record.tokens.is_empty() && record.file_partitions == 0);
+        let previous_start =
+            if is_deleted { self.grace_starts.insert(inode, self.last_change) } else { self.grace_starts.remove(&inode) };
+        let is_newly_deleted = is_deleted && previous_start.is_none();
+        self.new_garbage_count += usize::from(is_newly_deleted || placements.len() > old_placements.len().max(1));
         self.update_purge_queue(inode);
         let newest = placements.last().filter(|_| placements.len() > 1);
         self.prune_queue.set_timestamp(inode, newest.map(|placement| placement.timestamp.base.time));
     }
 
     pub fn finish_loading(&mut self) {
-        self.loaded_at = self.last_change;
+        (self.loaded_at, self.new_garbage_count) = (self.last_change, 0);
+    }
+
+    /// The number of changes since the last call that each leave a record to purge or to prune.
+    pub fn take_new_garbage_count(&mut self) -> usize {
+        mem::take(&mut self.new_garbage_count)
     }
 
     /// At most `limit` directories that nothing refers to, and whose grace period started up to `through`.

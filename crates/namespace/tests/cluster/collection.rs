@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::{join, join_all};
 use pandofs_namespace::rows::RowKey;
 use pandofs_progress::get_site_position;
 use pandofs_protocol::{Call, ConflictKind, Error, Inode, NewFile, Response, XattrMode};
@@ -110,6 +111,31 @@ fn backlog_of_deleted_files_is_purged_between_two_jobs() {
         }
         simulation.sleep(Duration::from_millis(100)).await;
         assert_eq!(session.get_statistics().await.tombstone_count, 0);
+    });
+}
+
+#[test]
+fn directory_tombstones_level_off_although_jobs_are_rare() {
+    const DIRECTORIES_PER_JOB: u64 = 700;
+    const JOB_INTERVAL: Duration = Duration::from_secs(10);
+    Simulation::run(7, async |simulation| {
+        let mut options = NodeOptions::default();
+        options.store.merge_interval = JOB_INTERVAL;
+        let cluster = SimulatedCluster::start(simulation, Layout::create_uniform(&["austin"], 3, 1), options).await;
+        let (session, mut tombstone_counts) = (Session::open(&cluster, 0), Vec::new());
+        let remove_directories = async |name: String| {
+            let session = Session::open(&cluster, 0);
+            for _ in 0..DIRECTORIES_PER_JOB / 20 {
+                session.make_directory(Inode::ROOT, &name).await.unwrap();
+                session.remove(Inode::ROOT, &name, true).await.unwrap();
+            }
+        };
+        for _ in 0..16 {
+            let load = join_all((0..20).map(|index| remove_directories(index.to_string())));
+            join(load, simulation.sleep(JOB_INTERVAL)).await;
+            tombstone_counts.push(session.get_statistics().await.tombstone_count);
+        }
+        assert!(tombstone_counts[15] <= tombstone_counts[11], "{tombstone_counts:?}");
     });
 }
 

@@ -68,8 +68,11 @@ impl DirectoryIndex {
             self.drop_reference(placement.location.parent, dropped_at);
         }
         let is_deleted = after.is_some_and(|record| record.tokens.is_empty() && record.file_partitions == 0);
-        let previous_start =
-            if is_deleted { self.grace_starts.insert(inode, self.last_change) } else { self.grace_starts.remove(&inode) };
+        let previous_start = if is_deleted {
+            self.grace_starts.insert(inode, self.last_change)
+        } else {
+            self.grace_starts.remove(&inode)
+        };
         let is_newly_deleted = is_deleted && previous_start.is_none();
         self.new_garbage_count += usize::from(is_newly_deleted || placements.len() > old_placements.len().max(1));
         self.update_purge_queue(inode);

@@ -67,6 +67,28 @@ fn the_other_workloads_are_verified() {
 }
 
 #[test]
+fn costs_are_counted_per_call() {
+    let cluster = TestCluster::start("--sites 2 --shards 2 --mounts 0 --wan none");
+    let get_per_call = |costs: &Value, name: &str| {
+        let counter = costs.as_array().unwrap().iter().find(|counter| counter["name"] == name);
+        counter.and_then(|counter| counter["per_call"].as_f64()).unwrap_or_default()
+    };
+    thread::scope(|scope| {
+        let load = scope.spawn(|| cluster.query_json(&format!("bench metadata --rate 100 --duration 5 {SMALL_TREE}")));
+        loop {
+            assert!(!load.is_finished(), "no interval had both calls and merges");
+            let costs = cluster.query_json("bench costs --site austin --duration 1");
+            if get_per_call(&costs, "merges.operations") > 0.0 {
+                assert_eq!(get_per_call(&costs, "calls"), 1.0, "{costs}");
+                assert!(get_per_call(&costs, "calls.shards") >= 1.0, "{costs}");
+                assert!(get_per_call(&costs, "rows.applied") >= 3.0, "{costs}");
+                break;
+            }
+        }
+    });
+}
+
+#[test]
 fn several_processes_share_a_run_and_print_the_combined_result() {
     let cluster = TestCluster::start("--sites 2 --shards 3 --mounts 0 --wan none");
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();

@@ -17,7 +17,7 @@ Read in `fs/fuse` of 5.10 and 6.1, and partly of 5.3.
 |---|---|
 | `FUSE_NOTIFY_INVAL_INODE` raises `attr_version`, so the kernel ignores the reply to the `getattr` that is waiting. | After an awaited invalidation, the kernel keeps the old size. A mapping then raises `SIGBUS`, and `splice` stops early. |
 | `FUSE_NOTIFY_STORE` extends the file before it copies its data. In 6.1 an empty store does not. | A store of one byte from a null buffer sets the size and fails with `EFAULT`. |
-| A short read lowers the size if `attr_ver >= fi->attr_version`. Before a fix of 2021, which 5.10's stable series has, the test was `==`. | A smaller size needs no notification. Without that fix it can fail on a busy mount, and a read can return zeros past the end until the next `stat`. |
+| A short read lowers the size if `attr_ver >= fi->attr_version`. Before 5.16, and the stable series of April 2023, the test was `==`, which fails if any other file has changed. | There a read after an awaited invalidation can return zeros past the new end. So on kernels below 5.16, a reply with a smaller size goes first if its thread is the file's only user, and the invalidation follows after 30 ms. |
 | Only an invalidation makes the kernel write back on the mount's request, and it drops clean pages too. | The mount looks at `/proc/TID/maps` first. |
 | `munmap` queues the dirty pages, and on these kernels does not wait for the replies. `RELEASE` is sent in the background. | Nothing at the writer can delay its exit. The reader must wait. |
 | A truncation blocks the write-back of its file, and a cached write keeps a page locked. | Neither may wait for an invalidation. |

@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use pandofs_client::{Attributes, Inode, PageCache};
+use pandofs_client::{Attributes, Inode};
 use pandofs_runtime::HashMap;
 
 use crate::context::{Context, MountState};
@@ -137,11 +137,10 @@ impl FileNodes {
 
 impl MountState {
     /// Moves the handles of a file that a lookup has found to its current version, if they can follow it.
-    pub async fn follow_lookup(&self, found: Attributes) -> Result<Attributes, Failure> {
+    pub async fn follow_lookup(&self, thread: u32, found: Attributes) -> Result<Attributes, Failure> {
         let mut files = self.file_nodes.list_nodes(found.inode).filter_map(|id| self.file_nodes.find_handle(id));
         let Some(file) = files.find(|file| file.is_joinable()) else { return Ok(found) };
-        let followed = file.follow_attributes(found).await?;
-        file.node.wait_for_invalidation().await;
+        let followed = file.node.refresh_attributes(thread, &file, file.follow_attributes(found)).await?;
         Ok(if file.is_joinable() { Attributes { inode: found.inode, ..followed } } else { found })
     }
 }
@@ -150,8 +149,6 @@ impl Context {
     /// The attributes of what the handles of `node` read, once the kernel has no other pages. `None` if it has no handle.
     pub async fn get_open_attributes(&self, node: NodeId) -> Result<Option<Attributes>, Failure> {
         let Some(file) = self.mount.file_nodes.find_handle(node) else { return Ok(None) };
-        let attributes = self.use_file(&file).get_attributes().await?;
-        file.node.wait_for_invalidation().await;
-        Ok(Some(attributes))
+        Ok(Some(file.node.refresh_attributes(self.thread_id, &file, self.use_file(&file).get_attributes()).await?))
     }
 }

@@ -132,6 +132,7 @@ impl Context {
             file.set_thread(ThreadId::UNKNOWN);
             return Ok(file.write_back_pages(offset, data).await.map(|()| length as u32)?);
         }
+        node.record_size_request(self.thread_id);
         if flags.0 & libc::O_APPEND == 0 {
             self.use_file(&file).write_at(offset, &data).await?;
         } else {

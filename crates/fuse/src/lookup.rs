@@ -104,7 +104,7 @@ impl Context {
     ) -> Result<DeferredValue<TimedAttributes>, Failure> {
         let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
         let rename_count = mount.nodes.borrow().get_rename_count();
-        let attributes = mount.follow_lookup(find_entry(&self, parent_inode, name.clone()).await?).await?;
+        let attributes = mount.follow_lookup(thread_id, find_entry(&self, parent_inode, name.clone()).await?).await?;
         let old_parent = mount.nodes.borrow().find_parent(attributes.inode).filter(|&node| node != parent.0);
         let needs_alias = mount.last_lookups.has_moved(thread_id)
             || old_parent.is_some_and(|node| self.is_splice_unsafe(attributes.inode, node));

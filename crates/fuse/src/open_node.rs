@@ -2,7 +2,8 @@
 //!
 //! A reply that shows a new version is sent only after the pages of the old one are gone. An invalidation makes the kernel
 //! ignore the attributes in replies to earlier requests, so it also tells the kernel a larger size. The kernel learns of a
-//! smaller one from the next short read. See `journal/page-coherence.md`.
+//! smaller one from the next short read. Before Linux 5.16 that can fail, so there a reply with a smaller size precedes the
+//! invalidation, and makes the kernel drop the pages itself, if no other request can overtake it. See `journal/page-coherence.md`.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -21,12 +22,30 @@ const DISPATCH_TIME: Duration = Duration::from_millis(3);
 /// Bounds the wait for the write-back of removed mappings, if others keep writing back.
 const MAX_DISPATCH_WAIT_COUNT: usize = 300;
 
+/// The time that a thread is given to apply the reply to its request.
+const REPLY_TIME: Duration = Duration::from_millis(30);
+
+/// The requests on a node that change the kernel's size of it.
+#[derive(Clone, Copy, Default)]
+struct SizeRequests {
+    last_thread: u32,
+    last_time: Duration,
+    /// The latest time of any other thread.
+    other_time: Duration,
+    running_count: usize,
+    /// The size at the start of the only running request.
+    sole_size: Option<u64>,
+}
+
 pub(crate) struct OpenNode {
     pub id: NodeId,
     mount: Rc<MountState>,
     handles: RefCell<Vec<Weak<OpenFile>>>,
     /// The offset and the size of the invalidation that has not started yet.
     queued_invalidation: Cell<Option<(u64, u64)>>,
+    /// The time until which it leaves the pages to the kernel.
+    deferred_until: Cell<Option<Duration>>,
+    size_requests: Cell<SizeRequests>,
     requested_count: Cell<u64>,
     completed_count: watch::Sender<u64>,
     /// Whether the kernel may have got pages since all were last dropped. Only those can be dirty.
@@ -48,6 +67,8 @@ impl OpenNode {
             mount,
             handles: RefCell::default(),
             queued_invalidation: Cell::new(None),
+            deferred_until: Cell::new(None),
+            size_requests: Cell::default(),
             requested_count: Cell::new(0),
             completed_count: watch::Sender::new(0),
             has_pages: Cell::new(false),
@@ -77,7 +98,43 @@ impl OpenNode {
         *self.completed_count.borrow() < self.requested_count.get()
     }
 
+    /// Runs `request`, whose reply has attributes, and which can move `file` to another version. Returns once the caller
+    /// of `thread` will read no older page.
+    pub async fn refresh_attributes<T>(&self, thread: u32, file: &OpenFile, request: impl Future<Output = T>) -> T {
+        self.record_size_request(thread);
+        let is_deferrable = self.mount.page_notifications.can_miss_short_read && !self.is_being_invalidated();
+        self.size_requests.update(|requests| SizeRequests {
+            running_count: requests.running_count + 1,
+            sole_size: (is_deferrable && requests.running_count == 0).then(|| file.get_size()),
+            ..requests
+        });
+        let output = request.await;
+        let is_deferred = self.deferred_until.get().is_some() && self.size_requests.get().sole_size.is_some();
+        self.size_requests.update(|requests| SizeRequests {
+            running_count: requests.running_count - 1,
+            sole_size: None,
+            ..requests
+        });
+        if !is_deferred {
+            self.wait_for_invalidation().await;
+        }
+        self.record_size_request(thread);
+        output
+    }
+
+    pub fn record_size_request(&self, thread: u32) {
+        let (requests, now) = (self.size_requests.get(), self.mount.client.get_runtime().get_monotonic_time());
+        let other_time = if thread == requests.last_thread { requests.other_time } else { requests.last_time };
+        let sole_size = requests.sole_size.filter(|_| thread == requests.last_thread);
+        self.size_requests.set(SizeRequests { last_thread: thread, last_time: now, other_time, sole_size, ..requests });
+    }
+
     async fn send_invalidations(self: Rc<Self>) {
+        if let Some(time) = self.deferred_until.get() {
+            let runtime = self.mount.client.get_runtime();
+            runtime.sleep(time.saturating_sub(runtime.get_monotonic_time())).await;
+            self.deferred_until.set(None);
+        }
         while let Some((offset, size)) = self.queued_invalidation.take() {
             let (count, id, notifications) =
                 (self.requested_count.get(), self.id, self.mount.page_notifications.clone());
@@ -101,6 +158,10 @@ impl PageCache for OpenNode {
         self.requested_count.update(|count| count + 1);
         self.queued_invalidation.update(|queued| Some((queued.map_or(offset, |queued| queued.0.min(offset)), size)));
         if !is_running {
+            let (requests, now) = (self.size_requests.get(), self.mount.client.get_runtime().get_monotonic_time());
+            let is_alone = requests.last_time > requests.other_time + REPLY_TIME;
+            let is_deferred = is_alone && requests.sole_size.is_some_and(|previous_size| size < previous_size);
+            self.deferred_until.set(is_deferred.then_some(now + REPLY_TIME));
             self.mount.client.get_runtime().spawn(self.clone().send_invalidations());
         }
     }

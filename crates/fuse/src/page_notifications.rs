@@ -17,11 +17,15 @@ const STORE_HEADER_BYTES: usize = 16 + 24;
 pub(crate) struct PageNotifications {
     notifier: Notifier,
     device: OwnedFd,
+    /// Whether the kernel may ignore the end of file that a short read reports, if another file has changed before it.
+    pub can_miss_short_read: bool,
 }
 
 impl PageNotifications {
     pub fn new(notifier: Notifier, device: OwnedFd) -> Self {
-        Self { notifier, device }
+        let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
+        let version = Vec::from_iter(release.split('.').take(2).map(|number| number.parse().unwrap_or(0)));
+        Self { notifier, device, can_miss_short_read: version < vec![5, 16] }
     }
 
     /// Raises the kernel's size of `node` to `size`, and writes back and drops its pages from `offset` on. The kernel

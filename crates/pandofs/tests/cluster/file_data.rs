@@ -69,6 +69,21 @@ fn an_open_reader_reads_the_version_that_stat_has_shown() {
     assert!(mapping.load_bytes() == [1; 4096]);
 }
 
+/// Before Linux 5.16, a short read lowers the kernel's size only if no other file has changed since that was set.
+#[test]
+fn a_read_ends_at_the_smaller_size_that_stat_has_shown() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    fs::write(first.join("f"), [1; 20_000]).unwrap();
+    let reader = File::open(second.join("f")).unwrap();
+    for size in [15_000, 9000, 10] {
+        read_once(&reader, 10);
+        overwrite_file(&first.join("f"), &vec![2; size]);
+        assert_eq!(reader.metadata().unwrap().len(), size as u64);
+        fs::write(second.join("other"), "text").unwrap();
+        assert!(read_once(&reader, size + 100) == vec![2; size], "size={size}");
+    }
+}
+
 #[test]
 fn concurrent_readers_see_no_page_that_is_older_than_their_stat() {
     const UNIT_BYTES: usize = 20_000;

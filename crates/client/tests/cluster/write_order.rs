@@ -217,3 +217,26 @@ fn a_commit_does_not_separate_the_parts_of_an_append() {
         assert_eq!(other.read_file(b"a/log").await.unwrap(), "-()");
     });
 }
+
+/// A writer that waits in `sync` has not told anyone that it is done. One that has removed its mapping can have.
+#[test]
+fn a_running_commit_delays_other_threads_only_if_its_writer_has_gone_on() {
+    run_test(6, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        let file = create_log(&client.with_thread(WRITER), "a").await;
+        for has_gone_on in [false, true] {
+            file.append(&generate_content(3 << 20)).await.unwrap();
+            let is_saved = Cell::new(false);
+            let save_file = async {
+                if has_gone_on { file.commit_edits().await } else { file.sync().await }.unwrap();
+                is_saved.set(true);
+            };
+            let change_mode = async {
+                let changes = AttributeChanges { mode: Some(0o755), ..AttributeChanges::default() };
+                client.with_thread(UNRELATED).set_attributes(Inode::ROOT, changes).await.unwrap();
+                is_saved.get()
+            };
+            assert_eq!(join(save_file, change_mode).await.1, has_gone_on);
+        }
+    });
+}

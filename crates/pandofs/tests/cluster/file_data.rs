@@ -7,12 +7,12 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nix::libc::ENODEV;
 use rustix::fs::{XattrFlags, setxattr};
 
-use crate::harness::{TIMEOUT, TestCluster, generate_bytes, run_script};
+use crate::harness::{TestCluster, generate_bytes, run_script};
 use crate::mapping::{Mapping, read_through_pipe};
 use crate::mount::start_two_mounts;
 
@@ -210,31 +210,6 @@ fn the_stores_to_a_mapping_are_visible_once_it_is_removed() {
         let reader = if round % 2 == 0 { File::open(&other_path).unwrap() } else { reader };
         reader.metadata().unwrap();
         assert!(read_once(&reader, FILE_BYTES) == content, "round {round}");
-    }
-}
-
-/// The kernel releases the handle in the background, so its commit is still running when the next call starts.
-#[test]
-fn a_removed_mapping_precedes_the_change_of_another_thread_at_another_site() {
-    const FILE_BYTES: usize = 8 << 20;
-    let cluster = TestCluster::start("--sites 2 --wan none");
-    let [local, remote] = cluster.list_mounts().try_into().unwrap();
-    for round in 0..3 {
-        let [cause, effect] = ["cause", "effect"].map(|name| format!("{name}-{round}"));
-        File::create(local.join(&cause)).unwrap().set_len(FILE_BYTES as u64).unwrap();
-        let content = generate_bytes(round, FILE_BYTES);
-        let write_cause =
-            || Mapping::new(&open_for_update(&local.join(&cause)), FILE_BYTES, true).unwrap().store_bytes(0, &content);
-        thread::scope(|scope| drop(scope.spawn(write_cause)));
-        thread::sleep(Duration::from_millis(round));
-        fs::create_dir(local.join(&effect)).unwrap();
-        let mtime = local.join(&cause).metadata().unwrap().modified().unwrap();
-        let deadline = Instant::now() + TIMEOUT;
-        while !remote.join(&effect).exists() {
-            assert!(Instant::now() < deadline, "{effect} has not arrived");
-        }
-        assert_eq!(remote.join(&cause).metadata().unwrap().modified().unwrap(), mtime);
-        assert!(fs::read(remote.join(&cause)).unwrap() == content);
     }
 }
 

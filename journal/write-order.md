@@ -36,5 +36,16 @@ so no times are given. A small file is a create, a write of 500 bytes and a clos
 
 | Workload | Mutations before | After | Reads before | After |
 |---|---|---|---|---|
-COSTS
+| One process, 300 small files | 602 | 602 | 35 | 36 |
+| 16 processes, 100 small files each | 3,217 | 2,558 | 191 | 364 |
+| 300 small files beside a stream of 750 MiB | 616 | 617 | 45 | 68 |
+| 1,000 small files beside 32 logs with a line every 300 ms or more | 2,066 | 2,186 | 156 | 177 |
+| The same with a line every 20 to 32 ms | 2,066 | 2,901 | 132 | 258 |
+| 200 open files with unsaved edits, then 300 small files | 1,002 | 803 | 230 | 225 |
+| `rsync -a` of this repository's crates, which opens with `O_RDWR` | 5,075 | 5,076 | 283 | 2,092 |
+| 200 SQLite commits, rollback journal | 3,022 | 3,022 | 426 | 866 |
+| 200 SQLite commits, WAL | 1,462 | 1,868 | 31 | 70 |
+
+A log is committed for others until one of its writes falls into such a commit. The additional reads are mostly
+[claims](page-coherence.md#mappings); sending the claim with the create or the open would remove half of them.
 SQLite in WAL mode pays most: each unlock now writes back and commits its index.

@@ -22,7 +22,8 @@ On Linux 4.18 the read waits for a lock that `execve` holds while it waits for t
 | Never splice | Not built. `getcwd` would never follow another mount's move. |
 | Reply with an alias, fail the next `getattr` with `ESTALE`, and splice in the repetition | Not built. It uses up the one repetition of `open`. |
 | Splice unless another thread is using one of the two locks that the splice needs | Built. The history checker then found a `rename` with `ESTALE`. |
-| And unless the thread has just walked through the directory | Chosen |
+| And unless the thread has just walked through the directory | Built. It then found a `mkdir`, probably beside a thread that renames less often than every 50 ms. |
+| And a thread that has renamed counts for 5 s, while it exists | Chosen. A narrow race remains. |
 
 That `rename` named the moved directory both by a descriptor and by its new name. The permission check of its second attempt
 looked like the request that confirms a splice.

@@ -10,6 +10,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::path::Path;
 use std::time::Duration;
 
 use fuser::INodeNo;
@@ -23,34 +24,39 @@ use crate::nodes::NodeId;
 const RENAME_MUTEX: NodeId = 0;
 /// The kernel takes a lock before it sends the request, so a thread that has just released one is expected to have it again.
 const REUSE_TIME: Duration = Duration::from_millis(50);
+/// The same for a thread that has released the rename mutex and still exists.
+const RENAME_REUSE_TIME: Duration = Duration::from_secs(5);
+const MAX_LOCK_USER_COUNT: usize = 8;
 /// The time from a permission check to a lookup of the same system call, on a busy machine.
 const WALK_TIME: Duration = Duration::from_millis(250);
 const MIN_PRUNED_COUNT: usize = 1024;
 
-#[derive(Clone, Copy)]
-struct LockUse {
-    /// `None` for several threads.
-    thread_id: Option<u32>,
-    end_time: Duration,
-}
-
-/// The kernel's directory locks that were recently held for writing.
+/// The threads that have last held each of the kernel's directory locks for writing, and when, from the oldest.
 #[derive(Default)]
-pub(crate) struct LockUses(RefCell<HashMap<NodeId, LockUse>>);
+pub(crate) struct LockUses(RefCell<HashMap<NodeId, VecDeque<(u32, Duration)>>>);
 
 impl LockUses {
     fn record_use(&self, lock: NodeId, thread_id: u32, now: Duration) {
-        let thread_id = (!self.is_contended(lock, thread_id, now)).then_some(thread_id);
         let mut uses = self.0.borrow_mut();
         if uses.len() >= uses.capacity().max(MIN_PRUNED_COUNT) {
-            uses.retain(|_, lock_use| lock_use.end_time > now);
+            uses.retain(|&lock, users| users.back().is_some_and(|(_, time)| *time + get_reuse_time(lock) > now));
         }
-        uses.insert(lock, LockUse { thread_id, end_time: now + REUSE_TIME });
+        let users = uses.entry(lock).or_default();
+        users.retain(|(user, _)| *user != thread_id);
+        users.drain(..users.len().saturating_sub(MAX_LOCK_USER_COUNT - 1));
+        users.push_back((thread_id, now));
     }
 
     fn is_contended(&self, lock: NodeId, thread_id: u32, now: Duration) -> bool {
-        self.0.borrow().get(&lock).is_some_and(|used| used.end_time > now && used.thread_id != Some(thread_id))
+        let uses = self.0.borrow();
+        uses.get(&lock).into_iter().flatten().filter(|(user, _)| *user != thread_id).any(|&(user, time)| {
+            time + REUSE_TIME > now || time + get_reuse_time(lock) > now && Path::new(&format!("/proc/{user}")).exists()
+        })
     }
+}
+
+fn get_reuse_time(lock: NodeId) -> Duration {
+    if lock == RENAME_MUTEX { RENAME_REUSE_TIME } else { WALK_TIME }
 }
 
 /// The directories whose attributes each thread has asked for since it last changed or opened one, and when.

@@ -233,10 +233,23 @@ def compare_tree(generator, callers, local_root, mount_roots, denial_counts):
     shutil.rmtree(local_root)
 
 
+def check_new_owners(callers, mounts):
+    """The kernel of the second mount has cached each name when the first mount changes its owner."""
+    new_owner = USERS.index(User(1001))
+    for index, creation in enumerate([os.mkdir, os.mkfifo, os.mknod] * 3):
+        name = f"owner-{os.getpid()}-{index}"
+        creation(f"{mounts[0]}/{name}")
+        for _ in range(50):
+            os.path.exists(f"{mounts[-1]}/{name}/child")
+        os.chown(f"{mounts[0]}/{name}", 1001, 1001)
+        assert callers[new_owner](mounts[-1], (os.chmod, name, 0o700)) is None, f"the new owner of {name} was refused"
+
+
 def main(seed, call_count, local_directory, *mounts):
     os.umask(0)
     generator, denial_counts = random.Random(int(seed)), collections.Counter()
     callers = [start_user(user) for user in USERS]
+    check_new_owners(callers, mounts)
     for index in range(int(call_count) // CALLS_PER_TREE):
         local_root, *mount_roots = (Path(root, f"permissions-{seed}-{index}") for root in (local_directory, *mounts))
         compare_tree(generator, callers, local_root, mount_roots, denial_counts)

@@ -6,8 +6,8 @@ use pandofs_crdt::{
     AccessRegister, DirectoryRecord, DirectoryState, Entry as StoredEntry, FileKind, FileRecord, Inode, Location,
 };
 use pandofs_namespace::rows::{AccessRace, Header, LoggedMove, RowKey, TokenSecret};
-use pandofs_protocol::ShardMap;
 use pandofs_protocol::limits::validate_name;
+use pandofs_protocol::{Displacement, ShardMap};
 use pandofs_runtime::codec::{DecodeError, decode, encode};
 use pandofs_transport::{Layout, ShardId, SiteId};
 
@@ -130,10 +130,8 @@ impl SiteChecker {
             RowKey::Link { inode, link_id } => {
                 self.overflow_rows.entry(inode).or_default().links.push((link_id, decode(value)?))
             }
-            RowKey::Displaced { .. }
-            | RowKey::Retained { .. }
-            | RowKey::Incomplete { .. }
-            | RowKey::SplitRequest(_) => {}
+            RowKey::Displaced { .. } => drop(decode::<Vec<Displacement>>(value)?),
+            RowKey::Retained { .. } | RowKey::Incomplete { .. } | RowKey::SplitRequest(_) => {}
             RowKey::LoggedMove { slot } => {
                 self.move_logs.entry(shard).or_default().slots.insert(slot);
                 decode::<LoggedMove>(value)?;

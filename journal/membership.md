@@ -24,10 +24,20 @@ again, a committed entry could be lost. So the map names the one process, by its
 Two of 100,000 seeds left a shard without a leader, with its data intact, when a latent log corruption cost a node its disk while a
 successor was not yet admitted. In one, a power cut had restarted the successor, which could then no longer use the answer. A learner
 now stores its session, and keeps it until it is admitted or its disk is found to be old. That trusts the disk exactly as far as a voter's.
-In the other, the successor was declared dead and the old holder dropped before the disk was lost. **That case is not fixed**: the
-returning successor and the wiped node each wait for the other's answer. Its seed now passes only because the timing has changed. The
-remedy is to keep the old holder until some successor is admitted. Excluding the corruption from such runs was tried, and reverted
+In the other, the successor was declared dead and the old holder dropped before the disk was lost. The
+returning successor and the wiped node each waited for the other's answer. Excluding the corruption from such runs was tried, and reverted
 because it made the simulator less strict.
+
+| Remedy | Result |
+|---|---|
+| Keep the old holder until some successor is admitted | A placement has one extra node, so a successor that never returns could not be replaced |
+| Give the rank back to the old holder | It needs admission itself, so the same deadlock has a shorter window; and it may be dead too |
+| Let any former learner use one answer once the move has ended | A wiped node with a stale map can become a learner again, and has then forgotten its acknowledgements |
+| Each peer stores the successor's session once it has all entries of earlier generations. Its answer alone then admits that process, and the balancer waits for both before it drops the old holder | Chosen. 114 of 1,500 seeds admit a successor this way |
+
+Wipes at sites of more than three nodes found a second deadlock in one of about 5,000 seeds. A successor had its target from its two
+peers, and the one with that entry was wiped. The old holder had it too, but was no longer asked, and could send only entries in memory.
+A successor without a leader now keeps asking, takes the lowest sufficient answer, and gets entries from the old holder's disk.
 
 A replica that is catching up now votes for a candidate that has reached its target, if both answers came from replicas that
 had lost nothing. Before, losing a second disk while the first replica caught up left a group without a leader.

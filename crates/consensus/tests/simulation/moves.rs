@@ -60,7 +60,8 @@ impl Cluster<'_> {
 
     async fn complete_move(&self) {
         self.commit_placement(|placement| placement.promote_learner(self.get_status(3).sessions[0])).await;
-        self.simulation.wait_until(from_millis(5000), || self.are_all_voters()).await;
+        let is_admitted = || self.is_voter(SHARD, self.get_map().get_placement(SHARD), 2);
+        self.simulation.wait_until(from_millis(5000), is_admitted).await;
         self.commit_placement(|placement| placement.replica_move = None).await;
     }
 
@@ -122,6 +123,29 @@ fn a_replaced_node_that_returns_forms_no_quorum() {
             cluster.check_convergence().await;
         });
     }
+}
+
+#[test]
+fn an_old_disk_with_an_old_map_forms_no_quorum_with_a_replaced_node() {
+    Simulation::run(8, async |simulation| {
+        let mut cluster = start_cluster(simulation).await;
+        cluster.kill_node(1);
+        let old_storage = cluster.storages[1].create_copy();
+        cluster.kill_node(2);
+        cluster.start_node(1);
+        cluster.commit_command(0, 8).await;
+        cluster.add_learner().await;
+        cluster.complete_move().await;
+
+        [0, 3].into_iter().for_each(|index| cluster.kill_node(index));
+        cluster.replace_storage(1, old_storage);
+        (1..3).for_each(|index| cluster.start_node(index));
+        let command_count = cluster.get_command_count();
+        cluster.run_load(8, from_millis(5000)).await;
+        assert_eq!(cluster.get_command_count(), command_count);
+        cluster.start_stopped_nodes();
+        cluster.check_convergence().await;
+    });
 }
 
 #[test]

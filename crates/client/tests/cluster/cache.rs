@@ -3,13 +3,14 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::future::select;
 use pandofs_client::{
     AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, LeasePolicy, NamespaceError,
     OpenOptions, Rename,
 };
 use pandofs_types::LEASE_TIME;
 
-use crate::fixture::{AUSTIN, Fixture, list_names, run_test};
+use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, rename_path, run_test};
 
 const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 
@@ -261,5 +262,38 @@ fn a_reply_that_overtakes_a_lease_is_not_cached_while_it_is_held_back() {
         assert!(reader.get_runtime().run_with_timeout(LEASE_TIME / 4, &mut read).await.is_err());
         assert_eq!(reader.get_cached_attributes(file), None);
         assert_eq!(Some(read.await.unwrap()), reader.get_cached_attributes(file));
+    });
+}
+
+#[test]
+fn cached_names_follow_a_union_and_its_separation() {
+    run_test(7, async |fixture| {
+        let (client, remote, cluster) =
+            (create_caching_client(&fixture), fixture.create_client(MUNICH), &fixture.cluster);
+        cluster.simulation.sleep(Duration::from_secs(1)).await;
+        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        let directory = client.create_directories(b"d", 0o755).await.unwrap();
+        client.write_file(b"d/own", b"").await.unwrap();
+        remote.create_directories(b"d", 0o755).await.unwrap();
+        // The lookups keep the lease, so only a recall can change their result.
+        let pull_and_look_up = async |name: &[u8]| {
+            let poll = async {
+                loop {
+                    warm_cache(&client, "d/own").await;
+                    let _ = client.lookup(directory, name).await;
+                }
+            };
+            select(pin!(cluster.pull_operations(AUSTIN, &[MUNICH])), pin!(poll)).await;
+            client.lookup(directory, name).await.is_ok()
+        };
+        remote.write_file(b"d/first", b"").await.unwrap();
+        warm_cache(&client, "d/own").await;
+        assert!(client.lookup(directory, b"first").await.is_err());
+        assert!(pull_and_look_up(b"first").await);
+        assert!(!pull_and_look_up(b"second").await);
+        remote.write_file(b"d/second", b"").await.unwrap();
+        assert!(pull_and_look_up(b"second").await);
+        rename_path(&remote, "d", "e").await;
+        assert!(!pull_and_look_up(b"second").await);
     });
 }

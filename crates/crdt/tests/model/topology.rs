@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use pandofs_crdt::*;
+use pandofs_runtime::codec;
 use pandofs_runtime_sim::select_seeds;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -136,4 +137,31 @@ fn pruning_keeps_the_placement_that_a_late_move_restores() {
     }
     move_directory(&mut topology, c, a, 13);
     assert_eq!([a, b, c].map(|inode| topology.get_parent(Inode(inode))), [b, 1, a].map(|inode| Some(Inode(inode))));
+}
+
+/// A placement is its timestamp (time, origin, sequence), a variant, and its location.
+#[test]
+fn placements_have_their_stored_encoding_and_those_of_version_1_never_unite() {
+    let [old, old_pin, new, new_pin]: [&[u8]; 4] = [
+        &[5, 1, 0, 0, 1, 1, b'd'],
+        &[5, 1, 0, 1, 2, 9, 0, 0, 1, 1, b'd'],
+        &[5, 1, 0, 2, 1, 10, 20, 64, 1, 1, b'd'],
+        &[7, 1, 0, 3, 2, 9, 0, 0, 5, 1, 0, 1, 10, 20, 64, 1, 1, b'd'],
+    ];
+    let count_members = |encodings: [&[u8]; 2]| {
+        let records = [0, 1].map(|index| {
+            let placement: Placement = codec::decode(encodings[index]).unwrap();
+            assert_eq!(codec::encode(&placement), encodings[index]);
+            let class = placement.creation.map(|creation| creation.class);
+            assert!(class.is_none_or(|class| class == Ownership { uid: 10, gid: 20, mode: 0o100 }.into()));
+            let record = DirectoryRecord {
+                placements: vec![placement],
+                tokens: vec![Timestamp::default()],
+                ..Default::default()
+            };
+            (Inode(2 + index as u64), record)
+        });
+        Topology::default().set_records(&records).unions.len()
+    };
+    assert_eq!([[old, old], [old, new], [old_pin, new], [new, new_pin]].map(count_members), [0, 0, 0, 2]);
 }

@@ -201,3 +201,23 @@ fn the_digest_covers_what_sites_must_agree_on() {
     };
     assert_eq!(BTreeSet::from(changes.map(compute_digest)).len(), changes.len());
 }
+
+#[test]
+fn wrong_union_rows_are_found() {
+    let representative = VALID_ROWS.find_inode("united");
+    assert_violations(&[WrongDerivedState], |rows| rows.remove_row(|key| matches!(key, RowKey::Union(_))));
+    assert_violations(&[WrongDerivedState], |rows| rows.remove_row(|key| matches!(key, RowKey::Collision(_))));
+    assert_violations(&[WrongDerivedState], |rows| {
+        let row = (rows.get_home_shard(representative), RowKey::UnionAccessRace(representative).encode());
+        rows.rows.insert(row, Bytes::from_static(&[1, 0, 0, 0]));
+    });
+}
+
+#[test]
+fn a_union_that_the_records_do_not_imply_is_found() {
+    assert_violations(&[WrongEntry, WrongDerivedState], |rows| {
+        rows.edit_row(RowKey::Directory(rows.find_inode("united")), |record: &mut DirectoryRecord| {
+            record.placements[0].creation = None;
+        });
+    });
+}

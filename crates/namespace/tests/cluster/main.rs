@@ -12,6 +12,7 @@ mod scenarios;
 mod session;
 mod splits;
 mod tree;
+mod unions;
 mod versions;
 
 use std::rc::Rc;

@@ -1,0 +1,252 @@
+//! What the scenarios cannot state about unions: handles, attributes, conflicts and cost.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join;
+use pandofs_crdt::testing::mask_suffix_ids;
+use pandofs_fsck::check_cluster;
+use pandofs_namespace::rows::RowKey;
+use pandofs_protocol::{AttributeChanges, Call, ConflictKind, Error, FileTime, Inode, Reply, TimeUpdate, XattrMode};
+use pandofs_runtime::probe::set_observer;
+use pandofs_runtime_sim::{Simulation, select_seeds};
+use pandofs_server::SimulatedCluster;
+use pandofs_store::AppliedCommit;
+use pandofs_transport::SiteId;
+
+use crate::collection::assert_collected;
+use crate::session::{Session, to_bytes, to_text};
+use crate::tree::{read_common_tree, read_tree};
+use crate::{isolate_sites, merge_sites, start_cluster};
+
+const ROOT: Inode = Inode::ROOT;
+const P: SiteId = SiteId(0);
+const Q: SiteId = SiteId(1);
+const R: SiteId = SiteId(2);
+
+/// Runs `test` on three partitioned sites, and then `fsck`.
+fn run_test(seed: u64, split_threshold: u64, test: impl AsyncFnOnce(&SimulatedCluster, [Session; 3])) {
+    Simulation::run(seed, async |simulation| {
+        let cluster = start_cluster(simulation, 3, split_threshold).await;
+        // A site sends nothing until it has heard from all others once.
+        simulation.sleep(Duration::from_secs(1)).await;
+        isolate_sites(simulation);
+        test(&cluster, [0, 1, 2].map(|site_index| Session::open(&cluster, site_index))).await;
+        merge_sites(&cluster).await;
+        read_common_tree(&cluster).await;
+        assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);
+    });
+}
+
+async fn list_names(session: &Session, directory: Inode) -> Vec<String> {
+    let entries = session.list_directory(directory).await.unwrap();
+    let mut names = Vec::from_iter(entries.iter().map(|entry| mask_suffix_ids(&to_text(&entry.name))));
+    names.sort();
+    names
+}
+
+async fn list_conflicts(session: &Session) -> Vec<(ConflictKind, String)> {
+    session.list_conflicts().await.iter().map(|each| (each.kind, mask_suffix_ids(&to_text(&each.path)))).collect()
+}
+
+#[test]
+fn path_keeps_its_inode_and_every_member_is_a_handle() {
+    run_test(1, 4000, async |cluster, [p, q, _]| {
+        let (older, newer) = (p.make_directory(ROOT, "d").await.unwrap(), q.make_directory(ROOT, "d").await.unwrap());
+        let nested = p.make_directory(older, "nested").await.unwrap();
+        merge_sites(cluster).await;
+        assert_eq!((p.look_up(ROOT, "d").await, q.look_up(ROOT, "d").await), (Ok(older), Ok(newer)));
+        q.rename((ROOT, "d"), (ROOT, "e")).await.unwrap();
+        for (member, name) in [(older, "f"), (newer, "g")] {
+            q.create_file(member, name, "").await.unwrap();
+            let attributes = q.get_attributes(member).await.unwrap();
+            assert_eq!((attributes.inode, attributes.get_inode_number(), attributes.link_count), (member, older.0, 3));
+            assert_eq!(q.call(Call::GetParent { directory: member }).await, Ok(Reply::Parent(ROOT)));
+        }
+        for member in [older, newer] {
+            assert_eq!(list_names(&q, member).await, ["f", "g", "nested"]);
+            assert_eq!(q.create_file(member, "nested", "").await, Err(Error::AlreadyExists));
+            assert_eq!(q.rename((ROOT, "e"), (member, "inside")).await, Err(Error::MoveIntoDescendant));
+        }
+        let Ok(Reply::Path(path)) = q.call(Call::GetPath { directory: nested }).await else {
+            panic!("expected a path")
+        };
+        let path = Vec::from_iter(path.iter().map(|component| (component.inode, to_text(&component.name))));
+        assert_eq!(path, [(newer, "e".into()), (nested, "nested".into())]);
+
+        q.remove(older, "f", false).await.unwrap();
+        q.remove(older, "g", false).await.unwrap();
+        assert_eq!(q.remove(ROOT, "e", true).await, Err(Error::NotEmpty));
+        q.remove(newer, "nested", true).await.unwrap();
+        let remove =
+            |expected| q.call(Call::RemoveDirectory { parent: ROOT, name: to_bytes("e"), expected: Some(expected) });
+        assert_eq!(remove(nested).await, Err(Error::StaleInode));
+        remove(newer).await.unwrap();
+        merge_sites(cluster).await;
+        assert_collected(cluster).await;
+    });
+}
+
+#[test]
+fn private_member_stays_private_and_is_listed_until_the_next_chmod() {
+    run_test(2, 2, async |cluster, [p, _, r]| {
+        let [owner, other] = [(1, 1001), (0, 1002)].map(|(site_index, uid)| {
+            let mut session = Session::open_as(cluster, site_index, uid, true);
+            session.credentials.gid = 50;
+            session
+        });
+        let public = other.make_directory_with_mode(ROOT, "d", 0o775).await.unwrap();
+        let private = owner.make_directory_with_mode(ROOT, "d", 0o775).await.unwrap();
+        owner.set_mode(private, 0o700).await.unwrap();
+        let names = ["a", "b", "c", "d", "e", "f"];
+        for name in names {
+            owner.create_file(private, name, "secret").await.unwrap();
+        }
+        other.set_mode(public, 0o2775).await.unwrap();
+        merge_sites(cluster).await;
+        let attributes = p.get_attributes(public).await.unwrap();
+        assert_eq!((attributes.uid, attributes.mode, attributes.is_split), (1001, 0o700, true));
+        assert_eq!(other.list_directory(public).await, Err(Error::AccessDenied));
+        for name in names {
+            assert_eq!(other.look_up(public, name).await, Err(Error::AccessDenied));
+            assert_eq!(other.remove(public, name, false).await, Err(Error::AccessDenied));
+        }
+        assert_eq!(other.set_mode(public, 0o777).await, Err(Error::NotPermitted));
+        assert_eq!(list_conflicts(&r).await, [(ConflictKind::AccessRace, "d".into())]);
+
+        owner.set_mode(private, 0o770).await.unwrap();
+        merge_sites(cluster).await;
+        assert_eq!(list_names(&other, public).await, names);
+        assert_eq!(list_conflicts(&r).await, []);
+    });
+}
+
+#[test]
+fn members_keep_the_attributes_of_their_union_when_they_separate() {
+    run_test(3, 4000, async |cluster, [p, q, r]| {
+        let (older, _) = (p.make_directory(ROOT, "d").await.unwrap(), q.make_directory(ROOT, "d").await.unwrap());
+        cluster.pull_operations(R, &[P, Q]).await;
+        let mtime = FileTime { seconds: 1000, nanoseconds: 0 };
+        let changes = AttributeChanges { mode: Some(0o750), mtime: Some(TimeUpdate::At(mtime)), ..Default::default() };
+        assert_eq!(r.set_attributes(older, changes).await.unwrap().mtime, mtime);
+        let (name, value) = (to_bytes("user.owner"), to_bytes("layout"));
+        r.call(Call::SetXattr { inode: older, name: name.clone(), value: value.clone(), mode: XattrMode::Create })
+            .await
+            .unwrap();
+        q.rename((ROOT, "d"), (ROOT, "e")).await.unwrap();
+        merge_sites(cluster).await;
+        for path in ["d", "e"] {
+            let inode = p.look_up(ROOT, path).await.unwrap();
+            let attributes = p.get_attributes(inode).await.unwrap();
+            assert_eq!((attributes.mode, attributes.mtime, attributes.representative), (0o750, mtime, None));
+            assert_eq!(p.call(Call::GetXattr { inode, name: name.clone() }).await, Ok(Reply::Xattr(value.clone())));
+        }
+    });
+}
+
+#[test]
+fn rename_of_a_union_that_loses_to_one_of_its_representative_is_listed() {
+    run_test(4, 4000, async |cluster, [p, q, _]| {
+        p.make_directory(ROOT, "d").await.unwrap();
+        q.make_directory(ROOT, "d").await.unwrap();
+        cluster.pull_operations(Q, &[P]).await;
+        q.rename((ROOT, "d"), (ROOT, "lost")).await.unwrap();
+        p.rename((ROOT, "d"), (ROOT, "won")).await.unwrap();
+        merge_sites(cluster).await;
+        for session in [p, q] {
+            let call = Call::ListConflicts { directory: ROOT, cursor: Default::default() };
+            let Ok(Reply::Conflicts(page)) = session.call(call).await else { panic!("expected conflicts") };
+            let conflicts =
+                Vec::from_iter(page.conflicts.into_iter().map(|each| (each.kind, each.path, each.intended_path)));
+            assert_eq!(conflicts, [(ConflictKind::RenameLost, to_bytes("won"), Some(to_bytes("lost")))]);
+        }
+    });
+}
+
+/// Counts the `Entry` writes that replicas apply at `site` from now on.
+fn count_entry_writes(site: SiteId) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let observed_count = count.clone();
+    set_observer(Some(Box::new(move |_, value| {
+        let commit = value.downcast_ref::<AppliedCommit>().filter(|commit| commit.site == site);
+        let keys = commit.into_iter().flat_map(|commit| &commit.writes).map(|write| RowKey::decode(write.get_key()));
+        observed_count.set(observed_count.get() + keys.filter(|key| matches!(key, Some(RowKey::Entry(_)))).count());
+    })));
+    count
+}
+
+#[test]
+fn large_union_separates_without_moving_an_entry() {
+    const FILE_COUNT: usize = 700;
+    for split_threshold in [100, 4000] {
+        run_test(5, split_threshold, async |cluster, [p, q, r]| {
+            for session in [&p, &q] {
+                let directory = session.make_directory(ROOT, "new").await.unwrap();
+                for index in 0..FILE_COUNT {
+                    session.create_file(directory, &index.to_string(), "").await.unwrap();
+                }
+            }
+            cluster.pull_operations(R, &[P, Q]).await;
+            assert_eq!(read_tree(&r).await.len(), 2 + 2 * FILE_COUNT);
+            assert_eq!(r.list_conflicts().await.len(), FILE_COUNT);
+
+            q.rename((ROOT, "new"), (ROOT, "renamed")).await.unwrap();
+            let write_count = count_entry_writes(R);
+            cluster.pull_operations(R, &[Q]).await;
+            set_observer(None);
+            // Two entries of the root, on three replicas.
+            assert_eq!(write_count.get(), 6);
+            let tree = read_tree(&r).await;
+            assert!(
+                (0..FILE_COUNT)
+                    .all(|index| ["new", "renamed"].iter().all(|path| tree.contains_key(&format!("{path}/{index}"))))
+            );
+            assert_eq!(r.list_conflicts().await, []);
+        });
+    }
+}
+
+#[test]
+fn local_mkdir_that_overlaps_the_merge_of_another_unites_with_it() {
+    for seed in select_seeds(0..4) {
+        run_test(seed, 4000, async |cluster, [p, q, _]| {
+            let parents = [p.make_directory(ROOT, "d").await.unwrap(), q.make_directory(ROOT, "d").await.unwrap()];
+            merge_sites(cluster).await;
+            // The second site is slower, so that it meets the merge of each name at another moment.
+            let create_all = async |session: &Session, parent, pause| {
+                for index in 0..300 {
+                    let result = session.make_directory(parent, &index.to_string()).await;
+                    assert!(matches!(result, Ok(_) | Err(Error::AlreadyExists)), "{result:?}");
+                    cluster.simulation.sleep(pause).await;
+                }
+            };
+            join(create_all(&p, parents[0], Duration::ZERO), create_all(&q, parents[1], Duration::from_micros(700)))
+                .await;
+            merge_sites(cluster).await;
+            assert_eq!(list_names(&p, parents[0]).await.len(), 300);
+        });
+    }
+}
+
+/// One site keeps using a revived member, in which another site never sees a file.
+#[test]
+fn member_in_use_at_one_site_is_not_purged_at_another() {
+    run_test(6, 4000, async |cluster, [p, q, r]| {
+        p.make_directory(ROOT, "d").await.unwrap();
+        let member = q.make_directory(ROOT, "d").await.unwrap();
+        cluster.pull_operations(R, &[Q]).await;
+        r.create_file(member, "0", "").await.unwrap();
+        q.remove(ROOT, "d", true).await.unwrap();
+        cluster.pull_operations(Q, &[P, R]).await;
+        for index in 0..20 {
+            cluster.pull_operations(R, &[P, Q]).await;
+            r.remove(r.look_up(ROOT, "d").await.unwrap(), &index.to_string(), false).await.unwrap();
+            cluster.pull_operations(P, &[Q, R]).await;
+            q.create_file(q.look_up(ROOT, "d").await.unwrap(), &(index + 1).to_string(), "").await.unwrap();
+            cluster.pull_operations(Q, &[P, R]).await;
+        }
+        merge_sites(cluster).await;
+        assert_eq!(Vec::from_iter(read_tree(&p).await.keys()), ["", "d", "d/20"]);
+    });
+}

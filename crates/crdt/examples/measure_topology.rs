@@ -11,6 +11,9 @@ use pandofs_crdt::{
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
+const MERGE_COUNT: u64 = 100;
+const MERGE_SIZE: u64 = 1000;
+const UNION_COUNT: u64 = 10_000;
 const MOVE_COUNT: u32 = 200_000;
 const HOT_DIRECTORY_COUNT: u64 = 100;
 /// A stack is pruned when it exceeds this, with a horizon of `UNSTABLE_MOVE_COUNT` moves ago.
@@ -36,9 +39,12 @@ fn read_resident_bytes() -> u64 {
 
 impl Workload {
     fn build_record(&mut self, inode: Inode, parent: Inode) -> DirectoryRecord {
+        self.build_named_record(inode, Location::new(parent, format!("dir-{:08}", self.time % 100_000_000)))
+    }
+
+    fn build_named_record(&mut self, inode: Inode, location: Location) -> DirectoryRecord {
         self.time += 1;
         let base = Timestamp { time: self.time, ..Timestamp::default() };
-        let location = Location::new(parent, format!("dir-{:08}", self.time % 100_000_000));
         let mut record = self.topology.get_record(inode).unwrap_or_default();
         let class = Ownership { uid: 1000, gid: 1000, mode: 0o755 }.into();
         let creation = record.placements.is_empty().then_some(Creation { timestamp: base, class });
@@ -50,6 +56,42 @@ impl Workload {
             self.topology.prune_placements(inode, &mut record, self.time - UNSTABLE_MOVE_COUNT);
         }
         record
+    }
+
+    /// Evaluates and sets `MERGE_SIZE` new directories at a time, as a merge does. Without `can_unite` they are not indexed.
+    fn measure_mkdirs(&mut self, parent_count: u64, can_unite: bool) {
+        let mut duration = Duration::ZERO;
+        for _ in 0..MERGE_COUNT {
+            let first_index = self.topology.get_directory_count() as u64 + 1;
+            let batch = Vec::from_iter((first_index..first_index + MERGE_SIZE).map(|index| {
+                let parent = get_inode(self.rng.random_range(0..parent_count));
+                let mut record = self.build_record(get_inode(index), parent);
+                record.placements[0].creation.take_if(|_| !can_unite);
+                (get_inode(index), record)
+            }));
+            let started_at = Instant::now();
+            self.topology.evaluate_merge(&batch);
+            self.topology.load_records(batch.iter().map(|(inode, record)| (*inode, Some(record))));
+            duration += started_at.elapsed();
+        }
+        println!("mkdir, can unite {can_unite}: evaluate and set {:?}", duration / (MERGE_COUNT * MERGE_SIZE) as u32);
+    }
+
+    /// Unites two trees with equal names, and then renames one.
+    fn measure_separation(&mut self) {
+        let first_indexes = [1, 1 + UNION_COUNT].map(|offset| self.topology.get_directory_count() as u64 + offset);
+        for first_index in first_indexes {
+            let batch = Vec::from_iter((0..UNION_COUNT).map(|offset| {
+                let parent = if offset == 0 { Inode::ROOT } else { get_inode(first_index + (offset - 1) / 10) };
+                let inode = get_inode(first_index + offset);
+                (inode, self.build_named_record(inode, Location::new(parent, offset.to_string())))
+            }));
+            self.topology.set_records(&batch);
+        }
+        let inode = get_inode(first_indexes[0]);
+        let (batch, started_at) = ([(inode, self.build_record(inode, Inode::ROOT))], Instant::now());
+        let member_count = self.topology.evaluate_merge(&batch).0.unions.len();
+        println!("separation of {} unions: evaluate {:?}", member_count / 2, started_at.elapsed());
     }
 
     /// Runs the moves that `choose_move` returns as (directory index, parent index), without rejecting cycles.
@@ -96,6 +138,8 @@ fn main() {
     let bytes_per_directory = (read_resident_bytes() - initial_bytes) / directory_count;
     println!("{directory_count} directories: {bytes_per_directory} bytes each; longest insert {longest_insert:?}");
 
+    [false, true, false, true].into_iter().for_each(|can_unite| workload.measure_mkdirs(directory_count, can_unite));
+    workload.measure_separation();
     workload.measure_moves("uniform", |rng| {
         let index = rng.random_range(1..=directory_count);
         (index, rng.random_range(0..index))

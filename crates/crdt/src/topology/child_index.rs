@@ -1,11 +1,12 @@
-//! The visible directories that can be members of a union, by parent and name.
+//! The visible subdirectories of one directory that can be members of a union, by a hash of their name.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use pandofs_runtime::hash::mix_bits;
-
 use crate::{Inode, Placement, hash_name};
+
+/// A slice is copied at each change, so more children than this are kept in a tree.
+const MAX_SLICE_LENGTH: usize = 16;
 
 /// Equal for the placements that can unite, if their parents do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,26 +27,48 @@ impl PlacementKey {
     }
 }
 
-/// It holds hashes of parents and names, which takes 16 bytes for each directory. Callers compare the real values.
-#[derive(Default)]
-pub(super) struct ChildIndex(BTreeSet<(u32, PlacementKey, Inode)>);
+type Child = (PlacementKey, Inode);
 
-fn hash_parent(parent: Inode) -> u32 {
-    mix_bits(parent.0) as u32
+/// It is part of the parent's node, which an update reads anyway. One index of all directories takes more cache misses:
+/// see `journal/directory-union.md`.
+pub(super) enum ChildIndex {
+    /// Sorted.
+    Slice(Box<[Child]>),
+    #[expect(clippy::box_collection, reason = "the box keeps every node 16 bytes smaller")]
+    Tree(Box<BTreeSet<Child>>),
+}
+
+impl Default for ChildIndex {
+    fn default() -> Self {
+        Self::Slice(Box::default())
+    }
 }
 
 impl ChildIndex {
-    pub fn update(&mut self, parent: Inode, key: PlacementKey, child: Inode, is_present: bool) {
-        if key != PlacementKey::NONE {
-            let element = (hash_parent(parent), key, child);
-            _ = if is_present { self.0.insert(element) } else { self.0.remove(&element) };
+    pub fn update(&mut self, child: Child, is_present: bool) {
+        match self {
+            Self::Tree(children) => _ = if is_present { children.insert(child) } else { children.remove(&child) },
+            Self::Slice(children) => match (children.binary_search(&child), is_present) {
+                (Err(_), true) if children.len() == MAX_SLICE_LENGTH => {
+                    *self = Self::Tree(Box::new(children.iter().copied().chain([child]).collect()));
+                }
+                (Err(index), true) => *children = [&children[..index], &[child], &children[index..]].concat().into(),
+                (Ok(index), false) => *children = [&children[..index], &children[index + 1..]].concat().into(),
+                _ => {}
+            },
         }
     }
 
-    /// A superset of the children of `parent` whose key is in `keys`.
-    pub fn list_candidates(&self, parent: Inode, keys: RangeInclusive<PlacementKey>) -> impl Iterator<Item = Inode> {
-        let hash = hash_parent(parent);
-        let elements = self.0.range((hash, *keys.start(), Inode(0))..);
-        elements.take_while(move |&&(other, key, _)| other == hash && key <= *keys.end()).map(|&(_, _, child)| child)
+    pub fn list_children(&self, keys: RangeInclusive<PlacementKey>) -> impl Iterator<Item = Inode> {
+        let range = (*keys.start(), Inode(0))..=(*keys.end(), Inode(u64::MAX));
+        let (slice, tree) = match self {
+            Self::Slice(children) => (&children[..], None),
+            Self::Tree(children) => (&[][..], Some(children.range(range.clone()))),
+        };
+        slice
+            .iter()
+            .filter(move |child| range.contains(child))
+            .chain(tree.into_iter().flatten())
+            .map(|&(_, inode)| inode)
     }
 }

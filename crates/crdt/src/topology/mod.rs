@@ -21,7 +21,7 @@ use std::sync::Arc;
 use pandofs_runtime::{HashMap, codec};
 use serde::{Deserialize, Serialize};
 
-use self::child_index::{ChildIndex, PlacementKey};
+use self::child_index::PlacementKey;
 use self::nodes::NodeMap;
 use self::pop_log::PopLog;
 use self::stable::StableResolution;
@@ -87,7 +87,6 @@ pub struct Topology {
     pop_counts: HashMap<Inode, usize>,
     pop_log: PopLog,
     stable_resolution: RefCell<StableResolution>,
-    children: ChildIndex,
     /// By member.
     unions: HashMap<Inode, Arc<Union>>,
 }

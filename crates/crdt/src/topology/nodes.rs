@@ -3,12 +3,13 @@
 use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
 use std::{array, iter};
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
-use super::child_index::PlacementKey;
+use super::child_index::{ChildIndex, PlacementKey};
 use crate::Inode;
 
 /// A hash table blocks its thread while it grows. With this many tables, each pause is that many times shorter.
@@ -32,6 +33,7 @@ pub(super) struct Node {
     pub visible_child_count: u32,
     /// That of the effective placement.
     pub key: PlacementKey,
+    children: ChildIndex,
     pub liveness: Liveness,
     /// Where a walk last found the parent in its table, which saves two cache misses. It can be stale or truncated.
     parent_index_hint: Cell<u16>,
@@ -66,11 +68,13 @@ struct Table {
 
 pub(super) struct NodeMap {
     tables: Box<[Table; TABLE_COUNT]>,
+    /// The root has no node.
+    root_children: ChildIndex,
 }
 
 impl Default for NodeMap {
     fn default() -> Self {
-        Self { tables: Box::new(array::from_fn(|_| Table::default())) }
+        Self { tables: Box::new(array::from_fn(|_| Table::default())), root_children: ChildIndex::default() }
     }
 }
 
@@ -150,6 +154,22 @@ impl NodeMap {
         let table = &mut self.tables[get_table_index(inode)];
         let index = table.find_index(inode).unwrap_or_else(|| table.push_node(inode));
         &mut table.entries[index].1
+    }
+
+    /// Adds or removes a visible `child`, which `parent` counts or is about to count.
+    pub fn index_child(&mut self, parent: Inode, key: PlacementKey, child: Inode, is_present: bool) {
+        match parent {
+            _ if key == PlacementKey::NONE => {}
+            Inode::ROOT => self.root_children.update((key, child), is_present),
+            _ => self.get_or_insert(parent).children.update((key, child), is_present),
+        }
+    }
+
+    /// The visible children of `parent` whose key is in `keys`.
+    pub fn list_children(&self, parent: Inode, keys: RangeInclusive<PlacementKey>) -> impl Iterator<Item = Inode> {
+        let index =
+            if parent == Inode::ROOT { Some(&self.root_children) } else { self.get(parent).map(|node| &node.children) };
+        index.map(|index| index.list_children(keys)).into_iter().flatten()
     }
 
     /// Removes the node of `inode` if it has neither a record nor a visible child.

@@ -57,7 +57,7 @@ impl<'a> Regrouping<'a> {
             probe!("crdt.directories_united" if after.iter().any(|member| !before.contains(member)));
             probe!("crdt.union_separated" if before.iter().any(|&other| self.has_left(other, inode, &after)));
             if partners.any(|&other| get_size(inode) < get_size(other)) {
-                pending.extend(topology.children.list_candidates(inode, PlacementKey::NAMES));
+                pending.extend(topology.nodes.list_children(inode, PlacementKey::NAMES));
             }
         }
         unions
@@ -72,7 +72,7 @@ impl<'a> Regrouping<'a> {
         self.topology.unions.contains_key(&inode)
             || self.get_edge(inode).is_some_and(|(parent, key)| {
                 key == PlacementKey::JOIN
-                    || self.list_candidates(self.topology.get_members(&parent), key).any(|other| other != inode)
+                    || self.list_children(self.topology.get_members(&parent), key).any(|other| other != inode)
             })
     }
 
@@ -107,12 +107,12 @@ impl<'a> Regrouping<'a> {
             let get_identity = |inode| {
                 topology.get_placement(inode).map(|each| (each.location.name, each.creation.map(|each| each.class)))
             };
-            let others = self.list_candidates(&self.members[&parent], key).filter(|&other| other != inode);
+            let others = self.list_children(&self.members[&parent], key).filter(|&other| other != inode);
             members.extend(others.filter(|&other| get_identity(other) == get_identity(inode)));
         }
         let mut index = 0;
         while let Some(&member) = members.get(index) {
-            members.extend(self.list_candidates(&[member], PlacementKey::JOIN));
+            members.extend(self.list_children(&[member], PlacementKey::JOIN));
             index += 1;
         }
         // A member without a creation was renamed. The others have joined it, so it is the oldest.
@@ -122,11 +122,8 @@ impl<'a> Regrouping<'a> {
     }
 
     /// The visible children of `parents` that have `key`.
-    fn list_candidates(&self, parents: &[Inode], key: PlacementKey) -> impl Iterator<Item = Inode> {
-        parents.iter().flat_map(move |&parent| {
-            let candidates = self.topology.children.list_candidates(parent, key..=key);
-            candidates.filter(move |&child| self.topology.get_parent(child) == Some(parent))
-        })
+    fn list_children(&self, parents: &[Inode], key: PlacementKey) -> impl Iterator<Item = Inode> {
+        parents.iter().flat_map(move |&parent| self.topology.nodes.list_children(parent, key..=key))
     }
 
     /// The parent and key of `inode`, if its union depends on that of its parent.

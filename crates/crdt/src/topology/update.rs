@@ -208,7 +208,8 @@ impl<'a> Update<'a> {
             node.is_attached = false;
             if let Some(parent) = node.get_parent().filter(|_| node.is_visible()) {
                 self.former_parents.push(parent);
-                self.topology.children.update(parent, node.key, inode, false);
+                let key = node.key;
+                self.topology.nodes.index_child(parent, key, inode, false);
             }
         }
     }
@@ -217,7 +218,8 @@ impl<'a> Update<'a> {
         if let Some(node) = self.topology.nodes.get_mut(inode).filter(|node| !node.is_attached) {
             node.is_attached = true;
             if let Some(parent) = node.get_parent().filter(|_| node.is_visible()) {
-                self.topology.children.update(parent, node.key, inode, true);
+                let key = node.key;
+                self.topology.nodes.index_child(parent, key, inode, true);
                 self.add_visible_children(parent, 1);
             }
             self.topology.nodes.remove_if_unused(inode);
@@ -242,7 +244,7 @@ impl<'a> Update<'a> {
             node.visible_child_count = count;
             self.topology.nodes.remove_if_unused(inode);
             let Some(parent) = parent else { return };
-            self.topology.children.update(parent, key, inode, delta > 0);
+            self.topology.nodes.index_child(parent, key, inode, delta > 0);
             inode = parent;
         }
     }

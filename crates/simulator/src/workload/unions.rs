@@ -22,6 +22,7 @@ use crate::random::Random;
 
 const DIRECTORY_MODE: u16 = 0o755;
 const JOB_POLL_COUNT: usize = 4;
+const WATERMARK_TIME: Duration = Duration::from_secs(2);
 const MAX_PAUSE: Duration = Duration::from_millis(300);
 
 pub struct Unions {
@@ -136,6 +137,8 @@ impl Unions {
         let make_directory =
             async |client: &Client, path: &str| client.create_directories(path.as_bytes(), DIRECTORY_MODE).await;
         let sites = Vec::from_iter(cluster.layout.list_sites());
+        // A site merges another's operations only if it has every watermark that their last merge included.
+        cluster.simulation.sleep(WATERMARK_TIME).await;
         cluster.simulation.partition_sites(&Vec::from_iter(sites.chunks(1)));
         make_directory(first, "joined").await?;
         make_directory(second, "joined/nested").await?;

@@ -90,7 +90,10 @@ impl Workloads {
             .expect("no fault is injected yet");
         if sites.len() >= 3 && simulation.generate_bool(20) {
             let clients = [0, 1, 2].map(|index| &clients[index * scenario.client_count_per_site]);
-            Unions::prepare_popped_join(cluster, clients).await.expect("no fault is injected yet");
+            let result = Unions::prepare_popped_join(cluster, clients).await;
+            // A pull merges nothing if the link is too slow, or if an operation depends on a site that is not pulled.
+            assert!(result.err().is_none_or(Error::is_not_found), "no fault is injected yet: {result:?}");
+            simulation.heal_network();
         }
         Self {
             simulation,

@@ -22,7 +22,6 @@ use crate::random::Random;
 
 const DIRECTORY_MODE: u16 = 0o755;
 const JOB_POLL_COUNT: usize = 4;
-const WATERMARK_TIME: Duration = Duration::from_secs(2);
 const MAX_PAUSE: Duration = Duration::from_millis(300);
 
 pub struct Unions {
@@ -131,14 +130,12 @@ impl Unions {
     }
 
     /// Writes operations whose merge pops a join, and leaves them unmerged. Random calls almost never do that: it takes
-    /// three sites that each have another part of the history. `clients` are at those sites.
+    /// three sites that each have another part of the history. `clients` are at those sites, which end up partitioned.
     pub async fn prepare_popped_join(cluster: &SimulatedCluster, clients: [&Client; 3]) -> Result<(), Error> {
         let [first, second, observer] = clients;
         let make_directory =
             async |client: &Client, path: &str| client.create_directories(path.as_bytes(), DIRECTORY_MODE).await;
         let sites = Vec::from_iter(cluster.layout.list_sites());
-        // A site merges another's operations only if it has every watermark that their last merge included.
-        cluster.simulation.sleep(WATERMARK_TIME).await;
         cluster.simulation.partition_sites(&Vec::from_iter(sites.chunks(1)));
         make_directory(first, "joined").await?;
         make_directory(second, "joined/nested").await?;
@@ -149,9 +146,7 @@ impl Unions {
         cluster.pull_operations(observer.get_site(), &[second.get_site()]).await;
         // The member of `second` is popped here, so this move joins it to that of `first`.
         make_directory(observer, "moved").await?;
-        rename_path(observer, "moved", "joined/nested/moved").await?;
-        cluster.simulation.heal_network();
-        Ok(())
+        rename_path(observer, "moved", "joined/nested/moved").await
     }
 
     pub fn check_final_files(&self, files: &[NamedFile]) {

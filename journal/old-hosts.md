@@ -12,6 +12,10 @@ With [`default_permissions`](permissions.md), most denials and outages end a cal
 | A node denies what the kernel allows, as for a squashed root | The lookup succeeds without timeouts, and the `getattr` that must follow gets `EACCES`. | `ENOMEM`: users expect `EACCES`. |
 | The site fails between the permission check and the lookup | `ENOMEM` | Deferring `EIO` likewise: `mkdir` sends no further request, and would report a name that may be gone. `EINTR`: programs repeat it without end. |
 
+A recall used to remove the dentry of a directory, with the same effects. Uniting a directory recalls its name and leaves it
+in place, so `getcwd` failed inside it. Such a name is now left to expire, which delays the writer or the merge by up to 170 ms.
+A recall that said whether the name changes would avoid that.
+
 ## Without `/proc/TID/syscall`
 
 The mount read that file to keep `mkdir` and `rename` away from a splice of a moved directory, which can fail with `ESTALE`.

@@ -7,6 +7,9 @@
 //! event loop, and is awaited only until the timeout. If the kernel does not have the object, the reply that creates it
 //! may still be on its way to the caller, so the notification is repeated.
 //!
+//! The name of a directory is left to expire. A merge also recalls names that stay, as when it unites the directory, and
+//! removing the dentry would break `getcwd` below it and detach the mounts there.
+//!
 //! The kernel uses the owner of an inode without regard to the timeout of its attributes, and learns a new one from the
 //! next lookup. So a name is cached only under a lease on that owner too. No absent name is cached: that would take a
 //! notification for each name of a directory when the directory's lease is recalled.
@@ -25,8 +28,9 @@ use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::inode_numbers::InodeNumbers;
+use crate::kernel_version::KERNEL_VERSION;
 use crate::nodes::{Location, NodeId};
-use crate::notifications::Notifications;
+use crate::notifications::{FIRST_EXPIRING_VERSION, Notifications};
 
 /// Below what remains of any lease that is being renewed, so that a renamed dentry is covered by the lease of its new name.
 const MAX_TIMEOUT: Duration = Duration::from_millis(140);
@@ -280,6 +284,11 @@ impl KernelCache {
         let Grant { subject, end_time } = self.find_grant(key, self.runtime.get_monotonic_time())?;
         match subject {
             Subject::Directory => return Some(self.sleep_until(end_time)),
+            Subject::Dentry(Dentry { inode, .. })
+                if is_directory_inode(inode) && *KERNEL_VERSION < FIRST_EXPIRING_VERSION =>
+            {
+                return Some(self.sleep_until(end_time));
+            }
             Subject::Attributes(inode) if self.notifications.expire_attributes(inode.0).is_ok() => {
                 self.inode_numbers.set_end_time(inode, end_time.min(self.runtime.get_monotonic_time()));
                 self.remove_grant(key, end_time);
@@ -327,6 +336,11 @@ impl KernelCache {
     /// Returns whether the kernel has dropped `subject`, whose grant ends at `end_time`.
     async fn notify_kernel(&self, subject: Subject, end_time: Duration) -> bool {
         let mut delay = RETRY_DELAY;
+        // Expiring it after its timeout matters only if a delayed thread has started that timeout late.
+        let is_directory = matches!(subject, Subject::Dentry(Dentry { inode, .. }) if is_directory_inode(inode));
+        if is_directory {
+            self.sleep_until(end_time - TIMEOUT_MARGIN).await;
+        }
         while self.runtime.get_monotonic_time() < end_time + RECALL_TIME {
             let result = match &subject {
                 Subject::Dentry(Dentry { location, .. }) if self.is_busy(location.0) => {
@@ -338,7 +352,9 @@ impl KernelCache {
                 }
                 Subject::Dentry(Dentry { location, .. }) => {
                     let (notifications, location) = (self.notifications.clone(), location.clone());
-                    self.send_blocking_notification(move || notifications.remove_dentry(&location)).await
+                    let invalidate =
+                        if is_directory { Notifications::expire_dentry } else { Notifications::remove_dentry };
+                    self.send_blocking_notification(move || invalidate(&notifications, &location)).await
                 }
                 Subject::Attributes(inode) => self.notifications.expire_attributes(inode.0),
                 Subject::Directory => break,

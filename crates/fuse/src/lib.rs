@@ -20,6 +20,7 @@ mod handles;
 mod inode_numbers;
 mod interrupt;
 mod kernel_cache;
+mod kernel_version;
 mod lookup;
 mod mount;
 mod negotiation;

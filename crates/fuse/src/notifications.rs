@@ -11,6 +11,9 @@ use crate::nodes::{Location, NodeId};
 /// `FUSE_NOTIFY_INVAL_INODE` and `FUSE_NOTIFY_INVAL_ENTRY`.
 const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
+/// `FUSE_EXPIRE_ONLY`, which earlier kernels ignore.
+const EXPIRE_ONLY: u32 = 1;
+pub(crate) const FIRST_EXPIRING_VERSION: (u32, u32) = (6, 2);
 /// The size of `fuse_out_header`.
 const HEADER_BYTES: usize = 16;
 
@@ -35,11 +38,20 @@ impl Notifications {
 
     /// Blocks for the lock of `parent`. Merely expiring the dentry would not do: a revalidation, which holds no lock, could
     /// renew it with an earlier reply.
-    pub fn remove_dentry(&self, (parent, name): &Location) -> io::Result<()> {
+    pub fn remove_dentry(&self, location: &Location) -> io::Result<()> {
+        self.invalidate_dentry(location, 0)
+    }
+
+    /// Like [`Self::remove_dentry`], but leaves working directories and mounts intact. Needs [`FIRST_EXPIRING_VERSION`].
+    pub fn expire_dentry(&self, location: &Location) -> io::Result<()> {
+        self.invalidate_dentry(location, EXPIRE_ONLY)
+    }
+
+    fn invalidate_dentry(&self, (parent, name): &Location, flags: u32) -> io::Result<()> {
         let mut body = Vec::new();
         body.put_u64_ne(*parent);
         body.put_u32_ne(name.len() as u32);
-        body.put_u32_ne(0);
+        body.put_u32_ne(flags);
         body.put_slice(name);
         body.put_u8(0);
         self.send_notification(INVALIDATE_ENTRY, &body)

@@ -1,6 +1,6 @@
 //! Keeps the dentry of a directory when its lookup is denied or fails.
 //!
-//! Before Linux 7, any error but `ENOMEM` and `EINTR` from the revalidation of a dentry invalidates it. That breaks `getcwd`
+//! On older kernels, any error but `ENOMEM` and `EINTR` from the revalidation of a dentry invalidates it. That breaks `getcwd`
 //! for every process below the directory, and detaches the mounts there.
 //!
 //! The kernel checks the parent's attributes first, so most denials and outages end a call before its lookup. A lookup
@@ -9,7 +9,6 @@
 //! `mkdir` would report a name that may be gone.
 
 use std::cell::RefCell;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,19 +17,14 @@ use pandofs_runtime::HashMap;
 
 use crate::context::Context;
 use crate::errno::Failure;
+use crate::kernel_version::KERNEL_VERSION;
 use crate::nodes::NodeId;
 use crate::reply::DeferredValue;
 use crate::timeouts::TimedAttributes;
 
 /// Covers the calls of a thread on a descriptor that it has opened with `O_PATH`.
 const DENIAL_TIME: Duration = Duration::from_secs(1);
-const FIRST_TOLERANT_MAJOR_VERSION: u32 = 7;
-
-static INVALIDATES_ON_ERROR: LazyLock<bool> = LazyLock::new(|| {
-    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
-    let major_version = release.split('.').next().and_then(|digits| digits.parse::<u32>().ok());
-    major_version.is_none_or(|version| version < FIRST_TOLERANT_MAJOR_VERSION)
-});
+const FIRST_TOLERANT_VERSION: (u32, u32) = (7, 3);
 
 /// For each node, the threads whose lookup was denied, and until when that holds.
 #[derive(Default)]
@@ -74,7 +68,7 @@ impl Context {
                 }))
             }
             Ok(_) => Err(Errno::EACCES.into()),
-            Err(Failure(Errno::EIO)) if *INVALIDATES_ON_ERROR => Err(Errno::ENOMEM.into()),
+            Err(Failure(Errno::EIO)) if *KERNEL_VERSION < FIRST_TOLERANT_VERSION => Err(Errno::ENOMEM.into()),
             Err(failure) => Err(failure),
         }
     }

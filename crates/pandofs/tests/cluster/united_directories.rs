@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use crate::harness::{TestCluster, create_shell, wait_until};
 
@@ -66,10 +67,14 @@ fn use_trees_during(cluster: &TestCluster, root: &Path, change: impl FnOnce()) {
     own_files.iter().for_each(|path| fs::write(path, "content").unwrap());
     let scripts = [FIND_SCRIPT, REMOVE_SCRIPT, SHELL_SCRIPT].map(|script| PausedScript::start(cluster, root, script));
     let (directory, old_inode) = (File::open(root.join("search/a")).unwrap(), get_inode(root.join("search/a")));
+    let descriptor_path = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
     let is_stopped = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| {
             while !is_stopped.load(Ordering::Relaxed) {
+                // Like `getcwd`, this shows whether the kernel has dropped the dentry, until the next lookup.
+                thread::sleep(Duration::from_millis(2));
+                assert_eq!(descriptor_path.read_link().unwrap(), root.join("search/a"));
                 assert_eq!(fs::read_to_string(&own_files[0]).unwrap(), "content");
             }
         });
@@ -80,7 +85,7 @@ fn use_trees_during(cluster: &TestCluster, root: &Path, change: impl FnOnce()) {
     let new_inode = get_inode(root.join("search/a"));
     assert_ne!(new_inode, old_inode);
     assert_eq!(directory.metadata().unwrap().ino(), new_inode);
-    fs::write(format!("/proc/self/fd/{}/through-descriptor", directory.as_raw_fd()), "").unwrap();
+    fs::write(descriptor_path.join("through-descriptor"), "").unwrap();
     scripts.into_iter().for_each(PausedScript::finish);
     assert!(["search/a/b/new", "search/a/through-descriptor"].iter().all(|path| root.join(path).exists()));
     assert!(!root.join("removal").exists());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join, join_all, select};
 use pandofs_chunks::{ChunkOptions, Manifest, Priority};
-use pandofs_runtime_sim::{LinkConditions, Simulation};
+use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_transport::{NodeId, SiteId};
 
 use crate::cluster::{Cluster, HOME, MIB, SITES};
@@ -15,9 +15,15 @@ const SECOND: Duration = Duration::from_secs(1);
 /// With the one-way delay, a cut's wait for file data and a merge, metadata is then visible within 1 s.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(450);
 
+fn run_seeds(default_seed: u64, test: impl AsyncFn(&Simulation)) {
+    select_seeds(default_seed..default_seed + 1).for_each(|seed| Simulation::run(seed, &test));
+}
+
 async fn start_cluster(simulation: &Simulation, node_count: u16, megabits_per_second: u32) -> Cluster {
     simulation.set_wan_conditions(LinkConditions::with_delay(Duration::from_millis(125), Duration::from_millis(5)));
     simulation.set_wan_bandwidth(Some(megabits_per_second));
+    // Varies the times at which links drain their queues.
+    simulation.sleep(Duration::from_millis(simulation.generate_random_below(15_000))).await;
     Cluster::start(simulation, 2, node_count).await
 }
 
@@ -52,7 +58,7 @@ fn assert_single_crossing(cluster: &Cluster, byte_count: usize) {
 fn a_link_of_any_rate_is_filled_with_a_short_queue_by_any_number_of_nodes() {
     for (rate, length) in [(5, 20 * MIB), (50, 100 * MIB), (500, 200 * MIB)] {
         for node_count in [3, 40] {
-            Simulation::run(1, async |simulation| {
+            run_seeds(1, async |simulation| {
                 let cluster = start_cluster(simulation, node_count, rate).await;
                 let manifest = write_file(&cluster, HOME, length).await;
                 assert_link_rate(ship_file(&cluster, &manifest, HOME, REMOTE).await, length, rate);
@@ -67,7 +73,7 @@ fn a_link_of_any_rate_is_filled_with_a_short_queue_by_any_number_of_nodes() {
 /// The requests of each direction wait behind the data of the other.
 #[test]
 fn a_link_is_filled_while_the_opposite_direction_is() {
-    Simulation::run(2, async |simulation| {
+    run_seeds(2, async |simulation| {
         let cluster = start_cluster(simulation, 3, 20).await;
         let (first, second) = join(write_file(&cluster, HOME, 120 * MIB), write_file(&cluster, REMOTE, 80 * MIB)).await;
         let ship_later = async {
@@ -83,7 +89,7 @@ fn a_link_is_filled_while_the_opposite_direction_is() {
 #[test]
 fn a_read_waits_for_as_long_as_its_bytes_take_and_shares_them_with_shipping() {
     for node_count in [3, 40] {
-        Simulation::run(3, async |simulation| {
+        run_seeds(3, async |simulation| {
             let cluster = start_cluster(simulation, node_count, 5).await;
             let (manifest, content) = cluster.write_file(40 * MIB, ChunkOptions::default()).await;
             let read = cluster.assert_content(REMOTE, &manifest, &content);
@@ -96,7 +102,7 @@ fn a_read_waits_for_as_long_as_its_bytes_take_and_shares_them_with_shipping() {
 #[test]
 fn a_tree_of_small_files_fills_the_link_and_crosses_it_once_while_it_is_read() {
     for node_count in [3, 40] {
-        Simulation::run(4, async |simulation| {
+        run_seeds(4, async |simulation| {
             let cluster = &start_cluster(simulation, node_count, 5).await;
             let files = join_all((0..600).map(|_| cluster.write_file(20_000, ChunkOptions::default()))).await;
             let (client, start) = (cluster.start_client(REMOTE, ChunkOptions::default()), simulation.get_time());
@@ -116,7 +122,7 @@ fn a_tree_of_small_files_fills_the_link_and_crosses_it_once_while_it_is_read() {
 #[test]
 fn small_files_and_reads_pass_a_bulk_transfer() {
     for node_count in [3, 40] {
-        Simulation::run(5, async |simulation| {
+        run_seeds(5, async |simulation| {
             let cluster = &start_cluster(simulation, node_count, 5).await;
             let dump = write_file(cluster, HOME, 100 * MIB).await;
             let send_urgent_files = async {
@@ -139,12 +145,13 @@ fn small_files_and_reads_pass_a_bulk_transfer() {
 #[test]
 fn the_window_follows_changes_of_the_rate_and_the_delay_without_a_repeated_byte() {
     for node_count in [3, 40] {
-        Simulation::run(6, async |simulation| {
+        run_seeds(6, async |simulation| {
             let cluster = start_cluster(simulation, node_count, 100).await;
-            let manifest = write_file(&cluster, HOME, 220 * MIB).await;
+            let manifest = write_file(&cluster, HOME, 240 * MIB).await;
             let change_link = async {
                 simulation.sleep(5 * SECOND).await;
-                for (rate, delay, settling_seconds) in [(5, 125, 20), (5, 400, 35), (20, 400, 10)] {
+                // A longer route looks like a queue until two minima have expired, one after the other.
+                for (rate, delay, settling_seconds) in [(5, 125, 20), (5, 400, 65), (20, 400, 10)] {
                     simulation.set_wan_bandwidth(Some(rate));
                     simulation
                         .set_wan_conditions(LinkConditions::with_delay(Duration::from_millis(delay), Duration::ZERO));
@@ -157,7 +164,7 @@ fn the_window_follows_changes_of_the_rate_and_the_delay_without_a_repeated_byte(
                 }
             };
             join(change_link, ship_file(&cluster, &manifest, HOME, REMOTE)).await;
-            assert_single_crossing(&cluster, 220 * MIB);
+            assert_single_crossing(&cluster, 240 * MIB);
         });
     }
 }
@@ -168,7 +175,7 @@ fn the_loss_of_any_node_costs_only_its_own_unfinished_chunks() {
     for (site, index, is_killed) in
         [HOME, REMOTE].into_iter().flat_map(|site| (0..6).map(move |n| (site, n / 2, n % 2 == 0)))
     {
-        Simulation::run(7, async |simulation| {
+        run_seeds(7, async |simulation| {
             let cluster = start_cluster(simulation, 3, 10).await;
             let manifest = write_file(&cluster, HOME, 20 * MIB).await;
             let stop_node = async {
@@ -184,7 +191,7 @@ fn the_loss_of_any_node_costs_only_its_own_unfinished_chunks() {
 
 #[test]
 fn a_transfer_that_nobody_waits_for_stops() {
-    Simulation::run(8, async |simulation| {
+    run_seeds(8, async |simulation| {
         let cluster = start_cluster(simulation, 3, 5).await;
         let manifest = write_file(&cluster, HOME, 100 * MIB).await;
         let runtime = simulation.get_runtime();

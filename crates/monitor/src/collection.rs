@@ -15,6 +15,7 @@ use pandofs_server::{NodeStatus, get_node_status};
 use pandofs_store::import::list_unimported_sites;
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
 
+use crate::throughput::{estimate_drain_seconds, sum_throughput};
 use crate::{ClusterReport, LagReport, LossReport, NodeReport, NodeState, SiteReport};
 
 /// Long enough to pass over one paused replica. A report takes about twice this time at most.
@@ -97,11 +98,15 @@ impl SiteAnswers {
         let peers = Vec::from_iter(sites.iter().filter(|other| other.site != self.site));
         let create_lag_report = |peer: &&Self| {
             let lag = self.progress.lag.iter().flatten().find(|lag| lag.to == peer.site);
+            let (data_bytes, bytes_per_second) =
+                (lag.map(|lag| lag.data_bytes), sum_throughput(&peer.statuses, self.site));
             LagReport {
                 to: get_name(peer.site),
                 metadata_seconds: lag.map(|lag| lag.metadata_age.as_secs_f64()),
                 data_seconds: lag.map(|lag| lag.data_age.as_secs_f64()),
-                data_bytes: lag.map(|lag| lag.data_bytes),
+                data_bytes,
+                bytes_per_second,
+                drain_seconds: estimate_drain_seconds(data_bytes, bytes_per_second),
             }
         };
         let list_names = |get_sites: fn(&SitePosition) -> &Vec<SiteId>| {

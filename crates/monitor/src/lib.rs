@@ -15,6 +15,7 @@ mod server;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 mod text;
+mod throughput;
 
 pub use access::{Access, AccessError};
 pub use collection::collect_report;

@@ -40,6 +40,8 @@ const LINK_GAUGES: &[Definition<LinkValue>] = &[
     ("lag_metadata_seconds", "Age of the oldest write that the peer has not merged", |_, lag| lag.metadata_seconds),
     ("lag_data_seconds", "Age of the oldest write that the peer lacks, data included", |_, lag| lag.data_seconds),
     ("lag_data_bytes", "File data that the peer lacks", |_, lag| Some(lag.data_bytes? as f64)),
+    ("link_throughput_bytes_per_second", "File data that the peer receives", |_, lag| Some(lag.bytes_per_second? as f64)),
+    ("link_drain_seconds", "The time that the file data that the peer lacks needs at that rate", |_, lag| lag.drain_seconds),
     ("link_silent", "1 if no message arrives directly from the peer", |site, lag| get_peer_flag(&site.silent_sites, lag)),
     ("cleanup_blocked", "1 if garbage collection waits for the peer", |site, lag| get_peer_flag(&site.blocking_sites, lag)),
     ("peer_restored", "1 if the peer is refused as restored from a backup",

@@ -75,6 +75,10 @@ pub struct LagReport {
     pub metadata_seconds: Option<f64>,
     pub data_seconds: Option<f64>,
     pub data_bytes: Option<u64>,
+    /// The file data that `to` has received from this site in the last seconds.
+    pub bytes_per_second: Option<u64>,
+    /// The time that `data_bytes` needs at that rate.
+    pub drain_seconds: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]

@@ -20,6 +20,8 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
         metadata_seconds: Some(0.125),
         data_seconds: Some(0.25),
         data_bytes: Some(2048),
+        bytes_per_second: Some(0),
+        drain_seconds: None,
     };
     let create_site = |name: &&str| {
         let lag = Vec::from_iter(names.iter().filter(|to| *to != name).map(create_lag));
@@ -55,6 +57,7 @@ fn create_node(name: String) -> NodeReport {
         disk_usage: disk,
         disk_health: DiskHealth::default(),
         chunks: data,
+        links: Vec::new(),
         latencies: CallLatencies::default(),
         certificate_expires_at,
     });

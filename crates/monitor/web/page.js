@@ -73,6 +73,18 @@ function createSiteTable({ sites, sample }) {
   return createTable(headings, sites.map(createRow));
 }
 
+function createTransferTable(sites) {
+  const links = sites.flatMap((site) => site.lag.map((lag) => ({ from: site.name, ...lag })));
+  const rows = links.filter((link) => link.bytes_per_second > 0 || link.data_bytes > 0).map((link) => [
+    `${link.from} → ${link.to}`,
+    link.bytes_per_second === null ? "–" : `${formatByteRate(link.bytes_per_second)}/s`,
+    formatBytes(link.data_bytes),
+    formatSeconds(link.drain_seconds),
+  ]);
+  if (rows.length === 0) return createElement("p", { class: "muted" }, "No link carries file data.");
+  return createTable(["Link", "Throughput", "Backlog", "Drains within"], rows);
+}
+
 function summarizeNode(node) {
   const details = [formatIdentifier(node.state), node.membership, `${node.replica_count} replicas`];
   if (node.disk) details.push(`disk ${getDiskPercent(node)}% full`);
@@ -124,6 +136,7 @@ function renderPage({ report: { verdict, summary, problems, sites }, history, co
   document.title = `PandoFS: ${verdict}`;
   renderSection("verdict", { verdict, summary, problems }, createVerdict);
   renderSection("links", sites, createGraph);
+  renderSection("transfers", sites, createTransferTable);
   renderSection("sites", { sites, sample: history.at(-1) }, createSiteTable);
   renderSection("charts", history.at(-1)?.time ?? null, () => CHARTS.map((chart) => createChart(chart, sites, history)));
   renderSection("nodes", sites.map(({ name, nodes }) => ({ name, nodes: nodes.map(summarizeNode) })),

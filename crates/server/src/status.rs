@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
-use pandofs_chunks::{ChunkClient, ChunkStatus};
+use futures_util::future::{join, try_join_all};
+use pandofs_chunks::{ChunkClient, ChunkStatus, LinkStatus};
 use pandofs_consensus::{Consensus, ConsensusStatus};
 use pandofs_namespace::CallLatencies;
 use pandofs_runtime::codec::{decode, encode};
@@ -36,6 +36,8 @@ pub struct NodeStatus {
     pub disk_health: DiskHealth,
     /// `None` if the data plane does not answer promptly.
     pub chunks: Option<ChunkStatus>,
+    /// What the node receives from each other site. Empty if the data plane does not answer promptly.
+    pub links: Vec<LinkStatus>,
     /// Of the calls that clients have sent to this node.
     pub latencies: CallLatencies,
     /// When the node's certificate expires, in seconds since the Unix epoch.
@@ -103,7 +105,8 @@ impl StatusService {
             consensus.append_loop(loop_consensus);
             latencies.add_latencies(&loop_latencies);
         }
-        let chunks = router.runtime.run_with_timeout(DATA_PLANE_TIMEOUT, self.chunks.get_node_status(node)).await;
+        let queries = join(self.chunks.get_node_status(node), self.chunks.list_link_statuses(node));
+        let (chunks, links) = router.runtime.run_with_timeout(DATA_PLANE_TIMEOUT, queries).await.unwrap_or_default();
         Ok(NodeStatus {
             program_version: env!("CARGO_PKG_VERSION").into(),
             uptime,
@@ -111,7 +114,8 @@ impl StatusService {
             consensus,
             disk_usage: disk_usage.await,
             disk_health: self.disk_monitor.get_health(),
-            chunks: chunks.ok().flatten(),
+            chunks,
+            links,
             latencies,
             certificate_expires_at: router.network.get_certificate_expiry(),
         })

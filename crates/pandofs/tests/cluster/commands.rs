@@ -32,9 +32,30 @@ fn status_and_sync_report_a_cut_link() {
 
     cluster.run_command("dev heal DIR");
     cluster.sync_sites();
-    let no_lag = json!([{"to": "munich", "metadata_seconds": 0.0, "data_seconds": 0.0, "data_bytes": 0}]);
+    let no_lag = json!([{
+        "to": "munich", "metadata_seconds": 0.0, "data_seconds": 0.0, "data_bytes": 0, "bytes_per_second": 0, "drain_seconds": 0.0
+    }]);
     wait_until("the lag is zero", || cluster.query_json("status")["sites"][0]["lag"] == no_lag);
     wait_until("the link is reported", || cluster.run_command("status --cluster DIR").starts_with("HEALTHY"));
+}
+
+#[test]
+fn status_reports_a_slow_link_while_a_read_waits_for_it() {
+    let cluster = TestCluster::start("--sites 2 --shards 1 --wan-mbit 5");
+    let (mounts, content) = (cluster.list_mounts(), generate_bytes(1, 12 << 20));
+    fs::write(mounts[0].join("file"), &content).unwrap();
+    let has_full_size = || fs::metadata(mounts[1].join("file")).is_ok_and(|file| file.len() == content.len() as u64);
+    wait_until("the file is visible", has_full_size);
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(fs::read(mounts[1].join("file")).unwrap() == content));
+        wait_until("the transfer is reported", || {
+            let lag = &cluster.query_json("status")["sites"][0]["lag"][0];
+            let (rate, drain_seconds) = (lag["bytes_per_second"].as_f64(), lag["drain_seconds"].as_f64());
+            rate > Some(0.0) && rate < Some(2e6) && drain_seconds > Some(5.0)
+        });
+        let text = cluster.run_command("status --cluster DIR");
+        assert!(text.contains("austin -> munich") && text.contains("12.00 MiB"), "{text}");
+    });
 }
 
 #[test]

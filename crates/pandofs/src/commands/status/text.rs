@@ -15,6 +15,7 @@ pub fn format_report(report: &ClusterReport) -> String {
     let mut sections = vec![format!("{verdict}: {}", report.summary)];
     if report.sites.len() > 1 {
         sections.push(format_lag_matrix(&report.sites));
+        sections.extend(format_busy_links(&report.sites));
     }
     let header = ["SITE", "NODES UP", "FULLEST DISK", "TOMBSTONES", "DATA RETAINED", "RECLAIMABLE"];
     sections.push(format_table(header, report.sites.iter().map(format_site)));
@@ -39,6 +40,21 @@ fn format_lag_matrix(sites: &[SiteReport]) -> String {
         rows.push(cells.chain([format_if_known(site.potential_loss.map(format_loss))]).collect());
     }
     format_rows(&rows)
+}
+
+/// The links that carry file data, or have a backlog of more than a moment's writes.
+fn format_busy_links(sites: &[SiteReport]) -> Option<String> {
+    let links = sites.iter().flat_map(|site| site.lag.iter().map(move |lag| (site, lag)));
+    let busy_links = links.filter(|(_, lag)| lag.bytes_per_second > Some(0) || lag.data_bytes > Some(1 << 20));
+    let rows = Vec::from_iter(busy_links.map(|(site, lag)| {
+        [
+            format!("{} -> {}", site.name, lag.to),
+            format_if_known(lag.bytes_per_second.map(|rate| format!("{:.1} Mbit/s", rate as f64 * 8e-6))),
+            format_if_known(lag.data_bytes.map(HumanBytes)),
+            format_if_known(lag.drain_seconds.map(format_duration)),
+        ]
+    }));
+    (!rows.is_empty()).then(|| format_table(["BUSY LINK", "THROUGHPUT", "BACKLOG", "DRAINS WITHIN"], rows))
 }
 
 fn format_loss(LossReport { seconds, bytes }: LossReport) -> String {

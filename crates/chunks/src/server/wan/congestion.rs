@@ -187,6 +187,17 @@ impl CongestionController {
             self.probe_share = 0.0;
         }
         if now >= self.round_end {
+            tracing::debug!(
+                arrival_rate = arrival_rate as u64,
+                capacity = self.get_capacity() as u64,
+                in_flight_bytes,
+                window_bytes = self.get_window_bytes(),
+                base_latency = format_args!("{:.3}", self.base_latency.get_minimum()),
+                queueing_delay = format_args!("{:.3}", self.queueing_delay),
+                mean_delay = format_args!("{:.3}", self.mean_delay),
+                self.probe_share,
+                "a round has ended"
+            );
             self.start_round(arrival_rate, now);
         }
         self.rates[0] = self.rates[0].max(arrival_rate);

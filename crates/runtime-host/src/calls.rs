@@ -16,9 +16,15 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(5);
 /// Longer timeouts are reduced to this, so that a deadline cannot overflow.
 const MAXIMUM_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
+struct Call {
+    start_time: Instant,
+    deadline: Instant,
+    sender: oneshot::Sender<Reply>,
+}
+
 #[derive(Default)]
 pub(crate) struct PendingCalls {
-    calls: RefCell<HashMap<CallId, (Instant, oneshot::Sender<Reply>)>>,
+    calls: RefCell<HashMap<CallId, Call>>,
     call_count: Cell<u64>,
     next_scan: Cell<Option<Instant>>,
     next_scan_changed: Notify,
@@ -29,8 +35,10 @@ impl PendingCalls {
         self.calls.borrow().is_empty()
     }
 
-    pub fn get_count(&self) -> usize {
-        self.calls.borrow().len()
+    /// The number of calls, and the age of the oldest.
+    pub fn get_backlog(&self) -> (usize, Duration) {
+        let calls = self.calls.borrow();
+        (calls.len(), calls.values().map(|call| call.start_time).min().map_or(Duration::ZERO, |time| time.elapsed()))
     }
 
     pub fn is_full(&self) -> bool {
@@ -39,8 +47,9 @@ impl PendingCalls {
 
     pub fn insert_call(&self, timeout: Duration, sender: oneshot::Sender<Reply>) -> CallId {
         let call = CallId::MIN.saturating_add(self.call_count.replace(self.call_count.get() + 1));
-        let deadline = Instant::now() + timeout.min(MAXIMUM_TIMEOUT);
-        self.calls.borrow_mut().insert(call, (deadline, sender));
+        let start_time = Instant::now();
+        let deadline = start_time + timeout.min(MAXIMUM_TIMEOUT);
+        self.calls.borrow_mut().insert(call, Call { start_time, deadline, sender });
         if self.next_scan.get().is_none_or(|next_scan| deadline + SCAN_INTERVAL < next_scan) {
             self.next_scan.set(Some(deadline));
             self.next_scan_changed.notify_one();
@@ -50,13 +59,13 @@ impl PendingCalls {
 
     /// Does nothing if `call` has expired.
     pub fn complete_call(&self, call: CallId, reply: Reply) {
-        if let Some((_, sender)) = self.calls.borrow_mut().remove(&call) {
+        if let Some(Call { sender, .. }) = self.calls.borrow_mut().remove(&call) {
             drop(sender.send(reply));
         }
     }
 
     pub fn fail_calls(&self, error: CallError) {
-        self.calls.take().into_values().for_each(|(_, sender)| drop(sender.send(Err(error))));
+        self.calls.take().into_values().for_each(|call| drop(call.sender.send(Err(error))));
     }
 
     /// Fails each call with [`CallError::NoReply`] at its deadline. Never returns.
@@ -76,9 +85,9 @@ impl PendingCalls {
 
     fn scan_calls(&self) {
         let (now, mut calls) = (Instant::now(), self.calls.borrow_mut());
-        for (_, (_, sender)) in calls.extract_if(|_, (deadline, _)| *deadline <= now) {
+        for (_, Call { sender, .. }) in calls.extract_if(|_, call| call.deadline <= now) {
             drop(sender.send(Err(CallError::NoReply)));
         }
-        self.next_scan.set(calls.values().map(|&(deadline, _)| deadline.max(now + SCAN_INTERVAL)).min());
+        self.next_scan.set(calls.values().map(|call| call.deadline.max(now + SCAN_INTERVAL)).min());
     }
 }

@@ -26,6 +26,8 @@ use crate::{GatewayPreamble, HostError};
 
 /// One TCP connection does not fill a long or lossy link, so file data between two nodes is spread over up to this many.
 const MAX_STRIPE_COUNT: u8 = 16;
+/// A connection whose oldest call is older than this has been slowed by loss, and gets fewer calls.
+const USUAL_TRANSFER_LATENCY: Duration = Duration::from_millis(400);
 const LAN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer, because a new connection to another site costs three round trips of the WAN.
 const WAN_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -165,27 +167,27 @@ impl HostNetwork {
         }
     }
 
-    /// The open connection with the fewest calls. If it has any, a further one is opened for later calls, so their number
-    /// can double in the time of a handshake.
+    /// The open connection on which a call is expected to end first. If that one is busy, further ones are opened for later
+    /// calls, so their number can double in the time of a handshake.
     fn select_stripe(&self, destination: LoopAddress) -> Option<Rc<Peer>> {
         let find_stripe = |stripe| self.find_peer(destination, Channel::ChunkTransfer { stripe }, Plane::Data);
-        let get_known_stripe =
-            |stripe| self.peers.borrow().get(&(destination, Channel::ChunkTransfer { stripe })).cloned();
-        let (open, closed): (Vec<_>, Vec<_>) = (0..MAX_STRIPE_COUNT)
-            .map(|stripe| (stripe, get_known_stripe(stripe)))
-            .partition(|(_, peer)| peer.as_ref().is_some_and(|peer| peer.is_connected()));
-        let Some(peer) = open.iter().filter_map(|(_, peer)| peer.clone()).min_by_key(|peer| peer.calls.get_count())
-        else {
-            return find_stripe(0);
-        };
-        if !peer.calls.is_empty() {
-            closed
-                .into_iter()
-                .take(open.len())
-                .filter_map(|(stripe, _)| find_stripe(stripe))
-                .for_each(|peer| peer.request_connection());
+        let (mut open_peers, mut closed_stripes) = (Vec::new(), Vec::new());
+        for stripe in 0..MAX_STRIPE_COUNT {
+            match self.peers.borrow().get(&(destination, Channel::ChunkTransfer { stripe })) {
+                Some(peer) if peer.is_connected() => open_peers.push(peer.clone()),
+                _ => closed_stripes.push(stripe),
+            }
         }
-        Some(peer)
+        let get_cost = |peer: &&Rc<Peer>| {
+            let (call_count, age) = peer.calls.get_backlog();
+            age.max(USUAL_TRANSFER_LATENCY) * (call_count as u32 + 1)
+        };
+        let Some(peer) = open_peers.iter().min_by_key(get_cost) else { return find_stripe(0) };
+        if !peer.calls.is_empty() {
+            let new_peers = closed_stripes.into_iter().take(open_peers.len()).filter_map(find_stripe);
+            new_peers.for_each(|peer| peer.request_connection());
+        }
+        Some(peer.clone())
     }
 
     fn select_peer(&self, destination: LoopAddress, service: Service) -> Option<Rc<Peer>> {

@@ -104,7 +104,7 @@ fn a_tree_of_small_files_fills_the_link_and_crosses_it_once_while_it_is_read() {
     for node_count in [3, 40] {
         run_seeds(4, async |simulation| {
             let cluster = &start_cluster(simulation, node_count, 5).await;
-            let files = join_all((0..600).map(|_| cluster.write_file(20_000, ChunkOptions::default()))).await;
+            let files = join_all((0..600).map(|_| cluster.write_file(16_000, ChunkOptions::default()))).await;
             let (client, start) = (cluster.start_client(REMOTE, ChunkOptions::default()), simulation.get_time());
             let ship_files = files.iter().map(|(file, _)| client.ensure_content_local(file, HOME, Priority::SmallFile));
             let read_files = async {
@@ -113,8 +113,10 @@ fn a_tree_of_small_files_fills_the_link_and_crosses_it_once_while_it_is_read() {
                 }
             };
             assert_eq!(join(join_all(ship_files), read_files).await.0, [Ok(()); 600]);
-            assert_link_rate(simulation.get_time() - start, 600 * 20_000, 5);
-            assert_single_crossing(cluster, 600 * 20_000);
+            assert_link_rate(simulation.get_time() - start, 600 * 16_000, 5);
+            assert_single_crossing(cluster, 600 * 16_000);
+            let traffic = simulation.take_wan_traffic(HOME, REMOTE);
+            assert!(traffic.max_queueing_delay < MAX_QUEUEING_DELAY, "{traffic:?}");
         });
     }
 }

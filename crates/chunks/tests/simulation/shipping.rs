@@ -237,9 +237,9 @@ fn small_files_share_requests_and_an_unavailable_one_fails_alone() {
             )
         };
         assert_eq!(ship_files(&files[..100]).await, [Ok(()); 100]);
-        // One batch for each coordinator: 3 probes, 3 puts, and up to 4 pieces, each with a report.
+        // One batch for each coordinator: 3 probes, 3 puts, and up to 5 pieces, each with a report.
         let call_count = cluster.server_traffic.call_count.get();
-        assert!(call_count <= 3 * 14, "{call_count} calls");
+        assert!(call_count <= 3 * 16, "{call_count} calls");
         let (results, failure) =
             join(ship_files(&files[100..]), receiver.ensure_content_local(&unavailable, HOME, PRIORITY)).await;
         assert_eq!((&results[..], failure), (&[Ok(()); 100][..], Err(ChunkError::Unavailable)));

@@ -40,6 +40,8 @@ const MAX_PIECE_DURATION: f64 = 0.065;
 const MAX_TARGET_DELAY: f64 = 0.1;
 /// The target falls by this much for each doubling of the rate, so among links that share a bottleneck the slower ones gain.
 const TARGET_DELAY_STEP: f64 = 0.004;
+/// What the mean piece may wait beyond the queue, for retransmissions and in its own connection.
+const CONNECTION_DELAY_ALLOWANCE: f64 = 0.6;
 /// The queue counts as empty below this delay.
 const EMPTY_QUEUE_DELAY: f64 = 0.02;
 /// Above this delay the link has become slower, and earlier rates no longer count.
@@ -56,6 +58,11 @@ const MAX_PROBE_SHARE: f64 = 1.0;
 const IDLE_PROBE_SHARE: f64 = 0.25;
 /// The capacity is the highest rate of this many rounds in which the link had a queue.
 const RATE_HISTORY_LENGTH: usize = 8;
+/// The least share of the capacity that a round leaves. If no request has waited for credit, the last pieces of a transfer
+/// can be all that has arrived.
+const MIN_CAPACITY_SHARE: f64 = 0.6;
+const IDLE_MIN_CAPACITY_SHARE: f64 = 0.95;
+
 /// The request margin is this multiple of the recent delay of requests. It shrinks by a share of the time that passes,
 /// which is the share by which replies then exceed their pace.
 const REQUEST_MARGIN_GAIN: f64 = 1.5;
@@ -65,6 +72,9 @@ const BURST_SECONDS: f64 = 0.1;
 
 /// The queueing delay is the least one of the pieces that have arrived in this time.
 const DELAY_FILTER_SECONDS: f64 = 0.2;
+/// The rate is also measured over a round plus this multiple of the mean delay, up to a limit.
+const HISTORY_DELAY_FACTOR: f64 = 4.0;
+const MAX_HISTORY_EXTENSION: f64 = 2.0;
 /// Pieces that arrive within this time are recorded together.
 const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(5);
 
@@ -89,7 +99,7 @@ pub struct CongestionController {
     mean_delay: f64,
     queueing_delay: f64,
     request_margin: Duration,
-    /// Those of the last round, and the one before them. The newest is first.
+    /// Those of the last seconds. The newest is first.
     arrivals: VecDeque<Arrival>,
     /// The longest latency in `arrivals`, or zero while nothing is known about the link.
     max_latency: Duration,
@@ -101,6 +111,8 @@ pub struct CongestionController {
     round_queueing_delay: f64,
     /// The consecutive rounds in which the delay has stayed the same, above [`OVERLOAD_DELAY`].
     stable_overload_count: u32,
+    /// Whether all requests have had their credit at some time in this round.
+    was_idle: bool,
     probe_share: f64,
     /// `None` once pacing has begun.
     startup_window_bytes: Option<f64>,
@@ -119,6 +131,7 @@ impl Default for CongestionController {
             round_end: Duration::ZERO,
             round_queueing_delay: 0.0,
             stable_overload_count: 0,
+            was_idle: false,
             probe_share: 0.0,
             startup_window_bytes: Some(INITIAL_WINDOW_BYTES),
         }
@@ -145,6 +158,11 @@ impl CongestionController {
         }
     }
 
+    /// Records that no request waits for credit.
+    pub fn record_idleness(&mut self) {
+        self.was_idle = true;
+    }
+
     pub fn get_window_bytes(&self) -> u64 {
         let base_latency = self.base_latency.get_minimum() + self.request_margin.as_secs_f64();
         let latency = (base_latency + self.mean_delay.max(MIN_WINDOW_DELAY)) * (1.0 + self.probe_share);
@@ -159,7 +177,7 @@ impl CongestionController {
         }
         let capacity = self.get_capacity();
         let target_delay = MAX_TARGET_DELAY - TARGET_DELAY_STEP * (capacity / MIN_RATE).log2();
-        let correction = (target_delay - self.queueing_delay) / (CORRECTION_FACTOR * self.get_round_seconds());
+        let correction = (target_delay - self.get_congestion_delay()) / (CORRECTION_FACTOR * self.get_round_seconds());
         let gain = if self.probe_share > 0.0 { 1.0 + self.probe_share.max(correction) } else { 1.0 + correction };
         let gain = if is_drain_time(wall_time) { gain.min(DRAIN_PACING_GAIN) } else { gain };
         Duration::from_secs_f64(byte_count as f64 / (capacity * gain.max(MIN_PACING_GAIN)))
@@ -182,8 +200,11 @@ impl CongestionController {
             self.startup_window_bytes = (self.mean_delay <= BURST_SECONDS / 2.0).then_some(window_bytes);
             return;
         }
-        let arrival_rate = self.get_arrival_rate(self.get_round_seconds(), now);
-        if self.queueing_delay >= EMPTY_QUEUE_DELAY {
+        // After a retransmission, pieces that have crossed the link earlier arrive at once. The longer mean ignores that.
+        let [short_rate, long_rate] =
+            [self.get_round_seconds(), self.get_history_seconds()].map(|seconds| self.get_arrival_rate(seconds, now));
+        let arrival_rate = short_rate.min(long_rate);
+        if self.get_congestion_delay() >= EMPTY_QUEUE_DELAY {
             self.probe_share = 0.0;
         }
         if now >= self.round_end {
@@ -221,7 +242,7 @@ impl CongestionController {
         newest.min_delay = newest.min_delay.min(delay);
         newest.min_request_delay = newest.min_request_delay.min(request_delay);
         newest.max_latency = newest.max_latency.max(latency);
-        self.arrivals.truncate(self.count_arrivals(self.get_round_seconds(), now) + 1);
+        self.arrivals.truncate(self.count_arrivals(self.get_round_seconds() + MAX_HISTORY_EXTENSION, now) + 1);
 
         self.max_latency = self.arrivals.iter().map(|arrival| arrival.max_latency).fold(latency, Duration::max);
         let recent = self.arrivals.iter().take(self.count_arrivals(DELAY_FILTER_SECONDS, now));
@@ -249,8 +270,8 @@ impl CongestionController {
         let change = self.queueing_delay - std::mem::replace(&mut self.round_queueing_delay, self.queueing_delay);
         let is_stable_overload = self.queueing_delay > OVERLOAD_DELAY && change.abs() < EMPTY_QUEUE_DELAY;
         self.stable_overload_count = if is_stable_overload { self.stable_overload_count + 1 } else { 0 };
-        let capacity = self.get_capacity();
-        if self.queueing_delay < EMPTY_QUEUE_DELAY {
+        let (capacity, was_idle) = (self.get_capacity(), std::mem::take(&mut self.was_idle));
+        if self.get_congestion_delay() < EMPTY_QUEUE_DELAY {
             let max_share = if arrival_rate > capacity / 2.0 { MAX_PROBE_SHARE } else { IDLE_PROBE_SHARE };
             self.probe_share = (2.0 * self.probe_share).clamp(MIN_PROBE_SHARE, max_share);
             return;
@@ -263,9 +284,16 @@ impl CongestionController {
             let latency = std::mem::take(&mut self.base_latency).get_minimum() + self.queueing_delay;
             self.base_latency.record_value(latency, now);
         }
-        // A round with few requests says little about the link, so it can only halve the capacity.
-        self.rates.push_front(capacity / 2.0);
+        self.rates.push_front(capacity * if was_idle { IDLE_MIN_CAPACITY_SHARE } else { MIN_CAPACITY_SHARE });
         self.rates.truncate(RATE_HISTORY_LENGTH);
+    }
+
+    fn get_congestion_delay(&self) -> f64 {
+        self.queueing_delay.max(self.mean_delay - CONNECTION_DELAY_ALLOWANCE)
+    }
+
+    fn get_history_seconds(&self) -> f64 {
+        self.get_round_seconds() + (HISTORY_DELAY_FACTOR * self.mean_delay).min(MAX_HISTORY_EXTENSION)
     }
 
     fn get_capacity(&self) -> f64 {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::congestion::{CongestionController, get_piece_bytes};
 use crate::Priority;
+use crate::chunk::MAX_CHUNK_BYTES;
 use crate::wan_protocol::{Grant, Report};
 
 /// A node that waits for credit or holds some reports at least this often.
@@ -74,6 +75,10 @@ impl Scheduler {
         let create_session = || Session { id: report.session, ..Session::default() };
         let session = self.sessions.entry(report.node_index).or_insert_with(create_session);
         if report.sequence > session.sequence {
+            // A node rounds a piece up to whole blocks. In a first report, the excess is the credit of another scheduler.
+            let overdraft =
+                if session.sequence > 0 { report.spent_bytes.saturating_sub(session.granted_bytes) } else { 0 };
+            self.pacing_time += self.controller.get_pacing_interval(overdraft.min(MAX_CHUNK_BYTES as u64), wall_time);
             session.apply_report(report, now);
             report.estimate.into_iter().for_each(|estimate| self.controller.adopt_estimate(estimate));
             report.samples.iter().for_each(|&sample| self.controller.record_sample(sample, now));
@@ -102,6 +107,9 @@ impl Scheduler {
             recipients.insert(index);
         }
         self.is_paced = self.pacing_time > now;
+        if self.sessions.values().all(|session| session.queue.is_empty()) {
+            self.controller.record_idleness();
+        }
         let create_grant = |index| {
             let Session { id, granted_bytes, .. } = self.sessions[&index];
             (index, Grant { session: id, granted_bytes, in_flight_bytes, estimate })

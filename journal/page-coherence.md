@@ -59,5 +59,8 @@ FUSE reports neither `mmap` nor a store.
 - The claimant knows that the kernel's queue is empty from `poll` on the device, and allows 3 ms for a request to reach the
   event loop. A marker through the queue would be exact, but needs a call on the mount's own tree, which can keep a killed
   mount from exiting.
+- A read-only SQLite reader maps the index through a read-only handle, which needs no claim, and 92 of 100 queries were wrong:
+  its lock refreshed the index but not the log. Refusing that mapping would miss a handle that was opened before the claim. A
+  lock now refreshes all open files of its process, as a release commits them.
 - A page that is written back holds the old bytes around the stores. After a rebase, the bytes that the other mount had
   changed are put back, from a comparison of the two versions.

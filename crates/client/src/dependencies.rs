@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 
-use crate::Client;
 use crate::file_state::FileState;
+use crate::{Client, Error};
 
 /// A stream ends when it has not been written for this long.
 const STREAM_IDLE_TIME: Duration = Duration::from_millis(250);
@@ -36,6 +36,9 @@ pub trait ProcessModel {
     /// Passes to the client what `caller` has written to memory mappings. It may call the client, but only for edits.
     /// `saved_content` is the [content id](crate::File::get_content_id) of a file that the call saves by itself.
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()>;
+
+    /// Moves the other files that `caller` has open to their current versions, after it has locked `locked_content`.
+    fn refresh_open_files(&self, caller: ThreadId, locked_content: u64) -> LocalBoxFuture<'_, Result<(), Error>>;
 }
 
 /// Why edits are committed.

@@ -189,7 +189,11 @@ impl Client {
             self.refresh_state(state, access).await?;
         }
         state.pages.wait_for_invalidation().await;
-        Ok(())
+        // A lock can guard other files, such as the log of a database. They must be at least as new as this one.
+        match self.shared.process_model.get() {
+            Some(model) => model.refresh_open_files(self.thread, state.id).await,
+            None => Ok(()),
+        }
     }
 
     /// Edits that were made under a lock must not be committed after its release, so they are saved now or never.

@@ -5,10 +5,12 @@ use std::collections::hash_map::Entry;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use pandofs_client::{PageCache, ProcessModel, ThreadId};
+use futures_util::future::join_all;
+use pandofs_client::{Error, PageCache, ProcessModel, ThreadId};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
 
 use crate::context::MountState;
+use crate::files::OpenFile;
 use crate::open_node::OpenNode;
 
 /// The kernel reuses a thread id only after it has gone through all the others.
@@ -55,6 +57,25 @@ impl ProcessModel for Processes {
         self.get_lineage(caller)
             .zip(self.get_lineage(writer))
             .is_none_or(|(caller, writer)| caller.contains(&writer[0]))
+    }
+
+    fn refresh_open_files(&self, caller: ThreadId, locked_content: u64) -> LocalBoxFuture<'_, Result<(), Error>> {
+        Box::pin(async move {
+            let Some(mount) = self.mount.upgrade() else { return Ok(()) };
+            let mut files = mount.files.list_values();
+            files.retain(|file| {
+                file.is_readable() && file.get_content_id() != locked_content && self.is_descendant(caller, file.opener)
+            });
+            files.sort_by_key(|file| file.node.id);
+            files.dedup_by_key(|file| file.node.id);
+            let refresh_file = async |file: Rc<OpenFile>| {
+                file.set_thread(caller);
+                file.get_attributes().await?;
+                file.node.wait_for_invalidation().await;
+                Ok(())
+            };
+            join_all(files.into_iter().map(refresh_file)).await.into_iter().collect()
+        })
     }
 
     /// Only an invalidation makes the kernel write back, and it drops the clean pages too. So this checks first that the

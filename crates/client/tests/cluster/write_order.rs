@@ -25,6 +25,10 @@ impl ProcessModel for OneChild {
     fn write_back_mappings(&self, _: ThreadId, _: Option<u64>) -> LocalBoxFuture<'_, ()> {
         Box::pin(async {})
     }
+
+    fn refresh_open_files(&self, _: ThreadId, _: u64) -> LocalBoxFuture<'_, Result<(), Error>> {
+        Box::pin(async { Ok(()) })
+    }
 }
 
 /// Creates the file in a directory of its own, so that the files of a test are on several shards.

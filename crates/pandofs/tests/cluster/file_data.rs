@@ -213,6 +213,26 @@ fn the_stores_to_a_mapping_are_visible_once_it_is_removed() {
     }
 }
 
+/// As SQLite's read-only readers do: the locked file is a mapped index of a log.
+#[test]
+fn a_lock_brings_the_other_open_files_of_its_process_up_to_date() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    let names = ["index", "log"];
+    names.iter().for_each(|name| fs::write(first.join(name), [0]).unwrap());
+    let [index, log] = names.map(|name| open_for_update(&first.join(name)));
+    let [index_reader, log_reader] = names.map(|name| File::open(second.join(name)).unwrap());
+    let (stored, loaded) = (Mapping::new(&index, 1, true).unwrap(), Mapping::new(&index_reader, 1, false).unwrap());
+    for round in 1..5 {
+        index.lock().unwrap();
+        log.write_all_at(&[round], 0).unwrap();
+        stored.store_bytes(0, &[round]);
+        index.unlock().unwrap();
+        index_reader.lock_shared().unwrap();
+        assert_eq!([loaded.load_bytes(), read_once(&log_reader, 1)], [[round]; 2]);
+        index_reader.unlock().unwrap();
+    }
+}
+
 #[test]
 fn one_mount_at_a_time_maps_a_file_for_writing() {
     let (_cluster, mounts) = start_two_mounts();

@@ -43,8 +43,8 @@ so no times are given. A small file is a create, a write of 500 bytes and a clos
 | The same with a line every 20 to 32 ms | 2,066 | 2,901 | 132 | 258 |
 | 200 open files with unsaved edits, then 300 small files | 1,002 | 803 | 230 | 225 |
 | `rsync -a` of this repository's crates, which opens with `O_RDWR` | 5,075 | 5,076 | 283 | 2,092 |
-| 200 SQLite commits, rollback journal | 3,022 | 3,022 | 426 | 866 |
-| 200 SQLite commits, WAL | 1,462 | 1,868 | 31 | 70 |
+| 200 SQLite commits, rollback journal | 3,022 | 3,021 | 426 | 868 |
+| 200 SQLite commits, WAL | 1,462 | 1,869 | 31 | 68 |
 
 A log is committed for others until one of its writes falls into such a commit. The additional reads are mostly
 [claims](page-coherence.md#mappings); sending the claim with the create or the open would remove half of them.

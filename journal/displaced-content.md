@@ -48,4 +48,5 @@ A periodic commit looks like an `fsync`. So a large file that is rewritten in pl
 a local crash. A flag in the operation could tell them apart.
 
 Restoring by path can reveal a private file to whoever made its replacement. The old owner therefore returns with the content, and the
-mode is the intersection of both.
+mode is the intersection of both. That first missed a readable file in a private directory that is swapped for a public one, or
+from which the file is moved. Former directories are often purged by then, so such content returns with its owner's bits only.

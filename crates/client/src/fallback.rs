@@ -33,6 +33,8 @@ pub(crate) struct CompleteVersion {
     pub manifest: Manifest,
     /// `None` for a version of the file itself.
     pub former_occupant: Option<Occupant>,
+    /// It was last below other directories than the file is now. They may have been private, so only its owner gets it.
+    pub is_relocated: bool,
 }
 
 #[derive(Default)]
@@ -52,7 +54,7 @@ pub(crate) struct Occupant {
     until: u64,
     /// When the file left its directory.
     unlinked_at: u64,
-    pub is_in_former_directory: bool,
+    is_in_former_directory: bool,
 }
 
 /// The displacements that concern some files.
@@ -60,6 +62,8 @@ pub(crate) struct Occupant {
 pub(crate) struct History {
     /// The inodes that have left each location, and when.
     departures: BTreeMap<Location, BTreeSet<(Inode, u64)>>,
+    /// By inode: each directory that it has left, and when.
+    former_parents: BTreeMap<Inode, BTreeSet<(Inode, u64)>>,
     /// Each version, with a time at which it was displaced.
     versions: BTreeMap<Inode, Vec<(DisplacedVersion, u64)>>,
     /// By the inode of a directory: those that have had its path, and until when.
@@ -71,6 +75,7 @@ pub(crate) struct History {
 impl History {
     fn add_displacement(&mut self, Displacement { inode, time, location, version }: Displacement) {
         if let Some(location) = location {
+            self.former_parents.entry(inode).or_default().insert((location.parent, time));
             self.departures.entry(location).or_default().insert((inode, time));
         }
         self.versions.entry(inode).or_default().extend(version.map(|version| (version, time)));
@@ -78,6 +83,23 @@ impl History {
 
     fn list_departures(&self, parent: Inode, name: &Bytes) -> impl Iterator<Item = (Inode, u64)> {
         self.departures.get(&Location::new(parent, name.clone())).into_iter().flatten().copied()
+    }
+
+    /// Whether one of `inodes`, or a directory above `file`, has come from another parent since the time `since`.
+    fn has_moved(&self, file: &IncompleteFile, inodes: impl IntoIterator<Item = Inode>, since: u64) -> bool {
+        let has_left = |inode, depth: usize| {
+            let is_parent = |other: Inode| match depth.checked_sub(1).map(|index| &file.ancestors[index]) {
+                Some(parent) => parent.inode == other || parent.members.contains(&other),
+                None => other == Inode::ROOT,
+            };
+            self.former_parents
+                .get(&inode)
+                .into_iter()
+                .flatten()
+                .any(|&(parent, time)| time >= since && !is_parent(parent))
+        };
+        inodes.into_iter().any(|inode| has_left(inode, file.ancestors.len()))
+            || file.ancestors.iter().enumerate().any(|(depth, component)| has_left(component.inode, depth))
     }
 
     /// From the newest to the oldest, each with the last time at which it was displaced.
@@ -117,7 +139,10 @@ impl Client {
             history.occupants.insert(file.inode, occupants);
         }
         let occupants = history.occupants.values().flatten().map(|occupant| occupant.inode);
-        let inodes = BTreeSet::from_iter(files.iter().flat_map(IncompleteFile::list_own_inodes).chain(occupants));
+        let ancestors = files.iter().flat_map(|file| &file.ancestors).map(|component| component.inode);
+        let inodes = BTreeSet::from_iter(
+            files.iter().flat_map(IncompleteFile::list_own_inodes).chain(occupants).chain(ancestors),
+        );
         for inodes in Vec::from_iter(inodes).chunks(MAX_FILTER_LENGTH) {
             let filter = DisplacementFilter { names: Vec::new(), inodes: inodes.into() };
             load_displacements(site_clients, &filter, &mut history).await?;
@@ -214,17 +239,17 @@ impl Client {
         let mut own_versions = history.list_versions(file.list_own_inodes());
         // A conflict copy has lost to a newer version, which is a fallback only if no older one is.
         own_versions.sort_by_key(|(version, _)| version.timestamp > file.version);
-        let own = self.find_complete_version(own_versions.iter().map(|(version, _)| (version, None)), holders).await?;
+        let candidates = own_versions
+            .iter()
+            .map(|(version, time)| (version, None, history.has_moved(file, file.list_own_inodes(), *time)));
+        let own = self.find_complete_version(candidates, holders).await?;
 
-        let user = &self.credentials;
         let former_versions = history.occupants[&file.inode].iter().flat_map(|&occupant| {
-            // The permissions of a former directory are not known.
-            let is_candidate = move |version: &&DisplacedVersion| {
-                version.timestamp.time <= occupant.until
-                    && (!occupant.is_in_former_directory || user.is_root() || user.uid == version.ownership.uid)
-            };
-            let versions = history.list_versions([occupant.inode]).into_iter().map(|(version, _)| version);
-            versions.filter(is_candidate).map(move |version| (version, Some(occupant)))
+            let versions = history.list_versions([occupant.inode]).into_iter();
+            versions.filter(move |(version, _)| version.timestamp.time <= occupant.until).map(move |(version, time)| {
+                let is_relocated = occupant.is_in_former_directory || history.has_moved(file, [occupant.inode], *time);
+                (version, Some(occupant), is_relocated)
+            })
         });
         let former = self.find_complete_version(former_versions, holders).await?;
 
@@ -241,16 +266,25 @@ impl Client {
         Ok(Fallback { content: Some(content.clone()), alternative: alternative.cloned() })
     }
 
+    /// Each candidate has the fields of a [`CompleteVersion`].
     async fn find_complete_version(
         &self,
-        candidates: impl Iterator<Item = (&DisplacedVersion, Option<Occupant>)>,
+        candidates: impl Iterator<Item = (&DisplacedVersion, Option<Occupant>, bool)>,
         holders: &[SiteId],
     ) -> Result<Option<CompleteVersion>, Error> {
-        let check_version = async |(version, former_occupant): (&DisplacedVersion, _)| {
+        let check_version = async |(version, former_occupant, is_relocated): (&DisplacedVersion, _, _)| {
             let manifest = Manifest::decode(version.manifest.clone())?;
             let is_lost = self.shared.chunks.is_content_lost(&manifest, holders).await?;
-            Ok((!is_lost).then(|| CompleteVersion { version: version.clone(), manifest, former_occupant }))
+            Ok((!is_lost).then(|| CompleteVersion {
+                version: version.clone(),
+                manifest,
+                former_occupant,
+                is_relocated,
+            }))
         };
+        let user = &self.credentials;
+        let candidates = candidates
+            .filter(|(version, _, is_relocated)| !is_relocated || user.is_root() || user.uid == version.ownership.uid);
         let results = stream::iter(candidates).map(check_version).buffered(PROBE_CONCURRENCY);
         pin!(results.try_filter_map(async |version| Ok(version))).try_next().await
     }

@@ -179,12 +179,9 @@ impl Client {
 /// undo no later restriction.
 fn restrict_access(current: &Attributes, complete: &CompleteVersion) -> AttributeChanges {
     let Ownership { mut uid, mut gid, mode } = complete.version.ownership;
-    let mut mode = mode as u16 & current.mode;
-    match complete.former_occupant {
-        None => (uid, gid) = (current.uid, current.gid),
-        // Its directory may have been private.
-        Some(occupant) if occupant.is_in_former_directory && uid != current.uid => mode &= 0o700,
-        Some(_) => {}
+    let mode = mode as u16 & current.mode & if complete.is_relocated { 0o700 } else { u16::MAX };
+    if complete.former_occupant.is_none() {
+        (uid, gid) = (current.uid, current.gid);
     }
     AttributeChanges { uid: Some(uid), gid: Some(gid), mode: Some(mode), ..AttributeChanges::default() }
 }

@@ -43,7 +43,7 @@ pub struct DisplacedVersion {
     pub ownership: Ownership,
 }
 
-/// Selects the displacements that have one of `names` or one of `inodes`.
+/// Selects the displacements that have one of `names` or one of `inodes`. Any other name is returned as `/`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DisplacementFilter {
     pub names: Vec<Bytes>,

@@ -246,3 +246,35 @@ fn a_squashed_client_gets_no_displaced_content_of_a_private_directory() {
         assert_eq!(parents, [writer.resolve_path(b"public").await.unwrap()]);
     });
 }
+
+#[test]
+fn content_from_another_directory_returns_only_to_its_owner() {
+    run_test(10, async |fixture| {
+        let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        let cases = [
+            ("mv d old; mkdir d/sub; write d/sub/f", "d/sub/f", 0o600),
+            ("write d/sub/f; mv d/sub/f g", "g", 0o600),
+            ("write d/sub/f; mv d/sub public", "public/f", 0o600),
+            ("write d/sub/f; mv d/sub/f d/sub/g; mv d e", "e/sub/g", 0o644),
+        ];
+        for index in 0..cases.len() {
+            run_script(&fixture, &writer, &index.to_string(), "mkdir d/sub; write d/sub/f").await;
+        }
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        let user = reader.with_credentials(Credentials::new(1, 1, Vec::new()));
+        for (index, (script, path, mode)) in cases.into_iter().enumerate() {
+            run_script(&fixture, &writer, &index.to_string(), &format!("{script}; sleep 2")).await;
+            let path = format!("{index}/{path}");
+            let (parent, name) = user.resolve_parent(path.as_bytes()).await.unwrap();
+            let file = user.get_incomplete_file(parent, name).await.unwrap().unwrap();
+            assert_eq!(user.find_last_complete_version(&file).await.unwrap().is_some(), mode == 0o644, "{script}");
+        }
+        retire_munich(&fixture).await;
+        for (index, (script, path, mode)) in cases.into_iter().enumerate() {
+            let inode = reader.resolve_path(format!("{index}/{path}").as_bytes()).await.unwrap();
+            let attributes = reader.get_attributes(inode).await.unwrap();
+            assert_eq!((attributes.mode, attributes.size), (mode, 16_000), "{script}");
+        }
+    });
+}

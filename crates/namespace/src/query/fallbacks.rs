@@ -58,9 +58,12 @@ impl NamespaceService {
         for mut displacement in rows.iter().flat_map(|(_, value)| decode_stored::<Vec<Displacement>>(value)) {
             let inode = displacement.location.as_ref().map_or(displacement.inode, |location| location.parent);
             // A name is revealed only to a caller who knows it.
-            displacement.location.take_if(|location| !names.contains(&location.name));
-            if displacement.location.is_none() && !inodes.contains(&displacement.inode) {
+            let is_named = displacement.location.as_ref().is_some_and(|location| names.contains(&location.name));
+            if !is_named && !inodes.contains(&displacement.inode) {
                 continue;
+            }
+            if let Some(location) = displacement.location.as_mut().filter(|_| !is_named) {
+                location.name = Bytes::from_static(b"/");
             }
             if let Some(version) = &displacement.version {
                 if !user.is_root_trusted && !reachability.contains_key(&inode) {

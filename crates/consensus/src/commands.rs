@@ -10,6 +10,7 @@ const MAX_PACKED_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub struct CommandQueue {
     commands: Vec<Bytes>,
+    byte_count: usize,
 }
 
 impl CommandQueue {
@@ -17,11 +18,16 @@ impl CommandQueue {
     pub fn push_command(&mut self, command: Bytes) -> usize {
         let packed_size = get_packed_size(&command);
         self.commands.push(command);
+        self.byte_count += packed_size;
         packed_size
     }
 
     pub fn is_empty(&self) -> bool {
         self.commands.is_empty()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
     }
 
     /// Empties the queue into the data of as few entries as [`MAX_PACKED_BYTES`] allows.
@@ -45,6 +51,7 @@ impl CommandQueue {
             remaining = &remaining[command_count..];
         }
         self.commands.clear();
+        self.byte_count = 0;
         entries
     }
 }

@@ -60,7 +60,7 @@ impl Consensus {
             self.observe_refusals(node);
             node.handle_tick();
         }
-        if node.groups.iter().any(Group::has_proposals) && self.admit_batch(&self.pacing.last_append_time) {
+        if node.groups.iter().any(Group::has_due_proposals) && self.admit_batch(&self.pacing.last_append_time) {
             node.groups.iter_mut().for_each(Group::append_queued_proposals);
         }
         let mut transfers = Vec::new();

@@ -22,6 +22,8 @@ const HANDOVER_TICKS: usize = 2;
 const LATENCY_RATIO: usize = 4;
 /// With a recent write that was longer, the preferred replica takes over only from a leader that is being replaced.
 const SLOW_WRITE_TICKS: usize = 10;
+/// This many proposed bytes are worth their messages, and do not wait for a commit.
+const FULL_BATCH_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy)]
 struct Handover {
@@ -102,13 +104,19 @@ impl Group {
         self.raft.bcast_append();
     }
 
-    /// Whether there are proposals for [`Self::append_queued_proposals`].
-    pub fn has_proposals(&self) -> bool {
-        self.is_leading() && self.leadership.as_ref().is_some_and(|leadership| !leadership.proposals.is_empty())
+    /// Whether there are proposals for [`Self::append_queued_proposals`]. Small ones wait for the commit of the previous
+    /// entry, so a shard sends one append per round trip at any load, and an idle one waits for nothing.
+    pub fn has_due_proposals(&self) -> bool {
+        let is_committed = self.raft.raft_log.committed == self.raft.raft_log.last_index();
+        let is_due =
+            |queue: &CommandQueue| !queue.is_empty() && is_committed || queue.get_byte_count() >= FULL_BATCH_BYTES;
+        self.is_leading() && self.leadership.as_ref().is_some_and(|leadership| is_due(&leadership.proposals))
     }
 
     pub fn append_queued_proposals(&mut self) {
-        if let Some(leadership) = self.get_leadership().filter(|leadership| !leadership.proposals.is_empty()) {
+        if self.has_due_proposals()
+            && let Some(leadership) = &mut self.leadership
+        {
             let data = leadership.proposals.pack_entries();
             self.append_proposals(data);
         }

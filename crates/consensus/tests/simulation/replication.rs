@@ -289,7 +289,7 @@ fn a_group_without_a_quorum_does_not_prevent_trimming() {
         cluster.cut_power(1);
         cluster.cut_power(2);
         assert!(cluster.get_machine(0).propose_command(SHARD, 100));
-        cluster.run_load(200, from_millis(30_000)).await;
+        cluster.run_load(200, from_millis(40_000)).await;
         let status = cluster.get_status(0);
         assert!(status.groups[0].commit_index < status.groups[0].last_index);
         assert!(status.checkpoint_count > 20 && status.log_bytes < 128 << 10, "{status:?}");

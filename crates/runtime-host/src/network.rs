@@ -217,8 +217,8 @@ impl HostNetwork {
             Route { destination, node_name, address: gateway.unwrap_or(address).into(), preamble, idle_timeout };
 
         let (peer, handshaker) = (Rc::new(Peer::default()), self.handshaker.clone());
-        let (connector, timer) = (peer.clone(), peer.clone());
-        self.spawn_task(async move { connector.maintain_connection(handshaker, route).await });
+        let (connector, timer, dispatcher) = (peer.clone(), peer.clone(), self.dispatcher.clone());
+        self.spawn_task(async move { connector.maintain_connection(handshaker, route, &dispatcher).await });
         self.spawn_task(async move { timer.calls.expire_calls().await });
         self.peers.borrow_mut().insert(key, peer.clone());
         Some(peer)
@@ -234,6 +234,12 @@ impl HostNetwork {
     ) -> Result<(), CallError> {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(CallError::Rejected);
+        }
+        if let (Service::Raft, None, Identity::Node(node)) = (service, &call, self.identity)
+            && let Some(queue) = self.dispatcher.return_paths.find_queue(node, destination.node)
+        {
+            queue.push_frame(Frame::Request { call: None, service, payload });
+            return Ok(());
         }
         let register_call = |calls: &PendingCalls| match call {
             None => Ok(None),

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{Either, select};
-use pandofs_transport::{CallError, LoopAddress};
+use pandofs_transport::{CallError, LoopAddress, NodeId, Role, Service};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -20,7 +20,8 @@ use tokio::time::{sleep, timeout};
 use crate::GatewayPreamble;
 use crate::calls::PendingCalls;
 use crate::connection::{Side, run_connection};
-use crate::frame::{Frame, create_protocol_error};
+use crate::dispatch::Dispatcher;
+use crate::frame::{Frame, Reply, create_protocol_error};
 use crate::handshake::{Handshaker, Stream};
 use crate::send_queue::SendQueue;
 
@@ -76,7 +77,7 @@ impl Peer {
     }
 
     /// Never returns.
-    pub async fn maintain_connection(&self, handshaker: Rc<Handshaker>, route: Route) {
+    pub async fn maintain_connection(&self, handshaker: Rc<Handshaker>, route: Route, dispatcher: &Dispatcher) {
         let mut backoff = MINIMUM_BACKOFF;
         // Retries log a cause only once.
         let mut last_error_kind = None;
@@ -94,7 +95,7 @@ impl Peer {
                     self.set_unreachable(false);
                     let certificate = handshaker.get_peer_certificate(&stream);
                     let connection = run_connection(stream, Side::Dialer(&self.calls), &self.queue, |frame| {
-                        self.handle_frame(frame)
+                        self.handle_frame(frame, route.destination.node, dispatcher)
                     });
                     let connection = pin!(certificate.run_until_revoked(connection));
                     let idle = pin!(self.wait_until_idle(route.idle_timeout));
@@ -134,10 +135,14 @@ impl Peer {
         self.has_refused_request.set(is_unreachable);
     }
 
-    fn handle_frame(&self, frame: Frame) -> io::Result<()> {
+    /// The handshake has verified that `node` is the other end.
+    fn handle_frame(&self, frame: Frame, node: NodeId, dispatcher: &Dispatcher) -> io::Result<()> {
         match frame {
             Frame::Ping => {}
             Frame::Reply { call, reply } => self.calls.complete_call(call, reply),
+            Frame::Request { call: None, service: Service::Raft, payload } => {
+                dispatcher.dispatch_request(Role::Node(node), Service::Raft, payload, None::<fn(Reply)>);
+            }
             Frame::Request { .. } => return Err(create_protocol_error("the acceptor sent a request".into())),
         }
         Ok(())

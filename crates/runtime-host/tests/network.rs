@@ -97,6 +97,30 @@ fn payloads_of_all_sizes_are_multiplexed() {
 }
 
 #[test]
+fn raft_packets_return_on_the_connection_of_the_lower_node() {
+    run_test(async |cluster| {
+        // This node does not listen, so no other connection can reach it.
+        let lower = HostNetwork::new(&cluster.directory, Identity::Node(LOCAL)).unwrap();
+        let higher = cluster.start_echo_node(NEIGHBOR, Service::Merge).await;
+        let (responder, caller_role) = (Rc::downgrade(&higher), Rc::new(RefCell::new(None)));
+        let send_back = move |request: Request| {
+            responder.upgrade().unwrap().send_message(LOCAL.into(), Service::Raft, request.payload);
+        };
+        higher.register_handler(Service::Raft, Rc::new(send_back));
+        let recorded_role = caller_role.clone();
+        lower.register_handler(
+            Service::Raft,
+            Rc::new(move |request| _ = recorded_role.replace(Some(request.caller.role))),
+        );
+        while caller_role.borrow().is_none() {
+            lower.send_message(NEIGHBOR.into(), Service::Raft, "packet".into());
+            sleep(Duration::from_millis(5)).await;
+        }
+        assert_eq!(caller_role.take(), Some(Role::Node(NEIGHBOR)));
+    });
+}
+
+#[test]
 fn messages_arrive_in_order_and_never_synchronously() {
     run_test(async |cluster| {
         let server = cluster.start_echo_node(LOCAL, Service::Merge).await;

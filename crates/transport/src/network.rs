@@ -131,8 +131,9 @@ pub type Handler = Rc<dyn Fn(Request)>;
 
 /// Authenticated, multiplexed RPC. Messages can be lost, delayed, duplicated or reordered; between failures, those
 /// from one sender to one event loop arrive in order. The exceptions have their own connections:
-/// [`Service::RaftTransfer`] is ordered only with itself, and [`Service::ChunkTransfer`] is unordered. A handler is
-/// never invoked from within `call` or `send_message`, even if the destination is the sender.
+/// [`Service::RaftTransfer`] is ordered only with itself, [`Service::ChunkTransfer`] is unordered, and [`Service::Raft`] can
+/// change its connection. A handler is never invoked from within `call` or `send_message`, even if the destination is the
+/// sender.
 pub trait Network {
     /// Queues the request at once, before the returned future is polled.
     fn call(

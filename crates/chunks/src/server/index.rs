@@ -347,3 +347,45 @@ impl Index {
         rows.iter().filter_map(|(key, value)| decode_row(key, value)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pandofs_transport::{ChunkNodes, NodeAddresses, NodeRecord, NodeState, Placement, Replica, ReplicaMove};
+
+    use super::*;
+
+    #[test]
+    fn site_map_row_has_its_stored_encoding() {
+        let create_node = |state, addresses| NodeRecord { name: "n".into(), addresses, state, chunk_epoch: 6 };
+        let addresses = NodeAddresses { metadata: "m".into(), data: "d".into() };
+        let replicas = [1, 2, 3].map(|node_index| Replica { node_index, generation: 4 });
+        let replica_moves = [
+            None,
+            Some(ReplicaMove::Learning { rank: 1, node_index: 5 }),
+            Some(ReplicaMove::Promoting { rank: 1, predecessor: replicas[0], successor_session: 7 }),
+        ];
+        let map = SiteMap {
+            version: 9,
+            nodes: vec![
+                create_node(NodeState::Active, Some(addresses)),
+                create_node(NodeState::Dead, None),
+                create_node(NodeState::Draining, None),
+                create_node(NodeState::Removed, None),
+            ],
+            placements: replica_moves.map(|replica_move| Placement { replicas, leader_rank: 2, replica_move }).into(),
+            chunk_nodes: ChunkNodes { epoch: 8, current: vec![1, 2, 3], previous: vec![vec![0, 1, 2]] },
+        };
+        let stored: [&[u8]; 8] = [
+            &[9, 4, 1, b'n', 1, 1, b'm', 1, b'd', 0, 6],
+            &[1, b'n', 0, 1, 6],
+            &[1, b'n', 0, 2, 6],
+            &[1, b'n', 0, 3, 6],
+            &[3, 1, 4, 2, 4, 3, 4, 2, 0],
+            &[1, 4, 2, 4, 3, 4, 2, 1, 0, 1, 5],
+            &[1, 4, 2, 4, 3, 4, 2, 1, 1, 1, 1, 4, 7],
+            &[8, 3, 1, 2, 3, 1, 3, 0, 1, 2],
+        ];
+        assert_eq!((MAP_KEY, &encode(&map)[..]), ([10], &stored.concat()[..]));
+        assert_eq!(decode::<SiteMap>(&stored.concat()).unwrap(), map);
+    }
+}

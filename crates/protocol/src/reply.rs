@@ -102,7 +102,8 @@ pub enum CommitOutcome {
 pub enum GroupOutcome {
     /// One element for each commit, as in [`CommitOutcome::Committed`].
     Committed(Vec<Attributes>),
-    /// Nothing changed. Each element is the index of a commit that cannot take effect, and the result that it has alone.
+    /// No content changed. Each element is the index of a commit that cannot take effect, and the result that it has
+    /// alone. Without elements, the node has pinned some of the files, and the client repeats the group.
     Refused(Vec<(usize, Result<CommitOutcome, Error>)>),
 }
 

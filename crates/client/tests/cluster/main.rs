@@ -2,6 +2,7 @@
 
 mod cache;
 mod cache_splits;
+mod commit_groups;
 mod conflicts;
 mod data_collection;
 mod fallbacks;

@@ -60,6 +60,11 @@ pub enum Call {
     PinDirectory {
         inode: Inode,
     },
+    /// Gives a revived file or a conflict copy a link of its own, as its first write would. The plan for any other file
+    /// is empty.
+    PinFile {
+        inode: Inode,
+    },
     /// `unlink` or `rmdir`.
     RemoveEntry {
         location: Location,

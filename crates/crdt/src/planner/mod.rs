@@ -162,6 +162,7 @@ impl Intent {
                 intent.source = reader.find_unplaced_entry(*inode)?.filter(|entry| entry.claim.copy_of.is_some());
             }
             Call::SetDirectoryAttributes { .. } | Call::PinDirectory { .. } => {}
+            Call::PinFile { inode } => intent.source = reader.find_unplaced_entry(*inode)?,
             Call::LinkFile { inode, target } => {
                 intent.source = reader.find_unplaced_entry(*inode)?;
                 added = Some((target, *inode));
@@ -261,6 +262,7 @@ impl<V: View> Draft<'_, '_, V> {
                 self.emit_operation(*inode, NO_PARENTS, Change::DirectoryAttributes(update.clone()))
             }
             Call::PinDirectory { inode } => self.pin_popped_ancestors(&[], *inode),
+            Call::PinFile { .. } => Ok(()),
             Call::LinkFile { inode, .. } => self.link_file(*inode, get_target()?),
             Call::RemoveEntry { .. } => self.remove_entry(get_source()?, [Some(get_source()?.location.parent), None]),
             Call::RenameEntry { .. } => {

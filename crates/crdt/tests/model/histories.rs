@@ -165,7 +165,10 @@ impl History<'_> {
                 let links = listing.values_mut().filter(|(other, _)| *other == inode);
                 links.fold(None, |_, (_, previous)| previous.replace(content.clone()))
             }
-            Call::SetFileAttributes { .. } | Call::SetDirectoryAttributes { .. } | Call::PinDirectory { .. } => None,
+            Call::SetFileAttributes { .. }
+            | Call::SetDirectoryAttributes { .. }
+            | Call::PinDirectory { .. }
+            | Call::PinFile { .. } => None,
             Call::LinkFile { inode, target } => {
                 let item = listing.values().find(|(other, _)| *other == inode)?.clone();
                 listing.insert(target, item)?.1

@@ -1,7 +1,9 @@
 //! Commits of several files that take effect together, because the edits of each depend on those of the others.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
+use pandofs_crdt::{Call, EntryChange, Inode, NameGroup, Plan, View};
 use pandofs_protocol::limits::{MAX_GROUP_COMMIT_COUNT, MAX_GROUP_COUNT};
 use pandofs_protocol::{Commit, Credentials, Error, GroupOutcome};
 use pandofs_transport::Role;
@@ -44,8 +46,37 @@ impl Mutation<'_, '_> {
         // Planning can fail, so all of it precedes the first write.
         let plans = Vec::from_iter(calls.iter().map(|(_, call)| self.create_plan(call)));
         let plans = plans.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let with_entries = calls.iter().zip(&plans).filter(|(_, plan)| !plan.entries.is_empty());
+        let pins = self.plan_disjoint_pins(with_entries.map(|((inode, _), _)| *inode))?;
+        if !pins.is_empty() {
+            pins.iter().map(|plan| self.apply_plan(plan)).fold(Ok(()), Result::and)?;
+            return Ok(GroupOutcome::Refused(Vec::new()));
+        }
         plans.iter().map(|plan| self.apply_plan(plan)).fold(Ok(()), Result::and)?;
         let files = plans.into_iter().zip(calls).map(|(plan, (inode, _))| take_file(plan, inode).get_attributes());
         Ok(GroupOutcome::Committed(files.collect()))
+    }
+
+    /// Plans the pins of the revived files and conflict copies among `inodes`. A pin also changes other records and names,
+    /// which the plan of another file would overwrite. So the pins take effect before the group, and each transaction has
+    /// only those that change different rows.
+    fn plan_disjoint_pins(&mut self, inodes: impl Iterator<Item = Inode>) -> CallResult<Vec<Plan>> {
+        let (mut pins, mut changed_records, mut changed_groups) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for inode in inodes {
+            let plan = self.create_plan(&Call::PinFile { inode })?;
+            let records = BTreeSet::from_iter(plan.operations.iter().map(|operation| operation.inode));
+            let mut groups = BTreeSet::new();
+            for EntryChange { location, .. } in &plan.entries {
+                let parent =
+                    self.read_parent_union(location)?.map_or(location.parent, |union| union.get_representative());
+                groups.insert(NameGroup { parent, ..location.get_group() });
+            }
+            if !records.is_empty() && records.is_disjoint(&changed_records) && groups.is_disjoint(&changed_groups) {
+                changed_records.extend(records);
+                changed_groups.extend(groups);
+                pins.push(plan);
+            }
+        }
+        Ok(pins)
     }
 }

@@ -1,0 +1,119 @@
+//! Groups of commits that change the same record or the same names.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pandofs_client::{Client, File, Inode, OpenOptions};
+use pandofs_crdt::testing::mask_suffix_ids;
+use pandofs_fsck::check_cluster;
+use pandofs_server::NodeOptions;
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, open_path, run_test, run_test_with_sites};
+
+async fn merge_sites(fixture: &Fixture) {
+    fixture.cluster.simulation.heal_network();
+    fixture.cluster.wait_for_replication().await;
+}
+
+/// Creates `d/f` with one conflict copy for each site but the last, which has the newest version.
+async fn create_conflict_copies(fixture: &Fixture) -> Client {
+    let (client, sites) = (fixture.create_client(AUSTIN), Vec::from_iter(fixture.cluster.layout.list_sites()));
+    client.create_directories(b"d", 0o755).await.unwrap();
+    client.write_file(b"d/f", b"base").await.unwrap();
+    merge_sites(fixture).await;
+    fixture.cluster.simulation.partition_sites(&Vec::from_iter(sites.chunks(1)));
+    for site in sites {
+        fixture.create_client(site).write_file(b"d/f", site.0.to_string().as_bytes()).await.unwrap();
+        fixture.cluster.simulation.sleep(Duration::from_secs(1)).await;
+    }
+    merge_sites(fixture).await;
+    client
+}
+
+/// `paths` are in `d`, and have no suffix ids.
+async fn open_files(client: &Client, paths: &[&str]) -> Vec<File> {
+    let names = list_names(client, client.resolve_path(b"d").await.unwrap()).await;
+    let find_path =
+        |path: &&str| names.iter().map(|name| format!("d/{name}")).find(|each| mask_suffix_ids(each) == *path);
+    let paths = Vec::from_iter(paths.iter().map(|path| find_path(path).unwrap()));
+    join_all(paths.iter().map(|path| open_path(client, path, OpenOptions::WRITE))).await
+}
+
+async fn write_in_turn(files: &[File]) {
+    for (offset, data) in [(1, b"a"), (2, b"b")] {
+        for file in files {
+            file.write_at(offset, data).await.unwrap();
+        }
+    }
+}
+
+/// Commits `files` as one group, and returns `NAME=CONTENT` for each file in `d`.
+async fn commit_files(fixture: &Fixture, files: &[File]) -> Vec<String> {
+    for file in files {
+        file.sync().await.unwrap();
+    }
+    let actual = fixture.read_converged_files("d").await;
+    assert_eq!(Vec::from_iter(check_cluster(&fixture.cluster.administrator).await.list_problems()), [""; 0]);
+    actual.iter().map(|(name, content)| format!("{}={}", mask_suffix_ids(name), content.escape_ascii())).collect()
+}
+
+#[test]
+fn a_file_and_its_conflict_copies_are_committed_together() {
+    let [file, first_copy, second_copy] = ["d/f", "d/f.conflict-austin", "d/f.conflict-munich"];
+    for (paths, expected) in [
+        (&[file, first_copy][..], ["f=2ab", "f.conflict-austin=0ab", "f.conflict-munich=1"]),
+        (&[first_copy, file], ["f=2ab", "f.conflict-austin=0ab", "f.conflict-munich=1"]),
+        (&[first_copy, second_copy], ["f=2", "f.conflict-austin=0ab", "f.conflict-munich=1ab"]),
+    ] {
+        run_test_with_sites(1, &["austin", "munich", "sydney"], NodeOptions::default(), async |fixture| {
+            let files = open_files(&create_conflict_copies(&fixture).await, paths).await;
+            write_in_turn(&files).await;
+            assert_eq!(commit_files(&fixture, &files).await, expected);
+        });
+    }
+}
+
+#[test]
+fn revived_files_in_a_revived_directory_are_committed_together() {
+    run_test(2, async |fixture| {
+        let (austin, munich) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+        let directory = austin.create_directories(b"d", 0o755).await.unwrap();
+        for name in [b"f", b"g"] {
+            austin.create_file(directory, name, 0o644, b"base").await.unwrap();
+        }
+        merge_sites(&fixture).await;
+        fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+        for name in ["f", "g"] {
+            austin.write_file(format!("d/{name}").as_bytes(), name.as_bytes()).await.unwrap();
+            munich.remove_file(directory, name.as_bytes()).await.unwrap();
+        }
+        munich.remove_directory(Inode::ROOT, b"d").await.unwrap();
+        merge_sites(&fixture).await;
+        let files = open_files(&austin, &["d/f", "d/g"]).await;
+        write_in_turn(&files).await;
+        assert_eq!(commit_files(&fixture, &files).await, ["f=fab", "g=gab"]);
+    });
+}
+
+#[test]
+fn files_of_one_name_group_both_get_a_conflict_copy() {
+    run_test(3, async |fixture| {
+        let (austin, munich) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+        let paths = ["d/f", "d/f.conflict-old"];
+        austin.create_directories(b"d", 0o755).await.unwrap();
+        for path in paths {
+            austin.write_file(path.as_bytes(), b"0").await.unwrap();
+        }
+        merge_sites(&fixture).await;
+        fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+        for path in paths {
+            munich.write_file(path.as_bytes(), b"1").await.unwrap();
+        }
+        // The merge is faster than the timer that commits unsaved edits.
+        let files = open_files(&austin, &paths).await;
+        write_in_turn(&files).await;
+        merge_sites(&fixture).await;
+        let expected = ["f=0ab", "f.conflict-munich=1", "f.conflict-old=0ab", "f.conflict-old.conflict-munich=1"];
+        assert_eq!(commit_files(&fixture, &files).await, expected);
+    });
+}

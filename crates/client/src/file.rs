@@ -293,7 +293,8 @@ impl File {
         self.get_caller().commit_edits(&self.state, Trigger::Call).await
     }
 
-    /// Saves the edits, if the handle is writable, and releases its locks. After an error they are discarded with the last handle.
+    /// Saves the edits, if the handle is writable, and releases its locks. After an error their outcome is unknown: they are
+    /// discarded once no handle and no running call of this client refers to them.
     pub async fn close(mut self) -> Result<(), Error> {
         let released = self.release_locks().await;
         let saved = if self.is_writable() { self.sync().await } else { Ok(()) };

@@ -16,12 +16,12 @@ use std::time::Duration;
 
 use futures_util::future::{OptionFuture, join, join_all, join3, join5};
 pub use ledger::Ledgers;
-use pandofs_client::{Client, Credentials, Error, Inode, LeasePolicy, NamespaceError, OpenOptions};
+use pandofs_client::{Client, Credentials, Error, File, Inode, LeasePolicy, NamespaceError, OpenOptions};
 use pandofs_progress::wait_for_replication;
 use pandofs_runtime::probe;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
-use pandofs_transport::SiteId;
+use pandofs_transport::{ShardId, SiteId};
 
 use self::appends::Appends;
 use self::attributes::AttributeRaces;
@@ -254,5 +254,16 @@ async fn create_top_directory(client: &Client, name: &str) -> Inode {
 async fn write_line(client: &Client, inode: Inode, line: &str, truncate: bool) -> Result<(), Error> {
     let file = client.open_file(inode, OpenOptions { truncate, ..OpenOptions::WRITE }).await?;
     let result = file.append(line.as_bytes()).await;
-    file.close().await.and(result)
+    close_file(file).await.and(result)
+}
+
+/// The outcome of a failed `close` is unknown, as P1 states: another call of the client can still commit the edits.
+async fn close_file(file: File) -> Result<(), Error> {
+    let result = file.close().await;
+    match result {
+        Err(error) if !error.is_not_found() && Effect::from_result(&result) == Effect::NotApplied => {
+            Err(Error::OutcomeUnknown { shard: ShardId::TOPOLOGY })
+        }
+        _ => result,
+    }
 }

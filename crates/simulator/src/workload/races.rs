@@ -9,7 +9,7 @@ use pandofs_runtime::probe;
 use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
-use super::{Effect, FILE_MODE, create_top_directory};
+use super::{Effect, FILE_MODE, close_file, create_top_directory};
 use crate::random::Random;
 
 const MAX_CALL_DELAY: Duration = Duration::from_millis(300);
@@ -66,7 +66,7 @@ impl Races {
         let file = race.editor.open_file(race.inode, OpenOptions::WRITE).await?;
         self.random.sleep(self.random.generate_duration(MAX_CALL_DELAY)).await;
         let result = file.write_at(0, race.name.as_bytes()).await;
-        file.close().await.and(result)
+        close_file(file).await.and(result)
     }
 
     async fn unlink_file(&self, race: &Race) -> Result<(), Error> {

@@ -44,8 +44,11 @@ each path before a release. That costs a lookup across shards for every remote d
 A renamed file can have two candidates: its own last version, and the file that it replaced. For `rsync` the first is half a
 temporary file; for `mv log log.1` it is the only copy of the log. Nothing tells them apart, so both are kept.
 
-A periodic commit looks like an `fsync`. So a large file that is rewritten in place can fall back to a prefix of the new content, as after
-a local crash. A flag in the operation could tell them apart.
+A commit in the middle of a write looks like an `fsync`. That seemed rare, and was first left as a limit. But a mount orders its
+writes, so one unrelated `touch` commits the first 512 KiB of every `cp`, and that fragment replaced the old content. Recovery
+now checks whether the next version shares chunks with the newest complete one, and then keeps the content from before the
+rewrite too. Sizes and times decide only which gets the name. A flag in the operation would decide that exactly, but would
+not cover `echo header > f; cat body >> f`.
 
 Restoring by path can reveal a private file to whoever made its replacement. The old owner therefore returns with the content, and the
 mode is the intersection of both. That first missed a readable file in a private directory that is swapped for a public one, or

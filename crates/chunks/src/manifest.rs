@@ -229,6 +229,17 @@ impl Manifest {
         self.root.is_none().then(|| self.encoded.slice(self.encoded.len() - self.size as usize..))
     }
 
+    /// Whether this version keeps bytes of `earlier`. `None` if only their pages could tell.
+    pub fn shares_content(&self, earlier: &Self) -> Option<bool> {
+        let chunks = match (self.get_inline_content(), earlier.get_inline_content()) {
+            (Some(content), Some(prefix)) => return Some(content.starts_with(&prefix)),
+            (None, Some(prefix)) => vec![ChunkId::compute(&prefix)],
+            _ => earlier.get_root().iter().map(|entry| entry.chunk).collect(),
+        };
+        let is_shared = self.get_root().iter().any(|entry| chunks.contains(&entry.chunk));
+        (is_shared || split_root(self.get_root()).0.is_empty()).then_some(is_shared)
+    }
+
     pub(crate) fn get_root(&self) -> &[Entry] {
         self.root.as_deref().unwrap_or_default()
     }

@@ -6,10 +6,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
 use pandofs_protocol::{
     Call, DisplacedVersion, Displacement, DisplacementFilter, Location, Ownership, is_directory_inode,
@@ -25,6 +26,10 @@ const PROBE_CONCURRENCY: usize = 32;
 const MAX_FILTER_LENGTH: usize = 4096;
 /// The time until which a directory that still has its path has had it.
 const PRESENT: u64 = u64::MAX;
+/// A mount commits the output of a running program at least every 5 s, so an older version was a result of its own.
+const MAX_FRAGMENT_TIME: Duration = Duration::from_secs(10);
+/// What is compared at each end of a version.
+const SAMPLE_BYTES: u64 = 4096;
 
 /// Content of which some site holds all data.
 #[derive(Clone, Debug)]
@@ -41,8 +46,8 @@ pub(crate) struct CompleteVersion {
 pub(crate) struct Fallback {
     /// What the path has last held in full.
     pub content: Option<CompleteVersion>,
-    /// If both the file and a former occupant of its path have a complete version, and either can be the one that the
-    /// user needs: the one that is not `content`.
+    /// A second version that can be the one that the user needs: either can be a fragment of the incomplete version, or
+    /// belong to another file.
     pub alternative: Option<CompleteVersion>,
 }
 
@@ -105,7 +110,10 @@ impl History {
     /// From the newest to the oldest, each with the last time at which it was displaced.
     fn list_versions(&self, inodes: impl IntoIterator<Item = Inode>) -> Vec<&(DisplacedVersion, u64)> {
         let mut versions = Vec::from_iter(inodes.into_iter().filter_map(|inode| self.versions.get(&inode)).flatten());
-        versions.retain(|(version, _)| !version.manifest.is_empty());
+        let has_data = |version: &DisplacedVersion| {
+            Manifest::decode(version.manifest.clone()).is_ok_and(|manifest| manifest.get_allocated_bytes() > 0)
+        };
+        versions.retain(|(version, _)| has_data(version));
         versions.sort_by_key(|(version, time)| Reverse((version.timestamp, *time)));
         versions.dedup_by_key(|(version, _)| version.timestamp);
         versions
@@ -228,8 +236,8 @@ impl Client {
         Ok(occupants)
     }
 
-    /// Considers the versions that one of `holders` has in full. Empty versions are passed over, because a truncation is
-    /// usually the first step of the write that is incomplete.
+    /// Considers the versions that one of `holders` has in full. Those without data are passed over, because a truncation
+    /// is usually the first step of the write that is incomplete.
     pub(crate) async fn find_fallback(
         &self,
         file: &IncompleteFile,
@@ -242,7 +250,7 @@ impl Client {
         let candidates = own_versions
             .iter()
             .map(|(version, time)| (version, None, history.has_moved(file, file.list_own_inodes(), *time)));
-        let own = self.find_complete_version(candidates, holders).await?;
+        let own = pin!(self.list_complete_versions(candidates.clone(), holders)).try_next().await?;
 
         let former_versions = history.occupants[&file.inode].iter().flat_map(|&occupant| {
             let versions = history.list_versions([occupant.inode]).into_iter();
@@ -251,28 +259,79 @@ impl Client {
                 (version, Some(occupant), is_relocated)
             })
         });
-        let former = self.find_complete_version(former_versions, holders).await?;
+        let former = pin!(self.list_complete_versions(former_versions, holders)).try_next().await?;
 
-        let (Some(own), Some(former)) = (&own, &former) else {
-            return Ok(Fallback { content: own.or(former), alternative: None });
-        };
-        let overwritten_at = own_versions.iter().find(|(version, _)| *version == own.version).map(|(_, time)| *time);
-        let (content, alternative) = match overwritten_at > former.former_occupant.map(|occupant| occupant.until) {
-            // A smaller version can be the beginning of the incomplete one.
-            true => (own, Some(former).filter(|_| own.manifest.get_size() < file.size)),
-            false => (former, Some(own)),
+        let Some(own) = own else { return Ok(Fallback { content: former, alternative: None }) };
+
+        let index = own_versions.iter().position(|(version, _)| *version == own.version).unwrap_or(0);
+        let overwritten_at = own_versions[index].1;
+        let successor = index.checked_sub(1).map(|index| Manifest::decode(own_versions[index].0.manifest.clone()));
+        let is_extended = successor
+            .as_ref()
+            .map_or(Ok(&file.manifest), Result::as_ref)
+            .map_err(|error| *error)?
+            .shares_content(&own.manifest);
+        let (own_bytes, incomplete_bytes) = (own.manifest.get_allocated_bytes(), file.manifest.get_allocated_bytes());
+        let may_be_fragment = own_bytes < incomplete_bytes && is_extended != Some(false);
+        let is_fragment = is_extended == Some(true)
+            && 2 * own_bytes <= incomplete_bytes
+            && Duration::from_nanos(overwritten_at.saturating_sub(own.version.timestamp.time)) < MAX_FRAGMENT_TIME;
+        let has_replaced_former = former
+            .as_ref()
+            .and_then(|former| former.former_occupant)
+            .is_some_and(|occupant| overwritten_at <= occupant.until);
+        let (content, alternative) = match former {
+            Some(former) if has_replaced_former => (former, Some(own)),
+            _ if !may_be_fragment => (own, None),
+            former => match self.find_rewritten_version(&own, candidates.skip(index + 1), holders).await?.or(former) {
+                Some(rewritten) if is_fragment => (rewritten, Some(own)),
+                rewritten => (own, rewritten),
+            },
         };
         let alternative = alternative.filter(|alternative| alternative.manifest != content.manifest);
-        Ok(Fallback { content: Some(content.clone()), alternative: alternative.cloned() })
+        Ok(Fallback { content: Some(content), alternative })
+    }
+
+    /// The newest complete one of the older `candidates` that is not an earlier stage of `newest`.
+    async fn find_rewritten_version<'a>(
+        &'a self,
+        newest: &CompleteVersion,
+        candidates: impl Iterator<Item = (&'a DisplacedVersion, Option<Occupant>, bool)> + 'a,
+        holders: &'a [SiteId],
+    ) -> Result<Option<CompleteVersion>, Error> {
+        let mut versions = pin!(self.list_complete_versions(candidates, holders));
+        while let Some(version) = versions.try_next().await? {
+            if !self.is_earlier_stage(&version.manifest, &newest.manifest).await? {
+                return Ok(Some(version));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether `later` appears to be `earlier` with bytes appended, or with holes filled.
+    async fn is_earlier_stage(&self, earlier: &Manifest, later: &Manifest) -> Result<bool, Error> {
+        let size = earlier.get_size();
+        if size >= later.get_size() {
+            return Ok(size == later.get_size() && earlier.get_allocated_bytes() < later.get_allocated_bytes());
+        }
+        let (chunks, length) = (&self.shared.chunks, size.min(SAMPLE_BYTES));
+        for offset in [0, size - length] {
+            if chunks.read_range(earlier, offset, length as usize).await?
+                != chunks.read_range(later, offset, length as usize).await?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Each candidate has the fields of a [`CompleteVersion`].
-    async fn find_complete_version(
-        &self,
-        candidates: impl Iterator<Item = (&DisplacedVersion, Option<Occupant>, bool)>,
-        holders: &[SiteId],
-    ) -> Result<Option<CompleteVersion>, Error> {
-        let check_version = async |(version, former_occupant, is_relocated): (&DisplacedVersion, _, _)| {
+    fn list_complete_versions<'a>(
+        &'a self,
+        candidates: impl Iterator<Item = (&'a DisplacedVersion, Option<Occupant>, bool)> + 'a,
+        holders: &'a [SiteId],
+    ) -> impl Stream<Item = Result<CompleteVersion, Error>> + 'a {
+        let check_version = move |(version, former_occupant, is_relocated): (&'a DisplacedVersion, _, _)| async move {
             let manifest = Manifest::decode(version.manifest.clone())?;
             let is_lost = self.shared.chunks.is_content_lost(&manifest, holders).await?;
             Ok((!is_lost).then(|| CompleteVersion {
@@ -283,10 +342,11 @@ impl Client {
             }))
         };
         let user = &self.credentials;
-        let candidates = candidates
-            .filter(|(version, _, is_relocated)| !is_relocated || user.is_root() || user.uid == version.ownership.uid);
+        let candidates = candidates.filter(move |(version, _, is_relocated)| {
+            !is_relocated || user.is_root() || user.uid == version.ownership.uid
+        });
         let results = stream::iter(candidates).map(check_version).buffered(PROBE_CONCURRENCY);
-        pin!(results.try_filter_map(async |version| Ok(version))).try_next().await
+        results.try_filter_map(async |version| Ok(version))
     }
 }
 

@@ -23,6 +23,7 @@ pub struct IncompleteFile {
     /// Its `origin` is the site that wrote the data.
     pub version: VersionId,
     pub size: u64,
+    pub(crate) manifest: Manifest,
     pub(crate) parent: Inode,
     pub(crate) ancestors: Vec<PathComponent>,
     pub(crate) name: Bytes,
@@ -149,9 +150,11 @@ impl Client {
         holders: &[SiteId],
     ) -> Result<Option<IncompleteFile>, Error> {
         let file = self.fetch_file(inode, AccessMask::READ, false).await?;
-        if file.attributes.kind != FileKind::Regular
-            || !self.shared.chunks.is_content_lost(&Manifest::decode(file.content.manifest)?, holders).await?
-        {
+        if file.attributes.kind != FileKind::Regular {
+            return Ok(None);
+        }
+        let manifest = Manifest::decode(file.content.manifest)?;
+        if !self.shared.chunks.is_content_lost(&manifest, holders).await? {
             return Ok(None);
         }
         let (version, size, location) = (file.content.version, file.attributes.size, self.locate_file(inode).await?);
@@ -159,6 +162,7 @@ impl Client {
             inode,
             version,
             size,
+            manifest,
             parent: location.parent,
             ancestors,
             name: location.name,

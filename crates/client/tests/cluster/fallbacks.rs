@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_client::{AttributeChanges, Client, Credentials, Inode, LostFile, recover_lost_files};
+use pandofs_client::{AttributeChanges, Client, Credentials, Inode, LostFile, OpenOptions, recover_lost_files};
 use pandofs_fsck::check_cluster;
 use pandofs_progress::retire_sites;
 use pandofs_protocol::{Call, DisplacementFilter, Reply, Request, Response};
 use pandofs_transport::{Service, SiteId};
 
-use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, rename_path, run_test, run_test_with_sites};
+use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, open_path, rename_path, run_test, run_test_with_sites};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// Exceeds the retention time and the purge of tombstones, followed by two rounds of the chunk collector.
@@ -277,4 +277,63 @@ fn content_from_another_directory_returns_only_to_its_owner() {
             assert_eq!((attributes.mode, attributes.size), (mode, 16_000), "{script}");
         }
     });
+}
+
+#[test]
+fn a_fragment_of_the_lost_version_does_not_replace_the_old_content() {
+    let (old, first, large) = (generate_content("old"), generate_content("first"), generate_content("rest").repeat(8));
+    let appended = [&first[..], &first].concat();
+    // What arrives, whether the rest is appended to it, its length, the expected content, and the expected alternative.
+    let cases = [
+        ("rewrite", true, large.len(), &old[..], Some(&appended[..])),
+        ("recreate", true, large.len(), &old, Some(&appended)),
+        ("header", true, large.len(), &old, Some(b"header")),
+        ("allocate", false, large.len(), &old, None),
+        ("rewrite", true, 5000, &appended, Some(&old)),
+        ("rewrite", false, large.len(), &appended, None),
+    ];
+    for (start, is_appended, length, expected, expected_alternative) in cases {
+        run_test(11, async |fixture| {
+            let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+            let append = async |data: &[u8]| {
+                let file = open_path(&writer, "f", OpenOptions::WRITE).await;
+                file.append(data).await.unwrap();
+                file.close().await.unwrap();
+            };
+            writer.write_file(b"f", &old).await.unwrap();
+            fixture.cluster.wait_for_replication().await;
+            if start == "recreate" {
+                writer.remove_file(Inode::ROOT, b"f").await.unwrap();
+            }
+            match start {
+                "header" => writer.write_file(b"f", b"header").await.unwrap(),
+                "allocate" => {
+                    let file = open_path(&writer, "f", OpenOptions { truncate: true, ..OpenOptions::WRITE }).await;
+                    file.set_size(large.len() as u64).await.unwrap();
+                    file.close().await.unwrap();
+                }
+                _ => {
+                    writer.write_file(b"f", &first).await.unwrap();
+                    append(&first).await;
+                }
+            }
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.drop_wan_file_data();
+            if is_appended {
+                append(&large[..length]).await
+            } else {
+                writer.write_file(b"f", &large).await.unwrap()
+            }
+            fixture.cluster.simulation.sleep(COLLECTION_TIME).await;
+
+            let (context, [file]) = ((start, is_appended, length), &retire_munich(&fixture).await[..]) else {
+                panic!()
+            };
+            assert!(reader.read_file(b"f").await.unwrap() == expected, "{context:?}");
+            assert_eq!(file.alternative_path.is_some(), expected_alternative.is_some(), "{context:?}");
+            if let Some((path, expected)) = file.alternative_path.as_ref().zip(expected_alternative) {
+                assert!(reader.read_file(path).await.unwrap() == expected, "{context:?}");
+            }
+        });
+    }
 }

@@ -152,6 +152,10 @@ impl Fetcher {
             (failure_count, may_abandon) = (0, true);
             let was_full = class.queue.borrow().is_full();
             let has_items = class.queue.borrow_mut().complete_items(key, through);
+            // A large version that is already replaced can be a fragment, which is no substitute for what it has displaced.
+            if has_items && class_index > 0 {
+                self.get_progress().skipped.update(|skipped| skipped.max(through));
+            }
             self.publish_progress();
             if was_full {
                 self.get_progress().scan_unblocked.notify_one();

@@ -25,7 +25,8 @@ pub enum DirectoryState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PlacementTimestamp {
     pub base: Timestamp,
-    /// For a pin: the number of consecutive pins up to this one, and the timestamp of its operation.
+    /// For a pin: the number of consecutive pins up to this one, and the timestamp of its operation. The number is 0 for
+    /// the pin that sets [`Creation::shared_class`], which loses to all others.
     pub pin: Option<(u32, Timestamp)>,
 }
 
@@ -40,6 +41,9 @@ impl PlacementTimestamp {
 pub struct Creation {
     pub timestamp: Timestamp,
     pub class: AccessClass,
+    /// Set by [`Call::ShareDirectory`](crate::Call). It replaces `class` while all visible directories with that class
+    /// and name have the same value, so it separates none of them.
+    pub shared_class: Option<AccessClass>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -85,7 +89,7 @@ impl From<(Timestamp, StoredKind, Location)> for Placement {
         let (pin, creation) = match kind {
             StoredKind::Move => (None, None),
             StoredKind::Pin(pin) => (Some(pin), None),
-            StoredKind::Creation(class) => (None, Some(Creation { timestamp: base, class })),
+            StoredKind::Creation(class) => (None, Some(Creation { timestamp: base, class, shared_class: None })),
             StoredKind::CreationPin(pin, creation) => (Some(pin), Some(creation)),
         };
         Self { timestamp: PlacementTimestamp { base, pin }, location, creation }

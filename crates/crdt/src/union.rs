@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Entry, EntryChange, EntrySource, Inode, Location, Name, Ownership, assign_names, is_plain_name};
 
+const SET_GID_BIT: u32 = 0o2000;
+
 /// Directories unite only if they were created with equal classes, so that nobody gains or loses access.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AccessClass {
@@ -21,6 +23,13 @@ pub struct AccessClass {
 }
 
 impl AccessClass {
+    /// The class of `after`, if the change from `before` makes it that of a directory that a group shares: set-group-ID,
+    /// and with the permissions of its owner. `git --shared` makes this change after each `mkdir`.
+    pub fn find_shared_class(before: Ownership, after: Ownership) -> Option<Self> {
+        let is_shared = |class: &Self| !class.has_owner() && class.mode & SET_GID_BIT != 0;
+        Some(Self::from(after)).filter(|class| is_shared(class) && !is_shared(&before.into()))
+    }
+
     pub(crate) fn has_owner(self) -> bool {
         self.uid.is_some()
     }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use pandofs_types::SiteId;
 
 use crate::{
-    AttributeUpdate, CollisionChange, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource, FileKind,
-    FileRecord, FileTime, Inode, LoadedRows, Location, Operation, Ownership, RecordPart, StateChange, Timestamp,
-    Topology, Union, UnionChange,
+    AccessClass, AttributeUpdate, CollisionChange, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource,
+    FileKind, FileRecord, FileTime, Inode, LoadedRows, Location, Operation, Ownership, RecordPart, StateChange,
+    Timestamp, Topology, Union, UnionChange,
 };
 
 /// A local call. Locations are visible names, whose parent may be any member of a union, and a file's
@@ -50,6 +50,12 @@ pub enum Call {
         inode: Inode,
         /// The planner reads no attributes of a directory, so the caller applies [`AttributeUpdate::observe_ownership`].
         update: AttributeUpdate,
+    },
+    /// Lets a directory that is still where `mkdir` put it unite with those of other users, after a change of access for
+    /// which [`AccessClass::find_shared_class`] has returned `class`. It has no visible effect at this site.
+    ShareDirectory {
+        inode: Inode,
+        class: AccessClass,
     },
     LinkFile {
         inode: Inode,

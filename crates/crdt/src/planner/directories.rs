@@ -9,8 +9,8 @@ use super::draft::{Draft, NO_PARENTS, TouchedParents};
 use super::reader::PlanResult;
 use super::{PlanError, TopologyLock, View};
 use crate::{
-    AttributeUpdate, Change, Claim, Creation, DirectoryChange, DirectoryState, Entry, Inode, Location, Name, Ownership,
-    Placement, PlacementTimestamp,
+    AccessClass, AttributeUpdate, Change, Claim, Creation, DirectoryChange, DirectoryState, Entry, Inode, Location,
+    Name, Ownership, Placement, PlacementTimestamp,
 };
 
 impl<V: View> Draft<'_, '_, V> {
@@ -36,12 +36,27 @@ impl<V: View> Draft<'_, '_, V> {
 
     /// A new directory is on no cycle, so its ancestors need neither locks nor pins.
     pub fn make_directory(&mut self, inode: Inode, location: &Location, ownership: Ownership) -> PlanResult<(), V> {
-        let creation = Creation { timestamp: self.get_next_timestamp(), class: ownership.into() };
+        let creation = Creation { timestamp: self.get_next_timestamp(), class: ownership.into(), shared_class: None };
         self.place_directory(inode, location, Some(creation), [Some(location.parent), None])?;
         let time = Some(self.context.wall_time);
         let update =
             AttributeUpdate { ownership: Some(ownership), atime: time, mtime: time, ..AttributeUpdate::default() };
         self.emit_operation(inode, NO_PARENTS, Change::DirectoryAttributes(update))
+    }
+
+    /// The pin has the position and the parent of the `mkdir`, so it changes no cycle and no stable resolution.
+    pub fn share_directory(&mut self, inode: Inode, class: AccessClass) -> PlanResult<(), V> {
+        let Some(mut placement) = self.load_directory(inode)?.placements.last().cloned() else { return Ok(()) };
+        let Some(creation) = placement.creation.as_mut().filter(|creation| creation.class.has_owner()) else {
+            return Ok(());
+        };
+        // Beside another directory of its name, the call could unite the two, which only a merge can do.
+        if placement.timestamp.pin.is_some() || self.reader.read_topology(|each| each.has_name_clash(inode))? {
+            return Ok(());
+        }
+        (creation.shared_class, placement.timestamp.pin) = (Some(class), Some((0, self.get_next_timestamp())));
+        let change = DirectoryChange { placement: Some(placement), ..DirectoryChange::default() };
+        self.emit_operation(inode, NO_PARENTS, Change::Directory(change))
     }
 
     pub fn move_directory(&mut self, claim: &Claim, target: &Location, parents: TouchedParents) -> PlanResult<(), V> {

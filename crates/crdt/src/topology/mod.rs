@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use pandofs_runtime::{HashMap, codec};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use self::child_index::PlacementKey;
 use self::nodes::NodeMap;
@@ -279,6 +280,21 @@ impl Topology {
     /// Whether `inode` is on a cycle that popping has broken, so that moving it can reactivate a placement.
     pub fn is_cycle_member(&self, inode: Inode) -> bool {
         self.pop_log.has_member(inode)
+    }
+
+    /// Whether a visible directory outside the union of `inode` may have been created under its name.
+    pub(crate) fn has_name_clash(&self, inode: Inode) -> bool {
+        self.list_siblings(inode).any(|other| !self.get_members(&inode).contains(&other))
+    }
+
+    /// The other visible directories in the union of the parent of `inode` that have its [`PlacementKey`].
+    fn list_siblings(&self, inode: Inode) -> impl Iterator<Item = Inode> {
+        let edge = self.nodes.get(inode).and_then(|node| Some((node.get_parent()?, node.key)));
+        let siblings = edge.into_iter().flat_map(move |(parent, key)| {
+            let members = SmallVec::<[Inode; 2]>::from(self.get_members(&parent));
+            members.into_iter().flat_map(move |member| self.nodes.list_children(member, key..=key))
+        });
+        siblings.filter(move |&other| other != inode)
     }
 
     pub fn has_visible_child(&self, inode: Inode) -> bool {

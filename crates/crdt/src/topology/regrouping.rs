@@ -14,7 +14,7 @@ use pandofs_runtime::{HashMap, HashSet, probe};
 
 use super::Topology;
 use super::child_index::PlacementKey;
-use crate::{DirectoryState, Inode, Union};
+use crate::{Creation, DirectoryState, Inode, Union};
 
 pub(super) struct Regrouping<'a> {
     /// It has the new records and the previous unions.
@@ -40,6 +40,13 @@ impl<'a> Regrouping<'a> {
         while let Some(inode) = pending.pop() {
             if !visited.insert(inode) {
                 continue;
+            }
+            // Whether a shared class is in effect depends on other directories, which must count as written.
+            if topology
+                .get_placement(inode)
+                .is_some_and(|each| each.creation.is_some_and(|each| each.shared_class.is_some()))
+            {
+                pending.extend(topology.list_siblings(inode));
             }
             let (before, after) = (topology.get_members(&inode), self.resolve_members(inode));
             if before.len() == 1 && after.len() == 1 {
@@ -104,11 +111,10 @@ impl<'a> Regrouping<'a> {
     fn list_members(&self, inode: Inode) -> Vec<Inode> {
         let (topology, mut members) = (self.topology, vec![inode]);
         if let Some((parent, key)) = self.get_edge(inode) {
-            let get_identity = |inode| {
-                topology.get_placement(inode).map(|each| (each.location.name, each.creation.map(|each| each.class)))
-            };
-            let others = self.list_children(&self.members[&parent], key).filter(|&other| other != inode);
-            members.extend(others.filter(|&other| get_identity(other) == get_identity(inode)));
+            members.extend(self.list_children(&self.members[&parent], key).filter(|&other| other != inode));
+            if members.len() > 1 {
+                self.retain_class(&mut members);
+            }
         }
         let mut index = 0;
         while let Some(&member) = members.get(index) {
@@ -119,6 +125,22 @@ impl<'a> Regrouping<'a> {
         let get_age = |inode| topology.get_placement(inode).and_then(|each| Some(each.creation?.timestamp));
         members.sort_by_cached_key(|&member| (get_age(member), member));
         members
+    }
+
+    /// Keeps the `candidates` that have the name and the effective class of the first.
+    fn retain_class(&self, candidates: &mut Vec<Inode>) {
+        let placements =
+            Vec::from_iter(candidates.iter().filter_map(|&each| Some((each, self.topology.get_placement(each)?))));
+        let named = placements.iter().filter(|(_, each)| each.location.name == placements[0].1.location.name);
+        let creations = Vec::from_iter(named.filter_map(|(inode, each)| Some((*inode, each.creation?))));
+        let get_class = |&Creation { class, shared_class, .. }: &Creation| {
+            let is_unanimous =
+                creations.iter().all(|(_, other)| other.class != class || other.shared_class == shared_class);
+            shared_class.filter(|_| is_unanimous).unwrap_or(class)
+        };
+        let members = creations.iter().filter(|(_, each)| get_class(each) == get_class(&creations[0].1));
+        probe!("crdt.shared_classes_united" if members.clone().any(|(_, each)| each.class != creations[0].1.class));
+        *candidates = members.map(|(inode, _)| *inode).collect();
     }
 
     /// The visible children of `parents` that have `key`.

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
 use crate::oracle::{Item, resolve_tree};
-use crate::site::{Access, Interrupt, Listing, Site, create_sites, deliver_batch, synchronize_sites};
+use crate::site::{Access, Interrupt, Listing, OWNERSHIP, Site, create_sites, deliver_batch, synchronize_sites};
 
 const STEP_COUNT: usize = 250;
 
@@ -26,13 +26,14 @@ enum Action {
     /// A write whose base is any version of the file that the site has shown.
     StaleWrite,
     SetAttributes,
+    Share,
     Link,
     Remove,
     RenameFile,
     MoveDirectory,
 }
 
-const PROFILES: [&[(Action, u32)]; 7] = {
+const PROFILES: [&[(Action, u32)]; 9] = {
     use Action::*;
     [
         &[
@@ -51,6 +52,8 @@ const PROFILES: [&[(Action, u32)]; 7] = {
         &[(MkdirCommon, 12), (Create, 6), (Write, 2), (Link, 1), (Remove, 8), (RenameFile, 3), (MoveDirectory, 4)],
         &[(MkdirCommon, 8), (Create, 1), (Remove, 3), (MoveDirectory, 12)],
         &[(MkdirCommon, 8), (Create, 6), (Write, 2), (Remove, 14), (MoveDirectory, 1)],
+        &[(MkdirCommon, 10), (Share, 14), (Create, 4), (Remove, 10), (MoveDirectory, 3)],
+        &[(MkdirCommon, 6), (Share, 4), (Remove, 1), (MoveDirectory, 16)],
     ]
 };
 
@@ -112,6 +115,7 @@ impl History<'_> {
         let is_source = |entry: &&Entry| match action {
             Action::Remove => is_empty(entry),
             Action::SetAttributes => true,
+            Action::Share => entry.claim.is_directory(),
             _ => entry.claim.is_directory() == (action == Action::MoveDirectory),
         };
         let source = entries.iter().filter(is_source).collect::<Vec<_>>().choose(&mut self.rng).copied();
@@ -126,7 +130,7 @@ impl History<'_> {
                     let parent = entry.claim.is_directory().then_some(entry.claim.inode)?;
                     location = Location::new(parent, *["a", "b"].choose(&mut self.rng)?);
                 }
-                let mode = if self.rng.random_bool(0.1) { 0o700 } else { 0o755 };
+                let mode = *[0o700, 0o2775].get(self.rng.random_range(0..10)).unwrap_or(&0o755);
                 (directories.len() < 10).then(|| site.build_mkdir_with_mode(location, mode))
             }
             Action::Mkdir => (replaced.is_none() && directories.len() < 8).then(|| site.build_mkdir(target)),
@@ -143,6 +147,11 @@ impl History<'_> {
                 }
                 Claim { inode, .. } => Call::SetFileAttributes { inode, update },
             }),
+            Action::Share => {
+                let inode = *site.topology.get_members(&source?.claim.inode).choose(&mut self.rng)?;
+                let mode = if self.rng.random_bool(0.1) { 0o2770 } else { 0o2775 };
+                Some(Call::ShareDirectory { inode, class: Ownership { mode, ..OWNERSHIP }.into() })
+            }
             Action::Link => replaced.is_none().then_some(Call::LinkFile { inode: source?.claim.inode, target }),
             Action::Remove => Some(Call::RemoveEntry { location: source?.get_location() }),
             Action::RenameFile | Action::MoveDirectory => {
@@ -167,6 +176,7 @@ impl History<'_> {
             }
             Call::SetFileAttributes { .. }
             | Call::SetDirectoryAttributes { .. }
+            | Call::ShareDirectory { .. }
             | Call::PinDirectory { .. }
             | Call::PinFile { .. } => None,
             Call::LinkFile { inode, target } => {
@@ -275,7 +285,12 @@ impl History<'_> {
 
         let topology = &site.topology;
         let members = Vec::from_iter(actual.values().flat_map(|item| item.members.iter().skip(1).copied()));
+        let get_class = |inode| Some(topology.get_placement(inode)?.creation?.class);
+        let has_other_class = |&member: &Inode| {
+            get_class(topology.get_representative(member)).is_some_and(|class| Some(class) != get_class(member))
+        };
         let cases = [
+            ("union by a shared class", members.iter().any(has_other_class)),
             ("cycle", !topology.list_undone_moves().is_empty()),
             ("union", !members.is_empty()),
             ("popped member", members.iter().any(|&member| topology.is_popped(member))),
@@ -354,6 +369,6 @@ fn random_histories_match_the_oracle_and_converge() {
         assert!(result.is_ok(), "seed {seed} failed");
     }
     println!("{coverage:#?}");
-    assert_eq!(coverage.len(), 17);
+    assert_eq!(coverage.len(), 18);
     assert!(coverage.values().all(|count| *count > 0), "a case was never reached: {coverage:?}");
 }

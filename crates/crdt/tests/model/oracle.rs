@@ -47,7 +47,9 @@ pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMa
     let visible = list_visible_directories(&placements, roots.collect());
     let get_creation_time = |inode: &Inode| directories[inode].iter().map(|(timestamp, _)| *timestamp).min();
     let mut unions: BTreeMap<_, Vec<Inode>> = BTreeMap::new();
-    visible.iter().for_each(|&inode| unions.entry(get_union_key(inode, &placements)).or_default().push(inode));
+    visible
+        .iter()
+        .for_each(|&inode| unions.entry(get_union_key(inode, &placements, &visible)).or_default().push(inode));
     let mut representatives = BTreeMap::from([(Inode::ROOT, Inode::ROOT)]);
     for mut members in unions.into_values() {
         members.sort_by_key(get_creation_time);
@@ -68,12 +70,31 @@ pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMa
 }
 
 /// The nearest directory from `inode` up that unites with no other by its name, and the names and classes below it.
-fn get_union_key(inode: Inode, placements: &BTreeMap<Inode, Placement>) -> (Inode, Vec<(Name, AccessClass)>) {
+fn get_union_key(
+    inode: Inode,
+    placements: &BTreeMap<Inode, Placement>,
+    visible: &BTreeSet<Inode>,
+) -> (Inode, Vec<(Name, AccessClass)>) {
+    let get_parent_key = |location: &Location| get_union_key(location.parent, placements, visible);
+    let get_depth = |location: &Location| {
+        let path = std::iter::successors(Some(location), |each| Some(&placements.get(&each.parent)?.location));
+        path.filter(|each| !each.name.is_empty()).count()
+    };
     match placements.get(&inode) {
-        Some(Placement { location, .. }) if location.name.is_empty() => get_union_key(location.parent, placements),
+        Some(Placement { location, .. }) if location.name.is_empty() => get_parent_key(location),
         Some(Placement { location, creation: Some(creation), .. }) => {
-            let mut key = get_union_key(location.parent, placements);
-            key.1.push((location.name.clone(), creation.class));
+            let mut key = get_parent_key(location);
+            let is_dissenting = |other: &Placement| {
+                other
+                    .creation
+                    .is_some_and(|each| each.class == creation.class && each.shared_class != creation.shared_class)
+                    && other.location.name == location.name
+                    && get_depth(&other.location) == get_depth(location)
+                    && get_parent_key(&other.location) == key
+            };
+            let shared_class =
+                creation.shared_class.filter(|_| !visible.iter().any(|other| is_dissenting(&placements[other])));
+            key.1.push((location.name.clone(), shared_class.unwrap_or(creation.class)));
             key
         }
         _ => (inode, Vec::new()),

@@ -146,7 +146,7 @@ fn placements_have_their_stored_encoding_and_those_of_version_1_never_unite() {
         &[5, 1, 0, 0, 1, 1, b'd'],
         &[5, 1, 0, 1, 2, 9, 0, 0, 1, 1, b'd'],
         &[5, 1, 0, 2, 1, 10, 20, 64, 1, 1, b'd'],
-        &[7, 1, 0, 3, 2, 9, 0, 0, 5, 1, 0, 1, 10, 20, 64, 1, 1, b'd'],
+        &[7, 1, 0, 3, 2, 9, 0, 0, 5, 1, 0, 1, 10, 20, 64, 0, 1, 1, b'd'],
     ];
     let count_members = |encodings: [&[u8]; 2]| {
         let records = [0, 1].map(|index| {

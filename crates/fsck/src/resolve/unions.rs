@@ -1,6 +1,8 @@
 //! The grouping of directories into unions, from the root down.
 
-use pandofs_crdt::{Inode, Placement};
+use std::collections::BTreeMap;
+
+use pandofs_crdt::{Creation, Inode, Location, Placement};
 use pandofs_runtime::HashMap;
 
 /// Passes the members of each directory that users see to `visit`, oldest first. `placements` are the effective ones of
@@ -24,11 +26,20 @@ pub fn group_directories(placements: &HashMap<Inode, &Placement>, mut visit: imp
             }
             index += 1;
         }
+        // By name and class at creation: the shared class, if all such directories have the same one.
+        let mut shared_classes = BTreeMap::new();
+        for Placement { location, creation, .. } in named.iter().map(|inode| placements[inode]) {
+            let Some(Creation { class, shared_class, .. }) = *creation else { continue };
+            shared_classes
+                .entry((&location.name, class))
+                .or_insert(shared_class)
+                .take_if(|other| Some(*other) != shared_class);
+        }
         let get_key = |inode: &Inode| {
-            let Placement { location, creation, .. } = placements[inode];
-            creation.map(|creation| (&location.name, creation.class)).ok_or(*inode)
+            let Placement { location: Location { name, .. }, creation, .. } = placements[inode];
+            creation.map(|Creation { class, .. }| (name, shared_classes[&(name, class)].unwrap_or(class))).ok_or(*inode)
         };
-        named.sort_unstable_by_key(get_key);
+        named.sort_by_cached_key(get_key);
         pending.extend(named.chunk_by(|left, right| get_key(left) == get_key(right)).map(<[Inode]>::to_vec));
         if members[0] != Inode::ROOT {
             members.sort_unstable_by_key(|inode| (placements[inode].creation.map(|each| each.timestamp), *inode));

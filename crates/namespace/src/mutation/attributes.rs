@@ -1,14 +1,16 @@
 //! `chmod`, `chown`, `utimensat` and changes of extended attributes.
 
 use pandofs_crdt::{
-    AttributeUpdate, Attributes as StoredAttributes, Call, Change, FileChange, FileKind, FileUpdate, Inode, Operation,
-    Plan, Stamp, Timestamp,
+    AccessClass, AttributeUpdate, Attributes as StoredAttributes, Call, Change, FileChange, FileKind, FileUpdate,
+    Inode, Location, Operation, Plan, Stamp, Timestamp, TopologyLock, View,
 };
 use pandofs_protocol::{Attributes, Error, is_directory_inode};
-use pandofs_store::Write;
+use pandofs_store::{LockMode, Write};
+use pandofs_transport::ShardId;
 
 use super::{CallResult, Mutation};
 use crate::file::File;
+use crate::locks::{get_creation_lock, get_token_lock};
 use crate::rows::{HeaderDelta, RowKey};
 use crate::writes::write_directory_access_race;
 
@@ -38,7 +40,12 @@ impl Mutation<'_, '_> {
         }
         let mtime_anchor = combined.attributes.mtime.get_anchor(self.service.store.site);
         let update = AttributeUpdate { mtime_anchor, ..authorize(FileKind::Directory, &combined.attributes.common)? };
-        let home = self.state.shards.get_home_shard(inode);
+        let (home, previous) =
+            (self.state.shards.get_home_shard(inode), combined.attributes.common.ownership.get_value());
+        if let Some(class) = update.ownership.and_then(|ownership| AccessClass::find_shared_class(previous, ownership))
+        {
+            members.headers.iter().try_for_each(|&(member, _)| self.share_directory(member, class))?;
+        }
         if let Some(union) = members.union.as_ref().filter(|_| update.ownership.is_some()) {
             let key = RowKey::UnionAccessRace(union.get_representative()).encode();
             self.transaction.write(home, Write::Delete { key });
@@ -53,6 +60,19 @@ impl Mutation<'_, '_> {
             }
         }
         Ok(members.combine_headers().to_attributes(inode, members.union.as_deref()))
+    }
+
+    /// Locks the name as `mkdir` does, so that no merge places another directory there meanwhile.
+    fn share_directory(&mut self, inode: Inode, class: AccessClass) -> CallResult<()> {
+        if inode == Inode::ROOT {
+            return Ok(());
+        }
+        self.lock_topology(TopologyLock::Write(inode))?;
+        let placement = self.state.topology.borrow().get_placement(inode);
+        let Location { parent, name } = placement.ok_or(Error::StaleInode)?.location;
+        self.transaction.lock(ShardId::TOPOLOGY, get_creation_lock(parent, &name), LockMode::Exclusive)?;
+        self.transaction.lock(ShardId::TOPOLOGY, get_token_lock(parent), LockMode::Shared)?;
+        self.execute_call(&Call::ShareDirectory { inode, class }).map(drop)
     }
 
     /// An open handle can change the attributes of a deleted file. That changes no name, so it needs no planner. It is

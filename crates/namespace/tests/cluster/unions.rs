@@ -122,6 +122,34 @@ fn private_member_stays_private_and_is_listed_until_the_next_chmod() {
     });
 }
 
+/// `git --shared` runs `mkdir` and then `chmod`. Sites q and r have one user, whose directories always unite.
+#[test]
+fn directories_of_several_users_unite_once_each_is_shared() {
+    run_test(8, 2, async |cluster, [p, ..]| {
+        let sessions = [(0, 1001), (1, 1002), (2, 1002)].map(|(site_index, uid)| {
+            let mut session = Session::open_as(cluster, site_index, uid, true);
+            session.credentials.gid = 50;
+            session
+        });
+        for (site_index, session) in sessions.iter().enumerate() {
+            for (name, sharing_sites) in [("all", 0..3), ("first", 0..1), ("two", 0..2)] {
+                let directory = session.make_directory(ROOT, name).await.unwrap();
+                if sharing_sites.contains(&site_index) {
+                    session.set_mode(directory, 0o2775).await.unwrap();
+                }
+                session.create_file(directory, &site_index.to_string(), "").await.unwrap();
+            }
+        }
+        merge_sites(cluster).await;
+        assert_eq!(list_names(&p, ROOT).await, ["all", "first", "first.conflict-q", "two", "two.conflict-q"]);
+        let directory = p.look_up(ROOT, "all").await.unwrap();
+        assert_eq!(list_names(&p, directory).await, ["0", "1", "2"]);
+        for (session, name) in sessions.iter().zip(["a", "b", "c"]) {
+            session.create_file(directory, name, "").await.unwrap();
+        }
+    });
+}
+
 #[test]
 fn members_keep_the_attributes_of_their_union_when_they_separate() {
     run_test(3, 4000, async |cluster, [p, q, r]| {

@@ -10,7 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use pandofs_client::{Client, Error, Inode, Rename};
+use pandofs_client::{AttributeChanges, Client, Error, Inode, Rename};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
 use pandofs_transport::SiteId;
@@ -21,6 +21,7 @@ use super::{Effect, FILE_MODE, create_top_directory};
 use crate::random::Random;
 
 const DIRECTORY_MODE: u16 = 0o755;
+const SHARED_MODE: u16 = 0o2775;
 const JOB_POLL_COUNT: usize = 4;
 const MAX_PAUSE: Duration = Duration::from_millis(300);
 
@@ -103,7 +104,13 @@ impl Unions {
 
     async fn publish_directory(&self, client: &Client, round: usize, client_index: usize) -> Result<(), Error> {
         let (path, name) = (format!("unions/new-{round}"), format!("published-{round}-{client_index}"));
-        let directory = client.create_directories(format!("{path}/nested").as_bytes(), DIRECTORY_MODE).await?;
+        client.create_directories(path.as_bytes(), DIRECTORY_MODE).await?;
+        let mode = self.random.choose(&[DIRECTORY_MODE, DIRECTORY_MODE, 0o750]);
+        let directory = client.create_directories(format!("{path}/nested").as_bytes(), mode).await?;
+        if self.random.generate_bool(70) {
+            let changes = AttributeChanges { mode: Some(SHARED_MODE), ..AttributeChanges::default() };
+            client.set_attributes(directory, changes).await?;
+        }
         let result = client.create_file(directory, name.as_bytes(), FILE_MODE, b"").await.map(drop);
         self.files.borrow_mut().push((name.clone(), None, get_effect(result)));
         get_effect(client.create_file(directory, b"clashing", FILE_MODE, b"").await.map(drop));

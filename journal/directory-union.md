@@ -1,0 +1,47 @@
+# United directories
+
+Issue 14. The rule is that of `shared/model/directory-union.md`; this records how it is stored, and where it differs.
+
+## Storage
+
+| Option | Result |
+|---|---|
+| The note's containers: rows keyed by a site-local container | A separation moves a member's rows, so it is unbounded after a partition, and every shard needs the mapping |
+| Rows keyed by member, with names assigned by the union | Uniting or separating rewrites every clash, and two runs of one job clash in every file |
+| Rows keyed by member, named as if alone, and overlaid when read | Chosen. Separating 700 + 700 clashing files writes 2 entry rows |
+
+An overlay needs all members on one shard. So a directory's shard is a function of its parent's and of its first name, and the
+members are split together. Split beside unsplit members would have cost a round in each lookup.
+
+A site keeps returning the member that it showed first (the *handle*), and only the inode number follows the oldest member.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| A local `mkdir` races a merge of its name | Detect unions on the data shards: two rounds for each nested level | A lock on (parent, name), in the request that `mkdir` already sends to the topology shard |
+| Listing clashes inside unions | Scan every union for each `conflicts list` | An index, rebuilt in bounded steps after a union changes |
+| Finding directories of one name | One B-tree: 5 to 13 µs more per `mkdir`, 152 bytes per directory | An index in the parent's node: 2 to 5 µs more, 162 bytes |
+
+The last row is from `measure_topology` with 4 million directories, three alternating runs, on an overloaded machine. Separating
+10,000 nested unions took 94 to 144 ms there, without yielding.
+
+## `chmod` after `mkdir`
+
+The class is fixed by `mkdir`. That left `git --shared` broken for two users, since it creates 2755 and then sets 2775.
+
+| Option | Result |
+|---|---|
+| Every `chmod` replaces the class | One user's directories separate when one site is ahead, so a site's own path vanishes during `cp -a` |
+| Ignore the owner below a set-group-ID parent | Without the `chmod`, one user loses write access to their directory |
+| A shared class that counts once every directory of the original class has it | Chosen. It never separates what `mkdir` united |
+
+It travels in a pin just above the `mkdir`, so it loses to every rename and join. Only a change to a set-group-ID, group-shared
+mode sends it, because it takes the topology shard. A local call cannot unite directories, so the pin is omitted if the other one
+has already arrived; `docs/limits.md` has that race.
+
+## Differences from the model
+
+- The planner keeps a revived handle alive when it loses its last child, so that a path keeps its inode.
+- Of 9,200 random histories run in both, one differed. A suffix pin raced a join of the same member. The model gives a
+  transaction a later counter than its operations, which put the join's horizon above the `mkdir`; here the two are equal, and the
+  newer pin won. Either order is a valid result.
+- A rename of a union against one of its oldest member is not improved. It is listed as a lost rename.

@@ -27,6 +27,8 @@ use crate::chunk::{BLOCK_BYTES, ChunkId, SMALL_CHUNK_BYTES};
 
 const MAGIC: &[u8; 8] = b"PANDOSEG";
 const FORMAT_VERSION: u16 = 1;
+/// A greater version in a header is damage, even if both copies agree on it.
+const MAX_FORMAT_VERSION: u16 = 127;
 const FILE_HEADER_BYTES: usize = MAGIC.len() + 4;
 const RECORD_HEADER_BYTES: usize = ChunkId::ENCODED_BYTES + 4;
 const NAME_SUFFIX: &str = ".segment";
@@ -236,7 +238,7 @@ fn check_format_version(file: &dyn File, segment: u64) -> io::Result<()> {
         _ => None,
     };
     match version {
-        Some(version) if version > FORMAT_VERSION => Err(io::Error::other(format!(
+        Some(version @ ..=MAX_FORMAT_VERSION) if version > FORMAT_VERSION => Err(io::Error::other(format!(
             "segment {segment:016x} has format version {version}, but this build supports only {FORMAT_VERSION}"
         ))),
         _ => Ok(()),

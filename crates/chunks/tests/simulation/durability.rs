@@ -305,9 +305,12 @@ fn the_index_is_rebuilt_from_the_segments_and_a_newer_segment_is_refused() {
         cluster.start_with_engine(node, Arc::default()).await.unwrap();
         cluster.assert_content(HOME, &manifest, &content).await;
 
-        cluster.get_disk(node).corrupt_byte(FIRST_SEGMENT, 11).unwrap();
-        cluster.start_with_engine(node, Arc::default()).await.unwrap();
-        cluster.assert_content(HOME, &manifest, &content).await;
+        // One copy of the version, and then the same bytes of both.
+        for offset in [11, 9, 8, 10] {
+            cluster.get_disk(node).corrupt_byte(FIRST_SEGMENT, offset).unwrap();
+            cluster.start_with_engine(node, Arc::default()).await.unwrap();
+            cluster.assert_content(HOME, &manifest, &content).await;
+        }
 
         cluster.get_disk(node).open_file(FIRST_SEGMENT).unwrap().write_at(&[0, 2, 0, 2], 8).unwrap();
         let error = cluster.start_node(node).await.unwrap_err();

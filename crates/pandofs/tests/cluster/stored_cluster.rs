@@ -173,7 +173,7 @@ fn write_archive(archive: &Path) {
     fs::write(mounts[0].join("data/unshipped"), generate_bytes(2, 70_000)).unwrap();
     run_script(&mounts[0], "mkdir logged; echo logged > logged/file; mv split/1 logged/; rm split/2");
     let expected = describe_site(&cluster, 0);
-    for kind in ["name_clash", "concurrent_write", "revived", "move_undone"] {
+    for kind in ["name_clash", "concurrent_write", "revived", "move_undone", "access_race"] {
         assert!(expected.contains(kind), "no conflict of kind {kind}");
     }
     fs::write(directory.join(EXPECTED_FILE_NAME), expected).unwrap();
@@ -201,11 +201,15 @@ fn write_objects(mount: &Path) {
 
 fn write_conflicts(cluster: &TestCluster) {
     let mounts = cluster.list_mounts();
-    run_script(&mounts[0], "mkdir a b deleted; echo 0 > edited; echo 0 > deleted/file");
+    run_script(&mounts[0], "mkdir a b deleted; echo 0 > edited; echo 0 > deleted/file; echo 0 > raced");
+    run_script(&mounts[0], "echo 0 > linked; for index in $(seq 12); do ln linked a/link-$index; done");
     cluster.sync_sites();
     cluster.run_command("dev partition DIR munich");
     run_script(&mounts[0], "mv a b/; echo austin > edited; echo austin > clash; rm -r deleted");
     run_script(&mounts[1], "mv b a/; echo munich > edited; echo munich > clash; echo munich > deleted/file");
+    for (mount, mode) in mounts.iter().zip([664, 646]) {
+        run_script(mount, &format!("mkdir -p united/nested; echo {mode} > united/nested/{mode}; chmod {mode} raced"));
+    }
     cluster.run_command("dev heal DIR");
     cluster.sync_sites();
 }

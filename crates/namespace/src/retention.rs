@@ -140,7 +140,7 @@ fn collect_writes(store: &Store, shard: ShardId, table: &Table) -> WriteBatch {
             writes.push(Write::Delete { key });
         }
     }
-    convert_retained_rows(table, || store.router.clock.generate_timestamp(), &mut writes);
+    convert_retained_rows(table, store.site, || store.router.clock.generate_timestamp(), &mut writes);
     writes
 }
 
@@ -154,8 +154,8 @@ pub(crate) struct RetainedVersion {
 }
 
 /// Each `Retained` version of a file counts as displaced by the next one. The last is in the file's record, or was
-/// replaced by inline content.
-fn convert_retained_rows(mut table: &Table, generate_serial: impl Fn() -> u64, writes: &mut WriteBatch) {
+/// replaced by inline content. What a write at the local `site` has displaced is no fallback, and would never be released.
+fn convert_retained_rows(mut table: &Table, site: SiteId, generate_serial: impl Fn() -> u64, writes: &mut WriteBatch) {
     for (key, _) in table.scan(&ranges::get_incomplete_range(), BATCH_LIMIT) {
         writes.push(Write::Delete { key });
     }
@@ -167,6 +167,7 @@ fn convert_retained_rows(mut table: &Table, generate_serial: impl Fn() -> u64, w
             && let Some(RowKey::Retained { inode: next_inode, timestamp: successor }) =
                 rows.get(index + 1).and_then(|(key, _)| RowKey::decode(key))
             && next_inode == inode
+            && successor.origin != site
             && let Ok(Some(record)) = load_record(inode, &mut table)
         {
             let (RetainedVersion { manifest, mtime, .. }, ownership) =
@@ -212,7 +213,8 @@ mod tests {
             (database.get_table(ShardId(1)), Inode(7), BATCH_LIMIT.row_count as u64 + 10);
         table.put(RowKey::File(inode).encode(), encode(&FileRecord::default()));
         for time in 1..=version_count {
-            let timestamp = Timestamp { time, origin: SiteId(1), sequence: 0 };
+            // Version 3 was written at the local site.
+            let timestamp = Timestamp { time, origin: SiteId(if time == 3 { 2 } else { 1 }), sequence: 0 };
             // The manifest "m", an mtime, no conflict copy, and incomplete.
             table.put(RowKey::Retained { inode, timestamp }.encode(), [1, b'm', 14, 8, 0, 0]);
             table.put(RowKey::Incomplete { timestamp, inode }.encode(), []);
@@ -220,7 +222,7 @@ mod tests {
         let mut times = Vec::new();
         for _ in 0..2 {
             let mut writes = WriteBatch::default();
-            convert_retained_rows(&table, || 0, &mut writes);
+            convert_retained_rows(&table, SiteId(2), || 0, &mut writes);
             for write in writes.iter() {
                 let Write::Insert { value, .. } = write else {
                     table.delete(write.get_key());
@@ -233,7 +235,7 @@ mod tests {
                 times.push((version.timestamp.time, *time));
             }
         }
-        assert_eq!(times, Vec::from_iter((1..version_count).map(|time| (time, time + 1))));
+        assert_eq!(times, Vec::from_iter((1..version_count).filter(|&time| time != 2).map(|time| (time, time + 1))));
         assert_eq!(table.scan(&KeyRange::all(), BATCH_LIMIT).len(), 1);
     }
 }

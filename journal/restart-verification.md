@@ -61,8 +61,19 @@ after a kill and after a pause: a dead coordinator's locks expired only after 1 
 leader. Over 120 seeds the slowest call takes 0.45 s after a kill and 0.95 s after a pause, of which 0.7 s is the lease. Whether
 this was the 2.005 s on real machines is not known.
 
+## During a promotion
+
+A successor that is not admitted answered for its rank without having that rank's entries. So an old disk, a stale peer and the
+successor lost a write that the old disk and the predecessor had committed. Now the predecessor is a third peer of the
+verification, until the successor is admitted or the replica has stored that it has all earlier generations. The replica does
+not help to admit the successor before that. If the predecessor is dead, its loss can be accepted like any other.
+
+The first version deadlocked in 1 of 320 random histories with all nodes running: the predecessor had one uncommitted entry more
+than the others, and the successor was empty, so nobody could reach the floor. A replica without a leader therefore copies
+the end of the predecessor's log itself.
+
 ## Not done
 
-- A replica that is rolled back during a promotion can be verified by an unadmitted successor's answer, without the predecessor's.
-  Losing a write needs a commit in the old generation by the old disk and the predecessor alone, and a stale third replica.
+- A predecessor passes on no snapshot. If only it has a write after a real rollback, and has trimmed that from its log, the
+  shard waits until its loss is accepted.
 - After an accepted loss that follows a real rollback, other shards, site maps and sites can be ahead of the shard.

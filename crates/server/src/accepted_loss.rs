@@ -20,8 +20,9 @@ pub async fn accept_loss(router: &ShardRouter, lost: NodeId, timeout: Duration) 
     let map = router.membership.refresh_map(lost.site).await;
     let mut addresses = BTreeSet::new();
     for shard in router.layout.list_shards() {
-        let voters = map.get_placement(shard).list_voters();
-        let peers = voters.into_iter().filter(|&index| index != lost.index && voters.contains(&lost.index));
+        let placement = map.get_placement(shard);
+        let has_replica = placement.find_rank(lost.index).is_some();
+        let peers = placement.list_voters().into_iter().filter(|&index| index != lost.index && has_replica);
         addresses.extend(peers.map(|index| router.layout.get_shard_address(NodeId { index, ..lost }, shard)));
     }
     let send_decision = async |address: LoopAddress| {

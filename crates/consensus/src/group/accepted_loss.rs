@@ -20,8 +20,9 @@ fn get_epoch(term: u64) -> u64 {
 impl Group {
     /// The nodes without which this replica cannot vote.
     pub(super) fn list_awaited_nodes(&self) -> Vec<u16> {
-        let is_awaited = |&id: &u64| self.is_verification_blocked_by(id) || self.is_admission_blocked_by(id);
-        self.list_peer_ids().filter(is_awaited).map(|id| self.get_holder_index(id)).collect()
+        let is_awaited =
+            |&id: &u64| self.is_verification_blocked_by(id) || id != EXTRA_ID && self.is_admission_blocked_by(id);
+        self.list_required_ids().filter(is_awaited).filter_map(|id| self.find_node_index(id)).collect()
     }
 
     /// Returns false, and changes nothing, unless `node_index` is the only awaited node and one copy remains.
@@ -33,11 +34,15 @@ impl Group {
             return false;
         }
         tracing::warn!("{} continues without node {node_index}; writes that only that node has are lost", self.shard);
-        let epoch = (get_epoch(self.raft.term) + 1..).find(|epoch| epoch % EXTRA_ID == id).expect("id is a rank's");
+        let epoch = (get_epoch(self.raft.term) + 1..)
+            .find(|epoch| epoch % EXTRA_ID == id % EXTRA_ID)
+            .expect("the range has every remainder");
         let (term, last) = (epoch << EPOCH_SHIFT, EntryId::default());
         self.raft.become_follower(term, INVALID_ID);
         self.record_answer(id, term, last, None);
-        self.record_admission_answer(id, Answer { term, last, is_complete: true });
+        if id != EXTRA_ID {
+            self.record_admission_answer(id, Answer { term, last, is_complete: true });
+        }
         true
     }
 

@@ -146,24 +146,30 @@ impl Group {
         };
         let predecessor_id = (self.is_successor(self.raft.id) && self.needs_answers()).then_some(EXTRA_ID);
         for id in self.list_peer_ids().filter(|&id| is_missing[get_rank(id)]).chain(predecessor_id) {
-            self.send_message(
-                id,
-                self.raft.term,
-                Body::LastEntryRequest { commit_index: self.raft.raft_log.committed, last: self.get_last_entry() },
-            );
+            self.send_query(id);
         }
+    }
+
+    pub(super) fn send_query(&mut self, id: u64) {
+        let body = Body::LastEntryRequest { commit_index: self.raft.raft_log.committed, last: self.get_last_entry() };
+        self.send_message(id, self.raft.term, body);
     }
 
     pub(super) fn answer_query(&mut self, from: u64, commit_index: u64, sender_last: EntryId) {
         let last = self.get_last_entry();
         let body = match self.admission {
-            Admission::Voter if self.is_predecessor() && self.is_started && self.is_successor(from) => {
+            Admission::Voter if self.is_predecessor() && self.is_started => {
                 let Some(floor) = self.find_floor() else { return };
                 let (previous, entries) = self.get_log().read_suffix(sender_last, commit_index, MAX_APPEND_BYTES);
                 let entries = if last >= floor { entries } else { Vec::new() };
                 Body::PredecessorReply { last: last.max(floor), previous, entries }
             }
             _ if self.raft.id == EXTRA_ID => return,
+            // With an old disk, this replica would admit a successor that lacks entries of its predecessor.
+            Admission::Voter if self.is_successor(from) && self.find_required_predecessor_id().is_some() => {
+                let Some(floor) = self.find_floor() else { return };
+                Body::LastEntryReply { last: last.max(floor), is_complete: true, learner_session: None }
+            }
             Admission::Voter => Body::LastEntryReply { last, is_complete: true, learner_session: self.learner_session },
             Admission::CatchingUp { target, is_incomplete } => Body::LastEntryReply {
                 last: last.max(target),
@@ -229,6 +235,14 @@ impl Group {
         entries: Vec<Entry>,
     ) {
         let Some(ReplicaMove::Promoting { successor_session, .. }) = self.placement.replica_move else { return };
+        if self.needs_predecessor_entries() {
+            // A leader of a later term counts on the entries that this process has acknowledged to it.
+            if answer.term >= self.raft.term || !self.has_seen_leader {
+                self.raft.become_follower(answer.term.max(self.raft.term), INVALID_ID);
+                self.copy_predecessor_entries(answer.last, previous, entries);
+            }
+            return;
+        }
         // As for a voter, a stored state counts only once the peers could have reported the disk as old.
         let has_learner_disk = self.is_started && self.learner_session == Some(successor_session);
         if !self.needs_answers()
@@ -238,11 +252,15 @@ impl Group {
             return;
         }
         self.record_sufficient_answer(answer);
+        self.copy_predecessor_entries(answer.last, previous, entries);
+    }
+
+    fn copy_predecessor_entries(&mut self, predecessor_last: EntryId, previous: EntryId, entries: Vec<Entry>) {
         // No entry of this replica was committed with its help unless its log is later than the predecessor's.
         let append = self.create_message(self.raft.term, Body::Append { previous, commit_index: 0, entries });
         if let Some(append) = append.into_raft(EXTRA_ID)
             && self.install.is_none()
-            && answer.last > self.get_last_entry()
+            && predecessor_last > self.get_last_entry()
         {
             self.raft.handle_append_entries(&append);
             self.raft.msgs.clear();

@@ -54,6 +54,9 @@ impl Group {
                 self.answer_witness_request(from, request_ticks, uptime_ticks);
                 return self.campaign_if_ahead(last);
             }
+            Body::WitnessReply { last, .. } if self.find_required_predecessor_id() == Some(from) && last.is_valid() => {
+                return self.record_answer(from, term, last, None);
+            }
             Body::WitnessReply { request_ticks, last, is_intact, witnessed_entry }
                 if from != EXTRA_ID
                     && request_ticks <= uptime_ticks
@@ -62,6 +65,9 @@ impl Group {
             {
                 if is_intact {
                     self.cover_by_answer(from, request_ticks, last, peers);
+                }
+                if is_intact && self.is_successor(from) {
+                    self.record_answer(EXTRA_ID, term, last, None);
                 }
                 return self.record_answer(from, term, last, witnessed_entry);
             }

@@ -88,6 +88,7 @@ impl Group {
             self.is_started = false;
             self.restart_queries();
             self.forget_promotion();
+            self.forget_predecessor_answer();
         }
         for id in (1..=EXTRA_ID).filter(|&id| id != get_id(rank) && is_replaced(id)) {
             self.reset_follower(id);

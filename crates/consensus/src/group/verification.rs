@@ -11,6 +11,9 @@
 //! may campaign, once its own log has. It keeps asking until then, because a peer can lose an uncommitted entry.
 //!
 //! So a restart beside a running peer takes one round trip, and two restarted replicas wait for the third.
+//!
+//! A successor that is not admitted can lack entries that its rank has acknowledged. Its predecessor then counts as a third
+//! peer, unless this replica has stored that it has all entries of earlier generations (see `admission`).
 
 use pandofs_runtime::probe;
 use pandofs_transport::REPLICA_COUNT;
@@ -27,8 +30,8 @@ const MIN_UPTIME_TICKS: u64 = MAX_GAP_TICKS + 4;
 
 #[derive(Default)]
 pub struct Verification {
-    /// By rank, the lowest answer of each peer.
-    last_entries: [Option<EntryId>; REPLICA_COUNT],
+    /// By rank, the lowest answer of each peer. The last element is that of a predecessor or of its admitted successor.
+    last_entries: [Option<EntryId>; REPLICA_COUNT + 1],
     /// The lowest answer of a witness.
     witnessed_entry: Option<EntryId>,
     may_use_witness: bool,
@@ -48,17 +51,35 @@ impl Group {
         self.list_peer_ids().filter(|&id| self.raft.id != EXTRA_ID || !self.is_successor(id))
     }
 
+    /// [`EXTRA_ID`], if the floor needs the answer of a predecessor.
+    pub(super) fn find_required_predecessor_id(&self) -> Option<u64> {
+        let has_successor = self.list_peer_ids().any(|id| self.is_successor(id));
+        let is_required =
+            has_successor && !self.is_verified() && self.raft.id != EXTRA_ID && self.learner_session.is_none();
+        is_required.then_some(EXTRA_ID)
+    }
+
+    /// The peers whose answers together give a floor.
+    pub(super) fn list_required_ids(&self) -> impl Iterator<Item = u64> {
+        self.list_quorum_peer_ids().chain(self.find_required_predecessor_id())
+    }
+
+    /// Call when a generation starts.
+    pub(super) fn forget_predecessor_answer(&mut self) {
+        self.verification.iter_mut().for_each(|verification| verification.last_entries[get_rank(EXTRA_ID)] = None);
+    }
+
     /// `None` while the answers do not suffice. The floor of a verified replica is the start of the log.
     pub(super) fn find_floor(&self) -> Option<EntryId> {
         let Some(verification) = &self.verification else { return Some(EntryId::default()) };
-        let mut answers = self.list_quorum_peer_ids().map(|id| verification.last_entries[get_rank(id)]);
+        let mut answers = self.list_required_ids().map(|id| verification.last_entries[get_rank(id)]);
         let latest_answer = answers.try_fold(EntryId::default(), |latest, answer| Some(latest.max(answer?)));
         latest_answer.into_iter().chain(verification.witnessed_entry.filter(|_| verification.may_use_witness)).min()
     }
 
     /// Asks the peers on behalf of the verification, or of the witness.
     pub(super) fn request_last_entries(&mut self, uptime_ticks: u64) {
-        for id in self.list_peer_ids() {
+        for id in self.list_peer_ids().chain(self.find_required_predecessor_id()) {
             self.send_message(id, self.raft.term, Body::WitnessRequest { uptime_ticks, last: self.get_last_entry() });
         }
     }
@@ -71,6 +92,17 @@ impl Group {
             || self.list_quorum_peer_ids().any(|id| peers.is_refusing(self.get_holder_index(id)));
         self.verification.iter_mut().for_each(|verification| verification.may_use_witness |= may_use_witness);
         self.request_last_entries(peers.uptime_ticks);
+        if self.needs_predecessor_entries() {
+            self.send_query(EXTRA_ID);
+        }
+    }
+
+    /// A predecessor cannot lead, so without a leader this replica copies the end of its log to reach the floor.
+    pub(super) fn needs_predecessor_entries(&self) -> bool {
+        self.find_required_predecessor_id().is_some()
+            && self.is_voter()
+            && self.is_participating()
+            && self.raft.leader_id == INVALID_ID
     }
 
     /// The peer `from` has `term` and the durable entry `last`. As a witness, it also reports `witnessed_entry`.
@@ -94,7 +126,7 @@ impl Group {
         let last = self.get_last_entry();
         let has_reached_floor = self.is_started && self.find_floor().is_some_and(|floor| last >= floor);
         let Some(verification) = self.verification.take_if(|_| has_reached_floor) else { return };
-        let answer_count = verification.last_entries.iter().flatten().count();
+        let answer_count = verification.last_entries[..REPLICA_COUNT].iter().flatten().count();
         probe!("consensus.restart_verified_by_witness" if answer_count == 1);
         probe!("consensus.restart_verified_by_both_peers" if verification.witnessed_entry.is_none());
         self.campaign_at_start();
@@ -108,7 +140,7 @@ impl Group {
             None => get_answer(id).is_none(),
             Some(floor) => {
                 self.raft.leader_id == INVALID_ID
-                    && self.list_peer_ids().all(|other| other == id || get_answer(other) < Some(floor))
+                    && self.list_required_ids().all(|other| other == id || get_answer(other) < Some(floor))
             }
         }
     }

@@ -134,7 +134,7 @@ impl Group {
 
     /// The process of `from` had the uptime `request_ticks` when it sent its request.
     pub(super) fn answer_witness_request(&mut self, from: u64, request_ticks: u64, uptime_ticks: u64) {
-        if self.raft.id == EXTRA_ID {
+        if self.is_learner() {
             return;
         }
         let log = &self.raft.raft_log;

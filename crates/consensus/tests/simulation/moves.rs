@@ -185,6 +185,95 @@ fn a_promotion_survives_a_restart_of_the_successor_and_the_loss_of_a_disk() {
     });
 }
 
+/// Commits a command on nodes 0 and 2 alone, and stops all nodes. Node 0 then returns with a disk that lacks the command,
+/// in a generation in which node 3 succeeds node 2. Of the three voters of that generation, none has the command.
+async fn roll_back_during_promotion(cluster: &mut Cluster<'_>) {
+    cluster.add_learner().await;
+    cluster.commit_command(0, 8).await;
+    cluster.simulation.sleep(from_millis(500)).await;
+    let session = cluster.get_status(3).sessions[0];
+    [1, 3, 0].into_iter().for_each(|index| cluster.kill_node(index));
+    let old_storage = cluster.storages[0].create_copy();
+    cluster.start_node(0);
+    cluster.run_load(8, from_millis(3000)).await;
+    cluster.simulation.sleep(from_millis(500)).await;
+    cluster.commit_placement(|placement| placement.promote_learner(session)).await;
+    [0, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    cluster.replace_storage(0, old_storage);
+    for index in [0, 1, 3] {
+        cluster.start_node(index);
+        cluster.publish_map(index, cluster.get_map());
+    }
+}
+
+#[test]
+fn an_old_disk_forms_no_quorum_with_a_successor_that_is_not_admitted() {
+    Simulation::run(9, async |simulation| {
+        // A predecessor passes on only entries that are still in its log.
+        let options = ConsensusOptions { retained_log_bytes: 64 << 20, ..create_tiny_options() };
+        let mut cluster = Cluster::new(simulation, 4, 1, options);
+        cluster.start_stopped_nodes();
+        cluster.check_convergence().await;
+        roll_back_during_promotion(&mut cluster).await;
+        let command_count = cluster.get_command_count();
+        cluster.run_load(8, from_millis(5000)).await;
+        assert_eq!(cluster.get_command_count(), command_count);
+        assert_eq!(cluster.get_group_status(1).awaited_nodes, [2]);
+        cluster.start_stopped_nodes();
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn restarted_replicas_copy_the_uncommitted_entries_of_a_predecessor() {
+    Simulation::run(11, async |simulation| {
+        let mut cluster = start_cluster(simulation).await;
+        cluster.commit_placement(|placement| placement.leader_rank = 2).await;
+        simulation.wait_until(from_millis(5000), || cluster.get_group_status(2).is_leading).await;
+        // The successor is empty, so it cannot continue the trimmed log of its predecessor.
+        cluster.kill_node(3);
+        let learning = ReplicaMove::Learning { rank: 2, node_index: 3 };
+        cluster.commit_placement(|placement| placement.replica_move = Some(learning)).await;
+        simulation.sleep(from_millis(500)).await;
+        (0..2).for_each(|index| cluster.kill_node(index));
+        assert!(cluster.get_machine(2).propose_command(SHARD, 8));
+        simulation.sleep(from_millis(100)).await;
+        let mut map = SiteMap::clone(&cluster.get_map());
+        map.version += 1;
+        map.placements[SHARD.to_index()].promote_learner(0);
+        cluster.publish_map(2, Rc::new(map.clone()));
+        simulation.sleep(from_millis(100)).await;
+        cluster.start_stopped_nodes();
+        (0..4).for_each(|index| cluster.publish_map(index, Rc::new(map.clone())));
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn restarted_replicas_continue_without_a_predecessor_whose_loss_is_accepted() {
+    Simulation::run(10, async |simulation| {
+        let mut cluster = start_cluster(simulation).await;
+        cluster.add_learner().await;
+        cluster.kill_node(2);
+        // Nodes 0 and 1 stop before they have stored that they can admit node 3.
+        let mut map = SiteMap::clone(&cluster.get_map());
+        map.version += 1;
+        map.placements[SHARD.to_index()].promote_learner(cluster.get_status(3).sessions[0]);
+        (0..2).for_each(|index| cluster.cut_power(index));
+        cluster.start_node(0);
+        cluster.start_node(1);
+        [0, 1, 3].into_iter().for_each(|index| cluster.publish_map(index, Rc::new(map.clone())));
+        simulation.sleep(from_millis(3000)).await;
+        for index in 0..2 {
+            assert_eq!(cluster.get_group_status(index).awaited_nodes, [2]);
+            assert!(cluster.get_machine(index).consensus.accept_loss(2).contains(&SHARD));
+        }
+        let command_count = cluster.get_command_count();
+        cluster.run_load(8, from_millis(3000)).await;
+        assert!(cluster.get_command_count() > command_count && cluster.get_group_status(3).is_voter);
+    });
+}
+
 #[test]
 fn a_successor_that_was_declared_dead_is_admitted_after_the_loss_of_a_disk() {
     for wiped_index in [0, 1] {

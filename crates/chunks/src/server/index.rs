@@ -25,8 +25,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_storage::{Database, KeyRange, ScanLimit, Table};
 use pandofs_transport::{NodeId, ShardId, SiteMap};
 use serde::de::DeserializeOwned;
@@ -120,8 +120,8 @@ pub struct Index {
     /// A copy of its row.
     epoch: Cell<u64>,
     changed: Notify,
-    /// The timer and compaction both start checkpoints, which must not overlap.
-    checkpoint_lock: Mutex<()>,
+    /// Checkpoints must not overlap. One that its caller has stopped waiting for remains here.
+    checkpoint: Mutex<Option<LocalBoxFuture<'static, io::Result<()>>>>,
 }
 
 impl Index {
@@ -141,7 +141,7 @@ impl Index {
             }
         }
         let epoch = Cell::new(table.get(&EPOCH_KEY).and_then(|value| decode(&value).ok()).unwrap_or(0));
-        Ok(Self { database, table, epoch, changed: Notify::new(), checkpoint_lock: Mutex::default() })
+        Ok(Self { database, table, epoch, changed: Notify::new(), checkpoint: Mutex::default() })
     }
 
     /// The position after the last indexed record.
@@ -304,8 +304,13 @@ impl Index {
 
     /// After a failure the rows stay in memory, and the next checkpoint includes them.
     pub async fn write_checkpoint(&self) -> io::Result<()> {
-        let _guard = self.checkpoint_lock.lock().await;
-        self.database.write_checkpoint().await.inspect_err(|error| {
+        let mut checkpoint = self.checkpoint.lock().await;
+        if let Some(abandoned) = checkpoint.as_mut() {
+            let _ = abandoned.await;
+        }
+        let result = checkpoint.insert(Box::pin(self.database.write_checkpoint())).await;
+        *checkpoint = None;
+        result.inspect_err(|error| {
             tracing::warn!("cannot write a checkpoint of the chunk index: {error}");
             self.changed.notify_one();
         })
@@ -350,9 +355,24 @@ impl Index {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use futures_util::FutureExt;
+    use pandofs_runtime_sim::Simulation;
+    use pandofs_storage::MemoryEngine;
     use pandofs_transport::{ChunkNodes, NodeAddresses, NodeRecord, NodeState, Placement, Replica, ReplicaMove};
 
     use super::*;
+
+    #[test]
+    fn a_checkpoint_waits_for_one_that_its_caller_has_abandoned() {
+        Simulation::run(1, async |simulation| {
+            let runtime = simulation.get_runtime();
+            let index = Index::open(Database::new(runtime, Arc::new(MemoryEngine::default()))).unwrap();
+            assert!(index.write_checkpoint().now_or_never().is_none());
+            index.write_checkpoint().await.unwrap();
+        });
+    }
 
     #[test]
     fn site_map_row_has_its_stored_encoding() {

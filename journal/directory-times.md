@@ -30,3 +30,8 @@ exclusive lock, and without a race the mtime is exact.
 
 **Wrong guess.** The header first took the time of the merge only if the same delta did not advance its ctime. That made deltas
 depend on their order, and simulator seed 1878 found a snapshot that differed from the table. The merge now decides alone.
+
+**Missed at first: two calls of one site.** The history checker saw a listing change under an equal mtime, once in four runs of three
+minutes. Two mounts had each unlinked a name, and the call with the older timestamp committed 55 ms later, because it waited for a paused
+mount's lease. Its site's part is not in the anchor. Adding it would have moved the mtime back by up to 4 ms between ordinary calls, so
+each such operation adds one microsecond instead. `utimens` is exempt: it could miss an acknowledged call that is not yet applied.

@@ -125,10 +125,12 @@ impl Mutation<'_, '_> {
         let LockedHeader { shard, header, .. } =
             self.headers.iter().find(|each| each.directory == directory).expect("a partition is locked");
         let changed = entries.iter().filter(|each| each.location.parent == directory);
+        let (mtime, site) = (Some(&header.attributes.mtime).filter(|_| !header.is_split), stamp.timestamp.origin);
         let change = ListingChange {
             entry_digest: changed.fold(0, |sum, each| sum.wrapping_add(each.get_digest_change())),
-            // A partition has only part of the digest. A constant keeps the offset equal between calls.
-            anchor: if header.is_split { 0 } else { header.attributes.mtime.get_anchor(stamp.timestamp.origin) },
+            // A partition has only part of the digest. With constants, the offset changes little between calls.
+            anchor: mtime.map_or(0, |mtime| mtime.get_anchor(site)),
+            operation_count: mtime.map_or(0, |mtime| mtime.get_operation_count(site)),
         };
         deltas.get_delta(directory, *shard).merge(HeaderDelta::from_touch(stamp, Some(change)));
         Ok(change)

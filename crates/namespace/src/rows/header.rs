@@ -267,7 +267,11 @@ mod tests {
         let attributes = header.to_attributes(Inode::ROOT, None);
         assert_eq!((attributes.mtime, attributes.size), (FileTime { seconds: 7, nanoseconds: 0 }, DIRECTORY_SIZE));
 
-        let new = HeaderDelta::from_touch(stamp, Some(ListingChange { entry_digest: 0, anchor: 9 }));
-        assert_eq!(encode(&new)[..], [0, 0, 0, 2, 3, 2, 5, 1, 0, 14, 0, 9, 1, 1, 171, 244, 213, 191, 1, 0, 0, 0, 0]);
+        let new =
+            HeaderDelta::from_touch(stamp, Some(ListingChange { entry_digest: 0, anchor: 9, operation_count: 0 }));
+        assert_eq!(
+            encode(&new)[..],
+            [0, 0, 0, 2, 3, 2, 5, 1, 0, 14, 0, 9, 1, 1, 1, 1, 171, 244, 213, 191, 1, 1, 0, 0, 0, 0]
+        );
     }
 }

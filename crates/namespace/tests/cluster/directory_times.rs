@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pandofs_crdt::{DirectoryMtime, ListingChange, Stamp, Timestamp};
 use pandofs_protocol::{AttributeChanges, Attributes, FileKind, FileTime, Inode, TimeUpdate};
 use pandofs_runtime_sim::Simulation;
 
@@ -146,4 +147,16 @@ fn mtime_is_exact_after_a_call_that_races_with_nothing() {
         merge_sites(&cluster).await;
         assert_eq!(read_common_tree(&cluster).await["d"].attributes.mtime, OLD_TIME);
     });
+}
+
+/// Calls in one directory run concurrently, and the one with the older timestamp can commit last.
+#[test]
+fn an_older_call_of_the_same_site_changes_the_mtime() {
+    let create_stamp = |time| Stamp { timestamp: Timestamp { time, ..Timestamp::default() }, wall_time: OLD_TIME };
+    let (mut mtime, mut values) = (DirectoryMtime::default(), Vec::new());
+    for time in [3, 1, 2] {
+        mtime.apply_touch(create_stamp(time), Some(ListingChange::default()));
+        values.push(mtime.get_value());
+    }
+    assert!(values[0] == OLD_TIME && values[0] < values[1] && values[1] < values[2], "{values:?}");
 }

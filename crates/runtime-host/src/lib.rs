@@ -12,6 +12,7 @@
 
 mod busy_polling;
 mod calls;
+mod connect_limit;
 mod connection;
 mod disk;
 mod dispatch;

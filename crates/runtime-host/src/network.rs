@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::calls::PendingCalls;
+use crate::connect_limit::ConnectLimit;
 use crate::dispatch::Dispatcher;
 use crate::frame::{Frame, Reply};
 use crate::handshake::Handshaker;
@@ -87,6 +88,7 @@ pub struct HostNetwork {
     dispatcher: Rc<Dispatcher>,
     loopback: Option<Rc<Loopback>>,
     peers: RefCell<HashMap<(LoopAddress, Channel), Rc<Peer>>>,
+    connect_limits: RefCell<HashMap<SiteId, Rc<ConnectLimit>>>,
     tasks: RefCell<JoinSet<()>>,
 }
 
@@ -143,6 +145,7 @@ impl HostNetwork {
             dispatcher: Rc::default(),
             loopback: None,
             peers: RefCell::default(),
+            connect_limits: RefCell::default(),
             tasks: RefCell::default(),
         })
     }
@@ -213,8 +216,18 @@ impl HostNetwork {
             _ => LAN_IDLE_TIMEOUT,
         };
         let node_name = self.config.find_node(node).map_or_else(|| format!("{node:?}"), |entry| entry.name.clone());
-        let route =
-            Route { destination, node_name, address: gateway.unwrap_or(address).into(), preamble, idle_timeout };
+        let connect_limit = match self.find_wan_source(node) {
+            Some(_) => self.connect_limits.borrow_mut().entry(node.site).or_default().clone(),
+            None => Rc::default(),
+        };
+        let route = Route {
+            destination,
+            node_name,
+            address: gateway.unwrap_or(address).into(),
+            preamble,
+            idle_timeout,
+            connect_limit,
+        };
 
         let (peer, handshaker) = (Rc::new(Peer::default()), self.handshaker.clone());
         let (connector, timer, dispatcher) = (peer.clone(), peer.clone(), self.dispatcher.clone());

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::GatewayPreamble;
 use crate::calls::PendingCalls;
+use crate::connect_limit::ConnectLimit;
 use crate::connection::{Side, run_connection};
 use crate::dispatch::Dispatcher;
 use crate::frame::{Frame, Reply, create_protocol_error};
@@ -39,6 +40,8 @@ pub(crate) struct Route {
     pub preamble: Option<GatewayPreamble>,
     /// The connection is closed after one to two times this long without a request.
     pub idle_timeout: Duration,
+    /// Shared by the routes to one other site. A route within a site has its own, so it is never limited.
+    pub connect_limit: Rc<ConnectLimit>,
 }
 
 #[derive(Default)]
@@ -86,10 +89,11 @@ impl Peer {
                 self.is_unreachable.set(false);
                 poll_fn(|context| self.queue.poll_frames(context)).await;
             }
-            let attempt = timeout(CONNECT_TIMEOUT, open_stream(&handshaker, &route)).await;
-            let is_refused = matches!(&attempt, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused);
+            let attempt = async { timeout(CONNECT_TIMEOUT, open_stream(&handshaker, &route)).await? };
+            let attempt = route.connect_limit.run_attempt(attempt).await;
+            let is_refused = matches!(&attempt, Err(error) if error.kind() == io::ErrorKind::ConnectionRefused);
             self.refusal_time.set(is_refused.then(Instant::now));
-            match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            match attempt {
                 Ok(stream) => {
                     (backoff, last_error_kind) = (MINIMUM_BACKOFF, None);
                     self.set_unreachable(false);
@@ -97,7 +101,8 @@ impl Peer {
                     let connection = run_connection(stream, Side::Dialer(&self.calls), &self.queue, |frame| {
                         self.handle_frame(frame, route.destination.node, dispatcher)
                     });
-                    let connection = pin!(certificate.run_until_revoked(connection));
+                    let connection =
+                        pin!(route.connect_limit.run_connection(certificate.run_until_revoked(connection)));
                     let idle = pin!(self.wait_until_idle(route.idle_timeout));
                     self.is_connected.set(true);
                     let outcome = select(connection, idle).await;

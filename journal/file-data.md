@@ -20,7 +20,7 @@ The alternatives in this table were rejected by reasoning. None was built or mea
 | A replica that missed a write | Each holder records which peers have not confirmed a chunk, probes them after 2 s and pushes | Retries by the writer end when the writer does. |
 | Torn segment tails | A restarted node starts a new segment, and recovery hashes each record after the checkpoint | Truncation must guess whether a bad record is a torn write or later corruption. |
 | Shipping | The receiving site pulls. Each chunk has one coordinator there, which marks complete subtrees | One node that walks the whole tree carries all of a file's bytes, and cannot deduplicate across callers. |
-| Bytes in flight on the WAN | A window of 2 to 32 MiB per node and origin that shrinks when a fetch takes over 1.5 s | A fixed window that fills a fast link makes calls time out on a slow one. |
+| Bytes in flight on the WAN | At first a window of 2 to 32 MiB per node and origin, which [collapsed](wan-flow-control.md) | A fixed window that fills a fast link makes calls time out on a slow one. |
 
 The price of the first two choices is fragmentation: nothing rewrites a file after random writes, and a chunk stays
 whole while any byte of it is referenced.

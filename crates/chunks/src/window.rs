@@ -1,4 +1,4 @@
-//! A limit on the bytes in flight, from another site or to one node, that adapts to the link and the disk.
+//! A limit on the bytes in flight to one node, that adapts to the network and the disk.
 //!
 //! The window must exceed the link's bandwidth-delay product to fill it. Any excess waits in send queues, where it
 //! delays the chunks that readers are waiting for, and on a slow link would make calls time out. So the window doubles
@@ -14,7 +14,6 @@ use crate::chunk::{BLOCK_BYTES, MAX_CHUNK_BYTES};
 
 const MIN_WINDOW_BYTES: usize = 2 * MAX_CHUNK_BYTES;
 const INITIAL_WINDOW_BYTES: usize = 8 << 20;
-/// Each node has its own window, so three nodes fill 3 Gbit/s at a round-trip time of 250 ms.
 const MAX_WINDOW_BYTES: usize = 32 << 20;
 const TARGET_LATENCY: Duration = Duration::from_millis(1500);
 

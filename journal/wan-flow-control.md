@@ -59,6 +59,7 @@ on the emulator.
 ## Not built
 
 - Every site pulls from the origin. If a site's uplink is shared by its links, forwarding would save up to three quarters of it.
-- Links that share a bottleneck should converge, because slower ones tolerate a longer queue. That was not tested.
+- Rates above 2 Gbit/s, and links that share a bottleneck, were tested only on the controller, with a model of the link.
+- New TCP connections look like a queue, which ends the startup early. A first transfer then needs 10 to 25 s for its rate.
 - The scrub's repair from another site, and the collector's read of a page that has not arrived, bypass the scheduler.
 - The backlog counts a file in full until all of it has arrived.

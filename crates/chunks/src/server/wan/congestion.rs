@@ -304,3 +304,62 @@ impl CongestionController {
         self.base_latency.get_minimum() + MAX_TARGET_DELAY
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP_TIME: Duration = Duration::from_millis(250);
+    const STEP: Duration = Duration::from_millis(1);
+
+    #[derive(Default)]
+    struct Receiver {
+        controller: CongestionController,
+        pacing_time: Duration,
+        in_flight_bytes: u64,
+        measured_bytes: u64,
+    }
+
+    /// Receiver N starts at second 5 N, and all share one queue. Returns their shares of the link and the longest
+    /// queueing delay, from second 60 to 90.
+    fn run_bottleneck(bytes_per_second: f64, receiver_count: usize) -> (Vec<f64>, Duration) {
+        let mut receivers = Vec::from_iter((0..receiver_count).map(|_| Receiver::default()));
+        let (mut pieces, mut idle_time, mut max_delay) = (VecDeque::new(), Duration::ZERO, Duration::ZERO);
+        for now in (0..90_000).map(|step| STEP * step) {
+            let is_measured = now.as_secs() >= 60;
+            while let Some((_, index, sample)) = pieces.pop_front_if(|piece: &mut (_, usize, Sample)| piece.0 <= now) {
+                receivers[index].controller.record_sample(sample, now);
+                receivers[index].in_flight_bytes -= sample.byte_count;
+                receivers[index].measured_bytes += sample.byte_count * u64::from(is_measured);
+            }
+            for (index, receiver) in receivers.iter_mut().enumerate().take(now.as_secs() as usize / 5 + 1) {
+                let Receiver { controller, pacing_time, in_flight_bytes, .. } = receiver;
+                *pacing_time = now.saturating_sub(STEP).max(*pacing_time);
+                while *pacing_time <= now && *in_flight_bytes < controller.get_window_bytes() {
+                    let byte_count = get_piece_bytes(controller.get_estimate()) as u64;
+                    *pacing_time += controller.get_pacing_interval(byte_count, now.as_nanos() as u64);
+                    *in_flight_bytes += byte_count;
+                    max_delay = max_delay.max(idle_time.saturating_sub(now) * u32::from(is_measured));
+                    idle_time = idle_time.max(now) + Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
+                    let (latency, in_flight_bytes) = (idle_time + ROUND_TRIP_TIME - now, *in_flight_bytes);
+                    let (request_delay, hold_duration) = Default::default();
+                    let sample = Sample { byte_count, in_flight_bytes, latency, request_delay, hold_duration };
+                    pieces.push_back((now + latency, index, sample));
+                }
+            }
+        }
+        let get_share = |receiver: &Receiver| receiver.measured_bytes as f64 / (30.0 * bytes_per_second);
+        (receivers.iter().map(get_share).collect(), max_delay)
+    }
+
+    #[test]
+    fn links_of_up_to_40_gigabits_are_filled_and_shared() {
+        for (megabits, receiver_count) in [(2000.0, 1), (40_000.0, 1), (20.0, 4), (2000.0, 4), (40_000.0, 4)] {
+            let (shares, max_delay) = run_bottleneck(megabits * 1e6 / 8.0, receiver_count);
+            let description = format!("shares {shares:.2?} and a delay of {max_delay:?} at {megabits} Mbit/s");
+            assert!(shares.iter().sum::<f64>() > 0.95, "{description}");
+            assert!(shares.iter().all(|&share| share > 0.4 / receiver_count as f64), "{description}");
+            assert!(max_delay < Duration::from_millis(350), "{description}");
+        }
+    }
+}

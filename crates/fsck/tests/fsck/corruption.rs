@@ -137,9 +137,7 @@ fn is_superseded_expiry((shard, key): &(ShardId, Bytes), value: &[u8]) -> bool {
 
 #[test]
 fn every_missing_or_truncated_row_is_found() {
-    // No other row implies a displacement.
-    let is_checked = |(_, key): &(ShardId, Bytes)| !matches!(RowKey::decode(key), Some(RowKey::Displaced { .. }));
-    for (key, value) in VALID_ROWS.rows.iter().filter(|(key, _)| is_checked(key)) {
+    for (key, value) in &VALID_ROWS.rows {
         let mut rows = VALID_ROWS.clone();
         rows.rows.remove(key);
         // A displacement is released by time, and no other row refers to it.

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::future::{OptionFuture, try_join_all};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
 use pandofs_protocol::{
@@ -117,6 +117,25 @@ impl History {
         versions.sort_by_key(|(version, time)| Reverse((version.timestamp, *time)));
         versions.dedup_by_key(|(version, _)| version.timestamp);
         versions
+    }
+
+    /// Whether `complete`, which was displaced, is the start of an output that had more than twice its bytes.
+    fn is_fragment(&self, file: &IncompleteFile, complete: &CompleteVersion) -> bool {
+        let versions = match complete.former_occupant {
+            Some(occupant) => self.list_versions([occupant.inode]),
+            None => self.list_versions(file.list_own_inodes()),
+        };
+        let Some(index) = versions.iter().position(|(version, _)| *version == complete.version) else { return false };
+        let later = versions[..index].iter().rev().filter_map(|(each, _)| Manifest::decode(each.manifest.clone()).ok());
+        let mut later = later.chain(complete.former_occupant.is_none().then(|| file.manifest.clone()));
+        let Some(mut last) = later.next().filter(|next| next.shares_content(&complete.manifest) == Some(true)) else {
+            return false;
+        };
+        while let Some(next) = later.next().filter(|next| next.shares_content(&last) != Some(false)) {
+            last = next;
+        }
+        let lifetime = Duration::from_nanos(versions[index].1.saturating_sub(complete.version.timestamp.time));
+        lifetime < MAX_FRAGMENT_TIME && 2 * complete.manifest.get_allocated_bytes() <= last.get_allocated_bytes()
     }
 }
 
@@ -259,9 +278,28 @@ impl Client {
                 (version, Some(occupant), is_relocated)
             })
         });
-        let former = pin!(self.list_complete_versions(former_versions, holders)).try_next().await?;
+        let former = pin!(self.list_complete_versions(former_versions.clone(), holders)).try_next().await?;
 
-        let Some(own) = own else { return Ok(Fallback { content: former, alternative: None }) };
+        // A tool that is run again during a backlog leaves one fragment for each run.
+        let skip_fragments = async |first: CompleteVersion| {
+            let mut current = first.clone();
+            while history.is_fragment(file, &current) {
+                let older = candidates.clone().chain(former_versions.clone());
+                let timestamp = current.version.timestamp;
+                let older = older.skip_while(move |(version, ..)| version.timestamp != timestamp).skip(1);
+                let Some(version) = self.find_rewritten_version(&current, older, holders).await? else {
+                    return Ok(first);
+                };
+                current = version;
+            }
+            Ok::<_, Error>(current)
+        };
+        let Some(own) = own else {
+            let Some(former) = former else { return Ok(Fallback::default()) };
+            let content = skip_fragments(former.clone()).await?;
+            let alternative = Some(former).filter(|former| former.manifest != content.manifest);
+            return Ok(Fallback { content: Some(content), alternative });
+        };
 
         let index = own_versions.iter().position(|(version, _)| *version == own.version).unwrap_or(0);
         let overwritten_at = own_versions[index].1;
@@ -273,20 +311,21 @@ impl Client {
             .shares_content(&own.manifest);
         let (own_bytes, incomplete_bytes) = (own.manifest.get_allocated_bytes(), file.manifest.get_allocated_bytes());
         let may_be_fragment = own_bytes < incomplete_bytes && is_extended != Some(false);
-        let is_fragment = is_extended == Some(true)
-            && 2 * own_bytes <= incomplete_bytes
-            && Duration::from_nanos(overwritten_at.saturating_sub(own.version.timestamp.time)) < MAX_FRAGMENT_TIME;
+        let is_fragment = history.is_fragment(file, &own);
         let has_replaced_former = former
             .as_ref()
             .and_then(|former| former.former_occupant)
             .is_some_and(|occupant| overwritten_at <= occupant.until);
         let (content, alternative) = match former {
-            Some(former) if has_replaced_former => (former, Some(own)),
-            _ if !may_be_fragment => (own, None),
-            former => match self.find_rewritten_version(&own, candidates.skip(index + 1), holders).await?.or(former) {
-                Some(rewritten) if is_fragment => (rewritten, Some(own)),
-                rewritten => (own, rewritten),
-            },
+            Some(former) if has_replaced_former => (skip_fragments(former).await?, Some(own)),
+            _ if !may_be_fragment && !is_fragment => (own, None),
+            former => {
+                let rewritten = self.find_rewritten_version(&own, candidates.clone().skip(index + 1), holders).await?;
+                match OptionFuture::from(rewritten.or(former).map(&skip_fragments)).await.transpose()? {
+                    Some(rewritten) if is_fragment => (rewritten, Some(own)),
+                    rewritten => (own, rewritten),
+                }
+            }
         };
         let alternative = alternative.filter(|alternative| alternative.manifest != content.manifest);
         Ok(Fallback { content: Some(content), alternative })

@@ -18,6 +18,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const COLLECTION_TIME: Duration = Duration::from_secs(90);
 
 /// Each is a shell-like script that gives `d/sub/f` new content. `write` writes content with chunks.
+/// `stream` first commits its second argument, which needs no chunk.
 const UPDATES: [&str; 16] = [
     "write d/sub/f",
     "truncate d/sub/f; write d/sub/f",
@@ -51,6 +52,12 @@ async fn run_script(fixture: &Fixture, client: &Client, root: &str, script: &str
             "write" => {
                 let content = generate_content(simulation.generate_random_below(1 << 40));
                 client.write_file(path.as_bytes(), &content).await.unwrap();
+            }
+            "stream" => {
+                client.write_file(path.as_bytes(), words[2].as_bytes()).await.unwrap();
+                let file = open_path(client, &path, OpenOptions::WRITE).await;
+                file.append(&generate_content(words[2])).await.unwrap();
+                file.close().await.unwrap();
             }
             "truncate" => client.write_file(path.as_bytes(), b"").await.unwrap(),
             "mkdir" => drop(client.create_directories(path.as_bytes(), 0o755).await.unwrap()),
@@ -334,6 +341,27 @@ fn a_fragment_of_the_lost_version_does_not_replace_the_old_content() {
             if let Some((path, expected)) = file.alternative_path.as_ref().zip(expected_alternative) {
                 assert!(reader.read_file(path).await.unwrap() == expected, "{context:?}");
             }
+        });
+    }
+}
+
+#[test]
+fn old_content_returns_after_several_rewrites_of_which_only_fragments_have_arrived() {
+    for script in [
+        "stream f one; stream f two; stream f three",
+        "stream f one; stream tmp two; mv tmp f; stream f three",
+        "stream f one; write tmp; mv tmp f",
+        "stream f one; stream tmp two; mv tmp f",
+        "stream f one; truncate f; write f",
+    ] {
+        run_test(12, async |fixture| {
+            let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+            writer.write_file(b"f", &generate_content("old")).await.unwrap();
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.drop_wan_file_data();
+            run_script(&fixture, &writer, "", &format!("{script}; sleep 90")).await;
+            retire_munich(&fixture).await;
+            assert!(reader.read_file(b"f").await.unwrap() == generate_content("old"), "{script}");
         });
     }
 }

@@ -54,3 +54,12 @@ is one more round trip before a new chunk is local.
   then 1.2 s.
 - **The position of complete data could fall back** after a restart, because it was reported from memory. Only the
   stored value is reported now. This was found by a test of site imports that wiped all chunks; it has no test of its own.
+- **One lost message stopped a site's merges for 48 s.** Two of 100,000 seeds (54067 and 99208 at e6fe5bd) did not converge
+  within 30 s; the next slowest took 18 s. File data was the first suspect, but the site's merged vector stood still, and
+  moved again by itself. The timeout of a step doubles with each failed job, so that a step of any length can finish. Five
+  failures in a row had raised it to 48 s: on a lossy LAN in one seed, and within 0.3 s around a broken link in the other.
+  Then a message of the next step was lost just before the repair. The shard kept its leader, so the router saw no reason to end
+  the call. The topology leader now asks a shard that has not answered for 1 s whether the step is running, and aborts the
+  job 1 s after it says no. With the check limited to the 48 s step, which keeps the schedule until then, the seeds converge in 5.7 and 10.4 s.
+  Two options were rejected without a trial. A lower maximum would starve a step that takes longer. Doubling only after a real timeout
+  would leave the fault for a site that loses messages for long enough.

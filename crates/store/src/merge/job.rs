@@ -264,6 +264,8 @@ impl CallCounts {
 pub(crate) struct JobState {
     /// Steps below this index have started, so a duplicated request is refused.
     next_index: u32,
+    /// Whether the step before `next_index` has yet to reply.
+    is_step_running: bool,
     input_bytes: usize,
     worker: Option<Box<dyn JobWorker>>,
     own_messages: Vec<(ShardId, Bytes)>,
@@ -282,6 +284,7 @@ impl Merges {
         let worker = leader.update_job(job.id, |state| {
             let is_new = index >= state.next_index;
             state.next_index = state.next_index.max(index + 1);
+            state.is_step_running |= is_new;
             is_new.then(|| (state.worker.take(), std::mem::take(&mut state.own_messages)))
         })?;
         let (worker, own_messages) = worker.ok_or(StoreError::Aborted)?;
@@ -312,7 +315,10 @@ impl Merges {
             thread_count: THREAD_THRESHOLDS.partition_point(|multiple| multiple * offloaded_bytes <= input_bytes),
         };
         let (start, operation_count) = (leader.runtime.get_monotonic_time(), step.operations.len());
-        worker.run_step(&mut step).await.map_err(|JobAborted| StoreError::Aborted)?;
+        if let Err(JobAborted) = worker.run_step(&mut step).await {
+            leader.update_job(job.id, |state| state.is_step_running = false)?;
+            return Err(StoreError::Aborted);
+        }
         count!("merges.operations", operation_count);
         if leader.shard == ShardId::TOPOLOGY {
             count!("merges.topology_operations", operation_count);
@@ -322,10 +328,18 @@ impl Merges {
             step.outbound.into_iter().partition(|&(destination, _)| destination == leader.shard);
         let has_own_messages = !own_messages.is_empty();
         leader.update_job(job.id, |state| {
-            (state.worker, state.own_messages) = (Some(worker), own_messages);
+            (state.worker, state.own_messages, state.is_step_running) = (Some(worker), own_messages, false);
             state.writes.append(step.writes);
         })?;
         Ok(StepReply { token, outbound, has_own_messages, call_counts })
+    }
+}
+
+impl Leader {
+    pub(crate) fn is_step_running(&self, id: TransactionId) -> bool {
+        let transactions = self.transactions.borrow();
+        let state = transactions.participants.get(&id).and_then(|participant| participant.job.as_ref());
+        state.is_some_and(|state| state.is_step_running)
     }
 }
 

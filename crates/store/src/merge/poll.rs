@@ -75,6 +75,7 @@ pub(crate) struct ShardReport {
 pub(crate) enum CoordinatorRequest {
     Poll(Box<Directive>),
     Step(StepRequest),
+    IsStepRunning(TransactionId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,6 +83,7 @@ pub(crate) enum CoordinatorReply {
     Report(ShardReport),
     /// `None` if the job was aborted on this shard.
     Step(Option<StepReply>),
+    IsStepRunning(bool),
 }
 
 impl Merges {
@@ -129,6 +131,7 @@ impl Merges {
                 CoordinatorReply::Report(self.create_report(&leader, &directive))
             }
             CoordinatorRequest::Step(request) => CoordinatorReply::Step(self.run_step(leader, request).await.ok()),
+            CoordinatorRequest::IsStepRunning(id) => CoordinatorReply::IsStepRunning(leader.is_step_running(id)),
         })
     }
 

@@ -1,5 +1,6 @@
 //! A replicated ledger: counters that transactions change by deltas, and that every site sums up.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -114,8 +115,19 @@ async fn serve_request(store: &Store, shard: ShardId, request: Request) -> Resul
     store.transactions.run_transaction(shard, id, body).await
 }
 
-pub fn start_ledger(store: Rc<Store>) {
-    let ledger = Rc::new(Ledger { runtime: store.router.runtime.clone() });
+/// Injects faults into the merge steps of one site.
+#[derive(Default)]
+pub struct StepFaults {
+    /// This many of the next steps abort their job.
+    pub abort_count: Cell<u32>,
+    /// Added to the duration of each step that does not abort.
+    pub delay: Cell<Duration>,
+    /// The steps that have started their `delay`.
+    pub delayed_count: Cell<u32>,
+}
+
+pub fn start_ledger(store: Rc<Store>, faults: Rc<StepFaults>) {
+    let ledger = Rc::new(Ledger { runtime: store.router.runtime.clone(), faults });
     store.start(ledger.clone(), ledger);
     register_shard_service(&store.router.clone(), Service::Namespace, move |ShardRequest { shard, body, .. }| {
         let store = store.clone();
@@ -125,6 +137,7 @@ pub fn start_ledger(store: Rc<Store>) {
 
 struct Ledger {
     runtime: SharedRuntime,
+    faults: Rc<StepFaults>,
 }
 
 impl Application for Ledger {
@@ -143,7 +156,7 @@ impl Application for Ledger {
     }
 
     fn create_worker(&self, _: ShardId, _: JobKind) -> Box<dyn JobWorker> {
-        Box::new(Worker { runtime: self.runtime.clone() })
+        Box::new(Worker { runtime: self.runtime.clone(), faults: self.faults.clone() })
     }
 
     fn list_attachments(&self, _: &[u8], _: &[u8]) -> Vec<Attachment> {
@@ -164,11 +177,20 @@ impl AttachmentData for Ledger {
 
 struct Worker {
     runtime: SharedRuntime,
+    faults: Rc<StepFaults>,
 }
 
 impl JobWorker for Worker {
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
+            let StepFaults { abort_count, delay, delayed_count } = &*self.faults;
+            if abort_count.replace(abort_count.get().saturating_sub(1)) > 0 {
+                return Err(JobAborted);
+            }
+            if !delay.get().is_zero() {
+                delayed_count.update(|count| count + 1);
+                self.runtime.sleep(delay.get()).await;
+            }
             for operations in std::mem::take(&mut step.operations) {
                 if operations.payload == PADDING {
                     self.runtime.sleep(PADDING_MERGE_TIME).await;

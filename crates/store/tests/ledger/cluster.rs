@@ -13,12 +13,13 @@ use pandofs_storage::{Database, KeyRange, MemoryEngine};
 use pandofs_store::{MAX_GENERATION_COUNT, SiteSnapshot, SnapshotError, Store, StoreOptions};
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId};
 
-use crate::application::{Counter, SHARD_COUNT, start_ledger};
+use crate::application::{Counter, SHARD_COUNT, StepFaults, start_ledger};
 
 pub struct Cluster {
     pub simulation: Simulation,
     pub layout: Rc<Layout>,
     pub administrator: Rc<ShardRouter>,
+    pub step_faults: BTreeMap<SiteId, Rc<StepFaults>>,
     storage: RefCell<BTreeMap<NodeId, Storage>>,
     processes: RefCell<BTreeMap<NodeId, (Process, Rc<Store>)>>,
 }
@@ -54,6 +55,7 @@ impl Cluster {
         let cluster = Self {
             simulation: simulation.clone(),
             administrator: simulation.start_administrator().create_router(layout.clone()),
+            step_faults: layout.list_sites().map(|site| (site, Rc::default())).collect(),
             storage: RefCell::new(storage),
             processes: RefCell::default(),
             layout,
@@ -82,7 +84,7 @@ impl Cluster {
             ..StoreOptions::default()
         };
         let store = Store::new(router, node.site, &database, consensus, options);
-        start_ledger(store.clone());
+        start_ledger(store.clone(), self.step_faults[&node.site].clone());
         self.processes.borrow_mut().insert(node, (process, store));
     }
 

@@ -2,6 +2,7 @@
 
 mod application;
 mod cluster;
+mod merge_steps;
 mod overload;
 mod site_failures;
 

@@ -1,11 +1,12 @@
 //! The topology leader's side of one job: it runs the steps, carries the messages between them, and commits.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::count;
 use pandofs_transport::ShardId;
@@ -26,6 +27,8 @@ use crate::{JobKind, LockId, LockMode, StoreError, Write};
 /// The timeout of a step doubles with each failed job, up to the maximum.
 pub(super) const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often a shard that has not answered a step is asked whether it is running it.
+const STEP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct RunningJob {
     merges: Rc<Merges>,
@@ -121,7 +124,11 @@ impl RunningJob {
         let call_shard = async |(shard, messages)| {
             let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());
             let request = CoordinatorRequest::Step(StepRequest { job, token, index, messages });
-            (shard, self.merges.call_shard(shard, request, self.step_timeout).await)
+            let call = pin!(self.merges.call_shard(shard, request, self.step_timeout));
+            match select(call, pin!(self.wait_for_step_loss(shard))).await {
+                Either::Left((reply, _)) => (shard, reply),
+                Either::Right(_) => (shard, Err(StoreError::Aborted)),
+            }
         };
         let replies = join_all(mailboxes.into_iter().map(call_shard)).await;
         let time = self.leader.runtime.get_monotonic_time() - start;
@@ -149,6 +156,21 @@ impl RunningJob {
             for (destination, message) in reply.outbound {
                 count!("merges.forwarded_bytes", message.len());
                 self.mailboxes.entry(destination).or_default().push((shard, message));
+            }
+        }
+    }
+
+    /// Returns if the request or the reply of the current step on `shard` was lost. `step_timeout` has to allow for the
+    /// slowest step, so waiting for it would stop all merges for up to [`MAX_STEP_TIMEOUT`] after the network has healed.
+    async fn wait_for_step_loss(&self, shard: ShardId) {
+        self.leader.runtime.sleep(STEP_CHECK_INTERVAL).await;
+        loop {
+            let request = CoordinatorRequest::IsStepRunning(self.description.id);
+            let reply = self.merges.call_shard(shard, request, STEP_CHECK_INTERVAL).await;
+            // The reply of a step that has just ended can still be in transit.
+            self.leader.runtime.sleep(STEP_CHECK_INTERVAL).await;
+            if matches!(reply, Ok(CoordinatorReply::IsStepRunning(false))) {
+                return;
             }
         }
     }

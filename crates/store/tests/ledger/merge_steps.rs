@@ -1,0 +1,65 @@
+//! The topology leader distinguishes a slow merge step from one whose request or reply was lost.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_progress::wait_for_replication;
+use pandofs_runtime_sim::{LinkConditions, Simulation};
+use pandofs_transport::{ShardId, SiteId};
+
+use crate::application::{Counter, Request};
+use crate::cluster::Cluster;
+use crate::{CLIENT_COUNT, Client, SECOND, SITES};
+
+const ORIGIN: SiteId = SITES[0];
+const TARGET: SiteId = SITES[1];
+/// This many failed jobs raise the timeout of a step to its maximum.
+const ABORT_COUNT: u32 = 6;
+
+/// The index of a client whose counter at [`TARGET`] is led by the topology leader's node exactly if `is_local`.
+fn find_client_index(cluster: &Cluster, is_local: bool) -> u8 {
+    let get_leader = |shard| cluster.administrator.list_replicas(TARGET, shard)[0];
+    let is_led_locally = |index| get_leader(Counter::Transfers(index).get_shard()) == get_leader(ShardId::TOPOLOGY);
+    (0..CLIENT_COUNT).find(|&index| is_led_locally(index) == is_local).unwrap()
+}
+
+/// Returns when [`TARGET`] has aborted [`ABORT_COUNT`] merges of one operation, and step 0 of the next one is running. That
+/// step is on the topology leader's node if `is_step_0_local`. Step 1 is on another node.
+async fn start_merge(simulation: &Simulation, is_step_0_local: bool, step_delay: Duration) -> Rc<Cluster> {
+    let cluster = Cluster::start(simulation, 3);
+    simulation.sleep(2 * SECOND).await;
+    let faults = &cluster.step_faults[&TARGET];
+    faults.abort_count.set(ABORT_COUNT);
+    faults.delay.set(step_delay);
+    let client = Client::create_at(&cluster, find_client_index(&cluster, is_step_0_local), ORIGIN);
+    let counter = Counter::Transfers(find_client_index(&cluster, false));
+    let request = Request::IncrementSlowly { id: client.create_request_id(), counter };
+    client.send_request(Counter::Transfers(client.index), request).await.unwrap();
+    simulation.wait_until(10 * SECOND, || faults.delayed_count.get() > 0).await;
+    cluster
+}
+
+#[test]
+fn a_lost_step_message_does_not_wait_for_the_step_timeout() {
+    // A local step 0 is followed by a lost request, and a remote one by a lost reply.
+    for is_step_0_local in [true, false] {
+        Simulation::run(0, async |simulation| {
+            let step_delay = SECOND / 10;
+            let cluster = start_merge(simulation, is_step_0_local, step_delay).await;
+            simulation.set_lan_conditions(LinkConditions { loss_probability: 1.0, ..LinkConditions::LAN });
+            simulation.sleep(step_delay * 3 / 2).await;
+            simulation.set_lan_conditions(LinkConditions::LAN);
+            wait_for_replication(&cluster.administrator, &SITES, &SITES, 5 * SECOND).await.unwrap();
+            assert_eq!(cluster.step_faults[&TARGET].delayed_count.get(), 3, "step 0 runs twice, and step 1 once");
+        });
+    }
+}
+
+#[test]
+fn a_slow_step_is_not_aborted() {
+    Simulation::run(0, async |simulation| {
+        let cluster = start_merge(simulation, false, 4 * SECOND).await;
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 10 * SECOND).await.unwrap();
+        assert_eq!(cluster.step_faults[&TARGET].delayed_count.get(), 2, "each step runs once");
+    });
+}

@@ -26,16 +26,19 @@ The last row is from `measure_topology` with 4 million directories, three altern
 
 ## `chmod` after `mkdir`
 
-The class is fixed by `mkdir`. That left `git --shared` broken for two users, since it creates 2755 and then sets 2775.
+The class is fixed by `mkdir`. That left `git --shared` broken for two users, since it creates 2755 and then sets 2775. It also
+gave one user both directories if two ran `mkdir -m 775 d; chmod 700 d`.
 
 | Option | Result |
 |---|---|
 | Every `chmod` replaces the class | One user's directories separate when one site is ahead, so a site's own path vanishes during `cp -a` |
 | Ignore the owner below a set-group-ID parent | Without the `chmod`, one user loses write access to their directory |
-| A shared class that counts once every directory of the original class has it | Chosen. It never separates what `mkdir` united |
+| `chown` and `chgrp` replace it | The same, for `cp -a` and `tar` as root. They stay racing changes |
+| Separate private members only if their owners differ | Removing one would unite the others, which the excerpt of an `rmdir` cannot see |
+| A change to a private class counts at once; one to a shared class, once every directory of the original class has it | Chosen |
 
-It travels in a pin just above the `mkdir`, so it loses to every rename and join. Only a change to a set-group-ID, group-shared
-mode sends it, because it takes the topology shard. A local call cannot unite directories, so the pin is omitted if the other one
+It travels in a pin just above the `mkdir`, so it loses to every rename and join. Only those two changes
+send it, because it takes the topology shard. A local call cannot unite directories, so the pin is omitted if the other one
 has already arrived; `docs/limits.md` has that race.
 
 ## Differences from the model

@@ -47,7 +47,7 @@ impl Workload {
         let base = Timestamp { time: self.time, ..Timestamp::default() };
         let mut record = self.topology.get_record(inode).unwrap_or_default();
         let class = Ownership { uid: 1000, gid: 1000, mode: 0o755 }.into();
-        let creation = record.placements.is_empty().then_some(Creation { timestamp: base, class, shared_class: None });
+        let creation = record.placements.is_empty().then_some(Creation { timestamp: base, class, changed_class: None });
         let placement = Some(Placement { timestamp: PlacementTimestamp { base, pin: None }, location, creation });
         let change =
             DirectoryChange { observed_tokens: record.tokens.clone(), adds_token: true, placement, retracted: None };

@@ -12,6 +12,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::attributes::Priority;
 use crate::{AccessClass, Timestamp};
 
+pub(crate) const SET_GID_BIT: u32 = 0o2000;
 const STICKY_BIT: u32 = 0o1000;
 
 /// Assigned as a whole, so that a merge never grants a combination of access rights that nobody chose.
@@ -91,9 +92,9 @@ impl AccessRegister {
     ///
     /// The owner and group are those of the newest `chmod` or `chown`, and else of the oldest `mkdir`. Members can have
     /// different owners, so a change that gives its owner other rights than the group comes first: the owner of another
-    /// member must not get those.
-    pub fn combine_members<'a>(members: impl Iterator<Item = &'a Self>) -> Ownership {
-        let assignments = members.flat_map(|member| &member.assignments).filter_map(|each| {
+    /// member must not get those. Set-group-ID grants no access, and new entries inherit it, so one member is enough to keep it.
+    pub fn combine_members<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Ownership {
+        let assignments = members.clone().flat_map(|member| &member.assignments).filter_map(|each| {
             let is_personal = AccessClass::from(each.value?).has_owner();
             Some((each.id.has_site_slot.then_some((is_personal, each.id.priority)), each.value?))
         });
@@ -101,7 +102,9 @@ impl AccessRegister {
             let ((rank, winner), (_, loser)) = if right.0 > left.0 { (right, left) } else { (left, right) };
             (rank, winner.restrict_mode(loser))
         });
-        combined.map(|(_, value)| value).unwrap_or_default()
+        let combined = combined.map(|(_, value)| value).unwrap_or_default();
+        let same_group = members.map(Self::get_value).filter(|member| member.gid == combined.gid);
+        Ownership { mode: same_group.fold(combined.mode, |mode, member| mode | member.mode & SET_GID_BIT), ..combined }
     }
 
     /// The timestamp of the newest current assignment of `members` that gives other access than their union does.

@@ -26,7 +26,7 @@ pub enum DirectoryState {
 pub struct PlacementTimestamp {
     pub base: Timestamp,
     /// For a pin: the number of consecutive pins up to this one, and the timestamp of its operation. The number is 0 for
-    /// the pin that sets [`Creation::shared_class`], which loses to all others.
+    /// the pin that sets [`Creation::changed_class`], which loses to all others.
     pub pin: Option<(u32, Timestamp)>,
 }
 
@@ -41,9 +41,16 @@ impl PlacementTimestamp {
 pub struct Creation {
     pub timestamp: Timestamp,
     pub class: AccessClass,
-    /// Set by [`Call::ShareDirectory`](crate::Call). It replaces `class` while all visible directories with that class
-    /// and name have the same value, so it separates none of them.
-    pub shared_class: Option<AccessClass>,
+    /// Set by [`Call::ChangeAccessClass`](crate::Call). If it has an owner, it replaces `class`. Otherwise it does so while
+    /// all other directories with that class and name have the same value, so it separates none of them.
+    pub changed_class: Option<AccessClass>,
+}
+
+impl Creation {
+    /// Whether `changed_class` applies whatever other directories have the name.
+    pub fn is_made_private(&self) -> bool {
+        self.changed_class.is_some_and(AccessClass::has_owner)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -60,6 +67,13 @@ pub struct Placement {
 impl Placement {
     pub fn is_join(&self) -> bool {
         self.location.name.is_empty()
+    }
+
+    /// Whether this is the placement of a `mkdir`, to which `class` makes a difference. A directory that has always had
+    /// an owner in its class stays with the others of that owner.
+    pub(crate) fn accepts_class(&self, class: AccessClass) -> bool {
+        let keeps_owner = |each: Creation| each.changed_class.is_none() && each.class.has_owner() && class.has_owner();
+        self.timestamp.pin.is_none_or(|(depth, _)| depth == 0) && self.creation.is_some_and(|each| !keeps_owner(each))
     }
 }
 
@@ -89,7 +103,7 @@ impl From<(Timestamp, StoredKind, Location)> for Placement {
         let (pin, creation) = match kind {
             StoredKind::Move => (None, None),
             StoredKind::Pin(pin) => (Some(pin), None),
-            StoredKind::Creation(class) => (None, Some(Creation { timestamp: base, class, shared_class: None })),
+            StoredKind::Creation(class) => (None, Some(Creation { timestamp: base, class, changed_class: None })),
             StoredKind::CreationPin(pin, creation) => (Some(pin), Some(creation)),
         };
         Self { timestamp: PlacementTimestamp { base, pin }, location, creation }

@@ -9,9 +9,8 @@ use std::collections::BTreeMap;
 use pandofs_runtime::HashSet;
 use serde::{Deserialize, Serialize};
 
+use crate::access::SET_GID_BIT;
 use crate::{Entry, EntryChange, EntrySource, Inode, Location, Name, Ownership, assign_names, is_plain_name};
-
-const SET_GID_BIT: u32 = 0o2000;
 
 /// Directories unite only if they were created with equal classes, so that nobody gains or loses access.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,11 +22,13 @@ pub struct AccessClass {
 }
 
 impl AccessClass {
-    /// The class of `after`, if the change from `before` makes it that of a directory that a group shares: set-group-ID,
-    /// and with the permissions of its owner. `git --shared` makes this change after each `mkdir`.
-    pub fn find_shared_class(before: Ownership, after: Ownership) -> Option<Self> {
-        let is_shared = |class: &Self| !class.has_owner() && class.mode & SET_GID_BIT != 0;
-        Some(Self::from(after)).filter(|class| is_shared(class) && !is_shared(&before.into()))
+    /// The class of `after`, if the change from `before` decides whose directories a new one can unite with. It either
+    /// gives the owner other permissions than the group, or shares the directory as `git --shared` does after each `mkdir`:
+    /// set-group-ID, with the owner's permissions for the group.
+    pub fn find_changed_class(before: Ownership, after: Ownership) -> Option<Self> {
+        let (before, after) = (Self::from(before), Self::from(after));
+        let is_shared = |class: Self| !class.has_owner() && class.mode & SET_GID_BIT != 0;
+        (after.has_owner() && !before.has_owner() || is_shared(after) && !is_shared(before)).then_some(after)
     }
 
     pub(crate) fn has_owner(self) -> bool {

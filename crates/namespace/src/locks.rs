@@ -7,7 +7,7 @@
 //! | header | a partition's header and `Union` row | changes of its entries and times | changes of state, ownership and union, splits |
 //! | directory | a directory's record, placement and visibility | a change of another depends on them | they can change |
 //! | token | whether a directory has a keep token | it gains or loses a subdirectory | it can gain its first or lose its last |
-//! | creation | which directories `mkdir` has given one name in one parent | | `mkdir`, a `chmod` that shares one, and merges that place one there |
+//! | creation | which directories `mkdir` has given one name in one parent | | `mkdir`, a change of access class, and merges that place one there |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
 //!
 //! Clients cache rows under leases on the file, group and header locks, so no change of those rows may skip its lock.

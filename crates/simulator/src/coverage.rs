@@ -36,7 +36,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("crdt.directory_revived", 200),
     ("crdt.file_revived", 200),
     ("crdt.join_popped", 200),
-    ("crdt.shared_classes_united", 200),
+    ("crdt.changed_classes_united", 200),
     ("crdt.member_joined", 200),
     ("crdt.name_clash_lost", 200),
     ("crdt.pop_undone", 200),

@@ -51,9 +51,9 @@ pub enum Call {
         /// The planner reads no attributes of a directory, so the caller applies [`AttributeUpdate::observe_ownership`].
         update: AttributeUpdate,
     },
-    /// Lets a directory that is still where `mkdir` put it unite with those of other users, after a change of access for
-    /// which [`AccessClass::find_shared_class`] has returned `class`. It has no visible effect at this site.
-    ShareDirectory {
+    /// Accompanies a change of access for which [`AccessClass::find_changed_class`] has returned `class`. It decides what
+    /// the directory, or its union, unites with if it is still where `mkdir` put it. It has no visible effect at this site.
+    ChangeAccessClass {
         inode: Inode,
         class: AccessClass,
     },

@@ -36,7 +36,7 @@ impl<V: View> Draft<'_, '_, V> {
 
     /// A new directory is on no cycle, so its ancestors need neither locks nor pins.
     pub fn make_directory(&mut self, inode: Inode, location: &Location, ownership: Ownership) -> PlanResult<(), V> {
-        let creation = Creation { timestamp: self.get_next_timestamp(), class: ownership.into(), shared_class: None };
+        let creation = Creation { timestamp: self.get_next_timestamp(), class: ownership.into(), changed_class: None };
         self.place_directory(inode, location, Some(creation), [Some(location.parent), None])?;
         let time = Some(self.context.wall_time);
         let update =
@@ -44,19 +44,27 @@ impl<V: View> Draft<'_, '_, V> {
         self.emit_operation(inode, NO_PARENTS, Change::DirectoryAttributes(update))
     }
 
-    /// The pin has the position and the parent of the `mkdir`, so it changes no cycle and no stable resolution.
-    pub fn share_directory(&mut self, inode: Inode, class: AccessClass) -> PlanResult<(), V> {
-        let Some(mut placement) = self.load_directory(inode)?.placements.last().cloned() else { return Ok(()) };
-        let Some(creation) = placement.creation.as_mut().filter(|creation| creation.class.has_owner()) else {
-            return Ok(());
-        };
+    /// Each pin has the position and the parent of its `mkdir`, so it changes no cycle and no stable resolution.
+    pub fn change_access_class(&mut self, inode: Inode, class: AccessClass) -> PlanResult<(), V> {
+        self.reader.view.lock_topology(TopologyLock::Write(inode))?;
         // Beside another directory of its name, the call could unite the two, which only a merge can do.
-        if placement.timestamp.pin.is_some() || self.reader.read_topology(|each| each.has_name_clash(inode))? {
+        if self.reader.read_topology(|topology| topology.has_name_clash(inode))? {
             return Ok(());
         }
-        (creation.shared_class, placement.timestamp.pin) = (Some(class), Some((0, self.get_next_timestamp())));
-        let change = DirectoryChange { placement: Some(placement), ..DirectoryChange::default() };
-        self.emit_operation(inode, NO_PARENTS, Change::Directory(change))
+        let mut placements = Vec::new();
+        for member in self.reader.read_topology(|topology| topology.get_members(&inode).to_vec())? {
+            let placement = self.load_directory(member)?.placements.last().cloned();
+            let Some(placement) = placement.filter(|placement| placement.accepts_class(class)) else { return Ok(()) };
+            placements.push((member, placement));
+        }
+        for (member, mut placement) in placements {
+            let retracted = placement.timestamp.pin.map(|_| placement.timestamp);
+            placement.timestamp.pin = Some((0, self.get_next_timestamp()));
+            placement.creation = placement.creation.map(|each| Creation { changed_class: Some(class), ..each });
+            let change = DirectoryChange { placement: Some(placement), retracted, ..DirectoryChange::default() };
+            self.emit_operation(member, NO_PARENTS, Change::Directory(change))?;
+        }
+        Ok(())
     }
 
     pub fn move_directory(&mut self, claim: &Claim, target: &Location, parents: TouchedParents) -> PlanResult<(), V> {

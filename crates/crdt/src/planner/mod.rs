@@ -161,7 +161,7 @@ impl Intent {
             Call::SetFileAttributes { inode, .. } => {
                 intent.source = reader.find_unplaced_entry(*inode)?.filter(|entry| entry.claim.copy_of.is_some());
             }
-            Call::SetDirectoryAttributes { .. } | Call::ShareDirectory { .. } | Call::PinDirectory { .. } => {}
+            Call::SetDirectoryAttributes { .. } | Call::ChangeAccessClass { .. } | Call::PinDirectory { .. } => {}
             Call::PinFile { inode } => intent.source = reader.find_unplaced_entry(*inode)?,
             Call::LinkFile { inode, target } => {
                 intent.source = reader.find_unplaced_entry(*inode)?;
@@ -261,7 +261,7 @@ impl<V: View> Draft<'_, '_, V> {
             Call::SetDirectoryAttributes { inode, update } => {
                 self.emit_operation(*inode, NO_PARENTS, Change::DirectoryAttributes(update.clone()))
             }
-            Call::ShareDirectory { inode, class } => self.share_directory(*inode, *class),
+            Call::ChangeAccessClass { inode, class } => self.change_access_class(*inode, *class),
             Call::PinDirectory { inode } => self.pin_popped_ancestors(&[], *inode),
             Call::PinFile { .. } => Ok(()),
             Call::LinkFile { inode, .. } => self.link_file(*inode, get_target()?),

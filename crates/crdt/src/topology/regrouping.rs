@@ -41,10 +41,10 @@ impl<'a> Regrouping<'a> {
             if !visited.insert(inode) {
                 continue;
             }
-            // Whether a shared class is in effect depends on other directories, which must count as written.
+            // Whether a changed class is in effect depends on other directories, which must count as written.
             if topology
                 .get_placement(inode)
-                .is_some_and(|each| each.creation.is_some_and(|each| each.shared_class.is_some()))
+                .is_some_and(|each| each.creation.is_some_and(|each| each.changed_class.is_some()))
             {
                 pending.extend(topology.list_siblings(inode));
             }
@@ -133,13 +133,15 @@ impl<'a> Regrouping<'a> {
             Vec::from_iter(candidates.iter().filter_map(|&each| Some((each, self.topology.get_placement(each)?))));
         let named = placements.iter().filter(|(_, each)| each.location.name == placements[0].1.location.name);
         let creations = Vec::from_iter(named.filter_map(|(inode, each)| Some((*inode, each.creation?))));
-        let get_class = |&Creation { class, shared_class, .. }: &Creation| {
-            let is_unanimous =
-                creations.iter().all(|(_, other)| other.class != class || other.shared_class == shared_class);
-            shared_class.filter(|_| is_unanimous).unwrap_or(class)
+        let get_class = |creation: &Creation| {
+            let mut peers =
+                creations.iter().filter(|(_, other)| other.class == creation.class && !other.is_made_private());
+            let is_changed =
+                creation.is_made_private() || peers.all(|(_, other)| other.changed_class == creation.changed_class);
+            creation.changed_class.filter(|_| is_changed).unwrap_or(creation.class)
         };
         let members = creations.iter().filter(|(_, each)| get_class(each) == get_class(&creations[0].1));
-        probe!("crdt.shared_classes_united" if members.clone().any(|(_, each)| each.class != creations[0].1.class));
+        probe!("crdt.changed_classes_united" if members.clone().any(|(_, each)| each.class != creations[0].1.class));
         *candidates = members.map(|(inode, _)| *inode).collect();
     }
 

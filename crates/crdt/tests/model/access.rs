@@ -115,7 +115,9 @@ fn union_gives_no_access_that_one_member_denies() {
     assert_eq!(combine_members(&[(1, create(1, 5, 0o700))]), create(1, 5, 0o700));
     assert_eq!(combine_members(&[(0, create(0, 5, 0o1777))]), create(0, 5, 0o1775));
     assert_eq!(combine_members(&[(1, create(1, 6, 0o775)), (0, create(0, 7, 0o770))]), create(0, 7, 0o770));
-    assert_eq!(combine_members(&[(0, create(0, 5, 0o700)), (1, create(1, 5, 0o2775))]), create(0, 5, 0o700));
+    assert_eq!(combine_members(&[(0, create(0, 5, 0o700)), (1, create(1, 5, 0o2775))]), create(0, 5, 0o2700));
+    assert_eq!(combine_members(&[(0, create(0, 6, 0o2775))]), create(0, 6, 0o2775));
+    assert_eq!(combine_members(&[(0, create(0, 6, 0o2775)), (1, create(1, 7, 0o775))]), create(1, 7, 0o775));
 }
 
 #[test]

@@ -26,7 +26,7 @@ enum Action {
     /// A write whose base is any version of the file that the site has shown.
     StaleWrite,
     SetAttributes,
-    Share,
+    ChangeClass,
     Link,
     Remove,
     RenameFile,
@@ -52,8 +52,8 @@ const PROFILES: [&[(Action, u32)]; 9] = {
         &[(MkdirCommon, 12), (Create, 6), (Write, 2), (Link, 1), (Remove, 8), (RenameFile, 3), (MoveDirectory, 4)],
         &[(MkdirCommon, 8), (Create, 1), (Remove, 3), (MoveDirectory, 12)],
         &[(MkdirCommon, 8), (Create, 6), (Write, 2), (Remove, 14), (MoveDirectory, 1)],
-        &[(MkdirCommon, 10), (Share, 14), (Create, 4), (Remove, 10), (MoveDirectory, 3)],
-        &[(MkdirCommon, 6), (Share, 4), (Remove, 1), (MoveDirectory, 16)],
+        &[(MkdirCommon, 10), (ChangeClass, 14), (Create, 4), (Remove, 10), (MoveDirectory, 3)],
+        &[(MkdirCommon, 6), (ChangeClass, 4), (Remove, 1), (MoveDirectory, 16)],
     ]
 };
 
@@ -115,7 +115,7 @@ impl History<'_> {
         let is_source = |entry: &&Entry| match action {
             Action::Remove => is_empty(entry),
             Action::SetAttributes => true,
-            Action::Share => entry.claim.is_directory(),
+            Action::ChangeClass => entry.claim.is_directory(),
             _ => entry.claim.is_directory() == (action == Action::MoveDirectory),
         };
         let source = entries.iter().filter(is_source).collect::<Vec<_>>().choose(&mut self.rng).copied();
@@ -147,10 +147,10 @@ impl History<'_> {
                 }
                 Claim { inode, .. } => Call::SetFileAttributes { inode, update },
             }),
-            Action::Share => {
+            Action::ChangeClass => {
                 let inode = *site.topology.get_members(&source?.claim.inode).choose(&mut self.rng)?;
-                let mode = if self.rng.random_bool(0.1) { 0o2770 } else { 0o2775 };
-                Some(Call::ShareDirectory { inode, class: Ownership { mode, ..OWNERSHIP }.into() })
+                let mode = *[0o2770, 0o700, 0o755].get(self.rng.random_range(0..10)).unwrap_or(&0o2775);
+                Some(Call::ChangeAccessClass { inode, class: Ownership { mode, ..OWNERSHIP }.into() })
             }
             Action::Link => replaced.is_none().then_some(Call::LinkFile { inode: source?.claim.inode, target }),
             Action::Remove => Some(Call::RemoveEntry { location: source?.get_location() }),
@@ -176,7 +176,7 @@ impl History<'_> {
             }
             Call::SetFileAttributes { .. }
             | Call::SetDirectoryAttributes { .. }
-            | Call::ShareDirectory { .. }
+            | Call::ChangeAccessClass { .. }
             | Call::PinDirectory { .. }
             | Call::PinFile { .. } => None,
             Call::LinkFile { inode, target } => {
@@ -290,7 +290,7 @@ impl History<'_> {
             get_class(topology.get_representative(member)).is_some_and(|class| Some(class) != get_class(member))
         };
         let cases = [
-            ("union by a shared class", members.iter().any(has_other_class)),
+            ("union by a changed class", members.iter().any(has_other_class)),
             ("cycle", !topology.list_undone_moves().is_empty()),
             ("union", !members.is_empty()),
             ("popped member", members.iter().any(|&member| topology.is_popped(member))),

@@ -87,14 +87,16 @@ fn get_union_key(
             let is_dissenting = |other: &Placement| {
                 other
                     .creation
-                    .is_some_and(|each| each.class == creation.class && each.shared_class != creation.shared_class)
+                    .is_some_and(|each| each.class == creation.class && each.changed_class != creation.changed_class)
+                    && !other.creation.is_some_and(|each| each.is_made_private())
                     && other.location.name == location.name
                     && get_depth(&other.location) == get_depth(location)
                     && get_parent_key(&other.location) == key
             };
-            let shared_class =
-                creation.shared_class.filter(|_| !visible.iter().any(|other| is_dissenting(&placements[other])));
-            key.1.push((location.name.clone(), shared_class.unwrap_or(creation.class)));
+            let changed_class = creation.changed_class.filter(|_| {
+                creation.is_made_private() || !visible.iter().any(|other| is_dissenting(&placements[other]))
+            });
+            key.1.push((location.name.clone(), changed_class.unwrap_or(creation.class)));
             key
         }
         _ => (inode, Vec::new()),

@@ -26,18 +26,23 @@ pub fn group_directories(placements: &HashMap<Inode, &Placement>, mut visit: imp
             }
             index += 1;
         }
-        // By name and class at creation: the shared class, if all such directories have the same one.
-        let mut shared_classes = BTreeMap::new();
+        // By name and class at creation: the changed class, if all such directories that are not private have the same one.
+        let mut changed_classes = BTreeMap::new();
         for Placement { location, creation, .. } in named.iter().map(|inode| placements[inode]) {
-            let Some(Creation { class, shared_class, .. }) = *creation else { continue };
-            shared_classes
+            let Some(Creation { class, changed_class, .. }) = creation.filter(|each| !each.is_made_private()) else {
+                continue;
+            };
+            changed_classes
                 .entry((&location.name, class))
-                .or_insert(shared_class)
-                .take_if(|other| Some(*other) != shared_class);
+                .or_insert(changed_class)
+                .take_if(|other| Some(*other) != changed_class);
         }
-        let get_key = |inode: &Inode| {
+        let get_key = |inode: &Inode| -> Result<_, Inode> {
             let Placement { location: Location { name, .. }, creation, .. } = placements[inode];
-            creation.map(|Creation { class, .. }| (name, shared_classes[&(name, class)].unwrap_or(class))).ok_or(*inode)
+            let creation @ Creation { class, changed_class, .. } = creation.ok_or(*inode)?;
+            let changed_class =
+                if creation.is_made_private() { changed_class } else { changed_classes[&(name, class)] };
+            Ok((name, changed_class.unwrap_or(class)))
         };
         named.sort_by_cached_key(get_key);
         pending.extend(named.chunk_by(|left, right| get_key(left) == get_key(right)).map(<[Inode]>::to_vec));

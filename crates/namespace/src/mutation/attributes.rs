@@ -42,9 +42,9 @@ impl Mutation<'_, '_> {
         let update = AttributeUpdate { mtime_anchor, ..authorize(FileKind::Directory, &combined.attributes.common)? };
         let (home, previous) =
             (self.state.shards.get_home_shard(inode), combined.attributes.common.ownership.get_value());
-        if let Some(class) = update.ownership.and_then(|ownership| AccessClass::find_shared_class(previous, ownership))
+        if let Some(class) = update.ownership.and_then(|ownership| AccessClass::find_changed_class(previous, ownership))
         {
-            members.headers.iter().try_for_each(|&(member, _)| self.share_directory(member, class))?;
+            self.change_access_class(members.headers[0].0, class)?;
         }
         if let Some(union) = members.union.as_ref().filter(|_| update.ownership.is_some()) {
             let key = RowKey::UnionAccessRace(union.get_representative()).encode();
@@ -63,7 +63,7 @@ impl Mutation<'_, '_> {
     }
 
     /// Locks the name as `mkdir` does, so that no merge places another directory there meanwhile.
-    fn share_directory(&mut self, inode: Inode, class: AccessClass) -> CallResult<()> {
+    fn change_access_class(&mut self, inode: Inode, class: AccessClass) -> CallResult<()> {
         if inode == Inode::ROOT {
             return Ok(());
         }
@@ -72,7 +72,7 @@ impl Mutation<'_, '_> {
         let Location { parent, name } = placement.ok_or(Error::StaleInode)?.location;
         self.transaction.lock(ShardId::TOPOLOGY, get_creation_lock(parent, &name), LockMode::Exclusive)?;
         self.transaction.lock(ShardId::TOPOLOGY, get_token_lock(parent), LockMode::Shared)?;
-        self.execute_call(&Call::ShareDirectory { inode, class }).map(drop)
+        self.execute_call(&Call::ChangeAccessClass { inode, class }).map(drop)
     }
 
     /// An open handle can change the attributes of a deleted file. That changes no name, so it needs no planner. It is

@@ -88,22 +88,49 @@ fn path_keeps_its_inode_and_every_member_is_a_handle() {
     });
 }
 
+fn open_as_group_member(cluster: &SimulatedCluster, (site_index, uid): (u16, u32)) -> Session {
+    let mut session = Session::open_as(cluster, site_index, uid, true);
+    session.credentials.gid = 50;
+    session
+}
+
+#[test]
+fn directories_that_their_users_make_private_stay_apart() {
+    run_test(9, 4000, async |cluster, [p, ..]| {
+        let sessions = [(0, 1001), (1, 1002), (2, 1003)].map(|user| open_as_group_member(cluster, user));
+        let mut directories = Vec::new();
+        let modes: [&[u16]; 3] = [&[0o700], &[0o2775, 0o700], &[]];
+        for (session, modes) in sessions.iter().zip(modes) {
+            let directory = session.make_directory_with_mode(ROOT, "d", 0o775).await.unwrap();
+            for &mode in modes {
+                session.set_mode(directory, mode).await.unwrap();
+            }
+            session.create_file(directory, "f", "secret").await.unwrap();
+            directories.push(directory);
+        }
+        merge_sites(cluster).await;
+        assert_eq!(list_names(&p, ROOT).await, ["d", "d.conflict-q", "d.conflict-r"]);
+        for (session, directory) in sessions.iter().zip(&directories) {
+            assert_eq!(list_names(session, *directory).await, ["f"]);
+        }
+        assert_eq!(sessions[1].list_directory(directories[0]).await, Err(Error::AccessDenied));
+        assert_eq!(sessions[0].list_directory(directories[1]).await, Err(Error::AccessDenied));
+    });
+}
+
 #[test]
 fn private_member_stays_private_and_is_listed_until_the_next_chmod() {
     run_test(2, 2, async |cluster, [p, _, r]| {
-        let [owner, other] = [(1, 1001), (0, 1002)].map(|(site_index, uid)| {
-            let mut session = Session::open_as(cluster, site_index, uid, true);
-            session.credentials.gid = 50;
-            session
-        });
-        let public = other.make_directory_with_mode(ROOT, "d", 0o775).await.unwrap();
-        let private = owner.make_directory_with_mode(ROOT, "d", 0o775).await.unwrap();
+        let [owner, remote_owner, other] =
+            [(1, 1001), (0, 1001), (0, 1002)].map(|user| open_as_group_member(cluster, user));
+        let public = remote_owner.make_directory(ROOT, "d").await.unwrap();
+        let private = owner.make_directory(ROOT, "d").await.unwrap();
         owner.set_mode(private, 0o700).await.unwrap();
         let names = ["a", "b", "c", "d", "e", "f"];
         for name in names {
             owner.create_file(private, name, "secret").await.unwrap();
         }
-        other.set_mode(public, 0o2775).await.unwrap();
+        remote_owner.set_mode(public, 0o775).await.unwrap();
         merge_sites(cluster).await;
         let attributes = p.get_attributes(public).await.unwrap();
         assert_eq!((attributes.uid, attributes.mode, attributes.is_split), (1001, 0o700, true));
@@ -126,11 +153,7 @@ fn private_member_stays_private_and_is_listed_until_the_next_chmod() {
 #[test]
 fn directories_of_several_users_unite_once_each_is_shared() {
     run_test(8, 2, async |cluster, [p, ..]| {
-        let sessions = [(0, 1001), (1, 1002), (2, 1002)].map(|(site_index, uid)| {
-            let mut session = Session::open_as(cluster, site_index, uid, true);
-            session.credentials.gid = 50;
-            session
-        });
+        let sessions = [(0, 1001), (1, 1002), (2, 1002)].map(|user| open_as_group_member(cluster, user));
         for (site_index, session) in sessions.iter().enumerate() {
             for (name, sharing_sites) in [("all", 0..3), ("first", 0..1), ("two", 0..2)] {
                 let directory = session.make_directory(ROOT, name).await.unwrap();

@@ -107,8 +107,8 @@ impl Unions {
         client.create_directories(path.as_bytes(), DIRECTORY_MODE).await?;
         let mode = self.random.choose(&[DIRECTORY_MODE, DIRECTORY_MODE, 0o750]);
         let directory = client.create_directories(format!("{path}/nested").as_bytes(), mode).await?;
-        if self.random.generate_bool(70) {
-            let changes = AttributeChanges { mode: Some(SHARED_MODE), ..AttributeChanges::default() };
+        for &mode in &[SHARED_MODE, 0o700][..self.random.choose(&[0, 1, 1, 2])] {
+            let changes = AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
             client.set_attributes(directory, changes).await?;
         }
         let result = client.create_file(directory, name.as_bytes(), FILE_MODE, b"").await.map(drop);

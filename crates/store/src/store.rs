@@ -68,7 +68,11 @@ impl Store {
             store.replication.report_progress(&leader, request).await
         });
         self.register_service(Service::Snapshot, |store, leader, request| async move {
-            Ok(store.reads.serve_snapshot(leader.shard, request).await)
+            match store.reads.serve_snapshot(leader.shard, request).await {
+                // The term has ended during the request, which the router then repeats at the next leader.
+                Err(error @ (StoreError::NotLeader { .. } | StoreError::OutcomeUnknown)) => Err(error),
+                reply => Ok(reply),
+            }
         });
         self.register_service(Service::AttachmentEpoch, |store, leader, epoch| async move {
             store.attachments.serve_epoch(leader, epoch).await

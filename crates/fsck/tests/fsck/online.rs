@@ -112,6 +112,30 @@ fn repeated_leader_changes_between_opening_and_sealing_only_delay_the_check() {
     });
 }
 
+#[test]
+fn leaders_that_step_down_during_a_request_only_delay_the_check() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, _) = start_cluster(simulation).await;
+        let mut check = pin!(check_site(&cluster.administrator, AUSTIN));
+        for _ in 0..2 {
+            // The leader accepts the request, cannot confirm its leadership, and steps down.
+            let leader = cluster.find_leader(AUSTIN, ShardId(1)).await.unwrap();
+            let peers = (0..3).filter(|&index| index != leader.index);
+            peers.for_each(|index| simulation.cut_link(leader, NodeId { index, ..leader }));
+            let mut report = poll_immediate(&mut check).await;
+            simulation.sleep(Duration::from_millis(2500)).await;
+            simulation.heal_network();
+            report =
+                report.or(simulation.get_runtime().run_with_timeout(Duration::from_millis(500), &mut check).await.ok());
+            if let Some(report) = report {
+                return assert_eq!(report.violations, Vec::new());
+            }
+            simulation.sleep(Duration::from_secs(10)).await;
+        }
+        assert_eq!(check.await.violations, Vec::new());
+    });
+}
+
 /// A call on a few paths that both sites share, so that many calls conflict. Many also fail.
 async fn make_random_call(simulation: &Simulation, client: &Client) -> Result<(), Error> {
     let generate_below = |limit| simulation.generate_random_below(limit);

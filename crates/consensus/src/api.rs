@@ -138,7 +138,7 @@ pub struct GroupStatus {
     pub leader_index: Option<u16>,
     /// Whether this replica accepts proposals.
     pub is_leading: bool,
-    /// False while a restarted replica or one with an empty disk catches up, and for the extra node of a move.
+    /// False while a replica catches up after a restart, an empty disk or a snapshot, and for the extra node of a move.
     pub is_voter: bool,
     /// The nodes that this replica must hear before it can vote, because they may have writes that it lacks.
     pub awaited_nodes: Vec<u16>,

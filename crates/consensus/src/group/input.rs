@@ -96,6 +96,7 @@ impl Group {
                 self.replicated_index = replicated_index;
                 if let Some(committed) = committed.filter(|committed| term >= self.raft.term && committed.is_valid()) {
                     self.cover_by_heartbeat(from, committed, peers);
+                    self.is_rebuilding &= self.get_last_entry() < committed;
                     self.record_promotion_if(term == self.raft.term && self.get_last_entry() >= committed);
                 }
             }

@@ -98,6 +98,7 @@ impl Group {
         if self.install.is_none() {
             TableState::Applied(self.applied).store(&self.table);
         }
+        self.is_rebuilding = true;
         self.reset_log(EntryId::default());
         self.write_record(LogChange::Discard, wal);
         let phase = Phase::Discarding { position: self.recorded_position };

@@ -110,6 +110,9 @@ pub struct Group {
     /// By rank. Meaningful while Raft is the leader.
     followers: [Follower; REPLICA_COUNT + 1],
     install: Option<Install>,
+    /// From the start of a snapshot until this replica has all committed entries. The leader may have trimmed those after
+    /// the snapshot, and then sends another one.
+    is_rebuilding: bool,
     /// The applied index in the last completed checkpoint, and in the one that is in progress.
     checkpointed_index: u64,
     checkpointing_index: Option<u64>,
@@ -202,6 +205,7 @@ impl Group {
             leadership: None,
             followers: Default::default(),
             install: None,
+            is_rebuilding: false,
             checkpointed_index: applied.index,
             checkpointing_index: None,
             replicated_index: 0,
@@ -278,7 +282,7 @@ impl Group {
             term: self.raft.term,
             leader_index: self.get_leader_index(),
             is_leading: self.is_accepting_proposals(),
-            is_voter: self.is_intact(),
+            is_voter: self.is_intact() && !self.is_rebuilding,
             awaited_nodes: self.list_awaited_nodes(),
             can_admit_successor: self.is_voter() && self.learner_session.is_some(),
             generation: self.placement.get_generation(),
@@ -300,6 +304,7 @@ impl Group {
     fn step_raft(&mut self, message: eraftpb::Message) {
         let term = self.raft.term;
         self.raft.step(message).expect("only proposals can fail");
+        self.is_rebuilding &= !self.is_raft_leader();
         self.has_seen_leader |= self.raft.leader_id != INVALID_ID;
         self.is_campaigning &= self.raft.leader_id == INVALID_ID && self.raft.term == term;
     }

@@ -55,6 +55,23 @@ fn one_slow_snapshot_per_group_suffices_under_load() {
 }
 
 #[test]
+fn a_follower_that_receives_a_snapshot_is_not_reported_as_a_voter() {
+    Simulation::run(1, async |simulation| {
+        let options = ConsensusOptions { snapshot_bytes_per_second: 64 << 10, ..create_tiny_options() };
+        let cluster = Cluster::start(simulation, options).await;
+        simulation.isolate_node(get_node_id(2));
+        cluster.run_load(200, from_millis(10_000)).await;
+        simulation.heal_network();
+        simulation.wait_until(from_millis(5000), || cluster.get_group_status(2).last_index == 0).await;
+        let commit_index = cluster.get_group_status(0).commit_index;
+        simulation.wait_until(from_millis(60_000), || cluster.get_group_status(2).is_voter).await;
+        let last_index = cluster.get_group_status(2).last_index;
+        assert!(last_index >= commit_index, "a voter has {last_index} of {commit_index} committed entries");
+        cluster.check_convergence().await;
+    });
+}
+
+#[test]
 fn a_snapshot_survives_a_power_loss_at_any_point() {
     for seed in 0..8 {
         Simulation::run(seed, async |simulation| {

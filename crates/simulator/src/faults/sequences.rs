@@ -84,6 +84,8 @@ impl FaultInjector<'_> {
             self.assert_leaders(site, 4 * RESTART_TIMEOUT).await;
             // Writes that started on a slow disk end, and each replica hears its leader.
             self.simulation.sleep(self.longest_disk_delay.take() + RESTART_TIMEOUT / 6).await;
+            // Only now has each follower that the faults left behind its leader's log started to receive a snapshot.
+            self.cluster.wait_for_voters().await;
         }
         is_stable
     }

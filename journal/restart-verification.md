@@ -54,6 +54,13 @@ vote is being written, and the voter tells its candidate so. With writes of up t
 The simulator's 4 s disks then showed that leaders left a stalled disk for an equally slow one, back and forth. Followers
 now report their latency.
 
+Two of 100,000 seeds at e6fe5bd looked like shards without a leader. In both, the election had worked.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 67762 | The leader died while one follower was receiving a snapshot. The other won after two writes, but could commit only once that follower had a new snapshot, which took 18 s on 4 s disks. The check had waited for three voters, and a replica without a log or a table was reported as one: also to `status`, the scrubber and the balancer | It is reported as catching up until it has all committed entries. The end of the snapshot is too early: this follower needed three in a row. The check asks again just before its fault, and keeps its timeout |
+| 60038 | A drain handed over two leaderships, each during a request of `fsck`. The handler returned `NotLeader` inside a successful reply, so the router did not retry, and `fsck` counted it as a wait for a leader, of which it allows two | The router repeats such a request at the next leader |
+
 ## Failover
 
 `server/tests/failover.rs` measures the slowest call after one node fails, in virtual time. Of 90 seeds, one took 1.07 s both

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_protocol::cache::CacheRequest;
-use pandofs_protocol::{Call, Redirect, Reply, Request, Response, ShardMap};
+use pandofs_protocol::{Call, Redirect, Reply, Request, Response, ShardMap, is_directory_inode};
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
 use tokio::sync::Semaphore;
@@ -18,7 +18,7 @@ use crate::clock_recovery::ClockRecovery;
 use crate::hints::InodeCache;
 use crate::slots::{Slot, SlotPool};
 use crate::tokens::TokenTable;
-use crate::{Credentials, Error, Inode, NameHash, NamespaceError};
+use crate::{AccessMask, Attributes, Credentials, Error, Inode, NameHash, NamespaceError};
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
@@ -26,6 +26,8 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// A rename can be redirected for each of its two parents, lack their tokens, and then go to the topology shard.
 const MAX_REDIRECT_COUNT: usize = 10;
+/// A successor can have been deleted in turn. Each one costs a round trip.
+const MAX_SUCCESSOR_COUNT: usize = 256;
 /// Further calls wait, which bounds the number of request slots.
 const MAX_CONCURRENT_CALLS: usize = 4096;
 const SPLIT_CACHE_GENERATION_SIZE: usize = 8192;
@@ -120,6 +122,74 @@ impl Connection {
 
     /// After [`Error::OutcomeUnknown`], `call` can be sent again to learn its outcome.
     pub async fn send_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
+        let result = match self.send_through_cache(call).await {
+            Err(error) if self.may_have_successor(call, error) => Box::pin(self.follow_successors(call, error)).await,
+            result => result,
+        };
+        if let (Call::ListDirectory(request), Ok(Reply::Page(page))) = (&call.request.call, &result)
+            && page.partitions.is_some()
+        {
+            self.record_split(request.directory);
+        }
+        result
+    }
+
+    fn may_have_successor(&self, call: &PendingCall, error: Error) -> bool {
+        match error {
+            Error::Namespace(NamespaceError::MemberRemoved { .. }) => true,
+            // Only the shards of a directory know its successor.
+            _ if error.is_not_found() => {
+                matches!(call.request.call, Call::Rename(_) | Call::Link { .. })
+                    || self.select_shard(call) == ShardId::TOPOLOGY
+            }
+            _ => false,
+        }
+    }
+
+    /// Repeats `call`, which has failed with `error`, in the remaining members of the unions whose deleted members it
+    /// names. A successor is not cached, because its member can be revived elsewhere.
+    async fn follow_successors(&self, call: &mut PendingCall, mut error: Error) -> Result<Reply, Error> {
+        for _ in 0..MAX_SUCCESSOR_COUNT {
+            let Some((member, successor)) = self.find_successor(call, error).await? else { return Err(error) };
+            if !call.request.call.replace_directory(member, successor) {
+                return Err(NamespaceError::NotFound.into());
+            }
+            (call.slot, call.needs_topology, call.may_have_executed) = (None, false, false);
+            call.recalls_own_cache = true;
+            match self.send_through_cache(call).await {
+                Err(next_error) if self.may_have_successor(call, next_error) => error = next_error,
+                // The caller reports these attributes for `member`, which must have the inode number of `successor`.
+                Ok(Reply::Attributes(attributes)) if attributes.inode == successor => {
+                    let representative = attributes.representative.or(Some(successor));
+                    return Ok(Reply::Attributes(Attributes { representative, ..attributes }));
+                }
+                result => return result,
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// A deleted member that `call` names, and its successor.
+    async fn find_successor(&self, call: &PendingCall, error: Error) -> Result<Option<(Inode, Inode)>, Error> {
+        let get_members = |error| match error {
+            Error::Namespace(NamespaceError::MemberRemoved { member, successor }) => Some((member, successor)),
+            _ => None,
+        };
+        if let Some(members) = get_members(error) {
+            return Ok(Some(members));
+        }
+        for inode in call.request.call.list_protected_inodes().into_iter().filter(|&inode| is_directory_inode(inode)) {
+            let check = Call::CheckAccess { inode, mask: AccessMask::NONE };
+            match self.send_through_cache(&mut PendingCall::new(call.request.credentials.clone(), check)).await {
+                Err(error) if get_members(error).is_some() => return Ok(get_members(error)),
+                Ok(_) | Err(Error::Namespace(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn send_through_cache(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let Some(cache) = self.cache.get() else { return self.deliver_call(call).await };
         let Request { credentials, call: body, .. } = &call.request;
         let shard = self.select_shard(call);

@@ -86,9 +86,6 @@ impl Client {
     ) -> Result<DirectoryPage, Error> {
         let call = Call::ListDirectory(ListDirectory { directory, cursor, listing, max_entry_count: MAX_PAGE_ENTRIES });
         let page = expect_reply!(self.send_call(call).await?, Page)?;
-        if page.partitions.is_some() {
-            self.shared.connection.record_split(directory);
-        }
         if page.next_cursor.is_some_and(|end| end <= cursor) {
             return Err(Error::UnexpectedReply);
         }

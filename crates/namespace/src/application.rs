@@ -30,6 +30,7 @@ use crate::merge::MergeWorker;
 use crate::mutation::serve_excerpt;
 use crate::retention::release_displacements;
 use crate::rows::{Header, HeaderDelta, RowKey, combine_deltas, decode_stored, ranges};
+use crate::union::successors::Successors;
 use crate::{CallLatencies, NamespaceOptions};
 
 /// A longer placement stack is pruned when its record is written.
@@ -67,6 +68,7 @@ struct ReplicaState {
     unions: HashMap<Inode, Arc<Union>>,
     /// The `UnionScan` rows.
     union_scans: BTreeSet<Inode>,
+    successors: Successors,
 }
 
 impl NodeState {
@@ -107,6 +109,12 @@ impl NodeState {
     /// The union of `directory`, which has a partition on `shard`. It is stable under a lock on that header.
     pub fn get_union(&self, shard: ShardId, directory: Inode) -> Option<Arc<Union>> {
         self.get_replica(shard).borrow().unions.get(&directory).cloned()
+    }
+
+    /// The directory that replaces `member`, if that was deleted from a union with a partition on `shard`.
+    pub fn find_successor(&self, shard: ShardId, member: Inode) -> Option<Inode> {
+        let replica = self.get_replica(shard).borrow();
+        replica.successors.find_successor(replica.table.as_ref()?, member)
     }
 
     /// At most `limit` of the directories that have a `UnionScan` row on `shard`.
@@ -212,11 +220,17 @@ impl NodeState {
         match RowKey::decode(key) {
             Some(RowKey::Split(directory)) => update_set(Arc::make_mut(&mut replica.split_directories), directory),
             Some(RowKey::SplitRequest(directory)) => update_set(&mut replica.split_candidates, directory),
-            Some(RowKey::Inactive(directory)) => update_set(&mut replica.inactive_directories, directory),
+            Some(RowKey::Inactive(directory)) => {
+                update_set(&mut replica.inactive_directories, directory);
+                // A purge deletes the row, and must leave the successor.
+                if value.is_some() {
+                    replica.successors.remove_member(directory);
+                }
+            }
             Some(RowKey::Union(member)) => match value.map(|value| Arc::new(decode_stored(value))) {
                 union if shard == ShardId::TOPOLOGY => self.topology.borrow_mut().set_union(member, union),
                 Some(union) => drop(replica.unions.insert(member, union)),
-                None => drop(replica.unions.remove(&member)),
+                None => replica.successors.record_departure(member, replica.unions.remove(&member)),
             },
             Some(RowKey::UnionScan(directory)) if value.is_some() => drop(replica.union_scans.insert(directory)),
             Some(RowKey::UnionScan(directory)) => drop(replica.union_scans.remove(&directory)),
@@ -322,6 +336,8 @@ impl Application for NamespaceApplication {
         if shard == ShardId::TOPOLOGY {
             self.state.mirror_directory_writes(writes);
         }
+        let replica = &mut *self.state.get_replica(shard).borrow_mut();
+        replica.successors.resolve_departures(writes, &replica.unions);
     }
 
     fn compute_value(&self, request: &[u8], pending: &mut PendingValues) -> Bytes {

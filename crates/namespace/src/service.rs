@@ -23,6 +23,7 @@ use crate::permissions::User;
 use crate::query::Listings;
 use crate::query::tokens::{attach_tokens, find_missing_token};
 use crate::rows::TokenSecret;
+use crate::union::successors::redirect_removed_member;
 
 /// Why a call has no [`Reply`]. `E` is [`Interrupt`] in the body of a transaction or read, and [`StoreError`] outside.
 pub(crate) enum Failure<E> {
@@ -114,6 +115,7 @@ impl NamespaceService {
             (None, _) => Err(StoreError::InvalidRequest),
         };
         if let Ok(response) = &mut response {
+            redirect_removed_member(&self.state, shard, &body.call, response);
             self.hide_claimed_files(body.claimant, response);
         }
         let is_call = !matches!(body.call, Call::PollLease { .. } | Call::WatchClaims(_))

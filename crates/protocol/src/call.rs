@@ -255,6 +255,36 @@ impl Call {
         )
     }
 
+    /// Replaces the directory `member` by `successor`. Returns whether the call has changed.
+    pub fn replace_directory(&mut self, member: Inode, successor: Inode) -> bool {
+        let directories = match self {
+            Self::Lookup { parent: directory, .. }
+            | Self::LeaseNames { parent: directory, .. }
+            | Self::Create(Create { parent: directory, .. })
+            | Self::MakeDirectory { parent: directory, .. }
+            | Self::Unlink { parent: directory, .. }
+            | Self::UnlinkUnchanged { parent: directory, .. }
+            | Self::RemoveDirectory { parent: directory, .. }
+            | Self::Link { parent: directory, .. }
+            | Self::GetAttributes { inode: directory, .. }
+            | Self::CheckAccess { inode: directory, .. }
+            | Self::Open { inode: directory, .. }
+            | Self::SetAttributes { inode: directory, .. }
+            | Self::GetXattr { inode: directory, .. }
+            | Self::ListXattrs { inode: directory }
+            | Self::SetXattr { inode: directory, .. }
+            | Self::RemoveXattr { inode: directory, .. }
+            | Self::ListDirectory(ListDirectory { directory, .. })
+            | Self::LeasePartition { directory, .. }
+            | Self::GetPath { directory }
+            | Self::GetParent { directory }
+            | Self::ListConflicts { directory, .. } => vec![directory],
+            Self::Rename(Rename { source_parent, target_parent, .. }) => vec![source_parent, target_parent],
+            _ => Vec::new(),
+        };
+        directories.into_iter().filter(|each| **each == member).map(|each| *each = successor).count() > 0
+    }
+
     /// The shard that serves this call. `is_split` tells which directories the sender knows to be split.
     pub fn get_shard(&self, shards: ShardMap, is_split: impl Fn(Inode) -> bool) -> ShardId {
         let get_entry_shard = |parent: Inode, name: &[u8]| match is_split(parent) {

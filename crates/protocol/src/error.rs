@@ -79,12 +79,15 @@ pub enum Error {
     TooDeep,
     #[error("the file has changed, or is open for writing")]
     FileChanged,
+    /// The client repeats the call with `successor`, so applications do not see this.
+    #[error("the directory is deleted, but other members of its union remain")]
+    MemberRemoved { member: crate::Inode, successor: crate::Inode },
 }
 
 impl Error {
     pub fn to_errno(self) -> i32 {
         match self {
-            Self::NotFound => libc::ENOENT,
+            Self::NotFound | Self::MemberRemoved { .. } => libc::ENOENT,
             Self::StaleInode => libc::ESTALE,
             Self::AlreadyExists => libc::EEXIST,
             Self::NotDirectory => libc::ENOTDIR,

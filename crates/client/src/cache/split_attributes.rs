@@ -71,7 +71,7 @@ impl Client {
         }
         let (start, is_leased) = (cache.get_stamp(), shards.clone().all(|shard| cache.has_partition(shard, directory)));
         let attributes = self.fetch_attributes(directory, true).await?;
-        if is_leased && attributes.link_count > 0 {
+        if is_leased && attributes.link_count > 0 && attributes.inode == directory {
             cache.split_attributes.borrow_mut().insert(directory, SplitAttributes::Leased(attributes, start));
         }
         Ok(attributes)

@@ -18,6 +18,7 @@ mod open_files;
 mod outages;
 mod purged_files;
 mod remote_changes;
+mod removed_members;
 mod revival;
 mod site_loss;
 mod sites;

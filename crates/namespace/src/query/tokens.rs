@@ -38,6 +38,10 @@ pub(crate) fn attach_tokens(secret: &TokenSecret, call: &Call, response: Respons
     let (reply, values) = match &response {
         Response::Reply(reply) => (Some(reply), &[][..]),
         Response::Leased(result, values) => (result.as_ref().ok(), &values[..]),
+        // The caller has a token for a member of the same union.
+        &Response::Error(Error::MemberRemoved { successor, .. }) => {
+            return Response::WithTokens(Box::new(response), vec![(successor, compute_token(secret, successor))]);
+        }
         _ => return response,
     };
     let replied = reply.and_then(|reply| match (call, reply) {

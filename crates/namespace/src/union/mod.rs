@@ -4,6 +4,7 @@
 //! other directory.
 
 pub(crate) mod scan;
+pub(crate) mod successors;
 
 use pandofs_crdt::{Entry, EntrySource, Inode, Location, NameGroup};
 use pandofs_protocol::NameHash;

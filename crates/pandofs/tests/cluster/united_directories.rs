@@ -124,3 +124,31 @@ fn processes_keep_working_in_directories_that_are_split() {
         cluster.sync_sites();
     });
 }
+
+#[test]
+fn descriptor_keeps_working_when_another_site_deletes_its_member() {
+    let cluster = TestCluster::start("--sites 3 --shards 2 --wan none");
+    let [older, newer, observer] = cluster.list_mounts().try_into().unwrap();
+    let newer_site = cluster.load_summary().sites.swap_remove(1).name;
+    cluster.run_command("dev partition DIR austin");
+    fs::create_dir_all(older.join("t/a")).unwrap();
+    fs::create_dir(newer.join("t")).unwrap();
+    wait_until("the third site has the newer member", || observer.join("t").exists());
+    let directory = File::open(observer.join("t")).unwrap();
+    let descriptor_path = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
+    cluster.run_command(&format!("dev partition DIR {newer_site}"));
+    wait_until("the third site has the older member", || observer.join("t/a").exists());
+    fs::write(descriptor_path.join("a/own"), "content").unwrap();
+    fs::remove_dir(newer.join("t")).unwrap();
+    cluster.run_command("dev heal DIR");
+    cluster.sync_sites();
+
+    assert_eq!(fs::read_to_string(descriptor_path.join("a/own")).unwrap(), "content");
+    assert_eq!(directory.metadata().unwrap().ino(), get_inode(observer.join("t")));
+    fs::rename(observer.join("t/a/own"), descriptor_path.join("own")).unwrap();
+    assert_eq!(fs::read_dir(&descriptor_path).unwrap().count(), 2);
+    assert!(observer.join("t/own").exists());
+    fs::remove_file(descriptor_path.join("own")).unwrap();
+    assert!(!observer.join("t/own").exists());
+    cluster.assert_converged();
+}

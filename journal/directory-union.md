@@ -24,6 +24,10 @@ A site keeps returning the member that it showed first (the *handle*), and only 
 The last row is from `measure_topology` with 4 million directories, three alternating runs, on an overloaded machine. Separating
 10,000 nested unions took 94 to 144 ms there, without yielding.
 
+`scripts/test-scale DIRECTORY union 100000` (500,000 entries from five sites, 15 nodes on 4 shared cores, one run): the longest
+create during the merge took 1.29 s, against 1.30 s in an ordinary directory. Median lookups took 633 against 623 µs, and creates
+1,757 against 1,695 µs. An earlier run, at a load average of 110, failed the limit of 2 s with 3.4 s against 3.6 s.
+
 ## `chmod` after `mkdir`
 
 The class is fixed by `mkdir`. That left `git --shared` broken for two users, since it creates 2755 and then sets 2775. It also

@@ -36,7 +36,7 @@ are 14% in all, walks 6% and locks 7%. Removing any one of them leaves more than
 |---|---|
 | Polls run beside the merges | A poll moves the watermarks. Between merges, it made a write wait for its own site's merge before it could leave, and added its own time to each round. A running job's hold on the watermark is now raised by each poll. |
 | Receipts, resolutions and trims wait up to 20 ms for another proposal | Nobody waits for them, and each cost an append of its own. |
-| A shard appends once per commit, unless 32 KiB are waiting | An append costs four messages and three log writes, whatever it holds. |
+| A shard has two appends in flight, unless 32 KiB are waiting | An append costs four messages and three log writes, whatever it holds. With only one in flight, 4 of 33 calls on a quiet site took a further round trip, behind periodic entries. |
 | Both directions of Raft share a connection | On one-way connections, the kernel sent a bare acknowledgement for nearly every packet. |
 
 ## Next

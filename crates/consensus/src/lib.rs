@@ -7,7 +7,7 @@
 //! The state of a replica is exactly its table. Handlers and callers only change memory and schedule a *turn*,
 //! which does the following for all groups together:
 //!
-//! 1. packs the proposals of each group into one entry, once its previous one is committed;
+//! 1. packs the proposals of each group into one entry, unless two are uncommitted;
 //! 2. starts one durable log write on another thread, unless a write is in progress;
 //! 3. sends one packet to each peer: a leader's appends at once, acknowledgements and votes when they are durable;
 //! 4. applies committed entries. An entry is committed when it is durable on two replicas, which need not include

@@ -26,7 +26,7 @@ use self::child_index::PlacementKey;
 use self::nodes::NodeMap;
 use self::pop_log::PopLog;
 use self::stable::StableResolution;
-use self::update::Update;
+use self::update::{PackedRecord, Update};
 use crate::{
     Claim, ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, FileKind, Inode, LinkId, Location, Placement,
     Timestamp, Union,
@@ -173,10 +173,11 @@ impl Topology {
         records: &[(Inode, DirectoryRecord)],
         inspect: impl FnOnce(&Self, TopologyChanges) -> T,
     ) -> T {
-        let previous: Vec<_> = records.iter().map(|(inode, _)| (*inode, self.get_record(*inode))).collect();
+        let previous: Vec<_> =
+            records.iter().map(|(inode, _)| (*inode, PackedRecord::from_topology(self, *inode))).collect();
         let changes = self.apply_records(records);
         let result = inspect(self, changes);
-        self.load_records(previous);
+        Update::new(self, false).restore_records(previous);
         result
     }
 

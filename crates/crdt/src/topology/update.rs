@@ -44,6 +44,52 @@ pub(super) struct Update<'a> {
     parents: Vec<Inode>,
 }
 
+/// What a node keeps of a record. The default value stands for no record.
+#[derive(Default)]
+pub(super) struct PackedRecord {
+    encoded: Box<[u8]>,
+    liveness: Liveness,
+    newest_edge: Edge,
+}
+
+/// The parent and the key of a placement.
+type Edge = (Option<NonZeroU64>, PlacementKey);
+
+fn get_edge(placement: Option<&Placement>) -> Edge {
+    placement.map(|each| (NonZeroU64::new(each.location.parent.0), PlacementKey::new(each))).unwrap_or_default()
+}
+
+impl PackedRecord {
+    fn new(record: &DirectoryRecord) -> Self {
+        let liveness = match record {
+            _ if !record.tokens.is_empty() => Liveness::Token,
+            _ if record.file_partitions != 0 => Liveness::Files,
+            _ => Liveness::None,
+        };
+        let encoded = codec::encode_inline(record)[..].into();
+        Self { encoded, liveness, newest_edge: get_edge(record.placements.last()) }
+    }
+
+    /// Copies the record of `inode`, and decodes it only if its newest placement is popped.
+    pub fn from_topology(topology: &Topology, inode: Inode) -> Self {
+        let packed = if topology.is_popped(inode) {
+            topology.get_record(inode).as_ref().map(Self::new)
+        } else {
+            topology.nodes.get(inode).map(|node| Self {
+                encoded: node.encoded_record.clone(),
+                liveness: node.liveness,
+                newest_edge: (node.parent, node.key),
+            })
+        };
+        packed.unwrap_or_default()
+    }
+
+    fn decode_placements(&self) -> Vec<Placement> {
+        let decode = || codec::decode::<DirectoryRecord>(&self.encoded).expect("the topology encoded this record");
+        if self.encoded.is_empty() { Vec::new() } else { decode().placements }
+    }
+}
+
 /// A cycle while its placements are popped.
 #[derive(Default)]
 struct Cycle {
@@ -88,8 +134,23 @@ impl<'a> Update<'a> {
         records: impl IntoIterator<Item = (Inode, Option<impl Borrow<DirectoryRecord>>)>,
     ) -> TopologyChanges {
         for (inode, record) in records {
-            self.store_record(inode, record.as_ref().map(Borrow::borrow));
+            let record = record.as_ref().map(Borrow::borrow);
+            let had_record = self.store_record(inode, record.map(PackedRecord::new).unwrap_or_default());
+            // A cycle through a new directory also has a move of this batch, unless the records are being loaded.
+            if self.snapshots.is_some() && !had_record && record.is_some_and(|record| record.placements.len() == 1) {
+                self.reparented.pop_if(|reparented| *reparented == inode);
+            }
         }
+        self.finish_update()
+    }
+
+    pub fn restore_records(mut self, records: Vec<(Inode, PackedRecord)>) {
+        records.into_iter().for_each(|(inode, record)| _ = self.store_record(inode, record));
+        self.finish_update();
+    }
+
+    /// Phases 2 and 3.
+    fn finish_update(mut self) -> TopologyChanges {
         while let Some(start) = self.reparented.pop() {
             if let Some(member) = self.find_cycle_member(start, |_| true) {
                 self.break_cycle(member);
@@ -106,29 +167,25 @@ impl<'a> Update<'a> {
         self.collect_effects()
     }
 
-    fn store_record(&mut self, inode: Inode, record: Option<&DirectoryRecord>) {
-        let placements = record.map_or(&[][..], |record| &record.placements);
+    /// Returns whether `inode` had a record.
+    fn store_record(&mut self, inode: Inode, record: PackedRecord) -> bool {
         self.detach_node(inode);
-        let is_cycle_member = self.topology.pop_log.has_member(inode);
-        if is_cycle_member && self.topology.get_record(inode).is_none_or(|previous| previous.placements != placements) {
+        let has_changed = |previous: DirectoryRecord| previous.placements != record.decode_placements();
+        if self.topology.pop_log.has_member(inode) && self.topology.get_record(inode).is_none_or(has_changed) {
             for Member { inode, pop_count } in self.topology.pop_log.undo_pops(inode) {
                 probe!("crdt.pop_undone");
                 self.set_pop_count(inode, pop_count.min(self.topology.get_pop_count(inode)));
             }
         }
         let node = self.topology.nodes.get_or_insert(inode);
-        let is_mkdir = !node.has_record() && placements.len() == 1;
-        node.encoded_record = record.map(|record| codec::encode_inline(record)[..].into()).unwrap_or_default();
-        node.liveness = match record {
-            Some(record) if !record.tokens.is_empty() => Liveness::Token,
-            Some(record) if record.file_partitions != 0 => Liveness::Files,
-            _ => Liveness::None,
-        };
-        self.set_parent(inode, placements.iter().nth_back(self.topology.get_pop_count(inode)));
-        // A cycle through a new directory also has a move of this batch, unless the records are being loaded.
-        if is_mkdir && self.snapshots.is_some() {
-            self.reparented.pop_if(|reparented| *reparented == inode);
-        }
+        let had_record = node.has_record();
+        (node.encoded_record, node.liveness) = (record.encoded, record.liveness);
+        let is_popped = self.topology.is_popped(inode);
+        self.set_edge(
+            inode,
+            if is_popped { get_edge(self.topology.get_placement(inode).as_ref()) } else { record.newest_edge },
+        );
+        had_record
     }
 
     fn set_pop_count(&mut self, inode: Inode, pop_count: usize) {
@@ -137,13 +194,12 @@ impl<'a> Update<'a> {
             0 => self.topology.pop_counts.remove(&inode),
             _ => self.topology.pop_counts.insert(inode, pop_count),
         };
-        self.set_parent(inode, self.topology.get_placement(inode).as_ref());
+        self.set_edge(inode, get_edge(self.topology.get_placement(inode).as_ref()));
     }
 
-    fn set_parent(&mut self, inode: Inode, placement: Option<&Placement>) {
-        let parent = placement.and_then(|placement| NonZeroU64::new(placement.location.parent.0));
+    fn set_edge(&mut self, inode: Inode, (parent, key): Edge) {
         let node = self.topology.nodes.get_or_insert(inode);
-        node.key = placement.map(PlacementKey::new).unwrap_or_default();
+        node.key = key;
         if node.parent != parent {
             node.parent = parent;
             self.reparented.push(inode);

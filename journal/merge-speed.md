@@ -108,6 +108,10 @@ That change alone, on 5 sites of 10 two-core machines at 16,000 operations/s, to
 **Not built: two merges in flight.** Consecutive cuts nearly always share a record, so the second would wait for the first's locks,
 unless it read uncommitted rows. A create and an unlink in one cut already write only a tombstone.
 
+**Rolling an evaluation back** decoded each previous record and encoded it again. It now restores the node's bytes. In three
+side-by-side runs of `measure_topology 100000`, evaluating and setting a move took 8.7, 8.2 and 7.6 µs instead of 9.2, 9.5 and 7.9.
+A cluster of 15 nodes shows no difference, because the topology leader is its least busy node.
+
 ## What to try next
 
 1. The topology step is serial, and has a flat profile. Its evaluation alone takes 10 µs for each directory operation, without

@@ -27,9 +27,13 @@ On Linux 4.18 the read waits for a lock that `execve` holds while it waits for t
 | Reply with an alias, fail the next `getattr` with `ESTALE`, and splice in the repetition | Not built. It uses up the one repetition of `open`. |
 | Splice unless another thread is using one of the two locks that the splice needs | Built. The history checker then found a `rename` with `ESTALE`. |
 | And unless the thread has just walked through the directory | Built. It then found a `mkdir`, probably beside a thread that renames less often than every 50 ms. |
-| And a thread that has renamed counts for 5 s, while it exists | Chosen. A narrow race remains. |
+| And a thread that has renamed counts for 5 s, while it exists | Built. Seven runs of 7 minutes found two more, below. |
+| And that thread counts for 60 s, and nothing is spliced after the mount's own `ESTALE` | Chosen. A race with a thread's first `rename` remains. |
 
-That `rename` named the moved directory both by a descriptor and by its new name. The permission check of its second attempt
+In one of those two, a `mkdir` followed an outage of 7 s, in which other threads had waited inside their renames. In the other, a
+`rename` used its one repetition because its target was replaced, and then had to splice the replacement.
+
+The first `rename` named the moved directory both by a descriptor and by its new name. The permission check of its second attempt
 looked like the request that confirms a splice.
 
 ## glibc 2.28

@@ -127,7 +127,9 @@ impl Context {
     /// Forgets the directory at `location` if `result` shows it to be outdated. The kernel then repeats the system call.
     fn check_resolution(&self, location: &Location, result: Result<(), Error>) -> Result<(), Error> {
         if result == Err(NamespaceError::StaleInode.into()) {
-            self.mount.nodes.borrow_mut().clear_location(location);
+            let mut nodes = self.mount.nodes.borrow_mut();
+            nodes.clear_location(location);
+            nodes.suspend_splices(self.client.get_runtime().get_monotonic_time());
         }
         result
     }

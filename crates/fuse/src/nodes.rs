@@ -142,7 +142,7 @@ impl NodeTable {
             let (parent, _) = found.location;
             let needs_splice = node.location.0 != parent;
             if node.splicing_thread.is_some() {
-                self.backoff_end = now + SPLICE_BACKOFF;
+                self.suspend_splices(now);
                 return self.insert_node(found);
             }
             if needs_splice && (now < self.backoff_end || self.may_be_ancestor(id, parent)) {
@@ -152,6 +152,11 @@ impl NodeTable {
         }
         self.count_lookup(id);
         id
+    }
+
+    /// Call when a system call may have used up its repetition.
+    pub fn suspend_splices(&mut self, now: Duration) {
+        self.backoff_end = now + SPLICE_BACKOFF;
     }
 
     pub fn count_lookup(&mut self, id: NodeId) {
@@ -268,6 +273,14 @@ mod tests {
         table.record_rename(&(2, "d".into()), (3, "d".into()));
         assert_eq!(table.record_lookup(outdated, Duration::ZERO), DIRECTORY.0);
         assert_eq!(look_up_directory(&mut table, 3), DIRECTORY.0);
+    }
+
+    #[test]
+    fn the_repetition_of_a_call_gets_no_splice() {
+        let mut table = NodeTable::default();
+        look_up_directory(&mut table, 2);
+        table.suspend_splices(Duration::ZERO);
+        assert_eq!(look_up_directory(&mut table, 3), FIRST_ALIAS_ID);
     }
 
     #[test]

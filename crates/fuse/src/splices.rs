@@ -24,8 +24,9 @@ use crate::nodes::NodeId;
 const RENAME_MUTEX: NodeId = 0;
 /// The kernel takes a lock before it sends the request, so a thread that has just released one is expected to have it again.
 const REUSE_TIME: Duration = Duration::from_millis(50);
-/// The same for a thread that has released the rename mutex and still exists.
-const RENAME_REUSE_TIME: Duration = Duration::from_secs(5);
+/// The same for a thread that has released the rename mutex and still exists. In an outage, its next `rename` can hold the
+/// mutex for many seconds before that request arrives.
+const RENAME_REUSE_TIME: Duration = Duration::from_secs(60);
 const MAX_LOCK_USER_COUNT: usize = 8;
 /// The time from a permission check to a lookup of the same system call, on a busy machine.
 const WALK_TIME: Duration = Duration::from_millis(250);

@@ -78,6 +78,16 @@ refusal is itself logged, so without the reserve the call times out. The check n
 
 Seed 25268 failed at `89a422e`, and later commits passed it by luck. [Fencing](fencing.md) has its trace and the fix.
 
+## A livelock of the merge coordinator
+
+Seeds 35772 and 95227 never finished at `3ab68b8`. A merge of a partial cut requests the next poll at once, before it
+knows its own result. If one node leads all shards, that poll needs no I/O. If the job also fails without I/O, the
+coordinator and the poller wake each other for ever, and virtual time stands still. A leader that refuses proposals during a
+handover fails in that way. A real node would spin and fill its log until the failure ended.
+
+After a failed merge, the next one no longer requests a poll, so retries follow the poll interval. A sleep after each
+failed job was not chosen: it would delay every first retry. The simulator now fails a seed after 120 s of real time.
+
 ## Left
 
 A conflict names the file's owner, not the user who made the change. That would add a uid to every placement and version.

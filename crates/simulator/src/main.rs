@@ -7,7 +7,8 @@ use std::io::{self, BufRead, BufReader};
 use std::ops::Range;
 use std::process::{Command, ExitCode, Stdio};
 use std::sync::Mutex;
-use std::time::Instant;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 use std::{panic, thread};
 
 use clap::Parser;
@@ -19,6 +20,8 @@ use tracing_subscriber::EnvFilter;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SEEDS_PER_PROCESS: u64 = 10;
+/// In real time, because virtual time does not advance in a livelock.
+const SEED_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Runs simulated PandoFS clusters under faults. Exits with 1 if a seed fails or a probe is not reached.
 #[derive(Parser)]
@@ -56,6 +59,18 @@ fn print_json(summary: &Summary) {
     println!("{}", serde_json::to_string(summary).expect("a summary has a JSON form"));
 }
 
+/// Reports `seed` as failed and exits, unless the result is dropped within [`SEED_TIMEOUT`].
+fn start_watchdog(seed: u64) -> mpsc::Sender<()> {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        if receiver.recv_timeout(SEED_TIMEOUT) == Err(RecvTimeoutError::Timeout) {
+            print_json(&create_failure(seed, format!("the seed did not finish within {SEED_TIMEOUT:?} of real time")));
+            std::process::exit(0);
+        }
+    });
+    sender
+}
+
 /// Exits at the first failure, without running the destructors of a broken simulation.
 fn run_worker(seeds: Range<u64>) {
     let filter = EnvFilter::builder().with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
@@ -65,7 +80,10 @@ fn run_worker(seeds: Range<u64>) {
             print_json(&create_failure(seed, panic.to_string().replace('\n', " ")));
             std::process::exit(0);
         }));
-        print_json(&run_seed(seed).into());
+        let watchdog = start_watchdog(seed);
+        let summary = run_seed(seed).into();
+        drop(watchdog);
+        print_json(&summary);
     }
 }
 

@@ -63,3 +63,24 @@ fn a_slow_step_is_not_aborted() {
         assert_eq!(cluster.step_faults[&TARGET].delayed_count.get(), 2, "each step runs once");
     });
 }
+
+#[test]
+fn a_failing_partial_merge_is_retried_at_the_poll_interval() {
+    const MAX_ABORT_COUNT: u32 = 1000;
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        simulation.sleep(2 * SECOND).await;
+        let abort_count = &cluster.step_faults[&TARGET].abort_count;
+        abort_count.set(MAX_ABORT_COUNT);
+        // These operations exceed `cut_bytes`, so the cut is partial.
+        let (client, counter) = (Client::create_at(&cluster, 0, ORIGIN), Counter::Transfers(0));
+        for _ in 0..20 {
+            let request = Request::IncrementSlowly { id: client.create_request_id(), counter };
+            client.send_request(counter, request).await.unwrap();
+        }
+        simulation.sleep(SECOND).await;
+        let attempt_count = MAX_ABORT_COUNT - abort_count.take();
+        assert!((2..50).contains(&attempt_count), "{attempt_count} merge attempts with a poll interval of 50 ms");
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 5 * SECOND).await.unwrap();
+    });
+}

@@ -79,12 +79,14 @@ impl Coordinator {
         let mut job = self.start_job(JobKind::Merge, shards, state).await?;
         // Once the shards have taken this cut from their inboxes, they can read the next one.
         job.run_step().await;
-        if is_partial {
+        // A poll of local shards and a failing job can both end without I/O, so retries must wait for the poll interval.
+        if is_partial && !self.has_last_merge_failed {
             probe!("store.next_cut_polled_during_merge");
             self.poller.request_poll();
         }
         let result = job.finish().await;
         probe!("store.merge_aborted" if result.is_err());
+        self.has_last_merge_failed = result.is_err();
         self.adjust_step_timeout(result.is_ok());
         result
     }

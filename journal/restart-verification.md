@@ -61,6 +61,16 @@ Two of 100,000 seeds at e6fe5bd looked like shards without a leader. In both, th
 | 67762 | The leader died while one follower was receiving a snapshot. The other won after two writes, but could commit only once that follower had a new snapshot, which took 18 s on 4 s disks. The check had waited for three voters, and a replica without a log or a table was reported as one: also to `status`, the scrubber and the balancer | It is reported as catching up until it has all committed entries. The end of the snapshot is too early: this follower needed three in a row. The check asks again just before its fault, and keeps its timeout |
 | 60038 | A drain handed over two leaderships, each during a request of `fsck`. The handler returned `NotLeader` inside a successful reply, so the router did not retry, and `fsck` counted it as a wait for a leader, of which it allows two | The router repeats such a request at the next leader |
 
+Seed 45565 at 3ab68b8 was a third, and a fault of the check's precondition. A follower's checkpoint was refused by a full
+disk. A node drops appends from then until a checkpoint succeeds, and repeats it only after 1 s. The check freed the space, saw
+three voters, and killed the leader 0.5 s later, with that follower still at index 35 of 71. The election succeeded in the first term,
+after 3.8 s. But the first commit needed the follower, and on 1.5 s disks it gained only 3 to 10 entries at a time, which fits one read of an
+8 KiB segment each: it had index 66 of 72 after 12 s. That is two faulty replicas, and `status` reports the second as `metadata disk full`.
+
+`wait_for_voters` now also waits for the end of that state. It does not wait for equal indexes, so a follower that lags without a
+reported cause still fails the check, whose timeouts are unchanged. P1 named only `catching up` as an exception, and now names
+the full disk and the lag too. `status` still lists a follower that only lags as up.
+
 ## Failover
 
 `server/tests/failover.rs` measures the slowest call after one node fails, in virtual time. Of 90 seeds, one took 1.07 s both

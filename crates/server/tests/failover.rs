@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Credentials, Inode, Rename};
 use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
-use pandofs_server::{NodeOptions, SimulatedCluster};
+use pandofs_server::{NodeOptions, SimulatedCluster, get_node_status};
 use pandofs_transport::{Layout, NodeId, SiteId};
 
 /// A call that waits for the locks of a failed coordinator to expire takes at least this long.
@@ -82,4 +82,30 @@ fn calls_resume_after_a_node_becomes_silent() {
         let duration = measure_slowest_call(seed, |cluster, node| cluster.get_process(node).pause());
         assert!(duration < FAILOVER_LIMIT, "a call took {duration:?}");
     }
+}
+
+#[test]
+fn a_node_is_a_voter_only_after_it_has_repeated_a_refused_checkpoint() {
+    Simulation::run(1, async |simulation| {
+        let mut options = NodeOptions::default();
+        options.consensus.checkpoint_dirty_bytes = 16 << 10;
+        let cluster = SimulatedCluster::start(simulation, Layout::create_uniform(&["austin"], 3, 3), options).await;
+        let node = NodeId { site: SiteId(0), index: 2 };
+        let client = Client::new(cluster.create_client_router(node.site, true), node.site, Credentials::ROOT);
+        let is_disk_full = async || {
+            get_node_status(&cluster.administrator, node, FAILOVER_LIMIT).await.unwrap().consensus.is_disk_full
+        };
+        let disk = cluster.get_storage(node).metadata.remove(0).engine_disk;
+        disk.set_capacity(0);
+        let mut file_count = 0;
+        while !is_disk_full().await {
+            assert!(file_count < 1000, "no checkpoint was refused after {file_count} files");
+            client.create_file(Inode::ROOT, file_count.to_string().as_bytes(), 0o644, b"").await.unwrap();
+            file_count += 1;
+        }
+        disk.set_capacity(u64::MAX);
+        assert!(is_disk_full().await, "the checkpoint was repeated without a delay");
+        cluster.wait_for_voters().await;
+        assert!(!is_disk_full().await, "wait_for_voters returned while {node:?} drops appends");
+    });
 }

@@ -228,10 +228,13 @@ impl SimulatedCluster {
     /// If that takes more than a minute.
     pub async fn wait_for_voters(&self) {
         let deadline = self.simulation.get_time() + RECOVERY_TIMEOUT;
-        let is_voter = |status: NodeStatus| status.consensus.groups.iter().all(|group| group.is_voter);
+        // A node drops appends until it has repeated a refused checkpoint, which is later than the return of space.
+        let is_voter = |NodeStatus { consensus, .. }: NodeStatus| {
+            !consensus.is_disk_full && consensus.groups.iter().all(|group| group.is_voter)
+        };
         for node in self.list_nodes() {
             while !get_node_status(&self.administrator, node, STATUS_TIMEOUT).await.is_ok_and(is_voter) {
-                assert!(self.simulation.get_time() < deadline, "{node:?} is not a voter of all its shards");
+                assert!(self.simulation.get_time() < deadline, "{node:?} has a full disk or is not a voter");
                 self.simulation.sleep(STATUS_TIMEOUT).await;
             }
         }

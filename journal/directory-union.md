@@ -1,12 +1,12 @@
 # United directories
 
-Issue 14. The rule is that of `shared/model/directory-union.md`; this records how it is stored, and where it differs.
+Concurrent `mkdir`s of one name make one directory. This records how that is stored, and where it differs from the reference model of the rule.
 
 ## Storage
 
 | Option | Result |
 |---|---|
-| The note's containers: rows keyed by a site-local container | A separation moves a member's rows, so it is unbounded after a partition, and every shard needs the mapping |
+| Rows keyed by a site-local container | A separation moves a member's rows, so it is unbounded after a partition, and every shard needs the mapping |
 | Rows keyed by member, with names assigned by the union | Uniting or separating rewrites every clash, and two runs of one job clash in every file |
 | Rows keyed by member, named as if alone, and overlaid when read | Chosen. Separating 700 + 700 clashing files writes 2 entry rows |
 

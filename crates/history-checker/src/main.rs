@@ -23,7 +23,7 @@ use check::CheckOptions;
 use cluster::{Cluster, run_command};
 use event::{Event, EventWriter, MILLISECOND, Microseconds, SECOND, SiteFsck, get_time, sleep_until};
 use observer::Observer;
-use parallel::run_both;
+use parallel::{map_in_parallel, run_both};
 use record::Mount;
 
 /// How long `run` waits for identical trees. It exceeds the promised 30 s, to tell slow from divergent.
@@ -186,17 +186,25 @@ fn record_local_cluster(cluster: &Cluster, recording: &Recording, load: &Load) -
     mounts.extend(observers.iter().map(|observer| observer.mount.clone()));
     mounts.iter().try_for_each(|mount| record::wait_for_mount_names(mount).map(drop))?;
 
-    // The clients run in their own process, because this one starts child processes.
-    let mut recorder = Command::new(std::env::current_exe()?);
-    recorder.args(["record", "--output"]).arg(&recording.output_directory);
-    recorder.args([format!("--duration={}", recording.duration), format!("--seed={}", load.seed)]);
-    recorder.arg(format!("--interval-ms={}", load.interval_ms));
-    recorder.args(mounts.iter().map(|mount| format!("{}={}", mount.name, mount.mount_point.display())));
+    // The clients run outside this process, which starts child processes. Each mount has its own, because `mmap` waits for
+    // the page faults of its whole process, which would make a fault at one site delay the calls at another.
+    let run_recorder = |mount: &Mount| {
+        let mut recorder = Command::new(std::env::current_exe()?);
+        recorder.args(["record", "--output"]).arg(&recording.output_directory);
+        recorder.args([format!("--duration={}", recording.duration), format!("--seed={}", load.seed)]);
+        recorder.arg(format!("--interval-ms={}", load.interval_ms));
+        run_command(recorder.arg(format!("{}={}", mount.name, mount.mount_point.display())))
+    };
 
     let (fault_writer, sample_writer) = (recording.create_writer("faults")?, recording.create_writer("samples")?);
     let end = recording.get_end_time();
     let result = run_both(
-        || run_both(|| run_command(&mut recorder), || cluster.record_samples(&sample_writer, end)),
+        || {
+            run_both(
+                || map_in_parallel(&mounts, run_recorder).map(drop),
+                || cluster.record_samples(&sample_writer, end),
+            )
+        },
         || faults::inject_faults(cluster, &observers, &fault_writer, load.seed, end),
     );
     wait_for_equal_digests(cluster, &sample_writer)?;

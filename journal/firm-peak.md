@@ -39,6 +39,24 @@ are 14% in all, walks 6% and locks 7%. Removing any one of them leaves more than
 | A shard has two appends in flight, unless 32 KiB are waiting | An append costs four messages and three log writes, whatever it holds. With only one in flight, 4 of 33 calls on a quiet site took a further round trip, behind periodic entries. |
 | Both directions of Raft share a connection | On one-way connections, the kernel sent a bare acknowledgement for nearly every packet. |
 
+## Result: no higher peak
+
+The same run with all four changes, and with everything else of 0.2.0, on other machines of the same kind. Single runs on
+different machines cannot show a small difference, and the changes were not measured alone.
+
+| Offered, per site | 2,000 | 8,000 | 16,000 | 24,000 |
+|---|---|---|---|---|
+| Completed | 2,000 | 8,000 | 15,900 | 16,300 |
+| Local p50 / p99, ms | 6.3 / 28 | 8.4 / 52 | 12 / 123 | 146 / 3,123 |
+| Visibility p99, s | 0.41 | 0.64 | 2.4 | 4.5 |
+| Socket writes per call | 21 | 12 | 8.4 | 6.4 to 7.4 |
+| Raft packets per call | 11 to 13 | 6.9 | 4.1 | 2.6 to 3.2 |
+| Log writes per call | 5.5 | 2.8 | 1.6 | 1.0 to 1.3 |
+
+A third of the messages went at low load, and none at the peak, where appends were already batched. At the peak a merge took 320 to
+360 ms, of which the topology shard had 230 to 245 for about 4,000 operations: 60 µs each, with 10 to 15 of waits for locks. That shard
+alone limits the rate. A step of 20 s at 30,000 offered completed 16,900.
+
 ## Next
 
 1. Take `mkdir` and `rmdir` off the topology shard, and log moves as inputs. Only then does a record have to be applied once.

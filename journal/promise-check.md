@@ -145,3 +145,33 @@ Each of these reported a violation that was none.
 | A move into a removed directory fails with `ENOENT` | If that directory was last under the source, `EINVAL` applies too, and POSIX does not rank errors. | Either error. The call must still fail. |
 | A name has one suffix | A write to a revived file pins its suffixed name, and its conflict copies are named after that. | A second suffix follows the rule for a conflict copy of the name before it. |
 | Any `fsck` violation means an invalid tree | `unreachable` is its documented answer for a site without a quorum. | That kind is no case. |
+
+## Version 0.2.0
+
+All runs are on otherwise idle virtual machines with 8 cores, unless they say otherwise.
+
+| Commit | Run | Result |
+|---|---|---|
+| `e6fe5bd` | 4 runs of 3 minutes | One directory [kept its mtime](directory-times.md) although its listing changed. Fixed. |
+| Before `3ab68b8` | 8 runs of 7 minutes | Two `ESTALE`s, [narrowed since](old-hosts.md). One `rename` took 1.009 s against the 1 s of `lease-delay`; not traced. |
+| `3ab68b8` | 6 minutes on 25 machines, 1% loss between sites: 11 power losses of one node, 3 of all nodes, 7 partitions | No violation. The slowest refusal took 12.1 s. The five checks that need a fault log had no case. |
+| `3ab68b8` | 6 runs of 30 minutes | Two pass. Two have the `EIO` below, one has an `ESTALE` from `rename`, and three miss time limits. |
+| `d72b440` | 7 minutes each on links of 5 and of 50 Mbit/s | No violation |
+
+Until `d72b440`, one process recorded all mounts. In three runs of 30 minutes and in one of 5 minutes at 50 Mbit/s, `mmap` calls at several
+sites missed time limits. Those that were examined waited for 2 to 34 s and ended within milliseconds of each other, which points to that process's address space lock. Each mount now has its
+own process. Which call held the lock for 34 s was not traced, nor was one write of 15 s outside any timed call.
+
+**Open: a create that fails with `EIO` took effect.** In 2 of about 45,000 races, one mount's `open(O_EXCL)` failed with `EIO` after 12 s, while
+the other mount had got `EEXIST` within 60 ms. So the site probably lost its quorum between the create and a later request of the same `open`.
+The suspects are new in this version: the claim for shared mappings, and the kernel's permission check. Neither is confirmed.
+
+A second check, again written from the docs alone, tried further inputs of each kind of fault that this version fixes. It found two leaks and
+a loss in `site retire`, four faults of unions and one of SQLite readers, which are fixed. At `d72b440`, 45 of its 49 checks pass. These fail:
+
+| Input | Result |
+|---|---|
+| In a partition, one site runs `mkdir -m 700 n` and writes there, and another runs `mkdir -m 700 n; chown USER n` | The union is that user's, who can read the first site's files. So with `-m 750` and `chgrp`. |
+| `chmod -R` in a loop while its tree is united | `fts_read failed`, once |
+| One mount overwrites a file 20 times a second; at another site, threads open it and `pread` 300 kB | 3 of about 240 reads had pages of two versions. None was older than `fstat` had shown. |
+| A site runs `cp big t; mv t f` and is lost, a survivor runs `mv f g`, then `site retire` | `g` is empty, and the old content of `f` is gone. |

@@ -16,6 +16,12 @@ async fn is_answered(router: &ShardRouter, index: u16) -> bool {
     get_node_status(router, NodeId { site: SiteId(0), index }, TIMEOUT).await.is_ok()
 }
 
+/// Loads the exported directory `name` with the current ports, which a restart changes if another cluster has taken them.
+fn load_export(cluster: &TestCluster, name: &str) -> ClusterDirectory {
+    run_script(&cluster.get_directory(), &format!("cp cluster.toml {name}"));
+    ClusterDirectory::load(&cluster.get_directory().join(name)).unwrap()
+}
+
 fn read_log(cluster: &TestCluster, name: &str) -> String {
     fs::read_to_string(cluster.get_directory().join(format!("logs/{name}.log"))).unwrap()
 }
@@ -35,8 +41,7 @@ fn a_revocation_closes_connections_and_reaches_a_node_that_was_down() {
     ["first", "second"].into_iter().for_each(copy_authority);
     cluster.run_command("dev node kill DIR austin-2");
 
-    let revoked = ClusterDirectory::load(&directory.join("alice")).unwrap();
-    run_with_router(&revoked, Identity::Administrator, async |router| {
+    run_with_router(&load_export(&cluster, "alice"), Identity::Administrator, async |router| {
         assert!(is_answered(&router, 0).await);
         let output = run_pandofs(&directory, "certificate revoke --cluster DIR/first alice");
         assert_eq!(output.status.code(), Some(1));
@@ -54,7 +59,7 @@ fn a_revocation_closes_connections_and_reaches_a_node_that_was_down() {
 
     cluster.run_command("dev down DIR");
     cluster.run_command("dev up DIR");
-    run_with_router(&revoked, Identity::Administrator, async |router| {
+    run_with_router(&load_export(&cluster, "alice"), Identity::Administrator, async |router| {
         for index in 0..3 {
             assert!(!is_answered(&router, index).await);
         }
@@ -101,14 +106,14 @@ fn a_new_authority_keeps_the_data_and_shares_no_trust_with_the_old_one() {
     // The second replacement inherits a cluster id that was itself inherited.
     for _ in 0..2 {
         cluster.run_command("dev down DIR");
-        let script = "rm -rf old
+        let script = "rm -rf old new
             pandofs certificate export --cluster . --to old administrator
             pandofs certificate replace-authority --cluster old --to new
             rm -r certificates; mv new/certificates .";
         run_script(&directory, script);
         cluster.run_command("dev up DIR");
         assert!(fs::read(&file).unwrap() == vec![1; 1 << 20]);
-        let old = ClusterDirectory::load(&directory.join("old")).unwrap();
+        let old = load_export(&cluster, "old");
         assert!(!run_with_router(&old, Identity::Administrator, async |router| is_answered(&router, 0).await).unwrap());
     }
     cluster.assert_failure("certificate replace-authority --cluster DIR/old --to DIR", 1, "never overwrites");

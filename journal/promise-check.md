@@ -162,9 +162,11 @@ Until `d72b440`, one process recorded all mounts. In three runs of 30 minutes an
 sites missed time limits. Those that were examined waited for 2 to 34 s and ended within milliseconds of each other, which points to that process's address space lock. Each mount now has its
 own process. Which call held the lock for 34 s was not traced, nor was one write of 15 s outside any timed call.
 
-**Open: a create that fails with `EIO` took effect.** In 2 of about 45,000 races, one mount's `open(O_EXCL)` failed with `EIO` after 12 s, while
-the other mount had got `EEXIST` within 60 ms. So the site probably lost its quorum between the create and a later request of the same `open`.
-The suspects are new in this version: the claim for shared mappings, and the kernel's permission check. Neither is confirmed.
+**A create that failed with `EIO` took effect.** In 2 of about 45,000 races, one mount's `open(O_EXCL)` failed with `EIO` after 12 s, while
+the other mount had got `EEXIST` within 60 ms. The first suspect, the claim for shared mappings, ignores its errors. The cause was the
+kernel's permission check, which follows every create with a `GETATTR`. The mount now answers that from the reply to the create.
+Reading found four more steps that could fail after an effect: a second read of a new file after a hash collision in the client, and
+`truncate`, `utimens` and `O_TRUNC` whose edit another handle kept. The first now succeeds, and the others report `ETIMEDOUT`.
 
 A second check, again written from the docs alone, tried further inputs of each kind of fault that this version fixes. It found two leaks and
 a loss in `site retire`, four faults of unions and one of SQLite readers, which are fixed. At `d72b440`, 45 of its 49 checks pass. These fail:

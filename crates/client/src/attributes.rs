@@ -78,7 +78,8 @@ impl Client {
                 && !state.is_unlinked.get()
             {
                 state.set_mtime(self.thread, mtime);
-                self.commit_edits(&state, Trigger::Call).await?;
+                let result = self.commit_edits(&state, Trigger::Call).await;
+                result.map_err(|error| self.mark_outcome_unknown(inode, error))?;
                 return Ok(Attributes { inode, ..state.get_attributes() });
             }
             self.commit_edits(&state, Trigger::Call).await?;

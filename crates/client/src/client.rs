@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
-use pandofs_protocol::{Call, Reply};
+use pandofs_protocol::{Call, Reply, ShardMap};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::{ShardRouter, SiteId};
 
@@ -14,7 +14,7 @@ use crate::entries::KnownDirectory;
 use crate::file_table::FileTable;
 use crate::hints::InodeCache;
 use crate::mapping_claim::Claims;
-use crate::{Credentials, Error};
+use crate::{Credentials, Error, Inode};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
 
@@ -78,6 +78,12 @@ impl Client {
 
     pub fn get_runtime(&self) -> &SharedRuntime {
         self.shared.connection.get_runtime()
+    }
+
+    /// Replaces `error`, which would claim that there was no effect, for a call on `inode` that has had a part of its effect.
+    pub fn mark_outcome_unknown(&self, inode: Inode, error: Error) -> Error {
+        tracing::warn!(?inode, %error, "a call has failed after a part of its effect");
+        Error::OutcomeUnknown { shard: ShardMap::new(&self.get_router().layout).get_home_shard(inode) }
     }
 
     pub(crate) async fn send_call(&self, call: Call) -> Result<Reply, Error> {

@@ -263,7 +263,7 @@ impl Connection {
             }
             shard = self.select_shard(call);
         }
-        Err(Error::UnexpectedReply)
+        Err(if call.may_have_executed { call.create_timeout_error(shard) } else { Error::UnexpectedReply })
     }
 
     fn wait_for_leader(&self, shard: ShardId) -> impl Future<Output = ()> + use<> {

@@ -87,17 +87,33 @@ impl Client {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
         let open_existing = (!options.exclusive).then_some(access);
         let file = self.create_entry(parent, name, mode, NewFile::Regular(NewContent::EMPTY), open_existing).await?;
-        let truncate = options.truncate && !file.is_created;
-        File::new(self.clone(), self.join_state(file, access, epoch).await?, access, truncate)
+        let state = match self.join_state(file.clone(), access, epoch).await {
+            // The file exists now, so the call must succeed. Its first use repeats the refresh.
+            Err(_) if file.is_created => {
+                let state = self.shared.files.get_state(file.attributes.inode);
+                let state = state.map_or_else(|| FileState::register(self, file.clone()), Ok)?;
+                state.is_outdated.set(true);
+                state
+            }
+            result => result?,
+        };
+        File::new(self.clone(), state, access, options.truncate && !file.is_created)
     }
 
     /// Changes the size of a file, and commits it.
     pub async fn truncate_file(&self, inode: Inode, size: u64) -> Result<Attributes, Error> {
         let file = self.open_file(inode, OpenOptions::WRITE).await?;
-        file.set_size(size).await?;
-        let state = file.state.clone();
-        file.close().await?;
-        Ok(Attributes { inode, ..state.get_attributes() })
+        let (state, resized) = (file.state.clone(), file.set_size(size).await);
+        match resized.and(file.close().await) {
+            Ok(()) => Ok(Attributes { inode, ..state.get_attributes() }),
+            // Other handles keep the edit.
+            Err(error)
+                if Rc::strong_count(&state) > 1 && state.is_dirty() && error != ChunkError::FileTooLarge.into() =>
+            {
+                Err(self.mark_outcome_unknown(inode, error))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns a state that is at least as new as `file`, which was requested at `epoch`, and as this client's writes.

@@ -70,6 +70,7 @@ impl Context {
         if changes == AttributeChanges::default() {
             return Ok(attributes);
         }
-        Ok(self.client.set_attributes(inode, changes).await?)
+        let result = self.client.set_attributes(inode, changes).await;
+        Ok(result.map_err(|error| self.client.mark_outcome_unknown(inode, error))?)
     }
 }

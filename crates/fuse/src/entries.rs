@@ -24,6 +24,7 @@ impl Context {
         let (inode, content_id) = (file.get_known_attributes().inode, file.get_content_id());
         let node = self.mount.file_nodes.select_node(inode, |other| other.get_content_id() == content_id);
         let file = self.attach_file(file, node, flags).await;
+        file.awaits_permission_check.set(true);
         file.node.wait_for_invalidation().await;
         let node = self.mount.file_nodes.record_lookup(inode, node);
         let entry = self.mount.lease_entry((parent.0, name), node, file.get_known_attributes());

@@ -149,6 +149,14 @@ impl Context {
     /// The attributes of what the handles of `node` read, once the kernel has no other pages. `None` if it has no handle.
     pub async fn get_open_attributes(&self, node: NodeId) -> Result<Option<Attributes>, Failure> {
         let Some(file) = self.mount.file_nodes.find_handle(node) else { return Ok(None) };
+        // An error would fail an `open` that has created its file.
+        if file
+            .node
+            .find_handle(|file| file.opener.0 == self.thread_id && file.awaits_permission_check.take())
+            .is_some()
+        {
+            return Ok(Some(file.get_known_attributes()));
+        }
         Ok(Some(file.node.refresh_attributes(self.thread_id, &file, self.use_file(&file).get_attributes()).await?))
     }
 }

@@ -36,6 +36,9 @@ pub(crate) struct OpenFile {
     pub is_mappable: bool,
     /// Whether a descriptor of the handle has been closed.
     pub is_flushed: Cell<bool>,
+    /// Whether a create has returned the handle, and the kernel has yet to ask for the attributes in that system call. It
+    /// always does, because those of an open file have no timeout.
+    pub awaits_permission_check: Cell<bool>,
     /// The version at the open, if the handle reads it through the page cache and no handle was writing.
     page_version: Option<VersionId>,
 }
@@ -72,7 +75,9 @@ impl Context {
         }
         let file = self.attach_file(file, node.0, flags).await;
         if options.truncate {
-            file.set_size(0).await?;
+            file.set_size(0)
+                .await
+                .map_err(|error| self.client.mark_outcome_unknown(file.get_known_attributes().inode, error))?;
         } else if self.mount.file_nodes.has_sent_other_size(node.0, file.get_size()) {
             file.node.clone().start_invalidation(file.get_size(), file.get_size());
         }
@@ -88,8 +93,16 @@ impl Context {
         let node = self.mount.file_nodes.get_open_node(&self.mount, id, is_mappable);
         file.attach_cache(node.clone(), !is_direct);
         let page_version = file.get_known_attributes().version.filter(|_| !file.has_writers());
-        let (opener, is_flushed) = (ThreadId(self.thread_id), Cell::new(false));
-        let file = Rc::new(OpenFile { file, node, opener, is_direct, is_mappable, is_flushed, page_version });
+        let file = Rc::new(OpenFile {
+            file,
+            node,
+            opener: ThreadId(self.thread_id),
+            is_direct,
+            is_mappable,
+            is_flushed: Cell::new(false),
+            awaits_permission_check: Cell::new(false),
+            page_version,
+        });
         file.node.add_handle(&file);
         file
     }

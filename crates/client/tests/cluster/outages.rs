@@ -1,9 +1,10 @@
 //! The time until a refusal, for calls that queue behind each other as they do for the kernel's locks.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
-use pandofs_client::{Client, Credentials, Inode, OpenOptions};
+use futures_util::future::{join, join_all, poll_immediate};
+use pandofs_client::{AttributeChanges, Client, Credentials, Error, FileTime, Inode, OpenOptions, TimeUpdate};
 use pandofs_protocol::ShardMap;
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
@@ -119,5 +120,42 @@ fn a_client_that_retries_without_a_pause_notices_the_end_of_an_outage() {
             simulation.sleep(SECOND / 100).await;
         }
         assert!(simulation.get_time() - start < 2 * SECOND);
+    });
+}
+
+#[test]
+fn a_change_that_an_open_handle_keeps_is_not_reported_as_refused() {
+    Simulation::run(4, async |simulation| {
+        let (cluster, client, _) = start_site(simulation, 3).await;
+        let file = client.create_and_open(Inode::ROOT, b"file", 0o644, OpenOptions::WRITE).await.unwrap();
+        file.write_at(0, &CHUNKED_CONTENT).await.unwrap();
+        let inode = file.get_known_attributes().inode;
+        // Reads still succeed, but no chunk can be written.
+        let nodes = [1, 2].map(|index| cluster.get_process(NodeId { site: AUSTIN, index }));
+        nodes.iter().for_each(|node| node.set_blocking_delay(100 * SECOND));
+        let changes = AttributeChanges { mtime: Some(TimeUpdate::At(FileTime::default())), ..Default::default() };
+        let (truncated, touched) = join(client.truncate_file(inode, 5000), client.set_attributes(inode, changes)).await;
+        assert_eq!(file.get_size(), 5000);
+        for result in [truncated, touched] {
+            assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+        }
+    });
+}
+
+/// A commit during a create makes the client read the new file again.
+#[test]
+fn a_create_that_has_taken_effect_succeeds() {
+    Simulation::run(5, async |simulation| {
+        let (cluster, client, _) = start_site(simulation, 3).await;
+        let mut create = pin!(client.create_and_open(Inode::ROOT, b"file", 0o644, OpenOptions::WRITE));
+        assert!(poll_immediate(&mut create).await.is_none());
+        let inode = loop {
+            if let Ok(attributes) = client.lookup(Inode::ROOT, b"file").await {
+                break attributes.inode;
+            }
+        };
+        client.truncate_file(inode, 1).await.unwrap();
+        [0, 1, 2].into_iter().for_each(|index| cluster.kill_node(NodeId { site: AUSTIN, index }));
+        create.await.unwrap();
     });
 }

@@ -4,6 +4,7 @@
 
 mod added_site;
 mod benchmarks;
+mod call_counts;
 mod certificates;
 mod commands;
 mod damaged_tables;

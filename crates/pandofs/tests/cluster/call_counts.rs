@@ -1,0 +1,66 @@
+//! The calls that nodes serve for a system call.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use pandofs_cluster_config::ClusterDirectory;
+use pandofs_runtime_host::{Identity, run_with_router};
+use pandofs_server::get_node_status;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+
+use crate::harness::{TIMEOUT, TestCluster, run_script};
+
+const REPETITION_COUNT: u64 = 100;
+
+/// A cluster of one site with a mount that has no cache, and so makes the same calls each time.
+struct UncachedMount {
+    cluster: TestCluster,
+    path: PathBuf,
+}
+
+impl UncachedMount {
+    fn start() -> Self {
+        let cluster = TestCluster::start("--sites 1 --shards 1 --mounts 0");
+        let script = "mkdir mnt; pandofs mount --cluster . --site austin --no-cache --log-file logs/client.log mnt";
+        run_script(&cluster.get_directory(), script);
+        Self { path: cluster.get_directory().join("mnt"), cluster }
+    }
+
+    /// The reads and the mutations that the nodes have served.
+    fn read_totals(&self) -> [u64; 2] {
+        let directory = ClusterDirectory::load(&self.cluster.get_directory()).unwrap();
+        let sum_counts = run_with_router(&directory, Identity::Administrator, async |router| {
+            let mut totals = [0; 2];
+            for (node, _) in directory.get_config().list_nodes() {
+                let latencies = get_node_status(&router, node, TIMEOUT).await.unwrap().latencies;
+                totals[0] += latencies.reads.bucket_counts.iter().sum::<u64>();
+                totals[1] += latencies.mutations.bucket_counts.iter().sum::<u64>();
+            }
+            totals
+        });
+        sum_counts.unwrap()
+    }
+
+    /// The reads and the mutations for one `action` on a new path, rounded down to ignore periodic calls.
+    fn count_calls(&self, prefix: &str, action: impl Fn(&Path)) -> [u64; 2] {
+        let before = self.read_totals();
+        (0..REPETITION_COUNT).for_each(|index| action(&self.path.join(format!("{prefix}-{index}"))));
+        let after = self.read_totals();
+        [0, 1].map(|index| (after[index] - before[index]) / REPETITION_COUNT)
+    }
+}
+
+impl Drop for UncachedMount {
+    fn drop(&mut self) {
+        run_script(&self.cluster.get_directory(), "fusermount3 -uz mnt");
+    }
+}
+
+/// Such a call could fail, and `open` would report `EIO` for a file that it has created. `mknod` ends with its mutation.
+#[test]
+fn an_open_makes_no_call_after_it_has_created_its_file() {
+    let mount = UncachedMount::start();
+    let expected = mount.count_calls("mknod", |path| mknodat(CWD, path, FileType::RegularFile, Mode::RWXU, 0).unwrap());
+    let create_file = |path: &Path| drop(File::options().write(true).create_new(true).open(path).unwrap());
+    assert_eq!(mount.count_calls("open", create_file), expected);
+}

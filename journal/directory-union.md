@@ -45,6 +45,36 @@ It travels in a pin just above the `mkdir`, so it loses to every rename and join
 send it, because it takes the topology shard. A local call cannot unite directories, so the pin is omitted if the other one
 has already arrived; `docs/limits.md` has that race.
 
+## Members with different owners or groups
+
+The newest change used to give the union its owner and group. So `mkdir -m 700 n; chown USER n` at one site handed USER what another
+site had written into its own `n`.
+
+| Option | Result |
+|---|---|
+| `chown` and `chgrp` replace the class | Each user keeps their own files, but the members of `tar` or `cp -a` as root separate while one site is ahead, and that site's paths fail. Joined members would still need another rule. |
+| The same, only for an empty directory | A merge between `mkdir` and `chgrp` leaves a suffix although all sites ran one script. |
+| Check each entry against its own member | The kernel and the client check one set of attributes per directory. |
+| The greatest access that no member denies, with root as the owner of last resort | Chosen. Equal scripts converge without a conflict, and different ones fail closed and are listed. |
+
+A creator counts as a member of the group, as the class already assumes, but the target of a `chown` does not. So an assignment
+records where its owner comes from. That also solves two users' `chmod 700`, one on the union and one on their own member: the first
+passes its owner on to the other member, where the newer call would have won everything. Letting the member's own user win was rejected,
+because the first can have written into that member's subdirectories since.
+
+## Pins of collection
+
+Collection pins a popped directory so that the deleted destination of its move can be purged. It used the pin of a user's call, which
+stores the visible name. Inside a union that renamed the member's entry row, and changed the parent's mtime and the digest after
+convergence (seed 54235). The pin's newer timestamp did the same to the loser, if the popped directory was the winner of a clash.
+
+| Option | Result |
+|---|---|
+| Hash what a listing shows, or leave names out | Two digests to change, and the mtime would miss a pin that does change a name |
+| Skip such pins | Tombstones stay until a user resolves the clash |
+| Retract the popped placement | It can have popped a newer one, and sites have pruned by that |
+| The pin repeats the literal name and the timestamp of the claim | Chosen. Its plan has no entry, state or union, which the random histories check for every popped directory. |
+
 ## Differences from the model
 
 - The planner keeps a revived handle alive when it loses its last child, so that a path keeps its inode.

@@ -88,12 +88,9 @@ handover fails in that way. A real node would spin and fill its log until the fa
 After a failed merge, the next one no longer requests a poll, so retries follow the poll interval. A sleep after each
 failed job was not chosen: it would delay every first retry. The simulator now fails a seed after 120 s of real time.
 
-## Open: a digest that changes after convergence
+## A digest that changed after convergence
 
-Seed 54235 at `3ab68b8`. Collection pinned a popped directory that had a suffix only through its parent's union. The pin writes that
-name into the member's entry row, which was the only renamed row of the commit. The digest of `fsck` hashes each member's rows, and so
-does the directory's mtime, by reading. Both would have to hash what a listing shows, or leave the name out. Skipping such a pin would keep
-its tombstones until a user resolves the clash. A later schedule can pass this seed without any fix.
+Seed 54235 at `3ab68b8`. [United directories](directory-union.md#pins-of-collection) has the cause and the fix.
 
 ## Open: overload can look like an outage
 

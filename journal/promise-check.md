@@ -173,7 +173,7 @@ a loss in `site retire`, four faults of unions and one of SQLite readers, which 
 
 | Input | Result |
 |---|---|
-| In a partition, one site runs `mkdir -m 700 n` and writes there, and another runs `mkdir -m 700 n; chown USER n` | The union is that user's, who can read the first site's files. So with `-m 750` and `chgrp`. |
+| In a partition, one site runs `mkdir -m 700 n` and writes there, and another runs `mkdir -m 700 n; chown USER n` | The union is that user's, who can read the first site's files. So with `-m 750` and `chgrp`. [Fixed since](directory-union.md#members-with-different-owners-or-groups). |
 | `chmod -R` in a loop while its tree is united | `fts_read failed`, once |
 | One mount overwrites a file 20 times a second; at another site, threads open it and `pread` 300 kB | 3 of about 240 reads had pages of two versions. None was older than `fstat` had shown. |
 | A site runs `cp big t; mv t f` and is lost, a survivor runs `mv f g`, then `site retire` | `g` is empty, and the old content of `f` is gone. |

@@ -48,7 +48,8 @@ impl Workload {
         let mut record = self.topology.get_record(inode).unwrap_or_default();
         let class = Ownership { uid: 1000, gid: 1000, mode: 0o755 }.into();
         let creation = record.placements.is_empty().then_some(Creation { timestamp: base, class, changed_class: None });
-        let placement = Some(Placement { timestamp: PlacementTimestamp { base, pin: None }, location, creation });
+        let placement =
+            Some(Placement { timestamp: PlacementTimestamp { base, pin: None }, location, creation, claimed_at: None });
         let change =
             DirectoryChange { observed_tokens: record.tokens.clone(), adds_token: true, placement, retracted: None };
         record.apply_change(base, &change);

@@ -5,6 +5,8 @@
 //! assignment supersedes those that it observed, which keep their slots without a value. The state is therefore bounded
 //! by the number of sites, and [`AccessRegister::merge`] is commutative, associative and idempotent.
 
+use std::cmp::Reverse;
+
 use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -12,6 +14,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::attributes::Priority;
 use crate::{AccessClass, Timestamp};
 
+const ROOT_UID: u32 = 0;
 pub(crate) const SET_GID_BIT: u32 = 0o2000;
 const STICKY_BIT: u32 = 0o1000;
 
@@ -35,14 +38,25 @@ impl Ownership {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AssignmentId {
     priority: Priority,
-    /// False for the first value of an inode, and for the operations of data directory version 1, which list nothing as
-    /// observed. Those share one last-writer-wins slot, as they did at any site that merged them before its upgrade.
-    has_site_slot: bool,
+    kind: AssignmentKind,
+}
+
+/// Where the owner of an assignment comes from. Only directories have the last two kinds, and keep them through a `chmod`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AssignmentKind {
+    /// The first value of an inode, or an operation of data directory version 1, which lists nothing as observed. These
+    /// share one last-writer-wins slot, as they did at any site that merged them before its upgrade.
+    Initial,
+    Creator,
+    /// From `chown`, so the owner need not be in the group.
+    ChosenOwner,
+    /// The owner of another member, which a `chmod` or `chgrp` of their union has passed on although nobody chose it.
+    UnionOwner,
 }
 
 impl AssignmentId {
     fn get_slot(self) -> Option<SiteId> {
-        self.priority.get_timestamp().filter(|_| self.has_site_slot).map(|timestamp| timestamp.origin)
+        self.priority.get_timestamp().filter(|_| self.kind != AssignmentKind::Initial).map(|timestamp| timestamp.origin)
     }
 
     /// A register keeps only its assignments of the highest rank.
@@ -53,6 +67,14 @@ impl AssignmentId {
             Priority::Assigned(_) => 2,
         }
     }
+}
+
+/// How a change of ownership relates to the register at its site.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObservedOwnership {
+    /// The assignments that it supersedes.
+    pub(crate) ids: Vec<AssignmentId>,
+    pub(crate) kind: AssignmentKind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +89,45 @@ impl Assignment {
     fn get_merge_key(&self) -> impl Ord + use<> {
         (self.id, self.value.is_none(), self.value)
     }
+}
+
+/// An assignment that is not superseded, or a combination of such with the id of the one that gives the owner.
+#[derive(Clone, Copy)]
+struct Current {
+    id: AssignmentId,
+    value: Ownership,
+}
+
+/// Combines `parts`, oldest first, so that nobody has access that one of them denies.
+///
+/// An owner can change the mode, and so must already have an owner's permissions in each part: as its owner, or through its
+/// group, to which the creator of another part with that group counts. If nobody does, the owner is root. The group is that of the
+/// newest change. Set-group-ID grants no access, and new entries inherit it, so one part with that group is enough to keep it.
+fn combine_strictly(parts: impl Iterator<Item = Current> + Clone) -> Option<Current> {
+    let get_rank = |each: &Current| Reverse((each.id.kind != AssignmentKind::Initial).then_some(each.id.priority));
+    let is_entitled = |owner: &Current| {
+        parts.clone().all(|Current { value, .. }| {
+            let required_bits = (value.mode | owner.value.mode) & 0o700;
+            let is_shared = value.gid == owner.value.gid && required_bits & !(value.mode << 3) == 0;
+            value.uid == owner.value.uid || is_shared && owner.id.kind != AssignmentKind::ChosenOwner
+        })
+    };
+    let newest = parts.clone().min_by_key(get_rank)?;
+    let (id, uid) = match parts.clone().filter(is_entitled).min_by_key(get_rank) {
+        Some(owner) => (AssignmentId { kind: owner.id.kind, ..newest.id }, owner.value.uid),
+        None => (AssignmentId { kind: AssignmentKind::ChosenOwner, ..newest.id }, ROOT_UID),
+    };
+    let (mut combined, mut set_gid) = (Ownership { uid, ..newest.value }, 0);
+    for Current { value, .. } in parts {
+        combined = combined.restrict_mode(value);
+        if value.gid == combined.gid {
+            set_gid |= value.mode & SET_GID_BIT;
+        } else {
+            // Any user can be inside or outside this part's group.
+            combined.mode &= !0o077 | ((value.mode >> 3 & value.mode & 0o7) * 0o011);
+        }
+    }
+    Some(Current { id, value: Ownership { mode: combined.mode | set_gid, ..combined } })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,50 +149,62 @@ impl AccessRegister {
         StoredRegister::Initial(value).into()
     }
 
-    /// The value of a union with these `members`, oldest first: all their current assignments count as concurrent.
-    ///
-    /// The owner and group are those of the newest `chmod` or `chown`, and else of the oldest `mkdir`. Members can have
-    /// different owners, so a change that gives its owner other rights than the group comes first: the owner of another
-    /// member must not get those. Set-group-ID grants no access, and new entries inherit it, so one member is enough to keep it.
+    /// The value of a union with these `members`, oldest first. It gives nobody access that one of them denies.
     pub fn combine_members<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Ownership {
-        let assignments = members.clone().flat_map(|member| &member.assignments).filter_map(|each| {
-            let is_personal = AccessClass::from(each.value?).has_owner();
-            Some((each.id.has_site_slot.then_some((is_personal, each.id.priority)), each.value?))
-        });
-        let combined = assignments.reduce(|left, right| {
-            let ((rank, winner), (_, loser)) = if right.0 > left.0 { (right, left) } else { (left, right) };
-            (rank, winner.restrict_mode(loser))
-        });
-        let combined = combined.map(|(_, value)| value).unwrap_or_default();
-        let same_group = members.map(Self::get_value).filter(|member| member.gid == combined.gid);
-        Ownership { mode: same_group.fold(combined.mode, |mode, member| mode | member.mode & SET_GID_BIT), ..combined }
+        combine_strictly(members.filter_map(Self::resolve_assignments)).map(|each| each.value).unwrap_or_default()
     }
 
     /// The timestamp of the newest current assignment of `members` that gives other access than their union does.
     pub fn find_overridden_member<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Option<Timestamp> {
-        let class = AccessClass::from(Self::combine_members(members.clone()));
-        let assignments = members.flat_map(Self::list_current_assignments);
-        assignments.filter(|(_, assigned)| AccessClass::from(*assigned) != class).max()?.0
+        let combined = Self::combine_members(members.clone());
+        let assignments = members.flat_map(Self::list_current);
+        let has_chown = assignments.clone().any(|each| each.id.kind == AssignmentKind::ChosenOwner);
+        let is_overridden = |Current { value, .. }: &Current| {
+            AccessClass::from(*value) != AccessClass::from(combined) || has_chown && value.uid != combined.uid
+        };
+        assignments.filter(is_overridden).map(|each| each.id.priority.get_timestamp()).max()?
     }
 
-    /// The owner and group of the newest current assignment, and the mode that all of them allow.
+    /// The owner and group of the newest current assignment, and the mode that all of them allow. If one of them has an
+    /// [`AssignmentKind::UnionOwner`], they combine like the members of a union instead.
     pub fn get_value(&self) -> Ownership {
-        let combined = self.list_current_assignments().reduce(|left, right| {
-            let ((timestamp, newer), (_, older)) = (left.max(right), left.min(right));
-            (timestamp, newer.restrict_mode(older))
-        });
-        combined.map(|(_, value)| value).unwrap_or_default()
+        self.resolve_assignments().map(|each| each.value).unwrap_or_default()
+    }
+
+    fn resolve_assignments(&self) -> Option<Current> {
+        if self.list_current().any(|each| each.id.kind == AssignmentKind::UnionOwner) {
+            return combine_strictly(self.list_current());
+        }
+        self.list_current().reduce(|left, right| {
+            let get_key = |each: &Current| (each.id.priority, each.value);
+            let (newer, older) = if get_key(&right) > get_key(&left) { (right, left) } else { (left, right) };
+            Current { value: newer.value.restrict_mode(older.value), ..newer }
+        })
+    }
+
+    /// The kind of an assignment of `new_uid` to this directory, which users see with `shown_uid`.
+    pub(crate) fn classify_owner(&self, shown_uid: u32, new_uid: u32) -> AssignmentKind {
+        match self.resolve_assignments() {
+            _ if new_uid != shown_uid => AssignmentKind::ChosenOwner,
+            Some(current) if current.value.uid != new_uid => AssignmentKind::UnionOwner,
+            Some(current) => current.id.kind.max(AssignmentKind::Creator),
+            None => AssignmentKind::Creator,
+        }
+    }
+
+    fn list_current(&self) -> impl Iterator<Item = Current> + Clone {
+        self.assignments.iter().filter_map(|each| Some(Current { id: each.id, value: each.value? }))
     }
 
     /// The assignments that no other has observed. Only the first value of a file, or the root's, has no timestamp.
-    pub fn list_current_assignments(&self) -> impl Iterator<Item = (Option<Timestamp>, Ownership)> {
-        self.assignments.iter().filter_map(|each| Some((each.id.priority.get_timestamp(), each.value?)))
+    pub fn list_current_assignments(&self) -> impl Iterator<Item = (Option<Timestamp>, Ownership, AssignmentKind)> {
+        self.list_current().map(|each| (each.id.priority.get_timestamp(), each.value, each.id.kind))
     }
 
     /// The timestamp of the newest current assignment that differs from the value, if concurrent ones disagree.
     pub fn find_overridden_assignment(&self) -> Option<Timestamp> {
         let value = self.get_value();
-        self.list_current_assignments().filter(|(_, assigned)| *assigned != value).max()?.0
+        self.list_current_assignments().filter(|(_, assigned, _)| *assigned != value).max()?.0
     }
 
     /// What a new assignment at this site observes.
@@ -140,11 +213,15 @@ impl AccessRegister {
         current.map(|each| each.id).filter(|id| matches!(id.priority, Priority::Assigned(_))).collect()
     }
 
-    /// `observed` is `None` for an assignment without a slot of its site.
-    pub(crate) fn assign(&mut self, timestamp: Timestamp, value: Ownership, observed: Option<&[AssignmentId]>) {
-        let id = AssignmentId { priority: Priority::Assigned(timestamp), has_site_slot: observed.is_some() };
+    /// `observed` is `None` for an [`AssignmentKind::Initial`].
+    pub(crate) fn assign(&mut self, timestamp: Timestamp, value: Ownership, observed: Option<&ObservedOwnership>) {
+        let kind = observed.map_or(AssignmentKind::Initial, |observed| observed.kind);
+        let id = AssignmentId { priority: Priority::Assigned(timestamp), kind };
         self.merge_assignment(Assignment { id, value: Some(value) });
-        observed.into_iter().flatten().for_each(|&id| self.merge_assignment(Assignment { id, value: None }));
+        observed
+            .into_iter()
+            .flat_map(|observed| &observed.ids)
+            .for_each(|&id| self.merge_assignment(Assignment { id, value: None }));
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -188,14 +265,15 @@ impl From<StoredRegister> for AccessRegister {
             StoredRegister::Assigned(timestamp, value) => (Priority::Assigned(timestamp), value),
             StoredRegister::Slots(assignments) => return Self { assignments },
         };
-        let id = AssignmentId { priority, has_site_slot: false };
+        let id = AssignmentId { priority, kind: AssignmentKind::Initial };
         Self { assignments: smallvec![Assignment { id, value: Some(value) }] }
     }
 }
 
 impl From<AccessRegister> for StoredRegister {
     fn from(AccessRegister { assignments }: AccessRegister) -> Self {
-        let [Assignment { id: AssignmentId { priority, has_site_slot: false }, value: Some(value) }] = assignments[..]
+        let [Assignment { id: AssignmentId { priority, kind: AssignmentKind::Initial }, value: Some(value) }] =
+            assignments[..]
         else {
             return Self::Slots(assignments);
         };

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessRegister, AssignmentId, DirectoryMtime, Ownership, Timestamp};
+use crate::{AccessRegister, AssignmentId, AssignmentKind, DirectoryMtime, ObservedOwnership, Ownership, Timestamp};
 
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
@@ -93,8 +93,8 @@ impl<T: Clone + Ord> Register<T> {
 #[serde(from = "StoredUpdate", into = "StoredUpdate")]
 pub struct AttributeUpdate {
     pub ownership: Option<Ownership>,
-    /// The assignments that `ownership` supersedes, from [`Self::observe_ownership`]. `None` for a new directory.
-    pub observed_ownership: Option<Vec<AssignmentId>>,
+    /// From [`Self::observe_ownership`] or [`Self::observe_member`]. `None` for a new directory.
+    pub observed_ownership: Option<ObservedOwnership>,
     pub atime: Option<FileTime>,
     pub mtime: Option<FileTime>,
     /// For the `mtime` of a directory: its [`DirectoryMtime::get_anchor`].
@@ -106,7 +106,18 @@ pub struct AttributeUpdate {
 impl AttributeUpdate {
     /// Makes the update supersede the `current` ownership, if it assigns one.
     pub fn observe_ownership(mut self, current: &AccessRegister) -> Self {
-        self.observed_ownership = self.ownership.map(|_| current.list_current_ids());
+        self.observed_ownership = self
+            .ownership
+            .map(|_| ObservedOwnership { ids: current.list_current_ids(), kind: AssignmentKind::Creator });
+        self
+    }
+
+    /// Like [`Self::observe_ownership`], for a directory that users see with the owner `shown_uid`, alone or in a union.
+    pub fn observe_member(mut self, current: &AccessRegister, shown_uid: u32) -> Self {
+        self.observed_ownership = self.ownership.map(|new| ObservedOwnership {
+            ids: current.list_current_ids(),
+            kind: current.classify_owner(shown_uid, new.uid),
+        });
         self
     }
 }
@@ -116,7 +127,9 @@ impl AttributeUpdate {
 enum StoredOwnership {
     Unchanged,
     Assigned(Ownership),
+    /// With [`AssignmentKind::Creator`].
     Superseding(Ownership, Vec<AssignmentId>),
+    Transferred(Ownership, Vec<AssignmentId>, AssignmentKind),
 }
 
 /// Likewise.
@@ -135,7 +148,10 @@ impl From<StoredUpdate> for AttributeUpdate {
         let (ownership, observed_ownership) = match ownership {
             StoredOwnership::Unchanged => (None, None),
             StoredOwnership::Assigned(value) => (Some(value), None),
-            StoredOwnership::Superseding(value, observed) => (Some(value), Some(observed)),
+            StoredOwnership::Superseding(value, ids) => {
+                (Some(value), Some(ObservedOwnership { ids, kind: AssignmentKind::Creator }))
+            }
+            StoredOwnership::Transferred(value, ids, kind) => (Some(value), Some(ObservedOwnership { ids, kind })),
         };
         let (mtime, mtime_anchor) = match mtime {
             StoredMtime::Unchanged => (None, 0),
@@ -153,7 +169,10 @@ impl From<AttributeUpdate> for StoredUpdate {
         let ownership = match (ownership, observed_ownership) {
             (None, _) => StoredOwnership::Unchanged,
             (Some(value), None) => StoredOwnership::Assigned(value),
-            (Some(value), Some(observed)) => StoredOwnership::Superseding(value, observed),
+            (Some(value), Some(ObservedOwnership { ids, kind: AssignmentKind::Creator })) => {
+                StoredOwnership::Superseding(value, ids)
+            }
+            (Some(value), Some(ObservedOwnership { ids, kind })) => StoredOwnership::Transferred(value, ids, kind),
         };
         let mtime = match (mtime, mtime_anchor) {
             (None, _) => StoredMtime::Unchanged,
@@ -216,7 +235,7 @@ impl Attributes {
     pub(crate) fn apply_update(&mut self, stamp: Stamp, update: &AttributeUpdate) {
         self.update_ctime(stamp);
         if let Some(ownership) = update.ownership {
-            self.ownership.assign(stamp.timestamp, ownership, update.observed_ownership.as_deref());
+            self.ownership.assign(stamp.timestamp, ownership, update.observed_ownership.as_ref());
         }
         if let Some(atime) = update.atime {
             self.atime.assign(stamp.timestamp, atime);

@@ -62,9 +62,16 @@ pub struct Placement {
     /// Set by `mkdir`, and copied by joins and by pins that keep the name. Without it, the directory unites only with
     /// those that join it.
     pub creation: Option<Creation>,
+    /// For a pin of [`Call::PinDirectory`](crate::Call): the timestamp of the claim that it keeps.
+    pub claimed_at: Option<Timestamp>,
 }
 
 impl Placement {
+    /// Decides name clashes, and the site in a suffix.
+    pub fn get_claim_timestamp(&self) -> Timestamp {
+        self.claimed_at.unwrap_or(self.timestamp.base)
+    }
+
     pub fn is_join(&self) -> bool {
         self.location.name.is_empty()
     }
@@ -84,15 +91,17 @@ enum StoredKind {
     Pin((u32, Timestamp)),
     Creation(AccessClass),
     CreationPin((u32, Timestamp), Creation),
+    ClaimPin((u32, Timestamp), Option<Creation>, Timestamp),
 }
 
 impl Serialize for Placement {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let kind = match (self.timestamp.pin, self.creation) {
-            (None, None) => StoredKind::Move,
-            (Some(pin), None) => StoredKind::Pin(pin),
-            (None, Some(creation)) => StoredKind::Creation(creation.class),
-            (Some(pin), Some(creation)) => StoredKind::CreationPin(pin, creation),
+        let kind = match (self.timestamp.pin, self.creation, self.claimed_at) {
+            (None, None, _) => StoredKind::Move,
+            (Some(pin), None, None) => StoredKind::Pin(pin),
+            (None, Some(creation), _) => StoredKind::Creation(creation.class),
+            (Some(pin), Some(creation), None) => StoredKind::CreationPin(pin, creation),
+            (Some(pin), creation, Some(claimed_at)) => StoredKind::ClaimPin(pin, creation, claimed_at),
         };
         (self.timestamp.base, kind, &self.location).serialize(serializer)
     }
@@ -100,13 +109,14 @@ impl Serialize for Placement {
 
 impl From<(Timestamp, StoredKind, Location)> for Placement {
     fn from((base, kind, location): (Timestamp, StoredKind, Location)) -> Self {
-        let (pin, creation) = match kind {
-            StoredKind::Move => (None, None),
-            StoredKind::Pin(pin) => (Some(pin), None),
-            StoredKind::Creation(class) => (None, Some(Creation { timestamp: base, class, changed_class: None })),
-            StoredKind::CreationPin(pin, creation) => (Some(pin), Some(creation)),
+        let (pin, creation, claimed_at) = match kind {
+            StoredKind::Move => (None, None, None),
+            StoredKind::Pin(pin) => (Some(pin), None, None),
+            StoredKind::Creation(class) => (None, Some(Creation { timestamp: base, class, changed_class: None }), None),
+            StoredKind::CreationPin(pin, creation) => (Some(pin), Some(creation), None),
+            StoredKind::ClaimPin(pin, creation, claimed_at) => (Some(pin), creation, Some(claimed_at)),
         };
-        Self { timestamp: PlacementTimestamp { base, pin }, location, creation }
+        Self { timestamp: PlacementTimestamp { base, pin }, location, creation, claimed_at }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pandofs_crdt::{Collision, Inode, Location, Ownership, Union};
+use pandofs_crdt::{AssignmentKind, Collision, Inode, Location, Ownership, Union};
 use pandofs_namespace::rows::RowKey;
 use pandofs_protocol::ShardMap;
 use pandofs_runtime::HashSet;
@@ -70,10 +70,14 @@ fn list_collisions(tables: &Tables, members: &[Inode]) -> Vec<(ShardId, Collisio
     groups.filter(|group| group.len() > 1).flatten().map(describe_entry).collect()
 }
 
-/// Whether the members differ in group or mode, or in an owner who has other permissions than the group.
+/// Whether the members differ in group or mode, or in an owner who has other permissions than the group or comes from `chown`.
 fn has_access_race(tables: &Tables, members: &[Inode]) -> bool {
     let headers = members.iter().flat_map(|&member| tables.get_headers(member));
     let assignments = headers.flat_map(|(_, header)| header.attributes.common.ownership.list_current_assignments());
-    let get_access = |(_, Ownership { uid, gid, mode })| (gid, mode, ((mode ^ mode >> 3) & 0o070 != 0).then_some(uid));
-    HashSet::from_iter(assignments.map(get_access)).len() > 1
+    let assignments = Vec::from_iter(assignments);
+    let has_chown = assignments.iter().any(|(.., kind)| *kind == AssignmentKind::ChosenOwner);
+    let get_access = |(_, Ownership { uid, gid, mode }, _)| {
+        (gid, mode, (has_chown || (mode ^ mode >> 3) & 0o070 != 0).then_some(uid))
+    };
+    HashSet::from_iter(assignments.into_iter().map(get_access)).len() > 1
 }

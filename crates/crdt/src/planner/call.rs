@@ -48,7 +48,7 @@ pub enum Call {
     },
     SetDirectoryAttributes {
         inode: Inode,
-        /// The planner reads no attributes of a directory, so the caller applies [`AttributeUpdate::observe_ownership`].
+        /// The planner reads no attributes of a directory, so the caller applies [`AttributeUpdate::observe_member`].
         update: AttributeUpdate,
     },
     /// Accompanies a change of access for which [`AccessClass::find_changed_class`] has returned `class`. It decides what
@@ -62,7 +62,7 @@ pub enum Call {
         target: Location,
     },
     /// Records the effective placement of a popped directory, which can be deleted, so that the popped placements can be
-    /// pruned. It has no visible effect.
+    /// pruned. It changes no entry, state or union.
     PinDirectory {
         inode: Inode,
     },

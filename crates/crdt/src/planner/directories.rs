@@ -94,7 +94,7 @@ impl<V: View> Draft<'_, '_, V> {
 
     /// Pins those of `parent` and its ancestors that are popped. Precedes a placement of `children` in `parent`, which
     /// could otherwise close the cycle of one of them and be popped itself.
-    pub fn pin_popped_ancestors(&mut self, children: &[Inode], parent: Inode) -> PlanResult<(), V> {
+    fn pin_popped_ancestors(&mut self, children: &[Inode], parent: Inode) -> PlanResult<(), V> {
         if parent == Inode::ROOT {
             return Ok(());
         }
@@ -143,18 +143,26 @@ impl<V: View> Draft<'_, '_, V> {
         if self.placed.contains(&inode) {
             return Ok(());
         }
-        let (pinned_at, horizon) = (self.get_next_timestamp(), self.get_horizon());
-        let timestamp = self.load_directory(inode)?.backdate_pin(pinned_at, horizon);
+        let timestamp = self.create_pin_timestamp(inode)?;
         let (effective, representative) = self
             .reader
             .read_topology(|topology| (topology.get_placement(inode), topology.get_representative(inode)))?;
-        let mut placement = Placement { timestamp, ..effective.ok_or(PlanError::NotFound)? };
+        let mut placement = Placement { timestamp, claimed_at: None, ..effective.ok_or(PlanError::NotFound)? };
         if representative != inode {
             probe!("crdt.member_joined");
             placement.location = Location::new(representative, Name::new());
         } else if let Some(entry) = self.reader.find_directory_entry(inode)?.filter(Entry::has_generated_name) {
             (placement.location, placement.creation) = (entry.get_location(), None);
         }
+        self.emit_pin(inode, placement)
+    }
+
+    pub fn create_pin_timestamp(&mut self, inode: Inode) -> PlanResult<PlacementTimestamp, V> {
+        let (pinned_at, horizon) = (self.get_next_timestamp(), self.get_horizon());
+        Ok(self.load_directory(inode)?.backdate_pin(pinned_at, horizon))
+    }
+
+    pub fn emit_pin(&mut self, inode: Inode, placement: Placement) -> PlanResult<(), V> {
         let change = self.create_placement_change(inode, placement)?;
         self.emit_operation(inode, NO_PARENTS, Change::Directory(change))
     }
@@ -167,8 +175,8 @@ impl<V: View> Draft<'_, '_, V> {
         parents: TouchedParents,
     ) -> PlanResult<(), V> {
         let timestamp = PlacementTimestamp { base: self.get_next_timestamp(), pin: None };
-        let change =
-            self.create_placement_change(inode, Placement { timestamp, location: location.clone(), creation })?;
+        let placement = Placement { timestamp, location: location.clone(), creation, claimed_at: None };
+        let change = self.create_placement_change(inode, placement)?;
         let observed_tokens = self.load_directory(inode)?.tokens.clone();
         self.emit_operation(
             inode,

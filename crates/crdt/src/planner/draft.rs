@@ -6,8 +6,8 @@ use super::reader::{PlanResult, Reader};
 use super::small_map::SmallMap;
 use super::{CallContext, FileUpdate, Plan, TopologyLock, View};
 use crate::{
-    Change, CollisionChange, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, RecordPart, Stamp,
-    StateChange, Timestamp, UnionChange, diff_claims, update_entries,
+    Change, CollisionChange, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, PlacementChange, RecordPart,
+    Stamp, StateChange, Timestamp, UnionChange, diff_claims, update_entries,
 };
 
 /// The directories whose mtime an operation sets.
@@ -30,6 +30,7 @@ pub(super) struct Effects {
     pub entries: Vec<EntryChange>,
     pub states: Vec<StateChange>,
     pub unions: Vec<UnionChange>,
+    pub placements: Vec<PlacementChange>,
 }
 
 impl<'a, 'v, V: View> Draft<'a, 'v, V> {
@@ -84,7 +85,7 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
 
     /// Derives the effects in the same way as a merge, and locks the directories that they reach.
     pub fn evaluate_effects(&mut self) -> PlanResult<Effects, V> {
-        let (mut claims, mut states, mut unions) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut claims, mut states, mut unions, mut placements) = Default::default();
         let records = self.directories.as_slice();
         if !records.is_empty() {
             let changes = self.reader.view.access_topology(|topology| topology.evaluate_records(records))?;
@@ -94,16 +95,18 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
             for inode in changes.ancestors.into_iter().chain(changes.parents) {
                 self.reader.view.lock_topology(TopologyLock::Read(inode))?;
             }
-            (claims, states, unions) = (changes.claims, changes.states, changes.unions);
+            (claims, states, unions, placements) = (changes.claims, changes.states, changes.unions, changes.placements);
         }
         for &(inode, ref record) in self.files.as_slice() {
             let before = self.reader.read_file(inode)?.map(|record| record.list_claims(inode));
             diff_claims(before.unwrap_or_default(), record.list_claims(inode), &mut claims);
         }
-        Ok(Effects { entries: update_entries(self.reader, &claims, self.context.site_names)?, states, unions })
+        let entries = update_entries(self.reader, &claims, self.context.site_names)?;
+        Ok(Effects { entries, states, unions, placements })
     }
 
-    pub fn into_plan(mut self, Effects { entries, states, unions }: Effects, collisions: Vec<CollisionChange>) -> Plan {
+    pub fn into_plan(mut self, effects: Effects, collisions: Vec<CollisionChange>) -> Plan {
+        let Effects { entries, states, unions, .. } = effects;
         let create_update = |(inode, after)| FileUpdate { inode, before: self.reader.take_file(inode), after };
         let files = self.files.drain().map(create_update).collect();
         Plan {

@@ -8,6 +8,7 @@
 //! It is a side effect too if a directory changes its union, or a union its representative or handle.
 
 mod call;
+mod collection;
 mod directories;
 mod draft;
 mod files;
@@ -28,6 +29,9 @@ use crate::{Change, Claim, DirectoryState, Entry, EntryChange, FileChange, Inode
 /// Plans `call` against `view`, without changing it.
 pub fn plan_call<V: View>(view: &mut V, context: &CallContext<'_>, call: &Call) -> Result<Plan, PlanError<V::Error>> {
     let mut reader = Reader::new(view, context.site_names);
+    if let &Call::PinDirectory { inode } = call {
+        return collection::plan_pins(&mut reader, context, inode);
+    }
     let intent = Intent::read(&mut reader, context, call)?;
     if let (Some(source), Some(replaced)) = (&intent.source, &intent.replaced)
         && source.claim.inode == replaced.claim.inode
@@ -262,8 +266,7 @@ impl<V: View> Draft<'_, '_, V> {
                 self.emit_operation(*inode, NO_PARENTS, Change::DirectoryAttributes(update.clone()))
             }
             Call::ChangeAccessClass { inode, class } => self.change_access_class(*inode, *class),
-            Call::PinDirectory { inode } => self.pin_popped_ancestors(&[], *inode),
-            Call::PinFile { .. } => Ok(()),
+            Call::PinDirectory { .. } | Call::PinFile { .. } => Ok(()),
             Call::LinkFile { inode, .. } => self.link_file(*inode, get_target()?),
             Call::RemoveEntry { .. } => self.remove_entry(get_source()?, [Some(get_source()?.location.parent), None]),
             Call::RenameEntry { .. } => {

@@ -233,14 +233,14 @@ impl Topology {
             DirectoryState::Deleted => return None,
             state => state == DirectoryState::Revived,
         };
-        let Placement { timestamp, location, .. } = self.get_placement(inode)?;
+        let placement = self.get_placement(inode)?;
         let (link_id, kind) = (LinkId::Initial, FileKind::Directory);
         Some(Claim {
             inode,
             link_id,
             kind,
-            location,
-            timestamp: timestamp.base,
+            timestamp: placement.get_claim_timestamp(),
+            location: placement.location,
             is_revived,
             copy_of: None,
             handle: None,

@@ -93,31 +93,74 @@ fn concurrent_pins_of_a_conflict_copy_keep_the_restriction_that_one_observed() {
     assert!(sites.iter().all(|site| get_register(site, copy).get_value() == Ownership { uid: 1, gid: 7, mode: 0o600 }));
 }
 
-/// `changes` are the index of a member and its new ownership, oldest first. Member `index` is created by user `index`.
+/// Member `index` is created by user `index + 1`.
+fn create_members(mode: u32) -> [DirectoryAttributes; 2] {
+    [1, 2].map(|uid| {
+        let (mut member, ownership) = (DirectoryAttributes::default(), Some(Ownership { uid, gid: 5, mode }));
+        member.apply_update(create_stamp(uid.into(), 0), &AttributeUpdate { ownership, ..Default::default() });
+        member
+    })
+}
+
+/// `changes` are the index of a member and its new ownership, oldest first.
 fn combine_members(changes: &[(usize, Ownership)]) -> Ownership {
-    let mut members = [0, 1].map(|uid| {
-        let (mut member, ownership) = (DirectoryAttributes::default(), Some(Ownership { uid, gid: 5, mode: 0o775 }));
-        member
-            .apply_update(create_stamp(100 + u64::from(uid), 0), &AttributeUpdate { ownership, ..Default::default() });
-        member
-    });
+    let mut members = create_members(0o775);
     for (&(index, ownership), time) in changes.iter().zip(101..) {
         let update = AttributeUpdate { ownership: Some(ownership), ..AttributeUpdate::default() };
-        members[index].apply_update(create_stamp(time, 0), &update.observe_ownership(&members[index].common.ownership));
+        let register = &members[index].common.ownership;
+        let update = update.observe_member(register, register.get_value().uid);
+        members[index].apply_update(create_stamp(time, 0), &update);
     }
     DirectoryAttributes::combine_members(members.iter()).common.ownership.get_value()
 }
 
 #[test]
-fn union_gives_no_access_that_one_member_denies() {
+fn union_keeps_the_access_that_all_members_allow() {
     let create = |uid, gid, mode| Ownership { uid, gid, mode };
-    assert_eq!(combine_members(&[]), create(0, 5, 0o775));
-    assert_eq!(combine_members(&[(1, create(1, 5, 0o700))]), create(1, 5, 0o700));
-    assert_eq!(combine_members(&[(0, create(0, 5, 0o1777))]), create(0, 5, 0o1775));
-    assert_eq!(combine_members(&[(1, create(1, 6, 0o775)), (0, create(0, 7, 0o770))]), create(0, 7, 0o770));
-    assert_eq!(combine_members(&[(0, create(0, 5, 0o700)), (1, create(1, 5, 0o2775))]), create(0, 5, 0o2700));
-    assert_eq!(combine_members(&[(0, create(0, 6, 0o2775))]), create(0, 6, 0o2775));
-    assert_eq!(combine_members(&[(0, create(0, 6, 0o2775)), (1, create(1, 7, 0o775))]), create(1, 7, 0o775));
+    assert_eq!(combine_members(&[]), create(1, 5, 0o775));
+    assert_eq!(combine_members(&[(1, create(2, 5, 0o700))]), create(2, 5, 0o700));
+    assert_eq!(combine_members(&[(1, create(2, 5, 0o000))]), create(2, 5, 0o000));
+    assert_eq!(combine_members(&[(0, create(1, 5, 0o1777))]), create(1, 5, 0o1775));
+    assert_eq!(combine_members(&[(0, create(1, 5, 0o700)), (1, create(2, 5, 0o2775))]), create(1, 5, 0o2700));
+    assert_eq!(combine_members(&[(0, create(9, 5, 0o775))]), create(2, 5, 0o775));
+    assert_eq!(combine_members(&[(0, create(9, 6, 0o750)), (1, create(9, 6, 0o750))]), create(9, 6, 0o750));
+    assert_eq!(combine_members(&[(0, create(2, 6, 0o2775))]), create(2, 6, 0o2755));
+    assert_eq!(combine_members(&[(0, create(1, 6, 0o2775)), (1, create(2, 6, 0o775))]), create(2, 6, 0o2775));
+    assert_eq!(combine_members(&[(1, create(2, 6, 0o775)), (0, create(1, 7, 0o770))]), create(0, 7, 0o750));
+}
+
+/// An owner can run `chmod`, and so has all permissions.
+fn get_permissions(Ownership { uid, gid, mode }: Ownership, user: u32, groups: &[u32]) -> u32 {
+    match () {
+        _ if user == uid => 0o7,
+        _ if groups.contains(&gid) => mode >> 3 & 0o7,
+        _ => mode & 0o7,
+    }
+}
+
+/// A creator is in the group of its directory.
+#[test]
+fn union_gives_no_access_that_one_member_denies() {
+    let modes = [0o700, 0o750, 0o705, 0o755, 0o770, 0o775, 0o777, 0o070];
+    let values = [1, 2, 9].into_iter().flat_map(|uid| [5, 6].map(|gid| modes.map(|mode| Ownership { uid, gid, mode })));
+    let values = Vec::from_iter(values.flatten());
+    for parts in values.iter().flat_map(|&older| values.iter().map(move |&newer| [older, newer])) {
+        let combined = combine_members(&[(0, parts[0]), (1, parts[1])]);
+        for (user, groups) in
+            [1, 2, 9].into_iter().flat_map(|user| [&[][..], &[5], &[6], &[5, 6]].map(|each| (user, each)))
+        {
+            let is_creator = |(part, uid): (&Ownership, u32)| part.uid == uid && user == uid;
+            if parts.iter().zip(1..).any(|each| is_creator(each) && !groups.contains(&each.0.gid)) {
+                continue;
+            }
+            let allowed = parts.iter().fold(0o7, |bits, &part| bits & get_permissions(part, user, groups));
+            assert_eq!(
+                get_permissions(combined, user, groups) & !allowed,
+                0,
+                "{parts:?} give {combined:?} to {user} {groups:?}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -154,4 +197,17 @@ fn updates_of_version_1_stay_last_writer_wins_in_any_order() {
         other.apply_update(stamp, &update);
     }
     assert_eq!(other.common.ownership, decode(&expected).unwrap());
+}
+
+#[test]
+fn kind_of_an_owner_keeps_its_encoding() {
+    let [mut member, _] = create_members(0o7);
+    for (shown_uid, kind) in [(1, 2), (9, 3)] {
+        let ownership = Some(Ownership { uid: 9 + shown_uid % 9, gid: 5, mode: 0o7 });
+        let update = AttributeUpdate { ownership, ..Default::default() };
+        let encoded = encode(&update.observe_member(&member.common.ownership, shown_uid));
+        assert_eq!((encoded[0], encoded[encoded.len() - 4]), (3, kind));
+        member.apply_update(create_stamp(50 + u64::from(kind), 0), &decode(&encoded).unwrap());
+    }
+    assert_eq!(encode(&member.common.ownership)[..], [3, 2, 2, 1, 0, 0, 0, 0, 2, 53, 0, 0, 3, 1, 9, 5, 0o7]);
 }

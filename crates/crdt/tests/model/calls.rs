@@ -107,6 +107,14 @@ fn undone_move_is_listed_until_its_directory_is_placed_again() {
 }
 
 #[test]
+fn pin_of_collection_keeps_its_encoding() {
+    let encoded = [5, 1, 0, 4, 1, 9, 0, 0, 0, 3, 1, 0, 1, 1, b'x'];
+    let placement: Placement = pandofs_runtime::codec::decode(&encoded).unwrap();
+    assert_eq!((placement.timestamp.base.time, placement.get_claim_timestamp().time), (5, 3));
+    assert_eq!(pandofs_runtime::codec::encode(&placement)[..], encoded);
+}
+
+#[test]
 fn stack_stays_bounded_during_a_partition() {
     let site = &mut run_script(&["p: mkdir 0"])[0];
     (0..100).for_each(|index| run_rename(site, &index.to_string(), &(index + 1).to_string()));

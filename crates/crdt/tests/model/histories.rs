@@ -251,6 +251,21 @@ impl History<'_> {
         }
     }
 
+    fn list_popped_directories(&self, index: usize) -> Vec<Inode> {
+        let site = &self.sites[index];
+        site.states.keys().copied().filter(|&inode| site.topology.is_popped(inode)).collect()
+    }
+
+    /// Plans the pins without committing them.
+    fn check_collection_pins(&mut self, index: usize) {
+        for inode in self.list_popped_directories(index) {
+            let plan = self.sites[index].plan_call(&Call::PinDirectory { inode }).unwrap();
+            assert!(plan.directories.iter().any(|(pinned, _)| *pinned == inode));
+            assert_eq!((plan.entries, plan.states, plan.unions), Default::default());
+            self.count_case("pin by collection", true);
+        }
+    }
+
     /// Compares one site with the oracle, and checks that its tree is valid.
     fn check_site(&mut self, index: usize) {
         let site = &self.sites[index];
@@ -325,6 +340,7 @@ impl History<'_> {
                 self.sites[index].commit_transaction(&[]);
                 let pruned_count = self.sites[index].prune_placements();
                 self.count_case("pruning", pruned_count > 0);
+                self.check_collection_pins(index);
             } else {
                 let action = profile.choose_weighted(&mut self.rng, |(_, weight)| *weight).unwrap().0;
                 let Some(call) = self.choose_call(index, action, step) else { continue };
@@ -335,6 +351,10 @@ impl History<'_> {
     }
 
     fn check_convergence(&mut self) {
+        for inode in self.list_popped_directories(0) {
+            self.run_call(0, &Call::PinDirectory { inode });
+        }
+        self.check_site(0);
         synchronize_sites(&mut self.sites);
         self.check_site(0);
         let first = &self.sites[0];
@@ -369,6 +389,6 @@ fn random_histories_match_the_oracle_and_converge() {
         assert!(result.is_ok(), "seed {seed} failed");
     }
     println!("{coverage:#?}");
-    assert_eq!(coverage.len(), 18);
+    assert_eq!(coverage.len(), 19);
     assert!(coverage.values().all(|count| *count > 0), "a case was never reached: {coverage:?}");
 }

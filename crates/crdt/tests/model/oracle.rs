@@ -54,11 +54,11 @@ pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMa
     for mut members in unions.into_values() {
         members.sort_by_key(get_creation_time);
         representatives.extend(members.iter().map(|&member| (member, members[0])));
-        let Placement { timestamp, location, .. } = placements[&members[0]].clone();
+        let Placement { timestamp, location, claimed_at, .. } = placements[&members[0]].clone();
         items.push(Item {
             inode: members[0],
             literal_location: location,
-            timestamp: timestamp.base,
+            timestamp: claimed_at.unwrap_or(timestamp.base),
             content: None,
             is_revived: !members.iter().any(|member| live.contains(member)),
             copy_of: None,

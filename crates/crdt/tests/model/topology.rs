@@ -16,8 +16,12 @@ type Records = BTreeMap<Inode, DirectoryRecord>;
 pub fn add_placement(record: &mut DirectoryRecord, parent: u64, time: u64) {
     let timestamp = PlacementTimestamp { base: Timestamp { time, ..Timestamp::default() }, pin: None };
     record.placements.retain(|placement| placement.timestamp != timestamp);
-    let placement =
-        Some(Placement { timestamp, location: Location::new(Inode(parent), time.to_string()), creation: None });
+    let placement = Some(Placement {
+        timestamp,
+        location: Location::new(Inode(parent), time.to_string()),
+        creation: None,
+        claimed_at: None,
+    });
     record.apply_change(timestamp.base, &DirectoryChange { placement, ..DirectoryChange::default() });
 }
 

@@ -1,17 +1,42 @@
 //! The owner, group and mode that follow from concurrent assignments.
 
-use pandofs_crdt::{AccessRegister, Ownership, Timestamp};
-use pandofs_protocol::mode_bits::STICKY;
+use pandofs_crdt::{AccessRegister, AssignmentKind, Ownership, Timestamp};
+use pandofs_protocol::mode_bits::{SET_GID, STICKY};
+
+type Assignment = (Option<Timestamp>, Ownership, AssignmentKind);
 
 /// The effective ownership, and the newest assignment that differs from it. `None` if `register` has no assignment.
 pub fn resolve_access(register: &AccessRegister) -> Option<(Ownership, Option<Timestamp>)> {
     let mut assignments = Vec::from_iter(register.list_current_assignments());
     assignments.sort_unstable();
-    let &(_, newest) = assignments.last()?;
+    let &(_, newest, _) = assignments.last()?;
     let is_set = |bit: &u32| {
-        let mut states = assignments.iter().map(|(_, each)| each.mode & bit != 0);
+        let mut states = assignments.iter().map(|(_, each, _)| each.mode & bit != 0);
         if *bit == u32::from(STICKY) { states.any(|is_set| is_set) } else { states.all(|is_set| is_set) }
     };
-    let ownership = Ownership { mode: (0..u32::BITS).map(|index| 1 << index).filter(is_set).sum(), ..newest };
-    Some((ownership, assignments.iter().rfind(|(_, each)| *each != ownership).and_then(|(timestamp, _)| *timestamp)))
+    let mut ownership = Ownership { mode: (0..u32::BITS).map(|index| 1 << index).filter(is_set).sum(), ..newest };
+    if assignments.iter().any(|(.., kind)| *kind == AssignmentKind::UnionOwner) {
+        restrict_access(&mut ownership, &assignments);
+    }
+    let overridden = assignments.iter().rfind(|(_, each, _)| *each != ownership);
+    Some((ownership, overridden.and_then(|(timestamp, ..)| *timestamp)))
+}
+
+/// Takes from `ownership` the access that an owner or a group has only in some of the sorted `assignments`.
+fn restrict_access(ownership: &mut Ownership, assignments: &[Assignment]) {
+    let is_entitled = |(_, owner, kind): &&Assignment| {
+        assignments.iter().filter(|(_, each, _)| each.uid != owner.uid).all(|(_, each, _)| {
+            let has_permissions = [each, owner].iter().all(|other| other.mode >> 3 & 0o070 & !each.mode == 0);
+            *kind != AssignmentKind::ChosenOwner && each.gid == owner.gid && has_permissions
+        })
+    };
+    ownership.uid = assignments.iter().rfind(is_entitled).map_or(0, |(_, owner, _)| owner.uid);
+    for (_, each, _) in assignments {
+        if each.gid == ownership.gid {
+            ownership.mode |= each.mode & u32::from(SET_GID);
+        } else {
+            let bit_pairs = [0o044, 0o022, 0o011].into_iter();
+            ownership.mode &= !bit_pairs.filter(|bits| each.mode & bits != *bits).sum::<u32>();
+        }
+    }
 }

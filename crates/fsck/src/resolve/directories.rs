@@ -42,15 +42,15 @@ pub fn resolve_directories(
     }
     let mut unions = Vec::new();
     group_directories(&placements, |members| {
-        let (inode, Placement { timestamp, location, .. }) = (members[0], placements[&members[0]]);
+        let (inode, Placement { timestamp, location, claimed_at, .. }) = (members[0], placements[&members[0]]);
+        let timestamp = claimed_at.unwrap_or(timestamp.base);
         let is_revived = members.iter().all(|member| states[member] == DirectoryState::Revived);
         let mut claim =
-            Claim::new((inode, LinkId::Initial), FileKind::Directory, location, timestamp.base, is_revived, None);
+            Claim::new((inode, LinkId::Initial), FileKind::Directory, location, timestamp, is_revived, None);
         if members.len() > 1 {
             // Any member can be the handle.
             let handle = Some(tables.get_union(inode).map_or(inode, |union| union.handle));
-            claim.entry.claim_hash =
-                hash_claim(&location.name, LinkId::Initial, timestamp.base, is_revived, None, handle);
+            claim.entry.claim_hash = hash_claim(&location.name, LinkId::Initial, timestamp, is_revived, None, handle);
             unions.push(members.to_vec());
         }
         claims.push(claim);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use pandofs_crdt::testing::mask_suffix_ids;
-use pandofs_fsck::check_cluster;
+use pandofs_fsck::{check_cluster, check_site};
 use pandofs_namespace::rows::RowKey;
 use pandofs_protocol::{AttributeChanges, Call, ConflictKind, Error, FileTime, Inode, Reply, TimeUpdate, XattrMode};
 use pandofs_runtime::probe::set_observer;
@@ -149,6 +149,76 @@ fn private_member_stays_private_and_is_listed_until_the_next_chmod() {
     });
 }
 
+/// Root creates `n` at two sites, and gives one of them to user 1003 or group 50.
+#[test]
+fn change_of_owner_or_group_opens_no_other_member() {
+    run_test(11, 2, async |cluster, [p, q, r]| {
+        let user = open_as_group_member(cluster, (2, 1003));
+        let cases = [("a", 0o700, Some(1003), None), ("b", 0o770, Some(1003), None), ("c", 0o750, None, Some(50))];
+        let mut members = Vec::new();
+        for (name, mode, uid, gid) in cases {
+            let secret = p.make_directory_with_mode(ROOT, name, mode).await.unwrap();
+            p.create_file(secret, "secret", "").await.unwrap();
+            let given = q.make_directory_with_mode(ROOT, name, mode).await.unwrap();
+            let changes = AttributeChanges { uid, gid, ..Default::default() };
+            q.set_attributes(given, changes).await.unwrap();
+            members.push((secret, given, changes));
+        }
+        cluster.pull_operations(R, &[P, Q]).await;
+        assert_eq!(list_conflicts(&r).await, cases.map(|(name, ..)| (ConflictKind::AccessRace, name.into())));
+        for &(secret, given, _) in &members {
+            for member in [secret, given] {
+                assert_eq!(user.list_directory(member).await, Err(Error::AccessDenied));
+                assert_eq!(user.look_up(member, "secret").await, Err(Error::AccessDenied));
+                assert_eq!(user.set_mode(member, 0o777).await, Err(Error::NotPermitted));
+            }
+        }
+        assert_eq!(check_site(&cluster.administrator, R).await.violation_count, 0);
+
+        // `cp -a` and `tar` make the same change at each site, one after the other.
+        for (secret, _, changes) in &members {
+            p.set_attributes(*secret, *changes).await.unwrap();
+        }
+        merge_sites(cluster).await;
+        for (_, given, _) in members {
+            assert_eq!(list_names(&user, given).await, ["secret"]);
+        }
+        assert_eq!(list_conflicts(&r).await, []);
+    });
+}
+
+/// Site p shows the union and site q only its own member. Each user also writes into the subdirectory of that member.
+#[test]
+fn users_who_race_to_make_a_union_private_read_nothing_of_each_other() {
+    for order in [[0, 1], [1, 0]] {
+        run_test(12, 4000, async |cluster, [root, ..]| {
+            let users = [(0, 1001), (1, 1002)].map(|user| open_as_group_member(cluster, user));
+            let mut members = Vec::new();
+            for user in &users {
+                members.push(user.make_directory_with_mode(ROOT, "d", 0o775).await.unwrap());
+            }
+            let nested = users[1].make_directory_with_mode(members[1], "nested", 0o775).await.unwrap();
+            cluster.pull_operations(P, &[Q]).await;
+            for index in order {
+                users[index].set_mode(members[index], 0o700).await.unwrap();
+                users[index].set_mode(members[index], 0o711).await.unwrap();
+                users[index].set_mode(members[index], 0o700).await.unwrap();
+                for parent in [members[index], nested] {
+                    users[index].create_file(parent, &format!("of-{index}"), "").await.unwrap();
+                }
+            }
+            merge_sites(cluster).await;
+            for (user, other_name) in users.iter().zip(["of-1", "of-0"]) {
+                assert_eq!(user.look_up(members[1], "nested").await, Err(Error::AccessDenied));
+                for &member in &members {
+                    assert!(user.look_up(member, other_name).await.is_err());
+                }
+            }
+            assert!(list_conflicts(&root).await.iter().any(|(kind, _)| *kind == ConflictKind::AccessRace));
+        });
+    }
+}
+
 /// `git --shared` runs `mkdir` and then `chmod`. Sites q and r have one user, whose directories always unite.
 #[test]
 fn directories_of_several_users_unite_once_each_is_shared() {
@@ -213,6 +283,42 @@ fn rename_of_a_union_that_loses_to_one_of_its_representative_is_listed() {
             assert_eq!(conflicts, [(ConflictKind::RenameLost, to_bytes("won"), Some(to_bytes("lost")))]);
         }
     });
+}
+
+/// `d/x` of site p returns from an undone move into a directory that is then deleted, and clashes with `d/x` of site q.
+#[test]
+fn collection_of_an_undone_move_changes_nothing_in_a_union() {
+    for is_suffixed in [false, true] {
+        run_test(10, 4000, async |cluster, [p, q, r]| {
+            let parents = [p.make_directory(ROOT, "d").await.unwrap(), q.make_directory(ROOT, "d").await.unwrap()];
+            let create_rival = async || q.make_directory_with_mode(parents[1], "x", 0o700).await.unwrap();
+            if is_suffixed {
+                create_rival().await;
+            }
+            let moved = p.make_directory(parents[0], "x").await.unwrap();
+            let destination = p.make_directory(ROOT, "y").await.unwrap();
+            if !is_suffixed {
+                create_rival().await;
+            }
+            cluster.pull_operations(R, &[P]).await;
+            r.rename((ROOT, "y"), (moved, "y")).await.unwrap();
+            r.remove(moved, "y", true).await.unwrap();
+            p.rename((parents[0], "x"), (destination, "x")).await.unwrap();
+            merge_sites(cluster).await;
+            let suffixed_name = if is_suffixed { "x.conflict-p" } else { "x.conflict-q" };
+            assert_eq!(list_names(&p, parents[0]).await, ["x", suffixed_name]);
+            assert_eq!(p.get_statistics().await.tombstone_count, 1);
+
+            let read_state = async || {
+                let digest = check_cluster(&cluster.administrator).await.sites.remove(0).tree_digest;
+                (read_common_tree(cluster).await, digest.unwrap())
+            };
+            let converged = read_state().await;
+            cluster.simulation.sleep(Duration::from_secs(30)).await;
+            assert_eq!(p.get_statistics().await.tombstone_count, 0);
+            assert_eq!(read_state().await, converged);
+        });
+    }
 }
 
 /// Counts the `Entry` writes that replicas apply at `site` from now on.

@@ -64,3 +64,18 @@ FUSE reports neither `mmap` nor a store.
   lock now refreshes all open files of its process, as a release commits them.
 - A page that is written back holds the old bytes around the stores. After a rebase, the bytes that the other mount had
   changed are put back, from a comparison of the two versions.
+
+## A read beside another thread's `stat`
+
+At a distant site, 3 of 240 reads of 300 kB had pages of two versions. One `pread` took several requests, each as long as the fetch of
+a chunk, and another thread's `open` moved the file in between. FUSE reports neither the start nor the end of a read that uses the page cache.
+
+| Option | Verdict |
+|---|---|
+| Direct I/O for all readers | Exact up to 1 MiB, but no page cache, and no shared mappings before Linux 6.6 |
+| A new kernel inode for each version | `fstat` must still move an open handle, and other handles share its inode. |
+| `FUSE_AUTO_INVAL_DATA`, to hold new reads back | A request for each `read`, and the end is still unknown |
+| Move only after 10 ms without a request of another thread (chosen) | The same check passes twice, with about 240 reads each. |
+
+What remains is a read from cached pages during the invalidation. That is the window of a `write` on a local disk: on ext4, a loop of
+such reads beside an overwrite every 20 ms returned two versions in 80 of 336,962 calls.

@@ -177,3 +177,7 @@ a loss in `site retire`, four faults of unions and one of SQLite readers, which 
 | `chmod -R` in a loop while its tree is united | `fts_read failed`, once |
 | One mount overwrites a file 20 times a second; at another site, threads open it and `pread` 300 kB | 3 of about 240 reads had pages of two versions. None was older than `fstat` had shown. |
 | A site runs `cp big t; mv t f` and is lost, a survivor runs `mv f g`, then `site retire` | `g` is empty, and the old content of `f` is gone. |
+
+**`mmap` calls of 34 s.** A page fault waits for its read without the address space lock, but the kernel repeats it with the lock if the
+read has failed or the page has been dropped since. Two reads of 17 s each make 34 s. The mount now fails the repeated read at once. A
+repeated fault that waits for a newer version is the kernel's, so the checker runs the workload that maps remote files in its own process.

@@ -184,6 +184,7 @@ impl Client {
         if state.is_unlinked.get() {
             return Ok(Some(current));
         }
+        state.pages.reads.wait_for_pause(self.get_runtime(), self.thread).await;
         let is_read_only = state.writer_count.get() == 0 && !state.is_dirty();
         let successor = if is_read_only { Some(current.clone()) } else { self.fetch_successor(state).await? };
         let Some(OpenFile { attributes, content, .. }) = successor else { return Ok(Some(current)) };

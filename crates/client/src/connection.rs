@@ -217,6 +217,7 @@ impl Connection {
     async fn deliver_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let runtime = self.get_runtime();
         let (start, mut shard) = (runtime.get_monotonic_time(), self.select_shard(call));
+        tracing::trace!(call = ?call.request.call, "sending a call");
         let Ok(_permit) = runtime.run_with_timeout(CALL_TIMEOUT, self.permits.acquire()).await else {
             return Err(call.create_timeout_error(shard));
         };

@@ -260,14 +260,23 @@ impl File {
         }
         self.state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
+        let start_read = |_| self.state.pages.reads.start_read(self.client.get_runtime(), self.thread.get());
+        let _running_read = self.write_through_cache.as_ref().map(start_read);
         Ok(self.state.editor.read_range(offset, length).await?)
     }
 
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
-        self.apply_edit(offset, async || Ok(self.state.editor.write_at(offset, data).await?)).await
+        self.apply_edit(offset, async || {
+            if offset >= self.get_size() {
+                self.state.editor.retain_unedited_base().await?;
+            }
+            Ok(self.state.editor.write_at(offset, data).await?)
+        })
+        .await
     }
 
     /// Writes at the end of the file. `data` stays contiguous, and overwrites no append of another client of the site.
+    /// It waits for the earlier bytes to reach this site, because a shell ignores the error of `close`.
     pub async fn append(&self, data: &[u8]) -> Result<(), Error> {
         self.append_part(data, false).await
     }
@@ -276,6 +285,7 @@ impl File {
     pub async fn append_part(&self, data: &[u8], may_continue: bool) -> Result<(), Error> {
         let thread = self.thread.get();
         self.apply_edit(u64::MAX, async || {
+            self.state.editor.retain_unedited_base().await?;
             self.state.editor.append(data).await?;
             let now = self.client.get_runtime().get_monotonic_time();
             self.state.unfinished_append.set(may_continue.then_some((thread, now)));
@@ -324,7 +334,7 @@ impl File {
     }
 
     async fn refresh_base(&self) -> Result<(), Error> {
-        match self.client.refresh_state(&self.state, self.access).await {
+        match self.get_caller().refresh_state(&self.state, self.access).await {
             Err(error) if !error.is_not_found() => Err(error),
             _ => Ok(()),
         }

@@ -41,6 +41,7 @@ mod locks;
 mod lost_files;
 mod mapping_claim;
 mod page_cache;
+mod page_reads;
 mod paths;
 mod revival;
 mod site;

@@ -12,6 +12,7 @@ use pandofs_protocol::Content;
 use pandofs_runtime::LocalBoxFuture;
 
 use crate::file_state::FileState;
+use crate::page_reads::PageReads;
 use crate::{Attributes, Client, Error, File};
 
 /// The bytes that are compared at once.
@@ -40,6 +41,7 @@ pub(crate) struct Pages {
     /// The unsaved write-backs, each with the number of its last edit.
     written_ranges: RefCell<Vec<(Range<u64>, u64)>>,
     pub has_been_mapped: Cell<bool>,
+    pub reads: PageReads,
 }
 
 impl Pages {

@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use pandofs_client::{Attributes, Inode};
+use pandofs_client::{Attributes, Inode, ThreadId};
 use pandofs_runtime::HashMap;
 
 use crate::context::{Context, MountState};
@@ -140,6 +140,7 @@ impl MountState {
     pub async fn follow_lookup(&self, thread: u32, found: Attributes) -> Result<Attributes, Failure> {
         let mut files = self.file_nodes.list_nodes(found.inode).filter_map(|id| self.file_nodes.find_handle(id));
         let Some(file) = files.find(|file| file.is_joinable()) else { return Ok(found) };
+        file.set_thread(ThreadId(thread));
         let followed = file.node.refresh_attributes(thread, &file, file.follow_attributes(found)).await?;
         Ok(if file.is_joinable() { Attributes { inode: found.inode, ..followed } } else { found })
     }

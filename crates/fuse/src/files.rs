@@ -8,6 +8,7 @@
 use std::cell::Cell;
 use std::ops::Deref;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
@@ -24,6 +25,9 @@ use crate::reply::Registration;
 const PAGE_BYTES: u64 = 4096;
 /// The kernel may have cut a write of this length short. Linux 4.18 sends at most 32 pages, of which two can be partial.
 const MIN_FULL_WRITE_BYTES: u64 = 30 * PAGE_BYTES;
+/// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
+/// long, further reads of that page fail at once.
+const FAULT_RETRY_TIME: Duration = Duration::from_millis(100);
 
 pub(crate) struct OpenFile {
     file: File,
@@ -121,7 +125,18 @@ impl Context {
         if file.is_direct && offset.saturating_add(length.into()) > file.get_size() {
             self.use_file(&file).get_attributes().await?;
         }
-        let data = file.read_at(offset, length as usize).await?;
+        let (runtime, range) = (self.client.get_runtime(), offset..offset.saturating_add(length.into()));
+        if let Some((page_offset, error, time)) = file.node.failed_page.get()
+            && range.contains(&page_offset)
+            && runtime.get_monotonic_time() < time + FAULT_RETRY_TIME
+        {
+            return Err(error.into());
+        }
+        let data = self.use_file(&file).read_at(offset, length as usize).await.inspect_err(|&error| {
+            if u64::from(length) <= PAGE_BYTES {
+                file.node.failed_page.set(Some((offset, error, runtime.get_monotonic_time())));
+            }
+        })?;
         file.node.has_pages.set(true);
         Ok(data)
     }

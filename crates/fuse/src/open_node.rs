@@ -9,7 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use pandofs_client::PageCache;
+use pandofs_client::{Error, PageCache};
 use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::{RwLock, watch};
 
@@ -58,6 +58,8 @@ pub(crate) struct OpenNode {
     pub truncation_lock: RwLock<()>,
     /// The thread whose open has just been refused.
     pub refused_thread: Cell<Option<u32>>,
+    /// The offset, the error and the end of the last read of a single page of this version that has failed.
+    pub failed_page: Cell<Option<(u64, Error, Duration)>>,
 }
 
 impl OpenNode {
@@ -76,6 +78,7 @@ impl OpenNode {
             write_back_count: Cell::new(0),
             truncation_lock: RwLock::new(()),
             refused_thread: Cell::new(None),
+            failed_page: Cell::new(None),
         })
     }
 
@@ -150,6 +153,7 @@ impl OpenNode {
 
 impl PageCache for OpenNode {
     fn start_invalidation(self: Rc<Self>, offset: u64, size: u64) {
+        self.failed_page.take();
         // The kernel drops the pages at the open of the next reader.
         if self.find_handle(|file| file.is_readable()).is_none() {
             return;

@@ -69,6 +69,17 @@ enum Subcommand {
         #[arg(required = true, value_name = "SITE-INDEX=MOUNTPOINT")]
         mounts: Vec<Mount>,
     },
+    /// Runs one of the processes of `record`
+    #[command(hide = true)]
+    RecordProcess {
+        #[command(flatten)]
+        recording: Recording,
+        #[command(flatten)]
+        load: Load,
+        #[arg(long)]
+        registers: bool,
+        mount: Mount,
+    },
     /// Samples `pandofs status` and `pandofs fsck`, on one machine
     Sample {
         #[command(flatten)]
@@ -151,15 +162,10 @@ fn run_subcommand(subcommand: Subcommand) -> Result<()> {
             result.and(shutdown_result).and(check_result)
         }
         Subcommand::Prepare { mount_point, mount_names } => record::prepare_tree(&mount_point, &mount_names),
-        Subcommand::Record { recording, load, mounts } => {
-            let interval = i64::from(load.interval_ms) * MILLISECOND;
-            record::record_workloads(
-                &mounts,
-                &recording.output_directory,
-                load.seed,
-                interval,
-                recording.get_end_time(),
-            )
+        Subcommand::Record { recording, load, mounts } => run_recorders(&mounts, &recording, &load),
+        Subcommand::RecordProcess { recording, load, registers, mount } => {
+            let (interval, end) = (i64::from(load.interval_ms) * MILLISECOND, recording.get_end_time());
+            record::record_workloads(&mount, registers, &recording.output_directory, load.seed, interval, end)
         }
         Subcommand::Sample { cluster, recording } => {
             cluster.record_samples(&recording.create_writer("samples")?, recording.get_end_time())
@@ -174,6 +180,20 @@ fn run_subcommand(subcommand: Subcommand) -> Result<()> {
     }
 }
 
+/// The clients run outside this process, which starts child processes. `mmap` waits for the page faults of its whole process,
+/// and those of the registers can wait for another site. So each mount has one process for them, and one for the rest.
+fn run_recorders(mounts: &[Mount], recording: &Recording, load: &Load) -> Result<()> {
+    let run_recorder = |&(mount, is_for_registers): &(&Mount, bool)| {
+        let mut recorder = Command::new(std::env::current_exe()?);
+        recorder.args(["record-process", "--output"]).arg(&recording.output_directory);
+        recorder.args([format!("--duration={}", recording.duration), format!("--seed={}", load.seed)]);
+        recorder.arg(format!("--interval-ms={}", load.interval_ms)).args(is_for_registers.then_some("--registers"));
+        run_command(recorder.arg(format!("{}={}", mount.name, mount.mount_point.display())))
+    };
+    let processes = Vec::from_iter(mounts.iter().flat_map(|mount| [(mount, false), (mount, true)]));
+    map_in_parallel(&processes, run_recorder).map(drop)
+}
+
 fn record_local_cluster(cluster: &Cluster, recording: &Recording, load: &Load) -> Result<()> {
     let (mut mounts, mut observers) = (Vec::new(), Vec::new());
     for site in cluster.read_local_sites()? {
@@ -186,25 +206,10 @@ fn record_local_cluster(cluster: &Cluster, recording: &Recording, load: &Load) -
     mounts.extend(observers.iter().map(|observer| observer.mount.clone()));
     mounts.iter().try_for_each(|mount| record::wait_for_mount_names(mount).map(drop))?;
 
-    // The clients run outside this process, which starts child processes. Each mount has its own, because `mmap` waits for
-    // the page faults of its whole process, which would make a fault at one site delay the calls at another.
-    let run_recorder = |mount: &Mount| {
-        let mut recorder = Command::new(std::env::current_exe()?);
-        recorder.args(["record", "--output"]).arg(&recording.output_directory);
-        recorder.args([format!("--duration={}", recording.duration), format!("--seed={}", load.seed)]);
-        recorder.arg(format!("--interval-ms={}", load.interval_ms));
-        run_command(recorder.arg(format!("{}={}", mount.name, mount.mount_point.display())))
-    };
-
     let (fault_writer, sample_writer) = (recording.create_writer("faults")?, recording.create_writer("samples")?);
     let end = recording.get_end_time();
     let result = run_both(
-        || {
-            run_both(
-                || map_in_parallel(&mounts, run_recorder).map(drop),
-                || cluster.record_samples(&sample_writer, end),
-            )
-        },
+        || run_both(|| run_recorders(&mounts, recording, load), || cluster.record_samples(&sample_writer, end)),
         || faults::inject_faults(cluster, &observers, &fault_writer, load.seed, end),
     );
     wait_for_equal_digests(cluster, &sample_writer)?;

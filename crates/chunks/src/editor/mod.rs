@@ -126,6 +126,21 @@ impl FileEditor {
         self.state.borrow_mut().base_epoch.get_or_insert(0);
     }
 
+    /// Does ahead what a flush would do if it kept the whole base. It has no effect if there are edits, which can have
+    /// replaced parts of the base.
+    pub async fn retain_unedited_base(&self) -> Result<(), ChunkError> {
+        let (base, epoch) = (self.get_base(), self.client.get_epochs().all);
+        if self.is_dirty() || self.state.borrow().base_epoch.is_some() || !base.has_chunks() {
+            return Ok(());
+        }
+        self.client.retain_content(&base).await?;
+        let mut state = self.state.borrow_mut();
+        if state.base.get_root() == base.get_root() {
+            state.base_epoch.get_or_insert(epoch);
+        }
+        Ok(())
+    }
+
     pub fn get_base(&self) -> Manifest {
         self.state.borrow().base.clone()
     }

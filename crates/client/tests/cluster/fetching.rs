@@ -148,3 +148,24 @@ fn thousands_of_small_files_are_in_flight() {
         assert!(round_trip_count < 16.0, "{FILE_COUNT} files took {round_trip_count} round trips");
     });
 }
+
+/// A shell ignores the error of `close`.
+#[test]
+fn an_append_fails_before_its_close_if_the_earlier_bytes_cannot_be_fetched() {
+    run_test(9, async |fixture| {
+        let (cluster, client) = (&fixture.cluster, fixture.create_client(MUNICH));
+        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        fixture.create_client(AUSTIN).write_file(b"f", &generate_version(1)).await.unwrap();
+        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.wipe_chunks_and_restart_node(node));
+        cluster.simulation.heal_network();
+        while !client.lookup(Inode::ROOT, b"f").await.is_ok_and(|attributes| attributes.size > 0) {
+            cluster.simulation.sleep(Duration::from_millis(100)).await;
+        }
+        let file = open_path(&client, "f", OpenOptions::WRITE).await;
+        file.append(b"line").await.unwrap_err();
+        file.write_at(VERSION_BYTES as u64, b"line").await.unwrap_err();
+        file.write_at(0, &generate_version(2)).await.unwrap();
+        file.append(b"line").await.unwrap();
+        file.close().await.unwrap();
+    });
+}

@@ -16,6 +16,7 @@ mod mapping_claims;
 mod namespace;
 mod open_files;
 mod outages;
+mod page_reads;
 mod purged_files;
 mod remote_changes;
 mod removed_members;

@@ -14,7 +14,7 @@ use crate::fixture::{AUSTIN, MUNICH, open_path, run_test};
 
 /// A kernel that has queued one page, which arrives only while the client waits for it.
 #[derive(Default)]
-struct QueuedPage(RefCell<Option<Rc<File>>>);
+pub struct QueuedPage(RefCell<Option<Rc<File>>>);
 
 impl PageCache for QueuedPage {
     fn start_invalidation(self: Rc<Self>, _: u64, _: u64) {}

@@ -118,23 +118,24 @@ pub fn wait_for_mount_names(mount: &Mount) -> Result<Vec<String>> {
     Ok(names)
 }
 
-/// Runs every workload on every mount until `end`. `interval` is the mean delay between two steps of a client.
+/// Runs either the register workload or all others until `end`. `interval` is the mean delay between two steps of a client.
 pub fn record_workloads(
-    mounts: &[Mount],
+    mount: &Mount,
+    is_for_registers: bool,
     output_directory: &Path,
     seed: u64,
     interval: Microseconds,
     end: Microseconds,
 ) -> Result<()> {
-    let record_mount = |mount: &Mount| {
-        let mount_names = wait_for_mount_names(mount)?;
-        let writer = EventWriter::create(output_directory, &format!("record-{}", mount.name))?;
-        let workloads = if mount.is_observer() { &[Workload::FlagReads] } else { &workloads::WORKLOADS[..] };
-        map_in_parallel(workloads, |&workload| {
-            workloads::run_workload(Client::new(mount, &mount_names, workload, &writer, seed), interval, end)
-        })
+    let mount_names = wait_for_mount_names(mount)?;
+    let prefix = if is_for_registers { "record-registers" } else { "record" };
+    let writer = EventWriter::create(output_directory, &format!("{prefix}-{}", mount.name))?;
+    let mut workloads = if mount.is_observer() { vec![Workload::FlagReads] } else { workloads::WORKLOADS.into() };
+    workloads.retain(|&workload| (workload == Workload::Registers) == is_for_registers);
+    let run_workload = |&workload: &Workload| {
+        workloads::run_workload(Client::new(mount, &mount_names, workload, &writer, seed), interval, end)
     };
-    map_in_parallel(mounts, record_mount).map(drop)
+    map_in_parallel(&workloads, run_workload).map(drop)
 }
 
 /// Walks the whole tree at each mount repeatedly, until `end` or until all mounts of the cluster show the same tree.

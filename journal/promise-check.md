@@ -179,5 +179,5 @@ a loss in `site retire`, four faults of unions and one of SQLite readers, which 
 | A site runs `cp big t; mv t f` and is lost, a survivor runs `mv f g`, then `site retire` | `g` is empty, and the old content of `f` is gone. |
 
 **`mmap` calls of 34 s.** A page fault waits for its read without the address space lock, but the kernel repeats it with the lock if the
-read has failed or the page has been dropped since. Two reads of 17 s each make 34 s. The mount now fails the repeated read at once. A
+read has failed or the page has been dropped since. Behind a partition, another thread's `mmap` waited 15 s for such a fault. The mount now fails the repeated read at once, and that wait is 8 ms. A
 repeated fault that waits for a newer version is the kernel's, so the checker runs the workload that maps remote files in its own process.

@@ -1,7 +1,7 @@
 //! Requests that read and change attributes.
 
 use fuser::{Errno, FileHandle, INodeNo, SetAttr};
-use pandofs_client::{AttributeChanges, Attributes, FileKind, Inode};
+use pandofs_client::{AttributeChanges, Attributes, FileKind, Inode, get_access_key};
 
 use crate::context::Context;
 use crate::convert::to_attribute_changes;
@@ -13,6 +13,8 @@ impl Context {
     pub async fn get_attributes(&self, node: INodeNo) -> Result<TimedAttributes, Failure> {
         self.keep_previous_lookup();
         self.check_denial(node)?;
+        self.request.record_caller(self.thread_id);
+        self.mount.kernel_cache.wait_for_barriers(node.0).await;
         let inode = resolve_file_alias(self.resolve_node(node));
         let attributes = match self.get_open_attributes(node.0).await? {
             Some(attributes) => Attributes { inode, ..attributes },
@@ -44,7 +46,7 @@ impl Context {
         };
         attributes.size = file.as_ref().map_or(attributes.size, |file| file.get_size());
         if attributes.kind == FileKind::Directory && !self.client.can_share_names(attributes.get_ownership()) {
-            self.mount.kernel_cache.wait_for_dentries(inode).await;
+            self.mount.kernel_cache.recall_names(get_access_key(inode).lease);
         }
         Ok(self.create_attribute_reply(node.0, attributes))
     }

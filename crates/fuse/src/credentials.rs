@@ -38,11 +38,11 @@ pub(crate) fn read_credentials(request: &Request) -> Credentials {
     credentials
 }
 
-fn read_process_file(process: &str, name: &str) -> String {
+pub(crate) fn read_process_file(process: &str, name: &str) -> String {
     String::from_utf8_lossy(&std::fs::read(format!("/proc/{process}/{name}")).unwrap_or_default()).into_owned()
 }
 
-fn list_fields<'a>(status: &'a str, label: &str) -> impl Iterator<Item = &'a str> {
+pub(crate) fn list_fields<'a>(status: &'a str, label: &str) -> impl Iterator<Item = &'a str> {
     status.lines().find_map(|line| line.strip_prefix(label)).unwrap_or_default().split_ascii_whitespace()
 }
 

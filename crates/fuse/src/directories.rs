@@ -120,7 +120,7 @@ impl Context {
             // A reader that stops between two names with one hash sees the first again, rather than missing the second.
             let is_last_of_hash = entries.get(index + 1).is_none_or(|next| next.hash != entry.hash);
             let next_offset = FIRST_ENTRY_OFFSET + entry.hash.0 + u64::from(is_last_of_hash);
-            if reply.add_entry(&self.mount, directory.node, entry, directory.encode_offset(next_offset)) {
+            if reply.add_entry(self, directory.node, entry, directory.encode_offset(next_offset)) {
                 break;
             }
         }
@@ -139,8 +139,8 @@ pub(crate) trait ListingReply: Reply<Value = ()> {
 
     fn add_name(&mut self, inode_number: u64, next_offset: u64, kind: FileKind, name: &[u8]) -> bool;
 
-    fn add_entry(&mut self, mount: &MountState, _directory: NodeId, entry: &DirectoryEntry, next_offset: u64) -> bool {
-        self.add_name(get_entry_number(mount, entry), next_offset, entry.kind, &entry.name)
+    fn add_entry(&mut self, context: &Context, _directory: NodeId, entry: &DirectoryEntry, next_offset: u64) -> bool {
+        self.add_name(get_entry_number(&context.mount, entry), next_offset, entry.kind, &entry.name)
     }
 }
 
@@ -173,11 +173,12 @@ impl ListingReply for ReplyDirectoryPlus {
 
     /// The listing is a snapshot, so an entry gets attributes only if the client's cache shows that it is still current.
     /// A directory gets none, because its node id depends on the lookups of [`crate::nodes`].
-    fn add_entry(&mut self, mount: &MountState, directory: NodeId, entry: &DirectoryEntry, next_offset: u64) -> bool {
+    fn add_entry(&mut self, context: &Context, directory: NodeId, entry: &DirectoryEntry, next_offset: u64) -> bool {
+        let (mount, thread_id) = (&context.mount, context.thread_id);
         let attributes =
             (entry.kind != FileKind::Directory).then(|| mount.client.get_cached_attributes(entry.inode)).flatten();
-        let timed =
-            attributes.map(|attributes| mount.lease_entry((directory, entry.name.clone()), entry.inode.0, attributes));
+        let timed = attributes
+            .map(|attributes| mount.lease_entry((directory, entry.name.clone()), entry.inode.0, attributes, thread_id));
         match timed.filter(|timed| !timed.attribute_timeout.is_zero() && !timed.entry_timeout.is_zero()) {
             Some(TimedAttributes { attributes, attribute_timeout, entry_timeout }) => {
                 mount.nodes.borrow_mut().clear_location(&(directory, entry.name.clone()));

@@ -27,7 +27,7 @@ impl Context {
         file.awaits_permission_check.set(true);
         file.node.wait_for_invalidation().await;
         let node = self.mount.file_nodes.record_lookup(inode, node);
-        let entry = self.mount.lease_entry((parent.0, name), node, file.get_known_attributes());
+        let entry = self.mount.lease_entry((parent.0, name), node, file.get_known_attributes(), self.thread_id);
         Ok((entry, self.register_file(file)))
     }
 
@@ -44,7 +44,7 @@ impl Context {
             FileKind::Regular => self.client.create_file(directory, &name, mode, b"").await?,
             kind => self.client.create_special_file(directory, &name, mode, kind, device.into()).await?,
         };
-        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
+        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes, self.thread_id))
     }
 
     pub async fn create_directory(
@@ -67,13 +67,13 @@ impl Context {
         target: &[u8],
     ) -> Result<TimedAttributes, Failure> {
         let attributes = self.client.create_symlink(self.resolve_locked_node(parent), &name, target).await?;
-        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
+        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes, self.thread_id))
     }
 
     pub async fn create_link(&self, node: INodeNo, parent: INodeNo, name: Bytes) -> Result<TimedAttributes, Failure> {
         let attributes =
             self.client.create_link(self.resolve_node(node), self.resolve_locked_node(parent), &name).await?;
-        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes))
+        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes, self.thread_id))
     }
 
     pub async fn remove_file(&self, parent: INodeNo, name: &[u8]) -> Result<(), Failure> {
@@ -116,7 +116,9 @@ impl Context {
         let replaced_nodes = self.list_removed_nodes(&target);
         self.check_resolution(&target, self.client.rename_entry(rename).await)?;
         let kernel_cache = &self.mount.kernel_cache;
-        kernel_cache.move_dentry((source_parent, &source.1), (target_parent, target.clone()), &self.client).await;
+        kernel_cache
+            .move_dentry((source_parent, &source.1), (target_parent, target.clone()), &self.client, self.thread_id)
+            .await;
         record_mutex();
         Ok(Box::new(move || {
             let mut nodes = self.mount.nodes.borrow_mut();

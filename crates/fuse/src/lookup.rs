@@ -65,6 +65,7 @@ impl Context {
         let mut nodes = self.mount.nodes.borrow_mut();
         let inode = self.mount.file_nodes.find_inode(id).unwrap_or_else(|| nodes.get_inode(id));
         self.request.mark_busy(id);
+        self.request.record_caller(self.thread_id);
         if self.previous_lookup.as_ref().is_some_and(|previous| previous.inode == Some(inode)) {
             nodes.confirm_splice(id, self.thread_id);
         }
@@ -128,7 +129,7 @@ impl Context {
                 }
             };
             drop(nodes);
-            mount.lease_entry(location, node, attributes)
+            mount.lease_entry(location, node, attributes, thread_id)
         }))
     }
 

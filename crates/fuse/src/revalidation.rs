@@ -64,7 +64,7 @@ impl Context {
                     mount.denials.0.borrow_mut().entry(node).or_default().insert(thread_id, end_time);
                     mount.nodes.borrow_mut().count_lookup(node);
                     mount.kernel_cache.expire_attributes(node);
-                    mount.lease_entry(location, node, attributes)
+                    mount.lease_entry(location, node, attributes, thread_id)
                 }))
             }
             Ok(_) => Err(Errno::EACCES.into()),

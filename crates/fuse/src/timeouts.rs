@@ -21,7 +21,7 @@ pub(crate) struct TimedAttributes {
 
 impl Context {
     pub fn create_attribute_reply(&self, node: NodeId, attributes: Attributes) -> TimedAttributes {
-        let mut timed = self.mount.lease_attributes(node, attributes);
+        let mut timed = self.mount.lease_attributes(node, attributes, self.thread_id);
         if let Some(number) =
             self.mount.kernel_cache.inode_numbers.find_previous_number(attributes.inode, self.thread_id)
         {
@@ -32,8 +32,8 @@ impl Context {
 }
 
 impl MountState {
-    /// For the reply to a request on `node`.
-    pub fn lease_attributes(&self, node: NodeId, attributes: Attributes) -> TimedAttributes {
+    /// For the reply to a request of `thread_id` on `node`.
+    fn lease_attributes(&self, node: NodeId, attributes: Attributes, thread_id: u32) -> TimedAttributes {
         self.file_nodes.record_size(node, attributes.size);
         // The kernel does not learn that a write has cleared the set-id bits, or that an alias has changed its original.
         let is_cacheable = attributes.mode & (SET_UID | SET_GID) == 0 || attributes.version.is_none();
@@ -42,9 +42,9 @@ impl MountState {
         let number = attributes.get_inode_number();
         let is_shared = attributes.kind != FileKind::Directory
             || numbers.observe_number(attributes.inode, number, now) && !self.needs_request(node);
-        let is_leased = is_cacheable && is_sole_node && is_shared;
+        let is_leased = is_cacheable && is_sole_node && is_shared && !self.kernel_cache.has_barrier(node);
         let lease = if is_leased { self.client.get_attribute_lease(&attributes) } else { Duration::ZERO };
-        let attribute_timeout = self.kernel_cache.grant_attributes(attributes.inode, lease);
+        let attribute_timeout = self.kernel_cache.grant_attributes(attributes.inode, lease, thread_id);
         let attributes = FileAttr { ino: INodeNo(numbers.narrow_number(number)), ..to_file_attr(&attributes) };
         TimedAttributes { attributes, attribute_timeout, entry_timeout: Duration::ZERO }
     }
@@ -55,8 +55,14 @@ impl MountState {
             || self.denials.has_denial(node, self.client.get_runtime().get_monotonic_time())
     }
 
-    /// For a reply that has found or created `node` at `location`.
-    pub fn lease_entry(&self, location: Location, node: NodeId, attributes: Attributes) -> TimedAttributes {
+    /// For a reply to `thread_id` that has found or created `node` at `location`.
+    pub fn lease_entry(
+        &self,
+        location: Location,
+        node: NodeId,
+        attributes: Attributes,
+        thread_id: u32,
+    ) -> TimedAttributes {
         let (parent, inode) = (self.nodes.borrow().get_inode(location.0), attributes.inode);
         // A change through one node of a directory would leave the dentries of its other nodes in place.
         let is_aliased = location.0 != parent.0
@@ -70,8 +76,8 @@ impl MountState {
                 self.client.get_entry_lease(parent, &location.1, inode).min(self.client.get_owner_lease(&attributes))
             }
         };
-        let mut timed = self.lease_attributes(node, attributes);
-        timed.entry_timeout = self.kernel_cache.grant_dentry(Dentry { location, parent, inode }, lease);
+        let mut timed = self.lease_attributes(node, attributes, thread_id);
+        timed.entry_timeout = self.kernel_cache.grant_dentry(Dentry { location, parent, inode }, lease, thread_id);
         // `fuser` sends the node id as the inode number too, so `stat` must ask for the right one.
         if timed.attributes.ino.0 != node {
             self.kernel_cache.expire_attributes(node);

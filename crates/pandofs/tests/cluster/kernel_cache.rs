@@ -4,6 +4,8 @@ use std::fs::{self, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 
 use crate::mount::start_two_mounts;
 
@@ -44,5 +46,32 @@ fn a_change_is_visible_through_all_mounts_when_it_returns() {
         for root in [&second, &first] {
             assert_eq!(describe_tree(root), describe_tree(&local), "round {round}, through {root:?}");
         }
+    }
+}
+
+/// The other threads keep the parent's lock busy, and renew the dentry while it is recalled.
+#[test]
+fn the_old_name_of_a_directory_is_gone_when_its_rename_returns_while_its_parent_is_in_use() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    for round in 0..24 {
+        let [first, second] = [&first, &second].map(|root| root.join(round.to_string()));
+        fs::create_dir_all(first.join("old/child")).unwrap();
+        let is_stopped = AtomicBool::new(false);
+        let repeat_call = |call: &dyn Fn(u32)| (0..).take_while(|_| !is_stopped.load(Ordering::Relaxed)).for_each(call);
+        let results = thread::scope(|scope| {
+            scope.spawn(|| repeat_call(&|_| drop(second.join("old/child").metadata())));
+            for writer in 0..round % 3 {
+                let second = &second;
+                scope.spawn(move || {
+                    repeat_call(&|index| fs::write(second.join(format!("{writer}-{index}")), "").unwrap())
+                });
+            }
+            let was_found = (0..50).all(|_| second.join("old/child").exists());
+            let is_renamed = fs::rename(first.join("old"), first.join("new")).is_ok();
+            let [has_old_name, has_new_name] = ["old", "new"].map(|name| second.join(name).exists());
+            is_stopped.store(true, Ordering::Relaxed);
+            [was_found, is_renamed, !has_old_name, has_new_name]
+        });
+        assert_eq!(results, [true; 4], "round {round}");
     }
 }

@@ -81,7 +81,8 @@ async fn measure_visibility(cluster: &SimulatedCluster, end: Duration) -> Vec<Du
     let (simulation, samples) = (&cluster.simulation, RefCell::new(Vec::new()));
     let run_probe = async |index: usize| {
         let [writer, reader] = [index, index + 1].map(|index| create_client(cluster, index));
-        let directory = writer.create_directory(Inode::ROOT, format!("p{index}").as_bytes(), 0o755).await.unwrap().inode;
+        let directory =
+            writer.create_directory(Inode::ROOT, format!("p{index}").as_bytes(), 0o755).await.unwrap().inode;
         while simulation.get_time() < end {
             simulation.get_runtime().sleep_with_jitter(2 * CALL_INTERVAL).await;
             let name = format!("{:?}", simulation.get_time());

@@ -6,7 +6,7 @@ use pandofs_storage::{DeltaCombiner, Table};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, JobAborted, JobStep, PendingValues, WriteBatch};
+use crate::{Attachment, ComputePool, JobAborted, JobStep, PendingValues, RemoteOperations, WriteBatch};
 
 /// A job is a site-wide transaction that the topology leader runs in steps. A site runs one job at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,16 @@ pub enum JobKind {
 /// One shard's part of one job. It is dropped when the job commits or aborts, and an aborted job is repeated, so a
 /// worker must have no effect other than through its [`JobStep`].
 pub trait JobWorker {
+    /// Precedes step 0 of a merge. `operations` are this shard's part of the cut, in an order that respects causality. An
+    /// earlier job may still be running, so the plan must depend on no row.
+    fn plan_cut<'a>(
+        &'a mut self,
+        _operations: Vec<RemoteOperations>,
+        _pool: &'a ComputePool,
+    ) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     /// After step 0, a step runs only on the shards to which the previous step sent a message. The job commits after
     /// the first step that sends none.
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>>;

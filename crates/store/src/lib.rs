@@ -30,7 +30,8 @@ pub use attachment::{
     SupersededAttachment, UnmergedOperations, find_attachment_epoch,
 };
 pub use error::StoreError;
-pub use merge::job::{JobAborted, JobStep, RemoteOperations};
+pub use merge::job::{JobAborted, JobStep};
+pub use merge::plan::{ComputePool, RemoteOperations};
 pub use options::StoreOptions;
 pub use pandofs_types::{LeaseKey, LeasePoll, LeaseWriter, LockId, LockMode, RequestId, SessionId, VersionVector};
 pub use read::Reads;

@@ -7,12 +7,14 @@ pub struct StoreOptions {
     /// The least interval between two polls, and so between two merges without a backlog. A longer one makes merges
     /// cheaper per operation and remote writes visible later.
     pub merge_interval: Duration,
-    /// Cuts are sized so that a merge takes about this long, plus a multiple of the round trip inside the site.
+    /// In a backlog, cuts are sized so that the slowest shards of its steps work for about this long in all.
     pub merge_time_budget: Duration,
     /// The least and the greatest limit on what one shard contributes to a cut from one origin's log.
     pub cut_bytes: (usize, usize),
     /// A shard's part of a job with less input stays on the event loop, which is faster than hops to another thread.
     pub min_offloaded_bytes: usize,
+    /// What a shard sends to others in one step through the topology leader. Larger messages take calls of their own.
+    pub max_relayed_bytes: usize,
     /// The local calls per second that a site admits however far its merges are behind.
     pub min_call_rate: u32,
     /// How long a cut waits for the attachments of its operations.
@@ -31,9 +33,10 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             merge_interval: Duration::from_millis(50),
-            merge_time_budget: Duration::from_millis(60),
+            merge_time_budget: Duration::from_millis(150),
             cut_bytes: (32 << 10, 512 << 10),
             min_offloaded_bytes: 16 << 10,
+            max_relayed_bytes: 16 << 10,
             min_call_rate: 1000,
             attachment_delay: Duration::from_millis(300),
             retention_time: Duration::from_secs(30),

@@ -11,11 +11,11 @@ use pandofs_crdt::{
 };
 use pandofs_runtime::hash::mix_bits;
 use pandofs_storage::KeyRange;
-use pandofs_store::{JobAborted, JobStep, LockId, LockMode, RemoteOperations, Row, WriteBatch};
+use pandofs_store::{ComputePool, JobAborted, JobStep, LockId, LockMode, RemoteOperations, Row, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::NotPrefetched;
-use super::message::Outbox;
+use super::message::{DecodedCut, HeaderDeltas, Outbox};
 use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::file::{RangeSource, RowSource, load_partial_record};
@@ -26,19 +26,25 @@ use crate::rows::RowKey;
 use crate::stream::peek_inode;
 use crate::writes::{FileSummary, FileTotals, write_file};
 
-pub(super) async fn apply_operations(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
-    let parts = split_by_record(mem::take(&mut step.operations), step.get_part_count()).into_iter().map(|items| {
-        let outbox = Outbox::new(state, shard);
-        move || Plan::new(&items, outbox)
-    });
-    let mut plans = step.run_computations(parts).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
+pub(super) async fn plan_operations(items: Vec<RemoteOperations>, pool: &ComputePool) -> Result<Vec<Plan>, JobAborted> {
+    let parts = split_by_record(items, pool.get_part_count()).into_iter().map(|items| move || Plan::new(&items));
+    pool.run_computations(parts).await.into_iter().collect()
+}
+
+pub(super) async fn apply_plans(
+    state: &NodeState,
+    shard: ShardId,
+    step: &mut JobStep,
+    mut plans: Vec<Plan>,
+) -> Result<(), JobAborted> {
     let locks = plans.iter().flat_map(|plan| &plan.locks);
     step.lock_all(locks.map(|&lock| (lock, LockMode::Exclusive))).await?;
     let key_counts: Vec<_> = plans.iter().map(|plan| plan.keys.len()).collect();
     let keys = plans.iter_mut().flat_map(|plan| mem::take(&mut plan.keys)).collect();
     let mut values = step.read_rows(keys).await?.into_iter();
     let (timestamp, horizon) = (step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
-    let parts = plans.into_iter().zip(key_counts).map(|(Plan { operations, mut outbox, .. }, key_count)| {
+    let parts = plans.into_iter().zip(key_counts).map(|(Plan { operations, headers, .. }, key_count)| {
+        let mut outbox = Outbox::with_headers(state, shard, headers);
         let (mut output, values) = (Output::new(timestamp, horizon), values.by_ref().take(key_count).collect());
         move || (output.apply_prefetched(&operations, values, &mut outbox), output, outbox.encode_messages())
     });
@@ -74,24 +80,24 @@ fn split_by_record(items: Vec<RemoteOperations>, part_count: usize) -> Vec<Vec<R
     parts
 }
 
-struct Plan {
+pub(super) struct Plan {
     /// Those on files, sorted by inode, and for each in causal order.
     operations: Vec<Operation>,
     locks: Vec<LockId>,
     /// The `File` row of each record that [`needs_read`].
     keys: Vec<Bytes>,
-    outbox: Outbox,
+    headers: HeaderDeltas,
 }
 
 impl Plan {
-    fn new(items: &[RemoteOperations], mut outbox: Outbox) -> Result<Self, JobAborted> {
-        let mut operations = outbox.route_operations(items)?;
+    fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
+        let DecodedCut { mut operations, headers } = DecodedCut::new(items)?;
         operations.retain(|operation| matches!(operation.change, Change::File(_)));
         operations.sort_by_cached_key(|operation| operation.inode);
         let locks = group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)).collect();
         let existing = group_by_record(&operations).filter(|operations| needs_read(operations));
         let keys = existing.map(|operations| RowKey::File(operations[0].inode).encode()).collect();
-        Ok(Self { operations, locks, keys, outbox })
+        Ok(Self { operations, locks, keys, headers })
     }
 }
 

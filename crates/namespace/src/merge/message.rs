@@ -1,6 +1,7 @@
 //! The messages between the steps of a merge, and their routing.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use crate::stream::decode_operation;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Message {
     pub claims: Vec<ClaimChange>,
-    pub headers: HashMap<Inode, HeaderDelta>,
+    pub headers: Vec<(Inode, HeaderDelta)>,
     /// The receiver must report whether its partition of each of these directories has files.
     pub announced: Vec<Inode>,
     /// For the topology shard: whether the sender's partition of each of these directories has files.
@@ -42,17 +43,49 @@ pub(super) fn decode_messages(messages: Vec<(ShardId, Bytes)>) -> impl Iterator<
     messages.into_iter().map(|(sender, message)| (sender, decode_stored(&message)))
 }
 
+/// Decoded operations, and what they change in directory attributes.
+#[derive(Default)]
+pub(super) struct DecodedCut {
+    pub operations: Vec<Operation>,
+    pub headers: HeaderDeltas,
+}
+
+impl DecodedCut {
+    pub fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
+        let (mut operations, mut headers) = (Vec::with_capacity(items.len()), HeaderDeltas::default());
+        for item in items {
+            let (operation, listing_changes) = decode_operation(item)?;
+            for (index, parent) in operation.list_touched_parents().enumerate() {
+                let delta = HeaderDelta::from_touch(operation.stamp, listing_changes.get(index).copied());
+                headers.entry(parent).or_default().merge(delta);
+            }
+            if let Some(delta) = HeaderDelta::from_operation(&operation) {
+                headers.entry(operation.inode).or_default().merge(delta);
+            }
+            operations.push(operation);
+        }
+        Ok(Self { operations, headers })
+    }
+}
+
+pub(super) type HeaderDeltas = HashMap<Inode, HeaderDelta>;
+
 /// Collects one message per destination, with one delta per header. It can move to another thread.
 pub(super) struct Outbox {
     shards: ShardMap,
     split_directories: Arc<HashSet<Inode>>,
+    headers: HeaderDeltas,
     messages: BTreeMap<ShardId, Message>,
 }
 
 impl Outbox {
     pub fn new(state: &NodeState, shard: ShardId) -> Self {
+        Self::with_headers(state, shard, HeaderDeltas::default())
+    }
+
+    pub fn with_headers(state: &NodeState, shard: ShardId, headers: HeaderDeltas) -> Self {
         let split_directories = state.get_split_directories(shard);
-        Self { shards: state.shards, split_directories, messages: BTreeMap::new() }
+        Self { shards: state.shards, split_directories, headers, messages: BTreeMap::new() }
     }
 
     pub fn add_claim_change(&mut self, change: ClaimChange) {
@@ -69,34 +102,18 @@ impl Outbox {
         self.get_message(shard).claims.push(change);
     }
 
-    /// Decodes the shard's part of the cut, and adds what it changes in directory attributes.
-    pub fn route_operations(&mut self, items: &[RemoteOperations]) -> Result<Vec<Operation>, JobAborted> {
-        let mut operations = Vec::with_capacity(items.len());
-        for item in items {
-            let (operation, listing_changes) = decode_operation(item)?;
-            for (index, parent) in operation.list_touched_parents().enumerate() {
-                self.add_header_delta(
-                    parent,
-                    HeaderDelta::from_touch(operation.stamp, listing_changes.get(index).copied()),
-                );
-            }
-            if let Some(delta) = HeaderDelta::from_operation(&operation) {
-                self.add_header_delta(operation.inode, delta);
-            }
-            operations.push(operation);
-        }
-        Ok(operations)
+    pub fn add_header_delta(&mut self, directory: Inode, delta: HeaderDelta) {
+        self.headers.entry(directory).or_default().merge(delta);
     }
 
     /// Sends `delta` to the home partition, and to the others what they keep a copy of.
-    pub fn add_header_delta(&mut self, directory: Inode, delta: HeaderDelta) {
+    fn route_header_delta(&mut self, directory: Inode, delta: HeaderDelta) {
         if delta.is_exclusive() {
             for shard in self.list_partition_shards(directory).skip(1) {
-                self.get_message(shard).headers.entry(directory).or_default().merge(delta.to_partition_copy());
+                self.get_message(shard).headers.push((directory, delta.to_partition_copy()));
             }
         }
-        let home = self.shards.get_home_shard(directory);
-        self.get_message(home).headers.entry(directory).or_default().merge(delta);
+        self.get_message(self.shards.get_home_shard(directory)).headers.push((directory, delta));
     }
 
     pub fn add_announcement(&mut self, directory: Inode) {
@@ -123,7 +140,10 @@ impl Outbox {
         self.get_message(ShardId::TOPOLOGY).reports.push((directory, has_files));
     }
 
-    pub fn encode_messages(self) -> Vec<(ShardId, Bytes)> {
+    pub fn encode_messages(mut self) -> Vec<(ShardId, Bytes)> {
+        mem::take(&mut self.headers)
+            .into_iter()
+            .for_each(|(directory, delta)| self.route_header_delta(directory, delta));
         let encode_message = |(shard, message)| {
             let mut buffer = Vec::new();
             encode_into(&message, &mut buffer);

@@ -27,9 +27,10 @@ use std::rc::Rc;
 
 use pandofs_crdt::{DirectoryRecord, Inode};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
-use pandofs_store::{JobAborted, JobStep, JobWorker, WriteBatch};
+use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
+use self::message::DecodedCut;
 use crate::application::NodeState;
 
 const ROUTING_STEP: u32 = 0;
@@ -42,6 +43,10 @@ struct NotPrefetched;
 pub(crate) struct MergeWorker {
     state: Rc<NodeState>,
     shard: ShardId,
+    /// On the topology shard: the input of step 0.
+    cut: DecodedCut,
+    /// On a data shard: the same.
+    plans: Vec<files::Plan>,
     /// On the topology shard: the result that awaits step 2.
     draft: topology::Draft,
     /// On the topology shard: the new records of the directories that step 3 splits.
@@ -52,23 +57,41 @@ pub(crate) struct MergeWorker {
 
 impl MergeWorker {
     pub fn new(state: Rc<NodeState>, shard: ShardId) -> Self {
-        let (draft, split_records, entry_writes) = Default::default();
-        Self { state, shard, draft, split_records, entry_writes }
+        let (cut, plans, draft, split_records, entry_writes) = Default::default();
+        Self { state, shard, cut, plans, draft, split_records, entry_writes }
     }
 }
 
 impl JobWorker for MergeWorker {
+    fn plan_cut<'a>(
+        &'a mut self,
+        items: Vec<RemoteOperations>,
+        pool: &'a ComputePool,
+    ) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
+        Box::pin(async move {
+            match self.shard {
+                ShardId::TOPOLOGY => {
+                    self.cut = pool.run_computations([move || DecodedCut::new(&items)]).await.remove(0)?
+                }
+                _ => self.plans = files::plan_operations(items, pool).await?,
+            }
+            Ok(())
+        })
+    }
+
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
             let state = &*self.state;
             match (self.shard, step.index) {
-                (ShardId::TOPOLOGY, ROUTING_STEP) => self.draft = topology::apply_operations(state, step).await?,
+                (ShardId::TOPOLOGY, ROUTING_STEP) => {
+                    self.draft = topology::apply_operations(state, step, mem::take(&mut self.cut)).await?
+                }
                 (ShardId::TOPOLOGY, REPORTING_STEP) => topology::schedule_next_step(step),
                 (shard, SPLITTING_STEP) => unions::accept_splits(state, shard, step, &mut self.split_records).await?,
                 (ShardId::TOPOLOGY, _) => {
                     self.split_records = topology::write_records(state, step, mem::take(&mut self.draft)).await?;
                 }
-                (shard, ROUTING_STEP) => files::apply_operations(state, shard, step).await?,
+                (shard, ROUTING_STEP) => files::apply_plans(state, shard, step, mem::take(&mut self.plans)).await?,
                 (shard, _) => {
                     let earlier_writes = mem::take(&mut self.entry_writes);
                     self.entry_writes = entries::apply_messages(state, shard, step, earlier_writes).await?;

@@ -12,7 +12,7 @@ use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode, WriteBatch};
 use pandofs_transport::ShardId;
 
-use super::message::{Message, Outbox, decode_messages};
+use super::message::{DecodedCut, Message, Outbox, decode_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::locks::{DIRECTORY_LOCK_KIND, get_creation_lock, get_directory_lock, get_token_lock};
@@ -41,10 +41,12 @@ pub(super) struct Draft {
 }
 
 /// Sends the effects that the cut has unless a report changes them, which needs a race with the removal of a directory.
-pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep) -> Result<Draft, JobAborted> {
-    let (items, mut outbox) = (mem::take(&mut step.operations), Outbox::new(state, ShardId::TOPOLOGY));
-    let (operations, mut outbox) = step.run_computation(move || (outbox.route_operations(&items), outbox)).await?;
-    let operations = operations?;
+pub(super) async fn apply_operations(
+    state: &NodeState,
+    step: &mut JobStep,
+    cut: DecodedCut,
+) -> Result<Draft, JobAborted> {
+    let (operations, mut outbox) = (cut.operations, Outbox::with_headers(state, ShardId::TOPOLOGY, cut.headers));
     let draft = draft_records(state, step, &operations).await?;
     let route = move || {
         for (operation, _) in list_changes(&operations).filter(|(_, change)| change.can_remove_last_token()) {

@@ -38,14 +38,6 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    pub fn is_empty(&self) -> bool {
-        self.age.is_none()
-    }
-
-    pub fn clear(&mut self) {
-        *self = Self::default();
-    }
-
     /// The size of the cut has lowered `mergeable` to `limits`, and missing dependencies have lowered that to `cut`.
     pub fn record_merge(
         &mut self,
@@ -66,7 +58,7 @@ impl Backlog {
             Some(age) if age >= MIN_AGE || self.saturated_rate.is_some() => {
                 self.saturated_rate = Some(self.compute_merged_rate());
             }
-            None if !self.is_nearly_saturated() => self.clear(),
+            None if !self.is_nearly_saturated() => *self = Self::default(),
             _ => {}
         }
     }

@@ -1,6 +1,92 @@
 //! How a site divides its capacity between local calls and merges.
+//!
+//! | Where | Limit | Module |
+//! |---|---|---|
+//! | Topology leader | The size of a cut | this one |
+//! | Topology leader | The rate of local calls while merges are behind | `backlog` |
+//! | Each shard's leader | Its share of that rate | `admission` |
+//! | Each event loop | The time that steps run without yielding | `time_slice` |
 
 pub(crate) mod admission;
-pub(crate) mod backlog;
-pub(crate) mod pacing;
+mod backlog;
 pub(crate) mod time_slice;
+
+use std::time::Duration;
+
+use self::admission::{Demand, divide_call_rate};
+use self::backlog::Backlog;
+use crate::StoreOptions;
+use crate::merge::cut::Cut;
+use crate::merge::job::JobTotals;
+
+/// The decisions of the topology leader.
+pub(crate) struct FlowControl {
+    options: StoreOptions,
+    cut_bytes: usize,
+    backlog: Backlog,
+}
+
+impl FlowControl {
+    pub fn new(options: &StoreOptions) -> Self {
+        Self { options: options.clone(), cut_bytes: options.cut_bytes.0, backlog: Backlog::default() }
+    }
+
+    /// The most bytes of one origin's log that one shard contributes to a cut.
+    pub fn get_cut_bytes(&self) -> usize {
+        self.cut_bytes
+    }
+
+    /// The most local transactions per second of each shard. Empty if there is no limit.
+    pub fn compute_call_rates(&self, demands: &[Demand]) -> Vec<u32> {
+        let call_rate = self.backlog.compute_call_rate().map(|rate| rate.max(self.options.min_call_rate.into()));
+        call_rate.map(|rate| divide_call_rate(rate, demands)).unwrap_or_default()
+    }
+
+    /// Cuts are sized by the time that the shards work on them. Round trips and waits for locks do not count, because
+    /// a smaller cut would not shorten them.
+    pub fn record_merge(&mut self, now: Duration, cut: &Cut, totals: JobTotals) {
+        // A smaller cut says nothing about the limit.
+        if cut.is_partial() {
+            let factor = self.options.merge_time_budget.div_duration_f64(totals.work_time).clamp(0.5, 2.0);
+            let (minimum, maximum) = self.options.cut_bytes;
+            self.cut_bytes = ((cut.byte_limit as f64 * factor) as usize).clamp(minimum, maximum);
+        }
+        self.backlog.record_merge(now, &cut.through, &cut.limits, cut.mergeable.clone(), totals.call_counts);
+    }
+
+    /// Operations that wait for a shard without a leader limit no call.
+    pub fn record_failure(&mut self) {
+        self.backlog = Backlog::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pandofs_transport::SiteId;
+
+    use super::*;
+    use crate::VersionVector;
+
+    /// The limit in KiB after many merges of `get_cut_kib(limit)`, if a KiB takes 1 ms.
+    fn settle_cut_kib(flow_control: &mut FlowControl, get_cut_kib: impl Fn(usize) -> usize) -> usize {
+        let create_vector = |kib: usize| VersionVector::from_iter([(SiteId(1), kib as u64)]);
+        for second in 0..20 {
+            let byte_limit = flow_control.get_cut_bytes();
+            let mergeable_kib = get_cut_kib(byte_limit >> 10);
+            let (cut_kib, mergeable) = (mergeable_kib.min(byte_limit >> 10), create_vector(mergeable_kib));
+            let cut = Cut { limits: create_vector(cut_kib), mergeable, byte_limit, ..Cut::default() };
+            let totals = JobTotals { work_time: Duration::from_millis(cut_kib as u64), ..JobTotals::default() };
+            flow_control.record_merge(Duration::from_secs(second), &cut, totals);
+        }
+        flow_control.get_cut_bytes() >> 10
+    }
+
+    #[test]
+    fn only_a_backlog_changes_the_size_of_cuts() {
+        let options = StoreOptions { merge_time_budget: Duration::from_millis(100), ..StoreOptions::default() };
+        let flow_control = &mut FlowControl::new(&options);
+        assert_eq!(settle_cut_kib(flow_control, |_| 1), options.cut_bytes.0 >> 10);
+        assert_eq!(settle_cut_kib(flow_control, |limit| 2 * limit), 100);
+        assert_eq!(settle_cut_kib(flow_control, |_| 1), 100);
+    }
+}

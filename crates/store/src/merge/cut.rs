@@ -1,7 +1,28 @@
 //! The choice of a causally closed cut.
 
 use pandofs_runtime::probe;
-use pandofs_types::{SiteId, VersionVector};
+use pandofs_types::{ShardId, SiteId, VersionVector};
+
+/// What one merge applies.
+#[derive(Default)]
+pub(crate) struct Cut {
+    /// How far all shards have the operations and their attachments.
+    pub mergeable: VersionVector,
+    /// `mergeable`, lowered so that no shard contributes more than `byte_limit` of one origin.
+    pub limits: VersionVector,
+    pub byte_limit: usize,
+    /// `limits`, lowered until it is causally closed.
+    pub through: VersionVector,
+    /// Those that have operations in the cut.
+    pub shards: Vec<ShardId>,
+}
+
+impl Cut {
+    /// Whether the cut leaves a backlog.
+    pub fn is_partial(&self) -> bool {
+        !self.limits.covers(&self.mergeable)
+    }
+}
 
 /// What `origin` wrote after `timestamp` depends on everything up to `dependencies`.
 pub(crate) struct MergeRecord {

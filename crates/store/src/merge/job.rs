@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use pandofs_runtime::{HybridClock, count};
 use pandofs_storage::Table;
@@ -16,37 +18,26 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::Merges;
-use crate::shard::command::TransactionId;
+use super::delivery::Batch;
+use super::plan::{ComputePool, Interval};
+use crate::shard::command::{Effects, TransactionId};
 use crate::shard::leader::Leader;
 use crate::transaction::table::Token;
 
 use crate::flow_control::time_slice::TimeSlice;
-use crate::{JobKind, JobWorker, LockId, LockMode, StoreError, VersionVector, Write, WriteBatch};
+use crate::{JobKind, JobWorker, LockId, LockMode, StoreError, Write, WriteBatch};
 
 const CALLS_PER_CLOCK_READ: u32 = 16;
-/// A step gets one more thread at each of these multiples of [`crate::StoreOptions::min_offloaded_bytes`]. An event loop has
-/// few threads, which its shards share.
-const THREAD_THRESHOLDS: [usize; 3] = [1, 8, 16];
 
 /// The job lost its coordinator, or this node lost the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the job was aborted")]
 pub struct JobAborted;
 
-/// One call of [`crate::Transaction::publish`] at another site.
-#[derive(Clone, Debug)]
-pub struct RemoteOperations {
-    pub origin: SiteId,
-    pub timestamp: u64,
-    pub payload: Bytes,
-}
-
 /// The input and output of one step on one shard.
 pub struct JobStep {
     /// The number of earlier steps of the job, on any shard.
     pub index: u32,
-    /// In step 0 of a merge: this shard's part of the cut, in an order that respects causality.
-    pub operations: Vec<RemoteOperations>,
     /// What the previous step sent to this shard, ordered by the sending shard.
     pub messages: Vec<(ShardId, Bytes)>,
     id: TransactionId,
@@ -57,15 +48,16 @@ pub struct JobStep {
     requests: BTreeMap<LockId, (LockMode, oneshot::Receiver<()>)>,
     slice: Rc<TimeSlice>,
     call_count: u32,
-    /// 0 if computations run on the event loop.
-    thread_count: usize,
+    pool: ComputePool,
+    lock_wait_time: Duration,
 }
 
 impl JobStep {
     /// Waits until the job holds `lock`, which it keeps until it ends. Can upgrade. Includes [`Self::yield_if_due`].
     pub async fn lock(&mut self, lock: LockId, mode: LockMode) -> Result<(), JobAborted> {
         self.yield_if_due().await?;
-        self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)
+        self.request_lock(lock, mode)?;
+        self.wait_for_locks().await.map(drop)
     }
 
     /// Takes `lock` or queues for it, and lets no other task run. [`Self::wait_for_locks`] must precede the next
@@ -82,15 +74,16 @@ impl JobStep {
 
     /// Waits until the job holds all requested locks. Returns false, and lets no other task run, if none was contended.
     pub async fn wait_for_locks(&mut self) -> Result<bool, JobAborted> {
-        let (has_waited, start) = (!self.requests.is_empty(), self.leader.runtime.get_monotonic_time());
+        if self.requests.is_empty() {
+            return Ok(false);
+        }
+        let start = self.leader.runtime.get_monotonic_time();
         while let Some((lock, (mode, grant))) = self.requests.pop_first() {
             grant.await.map_err(|_| JobAborted)?;
             self.leader.wait_for_lock(self.id, lock, mode).await.map_err(|_| JobAborted)?;
         }
-        if self.leader.shard == ShardId::TOPOLOGY {
-            count!("merges.topology_lock_wait_us", time: self.leader.runtime.get_monotonic_time() - start);
-        }
-        Ok(has_waited)
+        self.lock_wait_time += self.leader.runtime.get_monotonic_time() - start;
+        Ok(true)
     }
 
     /// Like [`Self::lock`] for each of `locks`, but waits for their holders concurrently.
@@ -115,18 +108,18 @@ impl JobStep {
         &mut self,
         computations: impl IntoIterator<Item = impl FnOnce() -> T + Send + 'static>,
     ) -> Result<Vec<T>, JobAborted> {
-        if self.thread_count == 0 {
+        if self.pool.thread_count == 0 {
             self.yield_if_slice_ended().await?;
-            return Ok(computations.into_iter().map(|computation| computation()).collect());
+            return Ok(self.pool.run_computations(computations).await);
         }
-        let outputs = join_all(computations.into_iter().map(|each| self.leader.runtime.run_blocking(each))).await;
+        let outputs = self.pool.run_computations(computations).await;
         self.resume()?;
         Ok(outputs)
     }
 
     /// The number of computations between which this step should divide its work.
     pub fn get_part_count(&self) -> usize {
-        self.thread_count.max(1)
+        self.pool.get_part_count()
     }
 
     /// A timestamp to record as the time of a row's last change, for [`crate::StableTimestamps`]. It becomes stable only
@@ -223,9 +216,8 @@ pub(crate) struct JobDescription {
     pub id: TransactionId,
     pub epoch: Epoch,
     pub kind: JobKind,
-    /// The cut is the operations in `(after, through]`.
-    pub after: VersionVector,
-    pub through: VersionVector,
+    /// The cut of a merge.
+    pub interval: Interval,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -233,16 +225,23 @@ pub(crate) struct StepRequest {
     pub job: JobDescription,
     pub token: Option<Token>,
     pub index: u32,
-    pub messages: Vec<(ShardId, Bytes)>,
+    /// In the order of their senders.
+    pub batches: Vec<(ShardId, Batch)>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StepReply {
     pub token: Token,
-    pub outbound: Vec<(ShardId, Bytes)>,
-    /// The shard has sent messages to itself, and keeps them for the next step.
-    pub has_own_messages: bool,
+    /// By destination.
+    pub batches: Vec<(ShardId, Batch)>,
+    pub totals: JobTotals,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct JobTotals {
     pub call_counts: CallCounts,
+    /// The time of the steps, without waits for locks and messages. Each step counts on its slowest shard.
+    pub work_time: Duration,
 }
 
 /// The number of merged transactions of each origin.
@@ -268,41 +267,59 @@ pub(crate) struct JobState {
     is_step_running: bool,
     input_bytes: usize,
     worker: Option<Box<dyn JobWorker>>,
-    own_messages: Vec<(ShardId, Bytes)>,
     pub writes: WriteBatch,
 }
 
 impl Merges {
     pub(crate) async fn run_step(&self, leader: Rc<Leader>, request: StepRequest) -> Result<StepReply, StoreError> {
-        let StepRequest { job, token, index, mut messages } = request;
-        // After a failover, the leader's cluster file can lack an added site that its predecessor has reported on.
-        let is_unknown = |origin: SiteId| origin.to_index() >= self.shards.router.layout.sites.len();
-        if job.through.iterate().any(|(origin, through)| is_unknown(origin) && through > job.after.get(origin)) {
-            return Err(StoreError::Aborted);
-        }
+        let StepRequest { job, token, index, batches } = request;
         let token = leader.join_job(job.id, job.epoch, token)?;
-        let worker = leader.update_job(job.id, |state| {
+        let is_new = leader.update_job(job.id, |state| {
             let is_new = index >= state.next_index;
             state.next_index = state.next_index.max(index + 1);
             state.is_step_running |= is_new;
-            is_new.then(|| (state.worker.take(), std::mem::take(&mut state.own_messages)))
+            is_new
         })?;
-        let (worker, own_messages) = worker.ok_or(StoreError::Aborted)?;
-        messages.extend(own_messages);
-        messages.sort_by_key(|&(sender, _)| sender);
-        leader.wait_for_lock(job.id, LockId::JOB, LockMode::Exclusive).await?;
-        let mut worker = worker.unwrap_or_else(|| self.shards.get_application().create_worker(leader.shard, job.kind));
-        self.job_slice.renew_if_used_up(&*leader.runtime);
-        let (operations, call_counts) = if index == 0 { read_cut(&leader, &job) } else { Default::default() };
-        let inputs = operations.iter().map(|each| &each.payload).chain(messages.iter().map(|(_, message)| message));
+        if !is_new {
+            return Err(StoreError::Aborted);
+        }
+        let result = self.execute_step(&leader, &job, index, batches).await;
+        leader.update_job(job.id, |state| state.is_step_running = false)?;
+        result.map(|(batches, totals)| StepReply { token, batches, totals })
+    }
+
+    async fn execute_step(
+        &self,
+        leader: &Rc<Leader>,
+        job: &JobDescription,
+        index: u32,
+        batches: Vec<(ShardId, Batch)>,
+    ) -> Result<(Vec<(ShardId, Batch)>, JobTotals), StoreError> {
+        let start = leader.runtime.get_monotonic_time();
+        let messages = leader.mailbox.borrow_mut().take_messages((job.epoch, index), batches);
+        let (messages, mut totals) = (messages.ok_or(StoreError::Aborted)?, JobTotals::default());
+        let mut input_bytes = messages.iter().map(|(_, message)| message.len()).sum();
+        let mut worker = match leader.update_job(job.id, |state| state.worker.take())? {
+            Some(worker) => worker,
+            None if index == 0 && job.kind == JobKind::Merge => {
+                let plan = self.take_plan(leader, &job.interval).await.map_err(|_| StoreError::Aborted)?;
+                count!("merges.operations", plan.operation_count);
+                count!(
+                    "merges.topology_operations",
+                    if leader.shard == ShardId::TOPOLOGY { plan.operation_count } else { 0 }
+                );
+                (totals.call_counts, input_bytes) = (plan.call_counts, plan.input_bytes);
+                plan.worker
+            }
+            None => self.shards.get_application().create_worker(leader.shard, job.kind),
+        };
         let input_bytes = leader.update_job(job.id, |state| {
-            state.input_bytes += inputs.map(Bytes::len).sum::<usize>();
+            state.input_bytes += input_bytes;
             state.input_bytes
         })?;
-        let offloaded_bytes = self.shards.options.min_offloaded_bytes;
+        self.job_slice.renew_if_used_up(&*leader.runtime);
         let mut step = JobStep {
             index,
-            operations,
             messages,
             id: job.id,
             clock: self.shards.router.clock.clone(),
@@ -312,26 +329,28 @@ impl Merges {
             requests: BTreeMap::new(),
             slice: self.job_slice.clone(),
             call_count: 0,
-            thread_count: THREAD_THRESHOLDS.partition_point(|multiple| multiple * offloaded_bytes <= input_bytes),
+            pool: self.create_pool(input_bytes),
+            lock_wait_time: Duration::ZERO,
         };
-        let (start, operation_count) = (leader.runtime.get_monotonic_time(), step.operations.len());
-        if let Err(JobAborted) = worker.run_step(&mut step).await {
-            leader.update_job(job.id, |state| state.is_step_running = false)?;
-            return Err(StoreError::Aborted);
-        }
-        count!("merges.operations", operation_count);
+        step.lock(LockId::JOB, LockMode::Exclusive).await.map_err(|_| StoreError::Aborted)?;
+        worker.run_step(&mut step).await.map_err(|_| StoreError::Aborted)?;
+        totals.work_time = leader.runtime.get_monotonic_time() - start - step.lock_wait_time;
         if leader.shard == ShardId::TOPOLOGY {
-            count!("merges.topology_operations", operation_count);
-            count!("merges.topology_steps_us", time: leader.runtime.get_monotonic_time() - start);
+            count!("merges.topology_work_us", time: totals.work_time);
+            count!("merges.topology_lock_wait_us", time: step.lock_wait_time);
+        } else {
+            count!("merges.data_work_us", time: totals.work_time);
+            count!("merges.data_lock_wait_us", time: step.lock_wait_time);
         }
-        let (own_messages, outbound): (Vec<_>, _) =
-            step.outbound.into_iter().partition(|&(destination, _)| destination == leader.shard);
-        let has_own_messages = !own_messages.is_empty();
         leader.update_job(job.id, |state| {
-            (state.worker, state.own_messages, state.is_step_running) = (Some(worker), own_messages, false);
+            state.worker = Some(worker);
             state.writes.append(step.writes);
         })?;
-        Ok(StepReply { token, outbound, has_own_messages, call_counts })
+        // This only starts the recalls. Most have ended when the `Prepare` waits for them.
+        if index > 0 && leader.has_leases() {
+            leader.recall_leases(job.id, &Effects::default()).now_or_never();
+        }
+        Ok((self.send_messages((job.epoch, index), leader.shard, step.outbound).await, totals))
     }
 }
 
@@ -341,23 +360,4 @@ impl Leader {
         let state = transactions.participants.get(&id).and_then(|participant| participant.job.as_ref());
         state.is_some_and(|state| state.is_step_running)
     }
-}
-
-fn read_cut(leader: &Leader, job: &JobDescription) -> (Vec<RemoteOperations>, CallCounts) {
-    let (mut operations, mut call_counts) = (Vec::new(), CallCounts::default());
-    for (origin, through) in job.through.iterate().filter(|&(origin, through)| through > job.after.get(origin)) {
-        let mut unmerged = leader.streams.get_log(origin).unmerged.borrow_mut();
-        let items = unmerged.take_items(&leader.table, origin, (job.after.get(origin), through));
-        let (items, start) = (items.filter(|item| !item.is_merge_record), operations.len());
-        operations.extend(items.map(|item| RemoteOperations {
-            origin,
-            timestamp: item.timestamp,
-            payload: item.payload,
-        }));
-        let calls = operations[start..].chunk_by(|left, right| left.timestamp == right.timestamp);
-        call_counts.0.insert(origin, calls.count() as u64);
-    }
-    // An operation's timestamp exceeds those of its dependencies. The sort is stable, as one transaction requires.
-    operations.sort_by_key(|operations| operations.timestamp);
-    (operations, call_counts)
 }

@@ -1,8 +1,10 @@
 //! Site-wide jobs: the merge of a causally closed cut of remote operations, and maintenance.
 
 mod coordinator;
-mod cut;
+pub(crate) mod cut;
+pub(crate) mod delivery;
 pub(crate) mod job;
+pub(crate) mod plan;
 pub(crate) mod poll;
 pub(crate) mod unmerged;
 

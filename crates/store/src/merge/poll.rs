@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::Merges;
 use crate::attachment::FetchReport;
 use crate::flow_control::admission::Demand;
+use crate::merge::delivery::Delivery;
 use crate::merge::job::{Epoch, StepReply, StepRequest};
+use crate::merge::plan::Interval;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
 
@@ -76,6 +78,10 @@ pub(crate) enum CoordinatorRequest {
     Poll(Box<Directive>),
     Step(StepRequest),
     IsStepRunning(TransactionId),
+    /// The next merge will probably have this cut.
+    Plan(Interval),
+    /// From the leader of any shard.
+    Deliver(Delivery),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +90,7 @@ pub(crate) enum CoordinatorReply {
     /// `None` if the job was aborted on this shard.
     Step(Option<StepReply>),
     IsStepRunning(bool),
+    Accepted,
 }
 
 impl Merges {
@@ -95,13 +102,21 @@ impl Merges {
     ) -> Result<CoordinatorReply, StoreError> {
         match self.shards.get_leader(shard) {
             Ok(leader) => {
-                let reply =
-                    self.shards.router.runtime.run_with_timeout(timeout, self.serve_coordinator(leader, request)).await;
-                reply.unwrap_or(Err(StoreError::Aborted))
+                let reply = Box::pin(self.serve_coordinator(leader, request));
+                self.shards.router.runtime.run_with_timeout(timeout, reply).await.unwrap_or(Err(StoreError::Aborted))
             }
             Err(_) => {
                 Ok(self.shards.router.call_leader(self.shards.site, shard, Service::Merge, &request, timeout).await?)
             }
+        }
+    }
+
+    /// The request can be lost.
+    pub(super) fn request_plan(&self, shard: ShardId, interval: Interval) {
+        let (router, site) = (&self.shards.router, self.shards.site);
+        match self.shards.get_leader(shard) {
+            Ok(leader) => self.start_planning(&leader, interval),
+            Err(_) => router.notify_leader(site, shard, Service::Merge, &CoordinatorRequest::Plan(interval)),
         }
     }
 
@@ -132,6 +147,14 @@ impl Merges {
             }
             CoordinatorRequest::Step(request) => CoordinatorReply::Step(self.run_step(leader, request).await.ok()),
             CoordinatorRequest::IsStepRunning(id) => CoordinatorReply::IsStepRunning(leader.is_step_running(id)),
+            CoordinatorRequest::Plan(interval) => {
+                self.start_planning(&leader, interval);
+                CoordinatorReply::Accepted
+            }
+            CoordinatorRequest::Deliver(delivery) => {
+                leader.mailbox.borrow_mut().add_delivery(delivery);
+                CoordinatorReply::Accepted
+            }
         })
     }
 

@@ -44,20 +44,9 @@ impl UnmergedItems {
         (self.items.range(start..).take_while(move |item| item.timestamp <= end), end)
     }
 
-    /// Removes and returns all items of `interval`. If their merge aborts, they are read again.
-    pub fn take_items(&mut self, table: &Table, origin: SiteId, interval: (u64, u64)) -> impl Iterator<Item = Item> {
-        self.discard_items(interval.0);
-        let (_, end) = self.read_items(table, origin, interval, usize::MAX);
-        self.remove_items(end)
-    }
-
     pub fn discard_items(&mut self, through: u64) {
-        drop(self.remove_items(through));
-    }
-
-    fn remove_items(&mut self, through: u64) -> impl Iterator<Item = Item> {
         (self.after, self.through) = (self.after.max(through), self.through.max(through));
-        self.items.drain(..self.items.partition_point(|item| item.timestamp <= through))
+        self.items.drain(..self.items.partition_point(|item| item.timestamp <= through));
     }
 
     /// The timestamp boundary at which the items from the index `start` up to `through` reach `byte_limit`, if more of them follow.

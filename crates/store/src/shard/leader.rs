@@ -22,7 +22,9 @@ use pandofs_transport::ShardId;
 use tokio::sync::{Notify, oneshot};
 
 use crate::flow_control::admission::Admission;
+use crate::merge::delivery::Mailbox;
 use crate::merge::job::{Epoch, JobState};
+use crate::merge::plan::NextPlan;
 use crate::read::lease::Leases;
 use crate::read::snapshot::OpenSnapshots;
 use crate::replication::stream::Streams;
@@ -59,6 +61,8 @@ pub(crate) struct Leader {
     pub streams: Streams,
     pub leases: Leases,
     pub admission: Admission,
+    pub mailbox: RefCell<Mailbox>,
+    pub next_plan: RefCell<Option<NextPlan>>,
     /// False while the shard of an added site awaits its import.
     pub is_serving: Cell<bool>,
     pub clock: Rc<HybridClock>,
@@ -92,6 +96,8 @@ impl Leader {
             snapshots: RefCell::default(),
             streams: Streams::new(shards),
             admission: Admission::default(),
+            mailbox: RefCell::default(),
+            next_plan: RefCell::default(),
             is_serving: Cell::new(false),
             clock,
             consensus: shards.consensus.clone(),

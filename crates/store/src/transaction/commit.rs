@@ -34,15 +34,28 @@ impl TransactionManager {
         &self,
         id: TransactionId,
         timestamp: u64,
-        mut branches: Vec<(ShardId, Token, Effects)>,
+        branches: Vec<(ShardId, Token, Effects)>,
     ) -> Result<(), StoreError> {
+        if let Some(proposal) = self.prepare_branches(id, timestamp, branches).await? {
+            self.announce_outcome(&proposal, true, |_| true);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::commit_branches`], but returns the proposal if its commit remains to be announced.
+    pub(crate) async fn prepare_branches(
+        &self,
+        id: TransactionId,
+        timestamp: u64,
+        mut branches: Vec<(ShardId, Token, Effects)>,
+    ) -> Result<Option<Proposal>, StoreError> {
         let proposal = Proposal { id, timestamp, shards: branches.iter().map(|branch| branch.0).collect() };
         let prepare = |(shard, token, effects)| {
             self.call_participant(shard, ParticipantRequest::Prepare { proposal: proposal.clone(), token, effects })
         };
         if branches.len() == 1 {
             return match prepare(branches.swap_remove(0)).await {
-                Ok(ParticipantReply::Committed) => Ok(()),
+                Ok(ParticipantReply::Committed) => Ok(None),
                 Err(error @ StoreError::InvalidRequest) => Err(error),
                 Err(StoreError::NotLeader { .. } | StoreError::Aborted) => Err(StoreError::Aborted),
                 // `Absent` can also answer a duplicate of a request that was executed.
@@ -51,10 +64,9 @@ impl TransactionManager {
         }
         let replies = join_all(branches.into_iter().map(prepare)).await;
         if !replies.iter().all(|reply| *reply == Ok(ParticipantReply::Prepared)) {
-            return self.recover_transaction(&proposal).await;
+            return self.recover_transaction(&proposal).await.map(|()| None);
         }
-        self.announce_outcome(&proposal, true);
-        Ok(())
+        Ok(Some(proposal))
     }
 
     async fn recover_transaction(&self, proposal: &Proposal) -> Result<(), StoreError> {
@@ -68,12 +80,12 @@ impl TransactionManager {
         }
         probe!("store.recovery_committed" if is_committed);
         probe!("store.recovery_aborted" if !is_committed);
-        self.announce_outcome(proposal, is_committed);
+        self.announce_outcome(proposal, is_committed, |_| true);
         if is_committed { Ok(()) } else { Err(StoreError::Aborted) }
     }
 
-    fn announce_outcome(&self, proposal: &Proposal, is_committed: bool) {
-        for &shard in &proposal.shards {
+    pub(crate) fn announce_outcome(&self, proposal: &Proposal, is_committed: bool, filter: impl Fn(ShardId) -> bool) {
+        for shard in proposal.shards.iter().copied().filter(|&shard| filter(shard)) {
             self.notify_participant(shard, ParticipantRequest::Resolve { id: proposal.id, is_committed });
         }
     }

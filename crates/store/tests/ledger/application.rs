@@ -9,8 +9,8 @@ use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_storage::{DeltaCombiner, Table};
 use pandofs_store::{
-    Application, Attachment, AttachmentData, FetchError, Interrupt, JobAborted, JobKind, JobStep, JobWorker, LockId,
-    LockMode, RequestId, Store, Transaction, Write, WriteBatch,
+    Application, Attachment, AttachmentData, ComputePool, FetchError, Interrupt, JobAborted, JobKind, JobStep,
+    JobWorker, LockId, LockMode, RemoteOperations, RequestId, Store, Transaction, Write, WriteBatch,
 };
 use pandofs_transport::{Service, ShardId, ShardRequest, SiteId, register_shard_service};
 use serde::{Deserialize, Serialize};
@@ -156,7 +156,7 @@ impl Application for Ledger {
     }
 
     fn create_worker(&self, _: ShardId, _: JobKind) -> Box<dyn JobWorker> {
-        Box::new(Worker { runtime: self.runtime.clone(), faults: self.faults.clone() })
+        Box::new(Worker { runtime: self.runtime.clone(), faults: self.faults.clone(), operations: Vec::new() })
     }
 
     fn list_attachments(&self, _: &[u8], _: &[u8]) -> Vec<Attachment> {
@@ -178,9 +178,19 @@ impl AttachmentData for Ledger {
 struct Worker {
     runtime: SharedRuntime,
     faults: Rc<StepFaults>,
+    operations: Vec<RemoteOperations>,
 }
 
 impl JobWorker for Worker {
+    fn plan_cut<'a>(
+        &'a mut self,
+        operations: Vec<RemoteOperations>,
+        _: &'a ComputePool,
+    ) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
+        self.operations = operations;
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
             let StepFaults { abort_count, delay, delayed_count } = &*self.faults;
@@ -191,7 +201,7 @@ impl JobWorker for Worker {
                 delayed_count.update(|count| count + 1);
                 self.runtime.sleep(delay.get()).await;
             }
-            for operations in std::mem::take(&mut step.operations) {
+            for operations in std::mem::take(&mut self.operations) {
                 if operations.payload == PADDING {
                     self.runtime.sleep(PADDING_MERGE_TIME).await;
                     continue;

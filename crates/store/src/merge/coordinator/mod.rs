@@ -11,26 +11,30 @@ mod running_job;
 use std::rc::Rc;
 use std::time::Duration;
 
+use pandofs_runtime::count;
 use pandofs_transport::ShardId;
 
 use self::poller::{Poll, Poller};
 use self::running_job::MIN_STEP_TIMEOUT;
 use crate::attachment::ReleaseTracker;
-use crate::flow_control::backlog::Backlog;
-use crate::flow_control::pacing::Pacing;
+use crate::flow_control::FlowControl;
 use crate::merge::Merges;
 use crate::merge::poll::ShardReport;
 use crate::replication::stability::{Announcement, Generations, LocalProgress};
 use crate::shard::leader::Leader;
+
+/// A maintenance job delays the next merge, so it runs at most this often while there is something to merge.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Coordinator {
     merges: Rc<Merges>,
     leader: Rc<Leader>,
     poller: Rc<Poller>,
     step_timeout: Duration,
-    has_last_merge_failed: bool,
-    pacing: Pacing,
-    backlog: Backlog,
+    flow_control: FlowControl,
+    /// The poll whose cut the shards are planning.
+    next_poll: Option<Poll>,
+    last_maintenance_end: Duration,
     generations: Generations,
     release_tracker: ReleaseTracker,
     /// Announced once the transactions that had joined by this timestamp have ended, since they saw an earlier horizon.
@@ -47,15 +51,15 @@ impl Merges {
                 "the cluster file of this node lacks a site that was added; replication is stopped"
             );
         }
-        let pacing = Pacing::new(shards.options.merge_time_budget, shards.options.cut_bytes);
+        let flow_control = FlowControl::new(&shards.options);
         let mut coordinator = Coordinator {
-            poller: Poller::new(self.clone(), leader.clone(), pacing.get_cut_bytes()),
+            poller: Poller::new(self.clone(), leader.clone(), flow_control.get_cut_bytes()),
             merges: self,
             leader,
             step_timeout: MIN_STEP_TIMEOUT,
-            has_last_merge_failed: false,
-            pacing,
-            backlog: Backlog::default(),
+            flow_control,
+            next_poll: None,
+            last_maintenance_end: Duration::ZERO,
             generations: Generations::default(),
             release_tracker: ReleaseTracker::default(),
             next_announcement: None,
@@ -70,8 +74,9 @@ impl Merges {
 
 impl Coordinator {
     async fn run_round(&mut self) {
-        let Some(poll) = self.poller.take_poll().await else {
-            self.backlog.clear();
+        let poll = if self.next_poll.is_some() { self.next_poll.take() } else { self.poller.take_poll().await };
+        let Some(poll) = poll else {
+            self.flow_control.record_failure();
             return self.poller.directive.borrow_mut().call_rates.clear();
         };
         // A retirement lowers what the shards may report, and they can have reported on what follows an aborted merge.
@@ -79,7 +84,6 @@ impl Coordinator {
         if poll.retirements != state.retirements || !state.merged.covers(&poll.cut_start) {
             return;
         }
-        self.pacing.record_poll(poll.duration);
         self.advance_generations();
         self.merge_cut(&poll, &state.merged).await;
         self.update_releasable(&poll.reports);
@@ -92,14 +96,14 @@ impl Coordinator {
         }
     }
 
-    /// Runs the maintenance that `poll` asks for, unless it has had its share of the time while merges are running.
+    /// Runs the maintenance that `poll` asks for.
     async fn run_maintenance(&mut self, poll: &Poll, has_merged: bool) {
         let shards = self.merges.shards.router.layout.list_shards().zip(&poll.reports);
         let shards: Vec<_> = shards.filter_map(|(shard, report)| report.needs_maintenance.then_some(shard)).collect();
         let start = self.get_time();
         if shards.is_empty()
-            || poll.started_at < self.pacing.get_maintenance_end()
-            || has_merged && !self.pacing.is_maintenance_due(start, !self.backlog.is_empty())
+            || poll.started_at < self.last_maintenance_end
+            || has_merged && start < self.last_maintenance_end + MAINTENANCE_INTERVAL
         {
             return;
         }
@@ -107,7 +111,9 @@ impl Coordinator {
             // The rows that the job changed become stable only after the watermarks have passed it.
             self.poller.raise_published(self.leader.clock.get_highest_timestamp());
         }
-        self.pacing.record_maintenance(start..self.get_time());
+        self.last_maintenance_end = self.get_time();
+        count!("maintenance.jobs");
+        count!("maintenance.time_us", time: self.last_maintenance_end - start);
     }
 
     fn get_time(&self) -> Duration {

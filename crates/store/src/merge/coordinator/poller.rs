@@ -35,11 +35,18 @@ pub(super) struct Poll {
     /// By shard.
     pub reports: Vec<ShardReport>,
     pub started_at: Duration,
-    pub duration: Duration,
     /// As in the directive.
     pub cut_start: VersionVector,
     pub cut_bytes: usize,
     pub retirements: Retirements,
+}
+
+impl Poll {
+    /// The least of a vector of all reports.
+    pub fn find_minimum(&self, get_vector: fn(&ShardReport) -> &VersionVector) -> VersionVector {
+        let find = |origin| self.reports.iter().map(|report| get_vector(report).get(origin)).min().unwrap_or(0);
+        get_vector(&self.reports[0]).iterate().map(|(origin, _)| (origin, find(origin))).collect()
+    }
 }
 
 pub(super) struct Poller {
@@ -77,20 +84,24 @@ impl Poller {
     }
 
     pub async fn run(self: Rc<Self>) {
-        let (shards, runtime) = (&self.merges.shards, &self.leader.runtime);
-        let shard_interval = INTERVAL_PER_SHARD * shards.router.layout.data_shard_count.into();
+        let runtime = &self.leader.runtime;
         let mut last_trim = runtime.get_monotonic_time();
         loop {
             let start = runtime.get_monotonic_time();
             let should_trim = start - last_trim >= TRIM_INTERVAL;
             last_trim = if should_trim { start } else { last_trim };
             self.publish_result(self.poll_shards(should_trim).await);
-            let is_idle = start.saturating_sub(self.last_change.get()) >= IDLE_DELAY;
-            let interval = if is_idle { IDLE_INTERVAL } else { shard_interval.min(IDLE_INTERVAL) };
-            let pause =
-                (start + interval.max(shards.options.merge_interval)).saturating_sub(runtime.get_monotonic_time());
+            let pause = (start + self.get_interval()).saturating_sub(runtime.get_monotonic_time());
             let _ = runtime.run_with_timeout(pause, self.poll_requested.notified()).await;
         }
+    }
+
+    /// The time between the starts of two polls, unless one is requested.
+    pub fn get_interval(&self) -> Duration {
+        let (shards, now) = (&self.merges.shards, self.leader.runtime.get_monotonic_time());
+        let shard_interval = INTERVAL_PER_SHARD * shards.router.layout.data_shard_count.into();
+        let is_idle = now.saturating_sub(self.last_change.get()) >= IDLE_DELAY;
+        (if is_idle { IDLE_INTERVAL } else { shard_interval.min(IDLE_INTERVAL) }).max(shards.options.merge_interval)
     }
 
     /// Supersedes all earlier jobs.
@@ -148,7 +159,7 @@ impl Poller {
         let restored_sites = BTreeSet::from_iter(reports.iter().flat_map(|report| &report.restored_sites).copied());
         self.position.borrow_mut().restored_sites = restored_sites.into_iter().collect();
         let Directive { cut_start, cut_bytes, retirements, .. } = directive;
-        Some(Poll { reports, started_at, duration: now - started_at, cut_start, cut_bytes, retirements })
+        Some(Poll { reports, started_at, cut_start, cut_bytes, retirements })
     }
 
     /// Makes all watermarks reach `timestamp`.

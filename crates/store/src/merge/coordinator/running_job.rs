@@ -14,7 +14,8 @@ use pandofs_transport::ShardId;
 use super::Coordinator;
 use super::poller::Poller;
 use crate::merge::Merges;
-use crate::merge::job::{CallCounts, JobDescription, StepRequest};
+use crate::merge::delivery::Batch;
+use crate::merge::job::{JobDescription, JobTotals, StepRequest};
 use crate::merge::poll::{CoordinatorReply, CoordinatorRequest};
 use crate::replication::log::Item;
 use crate::shard::command::Effects;
@@ -40,8 +41,8 @@ pub(super) struct RunningJob {
     tokens: BTreeMap<ShardId, Token>,
     next_index: u32,
     /// The messages for the next step, by destination.
-    mailboxes: BTreeMap<ShardId, Vec<(ShardId, Bytes)>>,
-    result: Result<CallCounts, StoreError>,
+    mailboxes: BTreeMap<ShardId, Vec<(ShardId, Batch)>>,
+    result: Result<JobTotals, StoreError>,
 }
 
 impl Coordinator {
@@ -64,13 +65,13 @@ impl Coordinator {
             merges: self.merges.clone(),
             leader: self.leader.clone(),
             poller: self.poller.clone(),
-            description: JobDescription { id, epoch, kind, after, through: state.merged.clone() },
+            description: JobDescription { id, epoch, kind, interval: (after, state.merged.clone()) },
             state,
             step_timeout: self.step_timeout,
             tokens,
             next_index: 0,
             mailboxes: shards.into_iter().map(|shard| (shard, Vec::new())).collect(),
-            result: Ok(CallCounts::default()),
+            result: Ok(JobTotals::default()),
         })
     }
 
@@ -80,27 +81,33 @@ impl Coordinator {
         state: MergeState,
     ) -> Result<(), StoreError> {
         let result = self.start_job(JobKind::Maintenance, shards, state).await?.finish().await;
-        self.adjust_step_timeout(result.is_ok());
+        self.record_job_result(result.is_ok());
         self.poller.update_directive();
         result.map(drop)
     }
 
-    pub(super) fn adjust_step_timeout(&mut self, has_succeeded: bool) {
+    pub(super) fn record_job_result(&mut self, has_succeeded: bool) {
         self.step_timeout = if has_succeeded { MIN_STEP_TIMEOUT } else { MAX_STEP_TIMEOUT.min(2 * self.step_timeout) };
+    }
+
+    pub(super) fn has_last_job_failed(&self) -> bool {
+        self.step_timeout > MIN_STEP_TIMEOUT
     }
 }
 
 impl RunningJob {
-    /// Runs the remaining steps, and commits or aborts.
-    pub async fn finish(mut self) -> Result<CallCounts, StoreError> {
+    pub async fn run_remaining_steps(&mut self) {
         while !self.mailboxes.is_empty() && self.result.is_ok() {
             self.run_step().await;
         }
+    }
+
+    /// Runs the remaining steps, and commits or aborts.
+    pub async fn finish(mut self) -> Result<JobTotals, StoreError> {
+        self.run_remaining_steps().await;
         self.poller.open_job.set(None);
         if self.result.is_ok() {
-            let start = self.leader.runtime.get_monotonic_time();
             self.result = self.commit().await.and(self.result);
-            count!("merges.commit_us", time: self.leader.runtime.get_monotonic_time() - start);
         }
         if let Err(error) = self.result {
             let JobDescription { id, kind, .. } = self.description;
@@ -121,9 +128,9 @@ impl RunningJob {
         let (index, start) = (self.next_index, self.leader.runtime.get_monotonic_time());
         self.next_index += 1;
         let mailboxes = std::mem::take(&mut self.mailboxes);
-        let call_shard = async |(shard, messages)| {
+        let call_shard = async |(shard, batches)| {
             let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());
-            let request = CoordinatorRequest::Step(StepRequest { job, token, index, messages });
+            let request = CoordinatorRequest::Step(StepRequest { job, token, index, batches });
             let call = pin!(self.merges.call_shard(shard, request, self.step_timeout));
             match select(call, pin!(self.wait_for_step_loss(shard))).await {
                 Either::Left((reply, _)) => (shard, reply),
@@ -133,7 +140,7 @@ impl RunningJob {
         let replies = join_all(mailboxes.into_iter().map(call_shard)).await;
         let time = self.leader.runtime.get_monotonic_time() - start;
         match index {
-            _ if self.description.kind == JobKind::Maintenance => count!("maintenance.steps_us", time: time),
+            _ if self.description.kind == JobKind::Maintenance => {}
             0 => count!("merges.step_0_us", time: time),
             1 => count!("merges.step_1_us", time: time),
             _ => count!("merges.later_steps_us", time: time),
@@ -141,23 +148,23 @@ impl RunningJob {
         if let Err(error) = self.leader.touch(self.description.id) {
             self.result = Err(error);
         }
+        let mut work_time = Duration::ZERO;
         for (shard, reply) in replies {
             let Ok(CoordinatorReply::Step(Some(reply))) = reply else {
                 self.result = Err(StoreError::Aborted);
                 continue;
             };
             self.tokens.insert(shard, reply.token);
-            if let Ok(call_counts) = &mut self.result {
-                call_counts.add_all(&reply.call_counts);
+            if let Ok(totals) = &mut self.result {
+                totals.call_counts.add_all(&reply.totals.call_counts);
             }
-            if reply.has_own_messages {
-                self.mailboxes.entry(shard).or_default();
-            }
-            for (destination, message) in reply.outbound {
-                count!("merges.forwarded_bytes", message.len());
-                self.mailboxes.entry(destination).or_default().push((shard, message));
+            work_time = work_time.max(reply.totals.work_time);
+            for (destination, batch) in reply.batches {
+                self.mailboxes.entry(destination).or_default().push((shard, batch));
             }
         }
+        count!("merges.slowest_work_us", time: work_time);
+        self.result.iter_mut().for_each(|totals| totals.work_time += work_time);
     }
 
     /// Returns if the request or the reply of the current step on `shard` was lost. `step_timeout` has to allow for the
@@ -180,13 +187,27 @@ impl RunningJob {
         merged.iterate().for_each(|(_, timestamp)| clock.observe_timestamp(timestamp));
         let timestamp = clock.generate_timestamp();
         // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
-        let needs_record = self.result.as_ref().is_ok_and(|call_counts| call_counts.get_maximum() > 0);
+        let needs_record = self.result.as_ref().is_ok_and(|totals| totals.call_counts.get_maximum() > 0);
         let items = if needs_record { Item::encode_merge_record(timestamp, merged) } else { Bytes::new() };
         let writes = [Write::Put { key: MERGE_STATE_KEY, value: &encode(&self.state) }].into_iter().collect();
         let mut branches: Vec<_> =
             self.tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
         branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, ..Effects::default() };
-        self.merges.transactions.commit_branches(self.description.id, timestamp, branches).await
+        let (transactions, runtime) = (&self.merges.transactions, &self.leader.runtime);
+        let start = runtime.get_monotonic_time();
+        let Some(proposal) = transactions.prepare_branches(self.description.id, timestamp, branches).await? else {
+            return Ok(());
+        };
+        // Applying a job takes long, so the other nodes are told first.
+        transactions.announce_outcome(&proposal, true, |shard| !self.merges.shards.is_leading(shard));
+        runtime.yield_now().await;
+        let prepared_at = runtime.get_monotonic_time();
+        transactions.announce_outcome(&proposal, true, |shard| self.merges.shards.is_leading(shard));
+        if self.description.kind == JobKind::Merge {
+            count!("merges.prepare_us", time: prepared_at - start);
+            count!("merges.apply_us", time: runtime.get_monotonic_time() - prepared_at);
+        }
+        Ok(())
     }
 }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use pandofs_runtime::{HashMap, LocalBoxFuture};
 
+use crate::meter::{Meter, Thread};
 use crate::random::Random;
 
 pub(crate) type ProcessId = usize;
@@ -74,6 +75,7 @@ pub(crate) struct Executor {
     run_queue: Arc<Mutex<VecDeque<TaskId>>>,
     events: RefCell<BTreeMap<EventKey, Event>>,
     pub restart_handlers: RefCell<HashMap<ProcessId, Action>>,
+    pub meter: Meter,
 }
 
 impl Executor {
@@ -88,6 +90,7 @@ impl Executor {
             run_queue: Arc::default(),
             events: RefCell::default(),
             restart_handlers: RefCell::default(),
+            meter: Meter::default(),
         }
     }
 
@@ -200,7 +203,7 @@ impl Executor {
 
     /// `None` if `code` has requested a restart.
     pub fn run_in_process<T>(&self, process: ProcessId, code: impl FnOnce() -> T) -> Option<T> {
-        match catch_unwind(AssertUnwindSafe(code)) {
+        match self.meter.measure_run(process, Thread::EventLoop, || catch_unwind(AssertUnwindSafe(code))) {
             Ok(output) => Some(output),
             Err(payload) if payload.is::<RestartRequest>() => {
                 let handler = self.restart_handlers.borrow_mut().remove(&process);

@@ -9,6 +9,7 @@ use pandofs_runtime::{HashMap, LocalBoxFuture, Runtime, SharedRuntime};
 use pandofs_transport::{Handler, Layout, MapCache, Role, Service, ShardRouter, SharedNetwork};
 
 use crate::executor::ProcessId;
+use crate::meter::{RunTimes, Thread};
 use crate::network::{Connection, LoopNetwork};
 use crate::simulation::World;
 use crate::{Endpoint, SimulatedDisk};
@@ -115,6 +116,11 @@ impl Process {
         self.0.world.executor.resume_process(self.0.id);
     }
 
+    /// The real time for which the process has run since the previous call, which starts the measurement.
+    pub fn take_run_times(&self) -> RunTimes {
+        self.0.world.executor.meter.take_run_times(self.0.id)
+    }
+
     /// Makes the wall clock jump to the true time plus `offset_nanos`.
     pub fn set_clock_offset(&self, offset_nanos: i64) {
         self.0.clock_offset_nanos.set(offset_nanos);
@@ -165,7 +171,8 @@ impl Runtime for Process {
         self.0.blocking_jobs.borrow_mut().insert(job_id, job);
         executor.schedule_action(self.0.id, executor.get_time() + delay, move || {
             let job = process.0.blocking_jobs.borrow_mut().remove(&job_id);
-            job.expect("the job of a live process is pending")();
+            let job = job.expect("the job of a live process is pending");
+            process.0.world.executor.meter.measure_run(process.0.id, Thread::Worker, job);
         });
     }
 }

@@ -4,6 +4,7 @@
 
 use std::time::{Duration, Instant};
 
+use pandofs_crdt::testing::evaluate_merge;
 use pandofs_crdt::{
     Creation, DirectoryChange, DirectoryRecord, Inode, Location, Ownership, Placement, PlacementTimestamp, Timestamp,
     Topology,
@@ -64,14 +65,15 @@ impl Workload {
         let mut duration = Duration::ZERO;
         for _ in 0..MERGE_COUNT {
             let first_index = self.topology.get_directory_count() as u64 + 1;
-            let batch = Vec::from_iter((first_index..first_index + MERGE_SIZE).map(|index| {
+            let mut batch = Vec::from_iter((first_index..first_index + MERGE_SIZE).map(|index| {
                 let parent = get_inode(self.rng.random_range(0..parent_count));
                 let mut record = self.build_record(get_inode(index), parent);
                 record.placements[0].creation.take_if(|_| !can_unite);
                 (get_inode(index), record)
             }));
+            batch.sort_by_key(|&(inode, _)| inode);
             let started_at = Instant::now();
-            self.topology.evaluate_merge(&batch);
+            evaluate_merge(&mut self.topology, &batch);
             self.topology.load_records(batch.iter().map(|(inode, record)| (*inode, Some(record))));
             duration += started_at.elapsed();
         }
@@ -91,7 +93,7 @@ impl Workload {
         }
         let inode = get_inode(first_indexes[0]);
         let (batch, started_at) = ([(inode, self.build_record(inode, Inode::ROOT))], Instant::now());
-        let member_count = self.topology.evaluate_merge(&batch).0.unions.len();
+        let member_count = evaluate_merge(&mut self.topology, &batch).0.unions.len();
         println!("separation of {} unions: evaluate {:?}", member_count / 2, started_at.elapsed());
     }
 
@@ -107,8 +109,12 @@ impl Workload {
             // Each move takes one of the two paths, so that neither warms the cache for the other.
             let is_leader = self.time.is_multiple_of(2);
             if is_leader {
-                cycle_count +=
-                    self.topology.evaluate_merge(&batch).1.iter().filter(|each| each.is_popped).count() as u32;
+                cycle_count += evaluate_merge(&mut self.topology, &batch)
+                    .0
+                    .discarded_moves
+                    .iter()
+                    .filter(|each| each.is_popped)
+                    .count() as u32;
             }
             self.topology.set_record(inode, Some(&batch[0].1));
             durations[1 + usize::from(is_leader)] += 2 * built_at.elapsed();

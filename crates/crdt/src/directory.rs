@@ -86,7 +86,7 @@ impl Placement {
 
 /// The first two variants are the encoding of [`PlacementTimestamp::pin`], which data directory version 1 stores.
 #[derive(Serialize, Deserialize)]
-enum StoredKind {
+pub(crate) enum StoredKind {
     Move,
     Pin((u32, Timestamp)),
     Creation(AccessClass),

@@ -1,4 +1,7 @@
-//! The race scenarios of `tests/scenarios.txt`, for replay at any layer. That file describes its format.
+//! The race scenarios of `tests/scenarios.txt`, for replay at any layer, and probes of the topology. That file describes
+//! its format.
+
+use crate::{DirectoryRecord, Inode, MergeBatch, MergeEffects, RecordUpdate, Topology};
 
 /// The sites that the scenarios use, in the order of their site ids.
 pub const SITE_NAMES: [&str; 3] = ["p", "q", "r"];
@@ -139,4 +142,17 @@ pub fn mask_suffix_ids(path: &str) -> String {
 thread_local! {
     /// The number of times that any topology of this thread has accessed a directory.
     pub static NODE_READ_COUNT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+/// The effects of `records`, which are sorted by inode, and the directories that the dependent ones have written.
+pub fn evaluate_merge(topology: &mut Topology, records: &[(Inode, DirectoryRecord)]) -> (MergeEffects, Vec<Inode>) {
+    let create_update = |(inode, record): &(_, DirectoryRecord)| {
+        let mut update = RecordUpdate::new(*inode, topology.get_record(*inode).unwrap_or_default());
+        update.record = record.clone();
+        update
+    };
+    let mut batch = MergeBatch::new(records.iter().map(create_update).collect());
+    (0..records.len()).for_each(|index| batch.check_record(topology, index));
+    let written = batch.evaluate_dependent_records(topology).written.clone();
+    (batch.collect_effects().1, written)
 }

@@ -1,11 +1,11 @@
 //! The store's view of the namespace, and the state that a node mirrors in memory from the rows of its replicas.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::iter;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{iter, mem};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -255,27 +255,18 @@ impl NodeState {
     /// Sets the `Directory` rows among `writes` as one batch, so that their common ancestors are visited once.
     fn mirror_directory_writes(&self, writes: &WriteBatch) {
         let (mut topology, mut index) = (self.topology.borrow_mut(), self.directory_index.borrow_mut());
-        let mut records: BTreeMap<Inode, Option<DirectoryRecord>> = BTreeMap::new();
-        for write in writes.iter() {
-            let Some(RowKey::Directory(inode)) = RowKey::decode(write.get_key()) else { continue };
-            let record = records.entry(inode).or_insert_with(|| topology.get_record(inode));
-            let before = mem::replace(record, get_written_value(&write).map(decode_stored));
-            index.replace_record(inode, before.as_ref(), record.as_ref());
-        }
-        topology.load_records(records);
+        let rows =
+            writes.iter().filter_map(|write| Some((decode_directory_key(write.get_key())?, get_written_value(&write))));
+        topology.load_rows(rows, |inode, before, after| index.replace_record(inode, before, after));
     }
 
     fn load_directories(&self, table: &Table) {
         let (mut topology, mut index) = (self.topology.borrow_mut(), self.directory_index.borrow_mut());
         (*topology, *index) = Default::default();
-        topology.load_records(scan_range(table, ranges::get_directory_range()).map(|(key, value)| {
-            let Some(RowKey::Directory(inode)) = RowKey::decode(&key) else {
-                panic!("the key {key:?} is not that of a `Directory` row");
-            };
-            let record: DirectoryRecord = decode_stored(&value);
-            index.replace_record(inode, None, Some(&record));
-            (inode, Some(record))
-        }));
+        let rows = scan_range(table, ranges::get_directory_range()).map(|(key, value)| {
+            (decode_directory_key(&key).expect("the range has only `Directory` rows"), Some(value))
+        });
+        topology.load_rows(rows, |inode, before, after| index.replace_record(inode, before, after));
         index.finish_loading();
     }
 }
@@ -290,6 +281,10 @@ fn scan_range(table: &Table, range: KeyRange) -> impl Iterator<Item = Row> {
         Some(rows)
     };
     iter::from_fn(scan_page).flatten()
+}
+
+fn decode_directory_key(key: &[u8]) -> Option<Inode> {
+    if let RowKey::Directory(inode) = RowKey::decode(key)? { Some(inode) } else { None }
 }
 
 /// `None` for a deletion. Mirrored rows take no deltas.

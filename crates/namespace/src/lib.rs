@@ -28,6 +28,7 @@ mod mapping_claims;
 mod merge;
 mod mutation;
 mod overflow;
+mod pending_moves;
 mod permissions;
 mod query;
 mod retention;

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use crate::{Inode, Placement, hash_name};
+use crate::{Creation, Inode, Placement, hash_name};
 
 /// A slice is copied at each change, so more children than this are kept in a tree.
 const MAX_SLICE_LENGTH: usize = 16;
 
 /// Equal for the placements that can unite, if their parents do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct PlacementKey(u32);
 
 impl PlacementKey {
@@ -19,9 +19,13 @@ impl PlacementKey {
     pub const NAMES: RangeInclusive<Self> = Self(2)..=Self(u32::MAX);
 
     pub fn new(placement: &Placement) -> Self {
-        match placement.creation {
-            _ if placement.is_join() => Self::JOIN,
-            Some(_) => Self(hash_name(&placement.location.name) as u32).max(*Self::NAMES.start()),
+        Self::from_parts(&placement.location.name, placement.creation)
+    }
+
+    pub fn from_parts(name: &[u8], creation: Option<Creation>) -> Self {
+        match creation {
+            _ if name.is_empty() => Self::JOIN,
+            Some(_) => Self(hash_name(name) as u32).max(*Self::NAMES.start()),
             None => Self::NONE,
         }
     }

@@ -6,11 +6,13 @@
 //! The unions are a function of the records too, but are stored with them: a change can reach any number of nested
 //! unions, so it is computed once, when a batch is evaluated, and [set](Topology::set_union) when that commits.
 
+mod batch;
 mod child_index;
 mod nodes;
 mod pop_log;
 mod regrouping;
 mod stable;
+mod summary;
 mod update;
 
 use std::borrow::Borrow;
@@ -22,10 +24,12 @@ use pandofs_runtime::{HashMap, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::batch::{MergeBatch, MergeEffects, RecordUpdate};
 use self::child_index::PlacementKey;
 use self::nodes::NodeMap;
 use self::pop_log::PopLog;
 use self::stable::StableResolution;
+pub use self::summary::RecordSummary;
 use self::update::{PackedRecord, Update};
 use crate::{
     Claim, ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, FileKind, Inode, LinkId, Location, Placement,
@@ -92,6 +96,12 @@ pub struct Topology {
     unions: HashMap<Inode, Arc<Union>>,
 }
 
+/// The claim that a directory at `placement` would have if it were in no union.
+fn create_claim(inode: Inode, placement: Placement, is_revived: bool) -> Claim {
+    let (link_id, kind, timestamp) = (LinkId::Initial, FileKind::Directory, placement.get_claim_timestamp());
+    Claim { inode, link_id, kind, location: placement.location, timestamp, is_revived, copy_of: None, handle: None }
+}
+
 /// Turns the `claim` that a directory would have alone into the one that it has as a member of `union`.
 fn unite_claim(
     claim: Option<Claim>,
@@ -125,6 +135,15 @@ impl Topology {
         Update::new(self, false).apply_records(records);
     }
 
+    /// Like [`load_records`](Self::load_records), for encoded records. `observe` gets each record before and after.
+    pub fn load_rows(
+        &mut self,
+        rows: impl IntoIterator<Item = (Inode, Option<impl AsRef<[u8]>>)>,
+        observe: impl FnMut(Inode, Option<&RecordSummary>, Option<&RecordSummary>),
+    ) {
+        Update::new(self, false).load_rows(rows, observe);
+    }
+
     /// Like [`load_records`](Self::load_records), for one record.
     pub fn set_record(&mut self, inode: Inode, record: Option<&DirectoryRecord>) {
         self.load_records([(inode, record)]);
@@ -154,17 +173,17 @@ impl Topology {
         self.inspect_records(records, |_, changes| changes)
     }
 
-    /// Like [`evaluate_records`](Self::evaluate_records). Also returns the moves that the batch discards, and possibly
-    /// earlier ones of the directories that it changes.
-    pub fn evaluate_merge(&mut self, records: &[(Inode, DirectoryRecord)]) -> (TopologyChanges, Vec<DiscardedMove>) {
-        self.inspect_records(records, |topology, changes| {
-            let changed = changes.placements.iter().map(|change| change.inode);
-            let popped =
-                changed.chain(records.iter().map(|(inode, _)| *inode)).filter(|&inode| topology.is_popped(inode));
-            let contested = records.iter().filter(|(_, record)| record.tokens.len() > 1).map(|(inode, _)| *inode);
-            let inodes = BTreeSet::from_iter(popped.chain(contested));
-            (changes, inodes.into_iter().flat_map(|inode| topology.list_discarded_moves(inode)).collect())
-        })
+    /// The moves that `records` have discarded, and possibly earlier ones of the directories in their `changes`.
+    fn list_batch_discarded_moves(
+        &self,
+        records: &[(Inode, DirectoryRecord)],
+        changes: &TopologyChanges,
+    ) -> Vec<DiscardedMove> {
+        let changed = changes.placements.iter().map(|change| change.inode);
+        let popped = changed.chain(records.iter().map(|(inode, _)| *inode)).filter(|&inode| self.is_popped(inode));
+        let contested = records.iter().filter(|(_, record)| record.tokens.len() > 1).map(|(inode, _)| *inode);
+        let inodes = BTreeSet::from_iter(popped.chain(contested));
+        inodes.into_iter().flat_map(|inode| self.list_discarded_moves(inode)).collect()
     }
 
     /// Runs `inspect` with `records` set, and then restores the previous ones.
@@ -182,8 +201,11 @@ impl Topology {
     }
 
     pub fn get_record(&self, inode: Inode) -> Option<DirectoryRecord> {
-        let node = self.nodes.get(inode).filter(|node| node.has_record())?;
-        Some(codec::decode(&node.encoded_record).expect("the topology encoded this record"))
+        Some(codec::decode(self.get_encoded_record(inode)?).expect("the topology holds encoded records"))
+    }
+
+    pub fn get_encoded_record(&self, inode: Inode) -> Option<&[u8]> {
+        self.nodes.get(inode).filter(|node| node.has_record()).map(|node| &*node.encoded_record)
     }
 
     pub fn get_state(&self, inode: Inode) -> DirectoryState {
@@ -233,18 +255,7 @@ impl Topology {
             DirectoryState::Deleted => return None,
             state => state == DirectoryState::Revived,
         };
-        let placement = self.get_placement(inode)?;
-        let (link_id, kind) = (LinkId::Initial, FileKind::Directory);
-        Some(Claim {
-            inode,
-            link_id,
-            kind,
-            timestamp: placement.get_claim_timestamp(),
-            location: placement.location,
-            is_revived,
-            copy_of: None,
-            handle: None,
-        })
+        Some(create_claim(inode, self.get_placement(inode)?, is_revived))
     }
 
     /// The newest placement that survives cycle popping.

@@ -4,7 +4,7 @@ use std::iter;
 
 use pandofs_runtime::HashMap;
 
-use super::Topology;
+use super::{RecordSummary, Topology};
 use crate::{DirectoryRecord, Inode, PlacementTimestamp};
 
 /// A walk of more steps than this is treated as if it could be on a cycle.
@@ -29,8 +29,10 @@ impl Topology {
         if resolution.horizon != horizon {
             *resolution = StableResolution { horizon, ..StableResolution::default() };
         }
-        let get_stable_parent =
-            |inode: &Inode| Some(self.get_stable_record(*inode, horizon)?.placements.last()?.location.parent);
+        let get_stable_parent = |inode: &Inode| {
+            let placements = RecordSummary::decode(self.get_encoded_record(*inode)?).placements;
+            placements.into_iter().rfind(|&(time, _)| time < horizon).map(|(_, parent)| parent)
+        };
         // If the stable placements lead to the root, none of them is popped.
         let effective = if iter::successors(Some(inode), get_stable_parent).nth(MAX_DIRECT_WALK).is_none() {
             record.placements.iter().map(|placement| placement.timestamp).rfind(|each| each.base.time < horizon)

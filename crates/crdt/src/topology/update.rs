@@ -22,7 +22,7 @@ use super::child_index::PlacementKey;
 use super::nodes::Liveness;
 use super::pop_log::Member;
 use super::regrouping::Regrouping;
-use super::{PlacementChange, StateChange, Topology, TopologyChanges, UnionChange, unite_claim};
+use super::{PlacementChange, RecordSummary, StateChange, Topology, TopologyChanges, UnionChange, unite_claim};
 use crate::{Claim, ClaimChange, DirectoryRecord, DirectoryState, Inode, Placement, PlacementTimestamp};
 
 /// With this many walks left, it pays to record where earlier ones went.
@@ -60,20 +60,19 @@ fn get_edge(placement: Option<&Placement>) -> Edge {
 }
 
 impl PackedRecord {
-    fn new(record: &DirectoryRecord) -> Self {
-        let liveness = match record {
-            _ if !record.tokens.is_empty() => Liveness::Token,
-            _ if record.file_partitions != 0 => Liveness::Files,
-            _ => Liveness::None,
-        };
-        let encoded = codec::encode_inline(record)[..].into();
-        Self { encoded, liveness, newest_edge: get_edge(record.placements.last()) }
+    fn new(encoded: &[u8], summary: &RecordSummary) -> Self {
+        let parent = summary.placements.last().and_then(|(_, parent)| NonZeroU64::new(parent.0));
+        Self { encoded: encoded.into(), liveness: summary.liveness, newest_edge: (parent, summary.key) }
+    }
+
+    fn from_encoded(encoded: &[u8]) -> Self {
+        Self::new(encoded, &RecordSummary::decode(encoded))
     }
 
     /// Copies the record of `inode`, and decodes it only if its newest placement is popped.
     pub fn from_topology(topology: &Topology, inode: Inode) -> Self {
         let packed = if topology.is_popped(inode) {
-            topology.get_record(inode).as_ref().map(Self::new)
+            topology.get_encoded_record(inode).map(Self::from_encoded)
         } else {
             topology.nodes.get(inode).map(|node| Self {
                 encoded: node.encoded_record.clone(),
@@ -135,13 +134,30 @@ impl<'a> Update<'a> {
     ) -> TopologyChanges {
         for (inode, record) in records {
             let record = record.as_ref().map(Borrow::borrow);
-            let had_record = self.store_record(inode, record.map(PackedRecord::new).unwrap_or_default());
+            let packed = record.map(|record| PackedRecord::from_encoded(&codec::encode_inline(record)));
+            let had_record = self.store_record(inode, packed.unwrap_or_default());
             // A cycle through a new directory also has a move of this batch, unless the records are being loaded.
             if self.snapshots.is_some() && !had_record && record.is_some_and(|record| record.placements.len() == 1) {
                 self.reparented.pop_if(|reparented| *reparented == inode);
             }
         }
         self.finish_update()
+    }
+
+    pub fn load_rows(
+        mut self,
+        rows: impl IntoIterator<Item = (Inode, Option<impl AsRef<[u8]>>)>,
+        mut observe: impl FnMut(Inode, Option<&RecordSummary>, Option<&RecordSummary>),
+    ) {
+        for (inode, encoded) in rows {
+            let encoded = encoded.as_ref().map(AsRef::as_ref);
+            let [before, after] =
+                [self.topology.get_encoded_record(inode), encoded].map(|each| each.map(RecordSummary::decode));
+            observe(inode, before.as_ref(), after.as_ref());
+            let packed = encoded.zip(after).map(|(encoded, summary)| PackedRecord::new(encoded, &summary));
+            self.store_record(inode, packed.unwrap_or_default());
+        }
+        self.finish_update();
     }
 
     pub fn restore_records(mut self, records: Vec<(Inode, PackedRecord)>) {

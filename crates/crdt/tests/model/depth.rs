@@ -1,6 +1,6 @@
 //! The steps in the topology are in proportion to the directories of a deep tree, not to their square.
 
-use pandofs_crdt::testing::NODE_READ_COUNT;
+use pandofs_crdt::testing::{NODE_READ_COUNT, evaluate_merge};
 use pandofs_crdt::*;
 
 use crate::topology::add_placement;
@@ -86,6 +86,7 @@ fn removing_a_revived_chain_is_linear() {
 #[track_caller]
 fn count_undone_moves(base: &Records, changed: &Records) -> u64 {
     let mut topology = load_topology(base);
+    assert_linear(|| evaluate_merge(&mut topology, changed));
     assert_linear(|| topology.set_records(changed));
     assert_linear(|| {
         for (inode, mut record) in changed.clone() {

@@ -1,6 +1,7 @@
 //! Tests of the merge rules on in-memory sites, against a naive resolver.
 
 mod access;
+mod batches;
 mod calls;
 mod depth;
 mod histories;

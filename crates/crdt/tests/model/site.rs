@@ -8,6 +8,8 @@ use pandofs_crdt::*;
 use pandofs_runtime::codec;
 use pandofs_types::SiteId;
 
+use crate::batches::merge_records;
+
 pub const OWNERSHIP: Ownership = Ownership { uid: 1, gid: 1, mode: 0o644 };
 
 #[derive(Clone)]
@@ -215,7 +217,7 @@ impl Site {
             let record = self.load_directory(&mut directories, inode);
             record.file_partitions = u32::from(has_files && record.tokens.is_empty());
         }
-        let changes = self.topology.set_records(&Vec::from_iter(directories));
+        let changes = merge_records(&mut self.topology, &Vec::from_iter(directories)).0;
         self.store_states(&changes.states);
         self.apply_claims(&changes.claims);
         self.collisions = self.list_collisions();

@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
+use crate::batches::merge_records;
 use crate::oracle::{list_visible_directories, resolve_placements};
 
 type Records = BTreeMap<Inode, DirectoryRecord>;
@@ -82,7 +83,7 @@ fn check_topology(seed: u64) -> usize {
         assert_eq!(list_claims(&topology, &records), claims, "seed {seed}: the rollback changed the tree");
         let concurrent = generate_batch(&mut rng, &records, 1);
         let before = topology.evaluate_records(&concurrent);
-        let applied = topology.set_records(&batch);
+        let (applied, _) = merge_records(&mut topology, &batch);
         assert_eq!((&applied.claims, &applied.states), (&evaluated.claims, &evaluated.states), "seed {seed}");
         if !is_written_by(&before, &evaluated) && !is_written_by(&evaluated, &before) {
             let after = topology.evaluate_records(&concurrent);

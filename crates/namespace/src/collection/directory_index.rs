@@ -7,8 +7,9 @@
 use std::collections::BTreeSet;
 use std::mem;
 
-use pandofs_crdt::{DirectoryRecord, Inode};
+use pandofs_crdt::{Inode, RecordSummary};
 use pandofs_runtime::HashMap;
+use smallvec::SmallVec;
 
 /// Inodes in the order of a timestamp.
 #[derive(Default)]
@@ -53,21 +54,22 @@ pub(crate) struct DirectoryIndex {
 }
 
 impl DirectoryIndex {
-    pub fn replace_record(&mut self, inode: Inode, before: Option<&DirectoryRecord>, after: Option<&DirectoryRecord>) {
+    pub fn replace_record(&mut self, inode: Inode, before: Option<&RecordSummary>, after: Option<&RecordSummary>) {
         self.last_change = self.last_change.max(after.map_or(0, |record| record.changed_at));
         let [old_placements, placements] =
             [before, after].map(|record| record.map_or(&[][..], |each| &each.placements));
-        for placement in placements.iter().filter(|placement| !old_placements.contains(placement)) {
-            *self.reference_counts.entry(placement.location.parent).or_default() += 1;
-            self.update_purge_queue(placement.location.parent);
+        let mut dropped = SmallVec::<[Inode; 4]>::from_iter(old_placements.iter().map(|&(_, parent)| parent));
+        for &(_, parent) in placements {
+            match dropped.iter().position(|&each| each == parent) {
+                Some(index) => _ = dropped.remove(index),
+                None => self.add_reference(parent),
+            }
         }
         // A purged record has been invisible everywhere since its own grace period started.
         let dropped_at =
             if after.is_some() { self.last_change } else { self.grace_starts.get(&inode).copied().unwrap_or(0) };
-        for placement in old_placements.iter().filter(|placement| !placements.contains(placement)) {
-            self.drop_reference(placement.location.parent, dropped_at);
-        }
-        let is_deleted = after.is_some_and(|record| record.tokens.is_empty() && record.file_partitions == 0);
+        dropped.into_iter().for_each(|parent| self.drop_reference(parent, dropped_at));
+        let is_deleted = after.is_some_and(RecordSummary::is_deleted);
         let previous_start = if is_deleted {
             self.grace_starts.insert(inode, self.last_change)
         } else {
@@ -77,7 +79,7 @@ impl DirectoryIndex {
         self.new_garbage_count += usize::from(is_newly_deleted || placements.len() > old_placements.len().max(1));
         self.update_purge_queue(inode);
         let newest = placements.last().filter(|_| placements.len() > 1);
-        self.prune_queue.set_timestamp(inode, newest.map(|placement| placement.timestamp.base.time));
+        self.prune_queue.set_timestamp(inode, newest.map(|&(time, _)| time));
     }
 
     pub fn finish_loading(&mut self) {
@@ -102,6 +104,11 @@ impl DirectoryIndex {
     /// Hides `inode` from [`Self::list_prunable`] until the horizon exceeds `horizon`.
     pub fn defer_pruning(&mut self, inode: Inode, horizon: u64) {
         self.prune_queue.set_timestamp(inode, Some(horizon));
+    }
+
+    fn add_reference(&mut self, parent: Inode) {
+        *self.reference_counts.entry(parent).or_default() += 1;
+        self.purge_queue.set_timestamp(parent, None);
     }
 
     fn drop_reference(&mut self, parent: Inode, dropped_at: u64) {

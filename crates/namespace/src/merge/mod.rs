@@ -16,6 +16,7 @@
 
 mod entries;
 mod entry_source;
+mod evaluation;
 mod files;
 mod message;
 mod move_log;
@@ -30,7 +31,6 @@ use pandofs_runtime::{HashMap, LocalBoxFuture};
 use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
-use self::message::DecodedCut;
 use crate::application::NodeState;
 
 const ROUTING_STEP: u32 = 0;
@@ -44,7 +44,7 @@ pub(crate) struct MergeWorker {
     state: Rc<NodeState>,
     shard: ShardId,
     /// On the topology shard: the input of step 0.
-    cut: DecodedCut,
+    cut: topology::Plan,
     /// On a data shard: the same.
     plans: Vec<files::Plan>,
     /// On the topology shard: the result that awaits step 2.
@@ -71,7 +71,7 @@ impl JobWorker for MergeWorker {
         Box::pin(async move {
             match self.shard {
                 ShardId::TOPOLOGY => {
-                    self.cut = pool.run_computations([move || DecodedCut::new(&items)]).await.remove(0)?
+                    self.cut = pool.run_computations([move || topology::Plan::new(&items)]).await.remove(0)?
                 }
                 _ => self.plans = files::plan_operations(items, pool).await?,
             }

@@ -1,23 +1,26 @@
 //! Steps 0 and 2 of a merge on the topology shard.
+//!
+//! The event loop only takes locks, copies the committed records and [checks](Evaluation) the new ones. Computations on other
+//! threads do the rest. The topology itself changes once, when the rows commit.
 
 use std::mem;
-use std::num::NonZeroU64;
 
 use pandofs_crdt::{
-    Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Location, Operation,
-    PlacementChange, TopologyChanges, UnionChange,
+    Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, Inode, MergeEffects, Operation,
+    RecordUpdate, UnionChange,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockMode, WriteBatch};
+use pandofs_store::{JobAborted, JobStep, LockMode, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
+use super::evaluation::Evaluation;
 use super::message::{DecodedCut, Message, Outbox, decode_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
-use crate::locks::{DIRECTORY_LOCK_KIND, get_creation_lock, get_directory_lock, get_token_lock};
+use crate::locks::get_directory_lock;
 use crate::retention::DisplacementLog;
-use crate::rows::{Counts, HeaderDelta};
+use crate::rows::{Counts, HeaderDelta, decode_stored};
 use crate::writes::{write_counts, write_directory, write_union};
 
 fn list_changes(operations: &[Operation]) -> impl Iterator<Item = (&Operation, &DirectoryChange)> {
@@ -31,33 +34,86 @@ pub(super) fn schedule_next_step(step: &mut JobStep) {
     step.send(ShardId::TOPOLOGY, encode(&Message::default()));
 }
 
+/// The part of step 0 that depends on no state.
+#[derive(Default)]
+pub(super) struct Plan {
+    /// Its operations are sorted by inode, and for each in causal order.
+    cut: DecodedCut,
+    inodes: Vec<Inode>,
+}
+
+impl Plan {
+    pub fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
+        let mut cut = DecodedCut::new(items)?;
+        cut.operations.sort_by_cached_key(|operation| operation.inode);
+        let mut inodes = Vec::from_iter(list_changes(&cut.operations).map(|(operation, _)| operation.inode));
+        inodes.dedup();
+        Ok(Self { cut, inodes })
+    }
+}
+
 /// The directory records that a cut changes, all locked, and their effects.
 #[derive(Default)]
 pub(super) struct Draft {
     /// Sorted by inode.
-    records: Vec<(Inode, DirectoryRecord)>,
-    new_directories: Vec<Inode>,
-    effects: (TopologyChanges, Vec<DiscardedMove>),
+    updates: Vec<RecordUpdate>,
+    effects: MergeEffects,
+}
+
+impl Draft {
+    fn find_index(&self, inode: Inode) -> Option<usize> {
+        self.updates.binary_search_by_key(&inode, |update| update.inode).ok()
+    }
+}
+
+/// The committed records of some directories, in one buffer.
+#[derive(Default)]
+struct EncodedRecords {
+    bytes: Vec<u8>,
+    /// 0 for a directory without a record.
+    lengths: Vec<(Inode, usize)>,
+}
+
+impl EncodedRecords {
+    /// Locks and copies the records of `inodes`.
+    async fn load(state: &NodeState, step: &mut JobStep, inodes: &[Inode]) -> Result<Self, JobAborted> {
+        step.lock_all(inodes.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive))).await?;
+        let mut records = Self::default();
+        for &inode in inodes {
+            step.yield_if_due().await?;
+            let topology = state.topology.borrow();
+            let record = topology.get_encoded_record(inode).unwrap_or_default();
+            records.bytes.extend_from_slice(record);
+            records.lengths.push((inode, record.len()));
+        }
+        Ok(records)
+    }
+
+    fn decode_records(&self) -> impl Iterator<Item = RecordUpdate> {
+        let mut rest = &self.bytes[..];
+        self.lengths.iter().map(move |&(inode, length)| {
+            let record = rest.split_off(..length).filter(|bytes| !bytes.is_empty()).map(decode_stored);
+            RecordUpdate::new(inode, record.unwrap_or_default())
+        })
+    }
 }
 
 /// Sends the effects that the cut has unless a report changes them, which needs a race with the removal of a directory.
-pub(super) async fn apply_operations(
-    state: &NodeState,
-    step: &mut JobStep,
-    cut: DecodedCut,
-) -> Result<Draft, JobAborted> {
-    let (operations, mut outbox) = (cut.operations, Outbox::with_headers(state, ShardId::TOPOLOGY, cut.headers));
-    let draft = draft_records(state, step, &operations).await?;
+pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan: Plan) -> Result<Draft, JobAborted> {
+    let Plan { cut: DecodedCut { operations, headers }, inodes } = plan;
+    let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
+    let records = EncodedRecords::load(state, step, &inodes).await?;
+    let apply = move || {
+        let (updates, displacements) = apply_changes(&records, &operations, &mut outbox);
+        (Evaluation::new(updates), displacements, outbox)
+    };
+    let (evaluation, displacements, mut outbox) = step.run_computation(apply).await?;
+    let batch = evaluation.run(state, step).await?;
+    displacements.write_rows(step);
     let route = move || {
-        for (operation, _) in list_changes(&operations).filter(|(_, change)| change.can_remove_last_token()) {
-            outbox.add_announcement(operation.inode);
-        }
-        // A directory that the cut both creates and removes has no change of state, but needs its `Inactive` row.
-        for &inode in &draft.new_directories {
-            outbox.add_header_delta(inode, HeaderDelta::from_state(DirectoryState::Deleted));
-        }
-        replace_changes(&TopologyChanges::default(), &draft.effects.0, &mut outbox);
-        (draft, outbox.encode_messages())
+        let (updates, effects) = batch.collect_effects();
+        replace_changes(&MergeEffects::default(), &effects, &mut outbox);
+        (Draft { updates, effects }, outbox.encode_messages())
     };
     let (draft, messages) = step.run_computation(route).await?;
     step.send_all(messages);
@@ -65,8 +121,32 @@ pub(super) async fn apply_operations(
     Ok(draft)
 }
 
+/// `operations` are in the order of `records`.
+fn apply_changes(
+    records: &EncodedRecords,
+    operations: &[Operation],
+    outbox: &mut Outbox,
+) -> (Vec<RecordUpdate>, DisplacementLog) {
+    let (mut changes, mut displacements) = (list_changes(operations).peekable(), DisplacementLog::default());
+    let mut updates = Vec::from_iter(records.decode_records());
+    for update in &mut updates {
+        while let Some((operation, change)) = changes.next_if(|(operation, _)| operation.inode == update.inode) {
+            displacements.observe_directory_change(&update.record, operation, change);
+            update.record.apply_change(operation.stamp.timestamp, change);
+            if change.can_remove_last_token() {
+                outbox.add_announcement(update.inode);
+            }
+        }
+        // A directory that the cut both creates and removes has no change of state, but needs its `Inactive` row.
+        if update.is_new() {
+            outbox.add_header_delta(update.inode, HeaderDelta::from_state(DirectoryState::Deleted));
+        }
+    }
+    (updates, displacements)
+}
+
 /// Sends what turns the effects of `sent` into those of `actual`. Both are relative to the committed state.
-fn replace_changes(sent: &TopologyChanges, actual: &TopologyChanges, outbox: &mut Outbox) {
+fn replace_changes(sent: &MergeEffects, actual: &MergeEffects, outbox: &mut Outbox) {
     let get_claim_inode = |change: &ClaimChange| change.get_claim().inode;
     for change in list_difference(&sent.claims, &actual.claims, get_claim_inode) {
         outbox.add_claim_change(match change.clone() {
@@ -99,43 +179,22 @@ fn list_difference<'a, T: PartialEq>(
     })
 }
 
-async fn draft_records(state: &NodeState, step: &mut JobStep, operations: &[Operation]) -> Result<Draft, JobAborted> {
-    lock_expected_directories(state, step, operations).await?;
-    let (mut records, mut new_directories) = (HashMap::default(), Vec::new());
-    let mut displacements = DisplacementLog::default();
-    for (operation, change) in list_changes(operations) {
-        step.yield_if_due().await?;
-        let record = records.entry(operation.inode).or_insert_with(|| load_record(state, operation.inode));
-        new_directories.extend(record.placements.is_empty().then_some(operation.inode));
-        displacements.observe_directory_change(record, operation, change);
-        record.apply_change(operation.stamp.timestamp, change);
-    }
-    displacements.write_rows(step);
-    let mut records = Vec::from_iter(records);
-    records.sort_unstable_by_key(|&(inode, _)| inode);
-    let effects = evaluate_records(state, step, &records).await?;
-    Ok(Draft { records, new_directories, effects })
-}
-
-fn load_record(state: &NodeState, inode: Inode) -> DirectoryRecord {
-    state.topology.borrow().get_record(inode).unwrap_or_default()
-}
-
 /// Records which partitions of the directories without a token have files, and corrects the effects that were sent.
 async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<(), JobAborted> {
     let messages: Vec<_> = decode_messages(mem::take(&mut step.messages)).collect();
     let reports =
         messages.iter().flat_map(|(sender, message)| message.reports.iter().map(move |each| (*sender, *each)));
-    step.lock_all(reports.clone().map(|(_, (inode, _))| (get_directory_lock(inode), LockMode::Exclusive))).await?;
-    let is_absent = |inode: &Inode| draft.records.binary_search_by_key(inode, |&(inode, _)| inode).is_err();
-    let absent = HashSet::from_iter(reports.clone().map(|(_, (inode, _))| inode).filter(is_absent));
-    draft.records.extend(absent.into_iter().map(|inode| (inode, load_record(state, inode))));
-    draft.records.sort_by_key(|&(inode, _)| inode);
+    let reported = reports.clone().map(|(_, (inode, _))| inode);
+    let absent = Vec::from_iter(HashSet::from_iter(reported.filter(|&inode| draft.find_index(inode).is_none())));
+    if !absent.is_empty() {
+        draft.updates.extend(EncodedRecords::load(state, step, &absent).await?.decode_records());
+        draft.updates.sort_by_key(|update| update.inode);
+    }
     let mut has_changed = false;
     for (sender, (directory, has_files)) in reports {
         step.yield_if_due().await?;
-        let index = draft.records.binary_search_by_key(&directory, |&(inode, _)| inode).expect("the record is loaded");
-        let record = &mut draft.records[index].1;
+        let index = draft.find_index(directory).expect("the record is loaded");
+        let record = &mut draft.updates[index].record;
         let index = state.shards.list_partition_shards(directory, true).position(|shard| shard == sender);
         let bit = 1 << index.expect("a report comes from a partition");
         if record.tokens.is_empty() && has_files != (record.file_partitions & bit != 0) {
@@ -145,11 +204,16 @@ async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft)
     }
     if has_changed {
         probe!("namespace.topology_effects_corrected");
-        let effects = evaluate_records(state, step, &draft.records).await?;
-        let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
-        replace_changes(&draft.effects.0, &effects.0, &mut outbox);
-        step.send_all(outbox.encode_messages());
-        draft.effects = effects;
+        let (Draft { updates, effects: sent }, mut outbox) = (mem::take(draft), Outbox::new(state, ShardId::TOPOLOGY));
+        let batch = step.run_computation(|| Evaluation::new(updates)).await?.run(state, step).await?;
+        let route = move || {
+            let (updates, effects) = batch.collect_effects();
+            replace_changes(&sent, &effects, &mut outbox);
+            (Draft { updates, effects }, outbox.encode_messages())
+        };
+        let messages;
+        (*draft, messages) = step.run_computation(route).await?;
+        step.send_all(messages);
     }
     Ok(())
 }
@@ -161,18 +225,17 @@ pub(super) async fn write_records(
     mut draft: Draft,
 ) -> Result<HashMap<Inode, DirectoryRecord>, JobAborted> {
     apply_reports(state, step, &mut draft).await?;
-    append_moves(step, mem::take(&mut draft.effects.1)).await?;
+    append_moves(step, mem::take(&mut draft.effects.discarded_moves)).await?;
     let timestamp = step.generate_timestamp();
-    for (inode, record) in &mut draft.records {
+    for RecordUpdate { inode, record, .. } in &mut draft.updates {
         step.yield_if_due().await?;
         state.prepare_directory(*inode, record, timestamp);
     }
     let (mut outbox, mut split_records) = (Outbox::new(state, ShardId::TOPOLOGY), HashMap::default());
-    for UnionChange { inode, after, .. } in &draft.effects.0.unions {
+    for &UnionChange { inode, ref after, .. } in &draft.effects.unions {
         step.yield_if_due().await?;
-        if outbox.add_union(*inode, after.as_deref()) {
-            let index = draft.records.binary_search_by_key(inode, |&(inode, _)| inode);
-            split_records.extend(index.map(|index| draft.records[index].clone()));
+        if outbox.add_union(inode, after.as_deref()) {
+            split_records.extend(draft.find_index(inode).map(|index| (inode, draft.updates[index].record.clone())));
         }
     }
     step.send_all(outbox.encode_messages());
@@ -181,92 +244,15 @@ pub(super) async fn write_records(
     Ok(split_records)
 }
 
-fn encode_draft(Draft { records, new_directories, effects: (changes, _) }: Draft) -> WriteBatch {
+fn encode_draft(Draft { updates, effects }: Draft) -> WriteBatch {
     let mut writes = WriteBatch::default();
-    for (inode, record) in records {
-        write_directory(inode, &record, &mut |write| writes.push(write));
+    for update in &updates {
+        write_directory(update.inode, &update.record, &mut |write| writes.push(write));
     }
-    for UnionChange { inode, after, .. } in &changes.unions {
+    for UnionChange { inode, after, .. } in &effects.unions {
         write_union(ShardId::TOPOLOGY, *inode, after.as_deref(), &mut |write| writes.push(write));
     }
-    write_counts(Counts::from_state_changes(new_directories.len(), &changes.states), &mut |write| writes.push(write));
+    let new_record_count = updates.iter().filter(|update| update.is_new()).count();
+    write_counts(Counts::from_state_changes(new_record_count, &effects.states), &mut |write| writes.push(write));
     writes
-}
-
-/// Takes the locks that the evaluation needs unless it finds a cycle, so that it is seldom repeated. A wait lasts a whole
-/// local call, so there is only one: the walks also follow the moves of the calls that are waited for.
-async fn lock_expected_directories(
-    state: &NodeState,
-    step: &mut JobStep,
-    operations: &[Operation],
-) -> Result<(), JobAborted> {
-    let get_parent = |inode| state.topology.borrow().get_parent(inode);
-    let get_pending_parent = |step: &JobStep, lock| step.get_pending_value(lock).map(|parent| Inode(parent.get()));
-    let (mut parents, mut ancestors) = (Vec::new(), Vec::new());
-    for (&Operation { inode, .. }, change) in list_changes(operations) {
-        step.yield_if_due().await?;
-        let (lock, parent) = (get_directory_lock(inode), get_parent(inode));
-        step.request_lock(lock, LockMode::Exclusive)?;
-        if change.can_remove_last_token() {
-            step.request_lock(get_token_lock(inode), LockMode::Exclusive)?;
-        }
-        let new_parent = change.placement.as_ref().map(|placement| placement.location.parent);
-        parents.extend([parent, new_parent, get_pending_parent(step, lock)].into_iter().flatten());
-        ancestors.extend(parent.and(new_parent).filter(|_| parent != new_parent));
-    }
-    for parent in parents {
-        step.yield_if_due().await?;
-        step.request_lock(get_token_lock(parent), LockMode::Shared)?;
-    }
-    let mut walked = HashSet::from_iter([Inode::ROOT]);
-    while let Some(ancestor) = ancestors.pop() {
-        if walked.insert(ancestor) {
-            step.yield_if_due().await?;
-            let lock = get_directory_lock(ancestor);
-            step.request_lock(lock, LockMode::Shared)?;
-            ancestors.extend(get_parent(ancestor).into_iter().chain(get_pending_parent(step, lock)));
-        }
-    }
-    step.wait_for_locks().await.map(drop)
-}
-
-/// Returns once an evaluation has all its locks without waiting, so that no local call can invalidate it. The locks on
-/// ancestors are then released: from now on, each local move checks its own path against the new parents.
-async fn evaluate_records(
-    state: &NodeState,
-    step: &mut JobStep,
-    records: &[(Inode, DirectoryRecord)],
-) -> Result<(TopologyChanges, Vec<DiscardedMove>), JobAborted> {
-    for (inode, _) in records.iter().filter(|(_, record)| record.tokens.is_empty()) {
-        step.request_lock(get_token_lock(*inode), LockMode::Exclusive)?;
-    }
-    step.wait_for_locks().await?;
-    loop {
-        let (changes, discarded_moves) = state.topology.borrow_mut().evaluate_merge(records);
-        let exclusive = changes.written.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive));
-        let tokens = changes.parents.iter().map(|&inode| (get_token_lock(inode), LockMode::Shared));
-        let shared = changes.ancestors.iter().map(|&inode| (get_directory_lock(inode), LockMode::Shared));
-        exclusive.chain(tokens).chain(shared).try_for_each(|(lock, mode)| step.request_lock(lock, mode))?;
-        request_union_locks(state, step, &changes)?;
-        if !step.wait_for_locks().await? {
-            for PlacementChange { inode, location, .. } in &changes.placements {
-                step.set_pending_value(get_directory_lock(*inode), NonZeroU64::new(location.parent.0));
-            }
-            step.release_shared_locks(DIRECTORY_LOCK_KIND)?;
-            return Ok((changes, discarded_moves));
-        }
-        probe!("namespace.topology_evaluated_again");
-    }
-}
-
-/// Excludes each local `mkdir` that would unite with a directory of `changes`: one of its name, in any member of its
-/// parent's union, and any in a directory whose union changes.
-fn request_union_locks(state: &NodeState, step: &mut JobStep, changes: &TopologyChanges) -> Result<(), JobAborted> {
-    let topology = state.topology.borrow();
-    let locations = changes.placements.iter().filter(|change| change.can_unite).map(|change| &change.location);
-    let creations = locations.flat_map(|Location { parent, name }| {
-        topology.get_members(parent).iter().map(|&member| get_creation_lock(member, name))
-    });
-    let tokens = changes.unions.iter().map(|change| get_token_lock(change.inode));
-    creations.chain(tokens).try_for_each(|lock| step.request_lock(lock, LockMode::Exclusive))
 }

@@ -4,10 +4,7 @@
 //! The topology leader gives an excerpt only if the call changes no other directory. Otherwise, and if the planner asks
 //! for more than the excerpt, the call is redirected to the topology leader, which plans it on the whole topology.
 //!
-//! Such a move neither locks nor waits for the ancestors of its destination. Every pending move, local or merged, states
-//! its new parent as a pending value, and a move is accepted only if no path of committed and pending parents leads from
-//! its destination to itself. So no cycle forms, whichever of them commit. A merge that has not stated its parents yet,
-//! and a call of the topology leader, instead lock the ancestors of their destinations.
+//! Such a move neither locks nor waits for the ancestors of its destination: see [`crate::pending_moves`].
 
 use std::num::NonZeroU64;
 
@@ -16,7 +13,7 @@ use pandofs_crdt::{DirectoryRecord, DirectoryState, Inode, Topology, TopologyLoc
 use pandofs_protocol::Redirect;
 use pandofs_protocol::limits::MAX_DIRECTORY_DEPTH;
 use pandofs_runtime::codec::{encode, encode_inline};
-use pandofs_runtime::{HashSet, probe};
+use pandofs_runtime::probe;
 use pandofs_store::{LockMode, PendingValues, Store};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
@@ -24,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{CallResult, Mutation};
 use crate::application::NodeState;
 use crate::locks::{get_directory_lock, get_token_lock};
+use crate::pending_moves::find_possible_ancestor;
 use crate::rows::decode_stored;
 use crate::service::Failure;
 
@@ -128,17 +126,11 @@ fn is_excerpt_sufficient(topology: &Topology, request: ExcerptRequest, pending: 
 
 /// Whether no committed or pending ancestor of `target_parent` is `directory`, needs a pin, or exceeds the depth limit.
 fn is_destination_safe(topology: &Topology, directory: Inode, target_parent: Inode, pending: &PendingValues) -> bool {
-    let (mut next_start, mut starts, mut pending_parents) = (Some(target_parent), Vec::new(), HashSet::default());
-    while let Some(start) = next_start {
-        for (ancestor, depth) in topology.list_ancestors(start).zip(1..) {
-            probe!("namespace.move_opposes_pending_move" if ancestor == directory && start != target_parent);
-            if ancestor == directory || topology.is_popped(ancestor) || depth >= MAX_DIRECTORY_DEPTH {
-                return false;
-            }
-            let Ok(parent) = pending.get_value(get_directory_lock(ancestor)) else { return false };
-            starts.extend(parent.map(|parent| Inode(parent.get())).filter(|&parent| pending_parents.insert(parent)));
-        }
-        next_start = starts.pop();
-    }
-    true
+    let get_pending_parent = |lock| pending.get_value(lock);
+    let is_obstacle =
+        |ancestor, depth| ancestor == directory || topology.is_popped(ancestor) || depth >= MAX_DIRECTORY_DEPTH;
+    let obstacle = find_possible_ancestor(topology, target_parent, get_pending_parent, is_obstacle);
+    probe!("namespace.move_opposes_pending_move"
+        if obstacle == Ok(Some(directory)) && !topology.list_ancestors(target_parent).any(|each| each == directory));
+    obstacle == Ok(None)
 }

@@ -72,6 +72,11 @@ impl JobStep {
         Ok(())
     }
 
+    /// Whether [`Self::wait_for_locks`] would wait.
+    pub fn has_requested_locks(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
     /// Waits until the job holds all requested locks. Returns false, and lets no other task run, if none was contended.
     pub async fn wait_for_locks(&mut self) -> Result<bool, JobAborted> {
         if self.requests.is_empty() {
@@ -138,11 +143,9 @@ impl JobStep {
         self.leader.transactions.borrow_mut().locks.set_pending_value(lock, self.id, value);
     }
 
-    /// The transactions that then take those locks of `kind` must check that they do not invalidate the job.
-    pub fn release_shared_locks(&mut self, kind: u8) -> Result<(), JobAborted> {
-        self.leader.touch(self.id).map_err(|_| JobAborted)?;
-        self.leader.transactions.borrow_mut().release_shared_locks(self.id, kind);
-        Ok(())
+    /// The locks for which other transactions have a pending value. It is `None` if it is unknown.
+    pub fn list_pending_values(&self) -> Vec<(LockId, Option<NonZeroU64>)> {
+        self.leader.transactions.borrow().list_pending_values(self.id)
     }
 
     /// The committed rows, without this job's writes. Read only rows whose lock the job holds, and never write to it.

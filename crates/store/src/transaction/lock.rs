@@ -24,15 +24,6 @@ impl LockList {
         Self::decode(self.0.as_flattened())
     }
 
-    /// Removes and returns the locks that are listed as shared and match `predicate`.
-    pub fn extract_shared(&mut self, predicate: impl Fn(LockId) -> bool) -> Vec<LockId> {
-        let (locks, mut extracted) = (std::mem::take(self), Vec::new());
-        for (lock, mode) in locks.iterate() {
-            if mode == LockMode::Shared && predicate(lock) { extracted.push(lock) } else { self.push(lock, mode) }
-        }
-        extracted
-    }
-
     pub fn encode(&self) -> Bytes {
         Bytes::copy_from_slice(self.0.as_flattened())
     }

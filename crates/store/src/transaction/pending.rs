@@ -11,6 +11,20 @@ use crate::{LockId, LockMode};
 #[error("the lock is held exclusively by a transaction that an earlier leader has prepared")]
 pub struct PendingValueUnknown;
 
+impl TransactionTable {
+    /// See [`crate::JobStep::list_pending_values`].
+    pub(crate) fn list_pending_values(&self, observer: TransactionId) -> Vec<(LockId, Option<NonZeroU64>)> {
+        let mut values = Vec::new();
+        for (_, participant) in self.participants.iter().filter(|&(&id, _)| id != observer) {
+            for (lock, _) in participant.locks.iterate().filter(|&(_, mode)| mode == LockMode::Exclusive) {
+                let value = self.locks.get_pending_value(lock);
+                values.extend((value.is_some() || participant.token.is_none()).then_some((lock, value)));
+            }
+        }
+        values
+    }
+}
+
 /// One transaction's access to the pending values of a shard.
 pub struct PendingValues<'a> {
     pub(crate) transactions: &'a mut TransactionTable,

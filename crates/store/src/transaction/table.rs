@@ -58,15 +58,6 @@ impl TransactionTable {
         }
     }
 
-    /// The transaction must have joined, and must not be waiting for a lock.
-    pub fn release_shared_locks(&mut self, id: TransactionId, kind: u8) {
-        let participant = self.participants.get_mut(&id).expect("the transaction has joined");
-        let is_shared = |lock| matches!(self.locks.get_holders(lock), Some((LockMode::Shared, _)));
-        for lock in participant.locks.extract_shared(|lock| lock.get_kind() == kind && is_shared(lock)) {
-            self.locks.release(lock, id);
-        }
-    }
-
     pub fn remove(&mut self, id: TransactionId) {
         self.release_locks(id);
         self.participants.remove(&id);

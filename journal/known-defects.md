@@ -92,10 +92,11 @@ failed job was not chosen: it would delay every first retry. The simulator now f
 
 Seed 54235 at `3ab68b8`. [United directories](directory-union.md#pins-of-collection) has the cause and the fix.
 
-## Open: overload can look like an outage
+## Overload looked like an outage
 
-With two clusters on four cores at a load above 100, 0.2.0 failed 10,752 of 500,000 calls and 0.1.0 failed 9. No answer was wrong. The
-suspect is the refusal period of `transport/src/outage.rs`, in which one call that times out fails the others. That is not confirmed.
+With two clusters on four cores at a load above 100, 0.2.0 failed 10,752 of 500,000 calls and 0.1.0 failed 9. No answer was wrong. A
+simulation with disks that take 2 s confirmed the suspect: one call that timed out started a [refusal period](refusal-time.md), which
+failed the calls of every shard that had not answered within the last second. The run under starvation was not repeated.
 
 ## Left
 

@@ -16,8 +16,10 @@ each. The mount cannot see how long a request has waited in the kernel.
 | Fail only the shard that timed out, and give others 1 s | A queue that touches k silent shards takes k seconds |
 | A refusal period with an allowance that halves at each failure | Chosen. All waits of a period add up to at most 2 s, for any number of calls, shards and chunk nodes |
 
-Calls that are already waiting when a period starts get the allowance too. A target that has answered within the last second is
-exempt, so a slow but working shard is not cut short. A call that runs out of its allowance never starts a period: otherwise a busy
+Calls that are already waiting when a period starts get the allowance too. A target that has answered within the last 10 s is
+exempt, so an overloaded shard is not cut short. The first value was 1 s, which a starved shard often exceeds. With 10 s, a failed call can
+precede its target's silence, so the period then starts later, and an exempt call ends once its target is silent. A target that the client
+has not used for 10 s still gets only the allowance: nothing tells it from one without a quorum in that time. A call that runs out of its allowance never starts a period: otherwise a busy
 mount could keep a shard with slow disks failing for ever.
 
 The price is that a call which starts late in an outage fails with the first one, where it might have outlasted the outage.

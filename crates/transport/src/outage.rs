@@ -4,9 +4,12 @@
 //! tell how long a call's originator has already waited. If each call had its own timeout, the waits would add up.
 //!
 //! So the first call that fails for lack of a quorum starts a *refusal period*, in which those queues drain. A call to a
-//! target that has failed in the period fails at once. A call to any other target gets the period's *allowance*, unless
-//! that target is answering other calls. Each failure halves the allowance, so all waits of a period add up to at most
-//! four times its first value. The period ends with the queues, when no call has been refused for [`QUIET_TIME`].
+//! target that has failed in the period fails at once. A call to any other target gets the period's *allowance*. Each
+//! failure halves the allowance, so all waits of a period add up to at most four times its first value. The period ends
+//! with the queues, when no call has been refused for [`QUIET_TIME`].
+//!
+//! An overloaded target answers late, and one without a quorum not at all. So only a target that has been *silent* for
+//! [`SILENCE_TIMEOUT`] starts a period, or has its calls ended by one.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -23,8 +26,8 @@ const FIRST_ALLOWANCE: Duration = Duration::from_millis(500);
 const QUIET_TIME: Duration = Duration::from_millis(200);
 /// A client that repeats its calls without a pause would otherwise never wait for a slow target again.
 const MAX_PERIOD_LENGTH: Duration = Duration::from_secs(3);
-/// A target that has answered within this time is not suspected of having lost its quorum.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// With the waits of a period, this stays below the 15 s within which a write without a quorum is refused.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The silent targets are forgotten when so many are recorded.
 const MAX_TARGET_COUNT: usize = 1 << 14;
 
@@ -72,30 +75,33 @@ impl OutageDetector {
     /// or keeps it from starting. After a failure, the future from `create_probe` runs in the background, and should
     /// complete when `target` is reachable again.
     pub async fn run_call<T, P: Future<Output = ()> + 'static>(
-        &self,
+        self: &Rc<Self>,
         target: Target,
         call: impl Future<Output = Option<T>>,
         create_probe: impl FnOnce() -> P,
     ) -> Option<T> {
         let start = self.runtime.get_monotonic_time();
-        let period =
-            match self.find_period().filter(|period| period.recovery_times.borrow().get(&target) == Some(&None)) {
-                Some(period) => {
-                    probe!("transport.call_refused_at_once");
-                    // A caller that retries at once must not starve the event loop.
-                    self.runtime.yield_now().await;
-                    return self.record_refusal(&period);
+        let has_failed = |period: &Rc<Period>| period.recovery_times.borrow().get(&target) == Some(&None);
+        let period = match self.find_period().filter(|period| has_failed(period) && self.is_silent(target)) {
+            Some(period) => {
+                probe!("transport.call_refused_at_once");
+                // A caller that retries at once must not starve the event loop.
+                self.runtime.yield_now().await;
+                return self.record_refusal(&period);
+            }
+            None => match select(pin!(call), pin!(self.wait_for_expiry(target))).await {
+                Either::Left((Some(output), _)) => {
+                    self.record_answer(target);
+                    return Some(output);
                 }
-                None => match select(pin!(call), pin!(self.wait_for_expiry(target))).await {
-                    Either::Left((Some(output), _)) => {
-                        self.record_answer(target);
-                        return Some(output);
-                    }
-                    Either::Left((None, _)) if !self.is_silent(target) => return None,
-                    Either::Left((None, _)) => self.find_period().unwrap_or_else(|| self.start_period()),
-                    Either::Right((period, _)) => period,
-                },
-            };
+                Either::Left((None, _)) if !self.is_silent(target) => {
+                    self.runtime.spawn(self.clone().start_period_if_silent(target));
+                    return None;
+                }
+                Either::Left((None, _)) => self.find_or_start_period(),
+                Either::Right((period, _)) => period,
+            },
+        };
         let is_first_failure = !period.recovery_times.borrow().contains_key(&target);
         period.recovery_times.borrow_mut().entry(target).or_default().take_if(|recovery_time| *recovery_time <= start);
         if is_first_failure {
@@ -109,23 +115,34 @@ impl OutageDetector {
         self.record_refusal(&period)
     }
 
-    /// Completes when a call to `target` has used up its allowance in a period.
-    async fn wait_for_expiry(&self, target: Target) -> Rc<Period> {
-        loop {
-            let Some(period) = self.find_period() else {
-                self.call_refused.notified().await;
-                continue;
-            };
-            let allowance = period.allowance.get();
-            self.runtime.sleep(allowance).await;
-            if self.is_silent(target) {
-                // Another call can have started a period meanwhile.
-                let period = self.period.borrow().clone().unwrap_or(period);
-                period.allowance.update(|current| current.min(allowance / 2));
-                return period;
-            }
-            self.runtime.sleep(SILENCE_TIMEOUT).await;
+    /// The calls that were queued behind a failed one must not each wait for their own timeout.
+    async fn start_period_if_silent(self: Rc<Self>, target: Target) {
+        self.runtime.sleep(self.get_time_until_silent(target)).await;
+        if self.is_silent(target) {
+            self.record_refusal::<()>(&self.find_or_start_period());
         }
+    }
+
+    /// Completes when a call to `target` has used up its allowance in a period, and `target` is silent.
+    async fn wait_for_expiry(&self, target: Target) -> Rc<Period> {
+        let period = loop {
+            match self.find_period() {
+                Some(period) => break period,
+                None => self.call_refused.notified().await,
+            }
+        };
+        let allowance = period.allowance.get();
+        self.runtime.sleep(allowance).await;
+        if self.is_silent(target) {
+            // Another call can have started a period meanwhile.
+            let period = self.period.borrow().clone().unwrap_or(period);
+            period.allowance.update(|current| current.min(allowance / 2));
+            return period;
+        }
+        while !self.is_silent(target) {
+            self.runtime.sleep(self.get_time_until_silent(target)).await;
+        }
+        self.find_or_start_period()
     }
 
     fn find_period(&self) -> Option<Rc<Period>> {
@@ -134,7 +151,10 @@ impl OutageDetector {
         (now < period.max_end.min(period.last_refusal.get() + QUIET_TIME)).then_some(period)
     }
 
-    fn start_period(&self) -> Rc<Period> {
+    fn find_or_start_period(&self) -> Rc<Period> {
+        if let Some(period) = self.find_period() {
+            return period;
+        }
         let now = self.runtime.get_monotonic_time();
         let period = Period {
             max_end: now + MAX_PERIOD_LENGTH,
@@ -158,8 +178,12 @@ impl OutageDetector {
         }
     }
 
+    fn get_time_until_silent(&self, target: Target) -> Duration {
+        let silence_start = self.last_answers.borrow().get(&target).map(|&time| time + SILENCE_TIMEOUT);
+        silence_start.unwrap_or_default().saturating_sub(self.runtime.get_monotonic_time())
+    }
+
     fn is_silent(&self, target: Target) -> bool {
-        let now = self.runtime.get_monotonic_time();
-        self.last_answers.borrow().get(&target).is_none_or(|&time| now >= time + SILENCE_TIMEOUT)
+        self.get_time_until_silent(target).is_zero()
     }
 }

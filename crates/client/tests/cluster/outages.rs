@@ -1,14 +1,16 @@
 //! The time until a refusal, for calls that queue behind each other as they do for the kernel's locks.
 
+use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::{join, join_all, poll_immediate};
 use pandofs_client::{AttributeChanges, Client, Credentials, Error, FileTime, Inode, OpenOptions, TimeUpdate};
 use pandofs_protocol::ShardMap;
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_transport::{Layout, NodeId, ShardId};
+use pandofs_transport::{Layout, NodeId, OutageDetector, ShardId, Target};
 use tokio::sync::Mutex;
 
 use crate::fixture::AUSTIN;
@@ -36,6 +38,16 @@ async fn start_site(simulation: &Simulation, node_count: u16) -> (std::rc::Rc<Si
         directories.push(client.create_directories(format!("{index}").as_bytes(), 0o755).await.unwrap());
     }
     (cluster, client, directories)
+}
+
+/// Kills two nodes of the first directory's shard. Returns a directory whose shard has lost no node, and its nodes.
+fn stop_first_shard(cluster: &SimulatedCluster, directories: &[Inode]) -> (Inode, [u16; 3]) {
+    let (map, shards) = (cluster.get_map(AUSTIN), ShardMap::new(&cluster.layout));
+    let list_nodes = |directory| map.get_placement(shards.get_home_shard(directory)).list_voters();
+    let down = &list_nodes(directories[0])[..2];
+    down.iter().for_each(|&index| cluster.kill_node(NodeId { site: AUSTIN, index }));
+    let mut placements = directories.iter().map(|&directory| (directory, list_nodes(directory)));
+    placements.find(|(_, nodes)| !nodes.iter().any(|index| down.contains(index))).unwrap()
 }
 
 #[test]
@@ -92,14 +104,7 @@ fn a_call_that_starts_late_in_an_outage_fails_with_the_first() {
 fn a_shard_without_a_quorum_fails_no_call_of_another() {
     Simulation::run(2, async |simulation| {
         let (cluster, client, directories) = start_site(simulation, 6).await;
-        let (map, shards) = (cluster.get_map(AUSTIN), ShardMap::new(&cluster.layout));
-        let list_nodes = |shard: ShardId| map.get_placement(shard).list_voters();
-        let down = &list_nodes(shards.get_home_shard(directories[0]))[..2];
-        let is_unaffected = |directory: &&Inode| {
-            !list_nodes(shards.get_home_shard(**directory)).iter().any(|index| down.contains(index))
-        };
-        let unaffected = *directories.iter().find(is_unaffected).unwrap();
-        down.iter().for_each(|&index| cluster.kill_node(NodeId { site: AUSTIN, index }));
+        let (unaffected, _) = stop_first_shard(&cluster, &directories);
         for round in 0..100 {
             let name = format!("{round}");
             client.create_file(directories[0], name.as_bytes(), 0o644, b"").await.unwrap_err();
@@ -158,4 +163,52 @@ fn a_create_that_has_taken_effect_succeeds() {
         [0, 1, 2].into_iter().for_each(|index| cluster.kill_node(NodeId { site: AUSTIN, index }));
         create.await.unwrap();
     });
+}
+
+/// Each answer takes seconds, as on overloaded nodes, while the calls of another shard time out.
+#[test]
+fn a_call_that_times_out_fails_no_call_of_a_slow_shard() {
+    for seed in select_seeds(0..3) {
+        Simulation::run(seed, async |simulation| {
+            let (cluster, client, directories) = start_site(simulation, 6).await;
+            let (slow_directory, slow_nodes) = stop_first_shard(&cluster, &directories);
+            client.create_file(slow_directory, b"first", 0o644, b"").await.unwrap();
+            for index in slow_nodes {
+                cluster.get_process(NodeId { site: AUSTIN, index }).set_blocking_delay(2 * SECOND);
+            }
+            let end_time = simulation.get_time() + 60 * SECOND;
+            let create_files = async |directory, should_succeed| {
+                while simulation.get_time() < end_time {
+                    let name = format!("{:?}", simulation.get_time());
+                    let result = client.create_file(directory, name.as_bytes(), 0o644, b"").await;
+                    assert_eq!(result.is_ok(), should_succeed, "{name}: {result:?}");
+                    simulation.sleep(SECOND / 10).await;
+                }
+            };
+            join(create_files(directories[0], false), create_files(slow_directory, true)).await;
+        });
+    }
+}
+
+/// The first call fails while its shard is not yet suspected, because that has answered a later call.
+#[test]
+fn queued_calls_are_refused_in_time_if_the_first_started_before_the_outage() {
+    for lead_seconds in 1..12 {
+        Simulation::run(4, async |simulation| {
+            let (detector, lead) = (OutageDetector::new(simulation.get_runtime()), lead_seconds * SECOND);
+            let make_call = async |shard, duration, output| {
+                let call = simulation.sleep(duration).map(|()| output);
+                detector.run_call(Target::Shard { shard: ShardId(shard), kind: 0 }, call, pending).await
+            };
+            let outage_start = simulation.get_time() + lead;
+            let queued_calls = async {
+                for index in 0..100 {
+                    assert_eq!(make_call(index % 10, 12 * SECOND, None).await, None);
+                }
+            };
+            join(queued_calls, join_all((0..10).map(|shard| make_call(shard, lead, Some(()))))).await;
+            let elapsed = simulation.get_time() - outage_start;
+            assert!(elapsed <= REFUSAL_TIMEOUT, "the last call was refused after {elapsed:?}");
+        });
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pandofs_transport::{NodeId, Plane, SiteId};
+use pandofs_transport::{NodeId, Plane, Service, SiteId};
 
 /// The headers of the frame, TLS, TCP and IP.
 const MESSAGE_OVERHEAD_BYTES: u64 = 90;
@@ -99,6 +99,7 @@ pub(crate) struct Links {
     pub wan_megabits_per_second: Option<u32>,
     /// Keyed by source and destination.
     pub wan_queues: BTreeMap<(SiteId, SiteId), WanQueue>,
+    pub message_counts: BTreeMap<Service, u64>,
 }
 
 impl Default for Links {
@@ -111,6 +112,7 @@ impl Default for Links {
             drops_wan_file_data: false,
             wan_megabits_per_second: None,
             wan_queues: BTreeMap::new(),
+            message_counts: BTreeMap::new(),
         }
     }
 }
@@ -146,6 +148,10 @@ impl Links {
         queue.traffic.max_queueing_delay = queue.traffic.max_queueing_delay.max(queue.idle_time.saturating_sub(now));
         queue.idle_time = queue.idle_time.max(now) + Duration::from_nanos(transmission_nanoseconds);
         queue.idle_time
+    }
+
+    pub fn count_message(&mut self, source: Endpoint, destination: Endpoint, service: Service) {
+        *self.message_counts.entry(service).or_default() += u64::from(!is_loopback(source, destination));
     }
 
     pub fn is_dropped(&self, source: Endpoint, destination: Endpoint, plane: Plane) -> bool {

@@ -142,9 +142,9 @@ impl Process {
     ) {
         self.0.world.executor.record_trace((payload.len() as u64) << 8 | service as u64);
         let caller = self.clone();
-        self.transmit(&callee.clone(), connection, payload.len(), move || {
+        self.transmit(&callee.clone(), connection, service, payload.len(), move || {
             let handler = callee.0.handlers.borrow().get(&(connection.callee_loop_index, service)).cloned();
-            let mut reply_path = ReplyPath { caller, callee, connection, sender };
+            let mut reply_path = ReplyPath { caller, callee, connection, service, sender };
             let Some(handler) = handler else { return reply_path.send_reply(Err(CallError::NotSent)) };
             let caller = Caller { role: reply_path.caller.0.role };
             reply_path.caller.duplicate_request(&reply_path.callee, &handler, &payload);
@@ -169,11 +169,13 @@ impl Process {
         &self,
         receiver: &Process,
         connection: Connection,
+        service: Service,
         payload_bytes: usize,
         deliver: impl FnOnce() + 'static,
     ) {
         let (world, source, destination) = (self.0.world.clone(), self.0.endpoint, receiver.0.endpoint);
         let executor = &self.0.world.executor;
+        world.links.borrow_mut().count_message(source, destination, service);
         let conditions = world.links.borrow().get_conditions(source, destination);
         let is_lost = executor.borrow_random().generate_bool(conditions.loss_probability)
             || world.links.borrow().is_dropped(source, destination, connection.plane);
@@ -207,6 +209,7 @@ struct ReplyPath {
     caller: Process,
     callee: Process,
     connection: Connection,
+    service: Service,
     sender: Option<oneshot::Sender<Reply>>,
 }
 
@@ -219,7 +222,8 @@ impl ReplyPath {
             reply => reply,
         };
         let payload_bytes = reply.as_ref().map_or(0, Bytes::len);
-        self.callee.transmit(&self.caller, self.connection, payload_bytes, move || drop(sender.send(reply)));
+        self.callee
+            .transmit(&self.caller, self.connection, self.service, payload_bytes, move || drop(sender.send(reply)));
     }
 }
 

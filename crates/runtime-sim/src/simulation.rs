@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use pandofs_runtime::SharedRuntime;
-use pandofs_transport::{NodeId, Role, SiteId};
+use pandofs_transport::{NodeId, Role, Service, SiteId};
 
 use crate::executor::Executor;
 use crate::links::Links;
@@ -190,6 +190,11 @@ impl Simulation {
         std::mem::take(
             &mut self.0.world.links.borrow_mut().wan_queues.entry((source, destination)).or_default().traffic,
         )
+    }
+
+    /// The requests and replies that have passed between two processes since the last call.
+    pub fn take_message_counts(&self) -> BTreeMap<Service, u64> {
+        std::mem::take(&mut self.0.world.links.borrow_mut().message_counts)
     }
 
     /// Drops the messages from `source` to `destination`, in that direction only.

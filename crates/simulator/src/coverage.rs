@@ -14,6 +14,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("client.session_lost", 200),
     ("client.value_recalled", 200),
     ("consensus.append_dropped", 200),
+    ("consensus.append_hedged", 200),
     ("consensus.checkpoint_recovered", 200),
     ("consensus.damaged_table_rebuilt", 200),
     ("consensus.leader_exit_detected", 200),

@@ -22,7 +22,7 @@ impl Consensus {
     pub(super) async fn run_turns(self: Rc<Self>, state_machine: Rc<dyn StateMachine>) {
         let mut is_deferring = false;
         loop {
-            self.turn_scheduled.notified().await;
+            self.wait_for_turn().await;
             self.router.runtime.yield_now().await;
             if self.has_failed() {
                 break;
@@ -49,6 +49,13 @@ impl Consensus {
         self.failed.notify_waiters();
     }
 
+    async fn wait_for_turn(&self) {
+        let hedge_time = self.node.borrow().groups.iter().filter_map(|group| group.deferral.find_hedge_time()).min();
+        let Some(hedge_time) = hedge_time else { return self.turn_scheduled.notified().await };
+        let timeout = hedge_time.saturating_sub(self.router.runtime.get_monotonic_time());
+        let _ = self.router.runtime.run_with_timeout(timeout, self.turn_scheduled.notified()).await;
+    }
+
     /// Returns whether it has sent a packet.
     fn flush_node(self: &Rc<Self>, node: &mut Node, is_tick: bool) -> bool {
         let map = self.router.membership.get_map(self.site);
@@ -63,9 +70,9 @@ impl Consensus {
         if node.groups.iter().any(Group::has_due_proposals) && self.admit_batch(&self.pacing.last_append_time) {
             node.groups.iter_mut().for_each(Group::append_queued_proposals);
         }
-        let mut transfers = Vec::new();
+        let (now, mut transfers) = (self.router.runtime.get_monotonic_time(), Vec::new());
         for group in &mut node.groups {
-            group.flush_output(&mut node.wal, &mut node.peers, &mut transfers);
+            group.flush_output(now, &mut node.wal, &mut node.peers, &mut transfers);
         }
         if let Some(checkpoint) = node.start_checkpoint() {
             self.spawn_task(self.clone().await_checkpoint(checkpoint), |node, result| match result {

@@ -22,6 +22,7 @@ impl Group {
     pub fn handle_new_session(&mut self, node_index: u16, peers: &Peers) {
         let Some(id) = self.find_peer_id(node_index) else { return };
         self.raft.msgs.retain(|message| message.to != id);
+        self.release_deferred_messages();
         self.outbox.retain(|(to, _)| *to != id);
         if self.is_raft_leader() {
             self.reset_follower(id);

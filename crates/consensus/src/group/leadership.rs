@@ -147,6 +147,10 @@ impl Group {
         }
     }
 
+    pub(super) fn find_unconfirmed_round(&self) -> Option<u64> {
+        self.leadership.as_ref()?.barrier.get_unconfirmed_round()
+    }
+
     fn request_confirmation(&mut self, round: u64) {
         for id in self.list_peer_ids() {
             self.send_message(id, self.raft.term, Body::BarrierRequest { round });
@@ -202,7 +206,7 @@ impl Group {
             Some(handover) => handover.elapsed_ticks += 1,
             None => leadership.handover = target.map(|target| Handover { target, elapsed_ticks: 0 }),
         }
-        if let Some(round) = leadership.barrier.get_unconfirmed_round() {
+        if let Some(round) = self.find_unconfirmed_round() {
             self.request_confirmation(round);
         }
     }

@@ -8,6 +8,7 @@ mod accepted_loss;
 mod admission;
 mod barrier;
 mod damage;
+mod deferral;
 mod followers;
 mod input;
 mod install;
@@ -23,9 +24,11 @@ mod witness;
 
 use std::collections::VecDeque;
 use std::mem;
+use std::time::Duration;
 
 use admission::Admission;
 use bytes::Bytes;
+use deferral::Deferral;
 use followers::Follower;
 use install::Install;
 use leadership::Leadership;
@@ -109,6 +112,7 @@ pub struct Group {
     leadership: Option<Leadership>,
     /// By rank. Meaningful while Raft is the leader.
     followers: [Follower; REPLICA_COUNT + 1],
+    pub deferral: Deferral,
     install: Option<Install>,
     /// From the start of a snapshot until this replica has all committed entries. The leader may have trimmed those after
     /// the snapshot, and then sends another one.
@@ -204,6 +208,7 @@ impl Group {
             write_ticks: 0,
             leadership: None,
             followers: Default::default(),
+            deferral: Deferral::default(),
             install: None,
             is_rebuilding: false,
             checkpointed_index: applied.index,
@@ -352,7 +357,7 @@ impl Group {
     }
 
     /// Moves the changes since the last turn to `wal`, the messages to `peers`, and new snapshots to `transfers`.
-    pub fn flush_output(&mut self, wal: &mut Wal, peers: &mut Peers, transfers: &mut Vec<Transfer>) {
+    pub fn flush_output(&mut self, now: Duration, wal: &mut Wal, peers: &mut Peers, transfers: &mut Vec<Transfer>) {
         self.flush_leadership();
         self.promote_if_caught_up();
         self.verify_if_caught_up();
@@ -379,6 +384,7 @@ impl Group {
             }
         }
         self.raft.msgs = raft_messages;
+        self.defer_messages(now);
         let request_position = if self.is_verified() { 0 } else { self.recorded_position };
         for (to, message) in self.outbox.drain(..) {
             let position = if message.requires_durability() { self.recorded_position } else { 0 };

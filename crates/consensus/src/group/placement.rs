@@ -74,6 +74,7 @@ impl Group {
             _ => previous.replicas[get_rank(id)] != placement.replicas[get_rank(id)],
         };
         self.raft.msgs.retain(|message| !is_replaced(message.to));
+        self.release_deferred_messages();
         self.outbox.retain(|(to, _)| !is_replaced(*to));
         if self.raft.id != get_id(rank) {
             self.change_id(get_id(rank));

@@ -53,7 +53,7 @@ impl Replica {
             &Peers::new(0),
             Message { shard: SHARD, generation: 0, term, body: Body::Append { previous, commit_index, entries } },
         );
-        self.group.flush_output(&mut self.wal, &mut Peers::new(0), &mut Vec::new());
+        self.group.flush_output(Default::default(), &mut self.wal, &mut Peers::new(0), &mut Vec::new());
         while let Some(event) = self.group.take_event(true) {
             if let Event::Apply(_) = event {
                 self.group.table.insert([self.group.applied.index as u8], []);
@@ -180,7 +180,7 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
                 }
                 3..12 => {
                     group.append_queued_proposals();
-                    group.flush_output(&mut wal, &mut Peers::new(0), &mut Vec::new());
+                    group.flush_output(Default::default(), &mut wal, &mut Peers::new(0), &mut Vec::new());
                     while let Some(event) = group.take_event(true) {
                         leadership_count += u32::from(matches!(event, Event::StartLeading(_)));
                     }

@@ -70,7 +70,7 @@ impl Group {
     }
 
     /// The rank holder that is neither this replica nor `peer_id`.
-    fn get_third_id(&self, peer_id: u64) -> u64 {
+    pub(super) fn get_third_id(&self, peer_id: u64) -> u64 {
         self.list_peer_ids().find(|&id| id != peer_id).expect("a replica has two peers")
     }
 

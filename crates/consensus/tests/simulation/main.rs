@@ -1,6 +1,7 @@
 //! Tests of whole sites on the deterministic simulator.
 
 mod cluster;
+mod deferral;
 mod machine;
 mod moves;
 mod random_faults;

@@ -53,3 +53,30 @@ not cover `echo header > f; cat body >> f`.
 Restoring by path can reveal a private file to whoever made its replacement. The old owner therefore returns with the content, and the
 mode is the intersection of both. That first missed a readable file in a private directory that is swapped for a public one, or
 from which the file is moved. Former directories are often purged by then, so such content returns with its owner's bits only.
+
+## Files that move after the lost write
+
+Recovery looked only at a file's present path. So `cp big t; mv t f` at the lost site and `mv f g` at a survivor left `g` empty.
+The other survivors had recorded that rename, but with two sites nobody had.
+
+| Option | Result |
+|---|---|
+| Read the former names from the inbox | The `Create` of an empty file is trimmed before its `Write` arrives, and a survivor's rename is not there |
+| Log the location of every remote create | One more displacement for each create, at every site |
+| Log every local rename and unlink | One more row for the commonest mutations |
+| Log a local departure if it moves a directory, or concerns something that another site wrote and that is not released | Chosen. Recovery rebuilds each former path from the departures of the file and of its ancestors |
+
+Using every former path is wrong: after `write t; mv t a; write t; mv t b`, a new `b` would get the content of `a`. That history
+equals `write f; mv f f~; write f; mv f g` up to names, so no rule serves both. A survivor's move is undone in any case, which
+gives the same tree as if retirement had come first. The writer's own move is undone only if the earlier file was deleted by then.
+
+The first version assumed that a former parent can still be looked up. It is purged within seconds while only file data lags.
+
+## Content that no path leads to
+
+The documented gap of symbolic links was a small part of a kind: `gzip f`, `tar cf x d; rm -r d` and a log's `copytruncate` all
+destroy complete content whose only successor is lost. It was retained, but nothing brought it back. Undoing those deletions in place would revive files that users
+meant to delete, so retirement copies them to a private directory. It selects a version if the time of a lost write lies within its
+lifetime. A selected version that is itself incomplete adds its own time.
+
+The limit of 30 s for an absent path stays. The deletion then depended on nothing that is missing, and every site had shown its result.

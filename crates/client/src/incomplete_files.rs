@@ -7,11 +7,11 @@ use std::slice;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
-use pandofs_protocol::{Call, PendingFile, VersionId};
+use pandofs_protocol::{Call, Location, PendingFile, VersionId};
 use pandofs_transport::{ShardId, SiteId};
 
+use crate::displacements::ignore_inaccessible;
 use crate::error::expect_reply;
-use crate::fallback::ignore_inaccessible;
 use crate::{AccessMask, Client, Error, FileKind, FileTime, Inode, PathComponent};
 
 const FILE_CONCURRENCY: usize = 32;
@@ -27,6 +27,8 @@ pub struct IncompleteFile {
     pub(crate) parent: Inode,
     pub(crate) ancestors: Vec<PathComponent>,
     pub(crate) name: Bytes,
+    /// The hard links besides `name`.
+    pub(crate) other_links: Vec<Location>,
     /// The files of which it is or was a conflict copy.
     sources: BTreeSet<Inode>,
 }
@@ -76,7 +78,7 @@ impl Client {
     /// `None` if this site holds all data of the regular file `name` in `parent`.
     pub async fn get_incomplete_file(&self, parent: Inode, name: &[u8]) -> Result<Option<IncompleteFile>, Error> {
         let (inode, ancestors) = (self.lookup_entry(parent, name).await?.inode, self.get_path(parent).await?);
-        let file = self.check_file(inode, ancestors, BTreeSet::new(), &[self.get_site()]).await?;
+        let file = self.check_file(inode, ancestors, &[self.get_site()]).await?;
         // The file can have other names.
         Ok(file.map(|file| IncompleteFile { parent, name: Bytes::copy_from_slice(name), ..file }))
     }
@@ -106,7 +108,7 @@ impl Client {
         holders: &[SiteId],
     ) -> Result<Vec<IncompleteFile>, Error> {
         let (mut paths, mut candidates) = (BTreeMap::new(), BTreeMap::new());
-        for PendingFile { inode, source, parent } in self.list_pending_files(shard).await? {
+        for PendingFile { inode, source, parent, other_links } in self.list_pending_files(shard).await? {
             if let Entry::Vacant(entry) = paths.entry(parent) {
                 let is_selected = |path: &Vec<PathComponent>| {
                     path.iter().all(|component| !component.name.is_empty())
@@ -118,11 +120,16 @@ impl Client {
                 entry.insert(path.filter(|_| can_list));
             }
             if let Some(path) = &paths[&parent] {
-                candidates.entry(inode).or_insert_with(|| (path.clone(), BTreeSet::new())).1.insert(source);
+                candidates
+                    .entry(inode)
+                    .or_insert_with(|| (path.clone(), BTreeSet::new(), other_links))
+                    .1
+                    .insert(source);
             }
         }
-        let check_file = async |(inode, (ancestors, sources))| {
-            ignore_inaccessible(self.check_file(inode, ancestors, sources, holders).await).map(Option::flatten)
+        let check_file = async |(inode, (ancestors, sources, other_links))| {
+            let file = ignore_inaccessible(self.check_file(inode, ancestors, holders).await)?.flatten();
+            Ok(file.map(|file| IncompleteFile { sources, other_links, ..file }))
         };
         let files = stream::iter(candidates).map(check_file).buffered(FILE_CONCURRENCY);
         files.try_filter_map(async |file| Ok(file)).try_collect().await
@@ -146,7 +153,6 @@ impl Client {
         &self,
         inode: Inode,
         ancestors: Vec<PathComponent>,
-        sources: BTreeSet<Inode>,
         holders: &[SiteId],
     ) -> Result<Option<IncompleteFile>, Error> {
         let file = self.fetch_file(inode, AccessMask::READ, false).await?;
@@ -166,7 +172,8 @@ impl Client {
             parent: location.parent,
             ancestors,
             name: location.name,
-            sources,
+            other_links: Vec::new(),
+            sources: BTreeSet::new(),
         }))
     }
 }

@@ -7,24 +7,26 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pandofs_chunks::Manifest;
 use pandofs_progress::{
     Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, get_site_position, list_active_sites, wait_for_merges,
     wait_for_replication,
 };
 use pandofs_protocol::limits::MAX_NAME_BYTES;
-use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, NewFile, Ownership};
+use pandofs_protocol::{Call, Commit, CommitOutcome, DisplacedVersion, NewContent, NewFile, Ownership};
 use pandofs_transport::{ShardRouter, SiteId};
 use pandofs_types::VersionVector;
 
+use crate::displacements::ignore_inaccessible;
 use crate::error::expect_reply;
-use crate::fallback::{CompleteVersion, Fallback, ignore_inaccessible};
+use crate::fallback::{CompleteVersion, Fallback};
 use crate::incomplete_files::{IncompleteFile, join_path};
 use crate::{
     AccessMask, AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate,
 };
 
-const FILE_CONCURRENCY: usize = 32;
+pub(crate) const FILE_CONCURRENCY: usize = 32;
 /// The files whose fallbacks are looked up together.
 const BATCH_SIZE: usize = 4096;
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,11 +40,11 @@ pub struct LostFile {
     /// The size and mtime of the version that the file has now. `None` if no version with content was complete, so that
     /// the file is empty.
     pub fallback: Option<(u64, FileTime)>,
-    /// A new file with a second complete version, if the path and the inode had different ones.
-    pub alternative_path: Option<Bytes>,
+    /// New files with the other complete versions, if the inode and its paths had different ones.
+    pub alternative_paths: Vec<Bytes>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecoveryError {
     #[error("no site is left")]
     NoSurvivor,
@@ -50,16 +52,20 @@ pub enum RecoveryError {
     Replication(#[from] SyncError),
     #[error("cannot restore the lost files: {0}")]
     Restoration(#[from] Error),
+    #[error("/{0} exists, and is not a directory that only root can access; rename it")]
+    DirectoryNameTaken(String),
 }
 
 /// Follows [`pandofs_progress::retire_sites`], which returned `retirements`. Calls `report` for each file that it
 /// changes, and returns when all survivors hold all data. Needs an administrator's certificate.
+///
+/// Returns the names of the directories in the root that hold what the lost sites displaced after a lost write.
 pub async fn recover_lost_files(
     router: &Rc<ShardRouter>,
     retirements: &[Retirement],
     timeout: Duration,
     report: impl Fn(LostFile),
-) -> Result<(), RecoveryError> {
+) -> Result<Vec<String>, RecoveryError> {
     let deadline = router.runtime.get_monotonic_time().saturating_add(timeout);
     let mut survivors = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
     survivors.retain(|&site| retirements.iter().all(|retirement| retirement.site != site));
@@ -67,12 +73,14 @@ pub async fn recover_lost_files(
     // A later round finds the lost versions that survivors had meanwhile moved to other files.
     let run_round = async || {
         check_positions(router, &survivors, retirements, |position| &position.merged).await?;
-        client.restore_files(&survivors, &report).await?;
+        client.restore_files(&survivors, retirements, &report).await?;
         check_positions(router, &survivors, retirements, |position| &position.complete).await?;
-        Ok(wait_for_replication(router, &survivors, &survivors, ROUND_TIMEOUT).await?)
+        wait_for_replication(router, &survivors, &survivors, ROUND_TIMEOUT).await?;
+        Ok(client.list_lost_and_found(retirements).await?)
     };
     loop {
         match run_round().await {
+            result @ Err(RecoveryError::DirectoryNameTaken(_)) => return result,
             Err(_) if router.runtime.get_monotonic_time() < deadline => router.runtime.sleep(ROUND_INTERVAL).await,
             result => return result,
         }
@@ -96,25 +104,40 @@ async fn check_positions(
 }
 
 impl Client {
-    async fn restore_files(&self, survivors: &[SiteId], report: impl Fn(LostFile)) -> Result<(), RecoveryError> {
+    async fn restore_files(
+        &self,
+        survivors: &[SiteId],
+        retirements: &[Retirement],
+        report: impl Fn(LostFile),
+    ) -> Result<(), RecoveryError> {
         let router = self.get_router();
         let site_clients =
             Vec::from_iter(survivors.iter().map(|&site| Client::new(router.clone(), site, Credentials::ROOT)));
+        let mut files = Vec::new();
         for shard in router.layout.list_shards() {
-            for files in self.list_shard_files(shard, Inode::ROOT, survivors).await?.chunks(BATCH_SIZE) {
-                // A survivor frees the data that it has overwritten. Once that write is merged here, the commit is refused.
-                wait_for_merges(router, survivors, self.get_site(), ROUND_TIMEOUT).await?;
-                let history = self.load_history(files, &site_clients).await?;
-                let restore_file = async |file| {
-                    let fallback = self.find_fallback(file, &history, survivors).await?;
-                    self.restore_file(file, fallback).await.map(|file| file.into_iter().for_each(&report))
-                };
-                // An error must not cancel the other files, whose changes would go unreported.
-                let results = stream::iter(files).map(restore_file).buffer_unordered(FILE_CONCURRENCY);
-                results.fold(Ok(()), async |outcome, result| outcome.and(result)).await?;
-            }
+            files.extend(self.list_shard_files(shard, Inode::ROOT, survivors).await?);
         }
-        Ok(())
+        if files.is_empty() {
+            return Ok(());
+        }
+        // A survivor frees the data that it has overwritten. Once that write is merged here, the commit is refused.
+        wait_for_merges(router, survivors, self.get_site(), ROUND_TIMEOUT).await?;
+        let mut fallbacks = Vec::new();
+        for files in files.chunks(BATCH_SIZE) {
+            let history = self.load_history(files, &site_clients).await?;
+            let results = stream::iter(files).map(|file| self.find_fallback(file, &history, survivors));
+            fallbacks.extend(results.buffered(FILE_CONCURRENCY).try_collect::<Vec<_>>().await?);
+        }
+        // This comes first, because a restored file no longer shows when its write was lost.
+        for retirement in retirements {
+            self.fill_lost_and_found(retirement.site, &files, &fallbacks, &site_clients).await?;
+        }
+        let restore_file = async |(file, fallback)| {
+            self.restore_file(file, fallback).await.map(|file| file.into_iter().for_each(&report))
+        };
+        // An error must not cancel the other files, whose changes would go unreported.
+        let results = stream::iter(files.iter().zip(fallbacks)).map(restore_file).buffer_unordered(FILE_CONCURRENCY);
+        Ok(results.fold(Ok(()), async |outcome, result| outcome.and(result)).await?)
     }
 
     async fn restore_file(&self, file: &IncompleteFile, fallback: Fallback) -> Result<Option<LostFile>, Error> {
@@ -124,12 +147,15 @@ impl Client {
             // A user has overwritten or deleted the file meanwhile.
             _ => return Ok(None),
         };
-        let (mut content, mut alternative_path) = (NewContent::EMPTY, None);
-        if let Some(alternative) = &fallback.alternative {
-            alternative_path = Some(self.save_alternative(file, &current, alternative).await?);
+        let (mut content, mut alternative_paths) = (NewContent::EMPTY, Vec::new());
+        for (index, alternative) in fallback.alternatives.iter().enumerate() {
+            let serial = if index == 0 { String::new() } else { format!("-{}", index + 1) };
+            let name = append_suffix(&file.name, &format!(".recovered-{inode}{serial}"));
+            self.save_copy(file.parent, &name, &alternative.version, restrict_access(&current, alternative)).await?;
+            alternative_paths.push(join_path(&file.ancestors, &name));
         }
         if let Some(complete) = &fallback.content {
-            content = self.retain_version(complete).await?;
+            content = self.retain_version(&complete.version).await?;
             let changes = restrict_access(&current, complete);
             if (changes.uid, changes.gid, changes.mode) != (Some(current.uid), Some(current.gid), Some(current.mode)) {
                 self.send_attribute_changes(inode, changes).await?;
@@ -146,33 +172,39 @@ impl Client {
         let location = self.locate_file(inode).await?;
         let path = join_path(&self.get_path(location.parent).await?, &location.name);
         let fallback = fallback.content.map(|complete| (complete.manifest.get_size(), complete.version.mtime));
-        Ok(Some(LostFile { path, lost_size, fallback, alternative_path }))
+        Ok(Some(LostFile { path, lost_size, fallback, alternative_paths }))
     }
 
-    /// Brings the data of `complete` to this site.
-    async fn retain_version(&self, complete: &CompleteVersion) -> Result<NewContent, Error> {
+    /// Brings the data of `version` to this site.
+    async fn retain_version(&self, version: &DisplacedVersion) -> Result<NewContent, Error> {
         let epochs = self.shared.chunks.get_epochs();
-        self.shared.chunks.retain_content(&complete.manifest).await?;
-        Ok(NewContent { manifest: complete.manifest.to_bytes(), mtime: TimeUpdate::At(complete.version.mtime), epochs })
+        self.shared.chunks.retain_content(&Manifest::decode(version.manifest.clone())?).await?;
+        Ok(NewContent { manifest: version.manifest.clone(), mtime: TimeUpdate::At(version.mtime), epochs })
     }
 
-    /// Creates a file beside `file`, unless an earlier round has, and returns its path.
-    async fn save_alternative(
+    /// Creates a file with the content of `version`, unless an earlier round has. Returns false if another file has `name`.
+    pub(crate) async fn save_copy(
         &self,
-        file: &IncompleteFile,
-        current: &Attributes,
-        alternative: &CompleteVersion,
-    ) -> Result<Bytes, Error> {
-        let suffix = format!(".recovered-{}", file.inode);
-        let name = [&file.name[..file.name.len().min(MAX_NAME_BYTES - suffix.len())], suffix.as_bytes()].concat();
-        let content = self.retain_version(alternative).await?;
-        let created =
-            self.create_entry(file.parent, &name, 0, NewFile::Regular(content), Some(AccessMask::READ)).await?;
-        if created.content.manifest == alternative.version.manifest {
-            self.send_attribute_changes(created.attributes.inode, restrict_access(current, alternative)).await?;
+        parent: Inode,
+        name: &[u8],
+        version: &DisplacedVersion,
+        ownership: AttributeChanges,
+    ) -> Result<bool, Error> {
+        let file = NewFile::Regular(self.retain_version(version).await?);
+        let created = match self.create_entry(parent, name, 0, file, Some(AccessMask::READ)).await {
+            Err(Error::Namespace(NamespaceError::IsDirectory)) => return Ok(false),
+            result => result?,
+        };
+        let is_copy = created.content.manifest == version.manifest;
+        if is_copy {
+            self.send_attribute_changes(created.attributes.inode, ownership).await?;
         }
-        Ok(join_path(&file.ancestors, &name))
+        Ok(is_copy)
     }
+}
+
+pub(crate) fn append_suffix(name: &[u8], suffix: &str) -> Vec<u8> {
+    [&name[..name.len().min(MAX_NAME_BYTES - suffix.len())], suffix.as_bytes()].concat()
 }
 
 /// The owner, group and mode for `complete` at the path of `current`. They grant nobody more than its former ones, and

@@ -3,6 +3,8 @@
 //! A merge records each version that it overwrites, and each name that it takes from a file or directory, in `Displaced`
 //! rows. They keep the chunks from being collected, until [`pandofs_store::Attachments::get_releasable`] passes them. Merges
 //! only insert such rows and the shard's leader only deletes them, so they need no lock.
+//!
+//! A local call records the names that it takes only if that could separate an incomplete file from its fallback.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -10,13 +12,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_crdt::{
-    DirectoryChange, DirectoryRecord, FileChange, FileKind, FileRecord, FileTime, Inode, Location, Operation, Version,
+    Change, DirectoryChange, DirectoryRecord, FileChange, FileKind, FileRecord, FileTime, Inode, Location, Operation,
+    Plan, Timestamp, Version,
 };
 use pandofs_protocol::{DisplacedVersion, Displacement};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::probe;
 use pandofs_storage::{ScanLimit, Table};
-use pandofs_store::{JobStep, Store, Write, WriteBatch};
+use pandofs_store::{JobStep, Store, Transaction, Write, WriteBatch};
 use pandofs_transport::{ShardId, SiteId};
 use serde::Deserialize;
 
@@ -38,28 +41,19 @@ impl DisplacementLog {
     /// Call before `change` of `operation` is applied to `record`.
     pub fn observe_file_change(&mut self, record: &FileRecord, operation: &Operation, change: &FileChange) {
         let Some(head) = record.get_head_version().filter(|_| record.kind == FileKind::Regular) else { return };
-        let create_version = |version: &Version| DisplacedVersion {
-            timestamp: version.timestamp,
-            manifest: version.content.data.clone(),
-            mtime: version.mtime.value,
-            ownership: record.attributes.ownership.get_value(),
-        };
-        let location = match change {
-            FileChange::Write { observed, .. } => {
-                let observed = observed.iter().filter(|&&timestamp| timestamp != head.timestamp);
-                let versions = observed.filter_map(|&timestamp| record.get_version(timestamp)).chain([head]);
-                for version in versions.filter(|version| version.content.size > 0) {
-                    self.add_displacement(operation, None, Some(create_version(version)));
-                }
-                return;
+        if let FileChange::Write { observed, .. } = change {
+            let observed = observed.iter().filter(|&&timestamp| timestamp != head.timestamp);
+            let versions = observed.filter_map(|&timestamp| record.get_version(timestamp)).chain([head]);
+            for version in versions.filter(|version| version.content.size > 0) {
+                self.add_displacement(operation, None, Some(describe_version(record, version)));
             }
-            FileChange::Unlink { tombstone, .. } => Some(&tombstone.link),
-            FileChange::Link { observed, .. } => record.links.iter().rfind(|link| observed.contains(&link.timestamp)),
-            _ => None,
-        };
-        // An empty file matters only if it may have been truncated, which its first version has not.
-        if let Some(link) = location.filter(|_| head.content.size > 0 || head.copy_inode.is_some()) {
-            self.add_displacement(operation, Some(link.location.clone()), Some(create_version(head)));
+            return;
+        }
+        // The unlink of an empty file matters only if it may have been truncated, which its first version has not.
+        if (head.content.size > 0 || head.copy_inode.is_some() || matches!(change, FileChange::Link { .. }))
+            && let Some(location) = find_removed_location(record, change)
+        {
+            self.add_displacement(operation, Some(location), Some(describe_version(record, head)));
         }
     }
 
@@ -84,13 +78,8 @@ impl DisplacementLog {
         location: Option<Location>,
         version: Option<DisplacedVersion>,
     ) {
-        let (inode, timestamp) = (operation.inode, operation.stamp.timestamp);
-        self.0.entry(timestamp.origin).or_default().push(Displacement {
-            inode,
-            time: timestamp.time,
-            location,
-            version,
-        });
+        let displacements = self.0.entry(operation.stamp.timestamp.origin).or_default();
+        displacements.push(create_displacement(operation, location, version));
     }
 
     pub fn write_rows(self, step: &mut JobStep) {
@@ -112,7 +101,87 @@ impl DisplacementLog {
     }
 }
 
-/// `serial` must be unique on the shard.
+/// Records the departures of a local `plan` that moves a directory, or that takes a name from something that another site
+/// has written, while data of that site may be missing. A file that such a file replaces is kept too. This node must lead `shard`.
+pub(crate) fn record_local_departures(
+    state: &NodeState,
+    store: &Store,
+    shard: ShardId,
+    plan: &Plan,
+    transaction: &mut Transaction,
+) {
+    let Some(first) = plan.operations.first() else { return };
+    let file_changes = plan.operations.iter().filter_map(|operation| match &operation.change {
+        Change::File(change @ (FileChange::Link { .. } | FileChange::Unlink { .. })) => {
+            let update = plan.files.iter().find(|update| update.inode == operation.inode)?;
+            Some((update.before.as_ref()?, operation, change))
+        }
+        _ => None,
+    });
+    let is_unreleased = |Timestamp { time, origin, .. }| {
+        origin != store.site && time > store.attachments.get_releasable(shard).get(origin)
+    };
+    let mut displacements = Vec::new();
+    if file_changes
+        .clone()
+        .filter_map(|(record, ..)| record.get_head_version())
+        .any(|head| is_unreleased(head.timestamp))
+    {
+        displacements.extend(file_changes.filter_map(|(record, operation, change)| {
+            let location = find_removed_location(record, change)?;
+            Some(create_displacement(
+                operation,
+                Some(location),
+                Some(describe_version(record, record.get_head_version()?)),
+            ))
+        }));
+    }
+    for claim in plan.entries.iter().filter_map(|change| Some(&change.before.as_ref()?.claim)) {
+        let mut new_claims = plan.entries.iter().filter_map(|change| Some(&change.after.as_ref()?.claim));
+        let mut has_left = || match new_claims.find(|new| new.inode == claim.inode) {
+            Some(new) => new.location != claim.location,
+            None => is_unreleased(claim.timestamp),
+        };
+        if claim.is_directory() && has_left() {
+            let location = Some(claim.location.clone());
+            displacements.push(Displacement { inode: claim.inode, ..create_displacement(first, location, None) });
+        }
+    }
+    for displacement in displacements {
+        // The chunk collector scans shard by shard, so a manifest must stay on its shard.
+        let shard =
+            if displacement.version.is_some() { state.shards.get_home_shard(displacement.inode) } else { shard };
+        transaction.write(shard, create_row(store.site, displacement.inode.0, &[displacement]));
+    }
+}
+
+fn find_removed_location(record: &FileRecord, change: &FileChange) -> Option<Location> {
+    let link = match change {
+        FileChange::Unlink { tombstone, .. } => Some(&tombstone.link),
+        FileChange::Link { observed, .. } => record.links.iter().rfind(|link| observed.contains(&link.timestamp)),
+        _ => None,
+    };
+    link.filter(|_| record.kind == FileKind::Regular).map(|link| link.location.clone())
+}
+
+fn describe_version(record: &FileRecord, version: &Version) -> DisplacedVersion {
+    DisplacedVersion {
+        timestamp: version.timestamp,
+        manifest: version.content.data.clone(),
+        mtime: version.mtime.value,
+        ownership: record.attributes.ownership.get_value(),
+    }
+}
+
+fn create_displacement(
+    operation: &Operation,
+    location: Option<Location>,
+    version: Option<DisplacedVersion>,
+) -> Displacement {
+    Displacement { inode: operation.inode, time: operation.stamp.timestamp.time, location, version }
+}
+
+/// `serial` must be unique on the shard, among the rows of `origin` with the same time.
 fn create_row(origin: SiteId, serial: u64, displacements: &[Displacement]) -> Write {
     let time = displacements.iter().map(|displacement| displacement.time).max().unwrap_or(0);
     Write::Insert { key: RowKey::Displaced { origin, time, serial }.encode(), value: encode(displacements) }
@@ -154,7 +223,7 @@ pub(crate) struct RetainedVersion {
 }
 
 /// Each `Retained` version of a file counts as displaced by the next one. The last is in the file's record, or was
-/// replaced by inline content. What a write at the local `site` has displaced is no fallback, and would never be released.
+/// replaced by inline content. What a write at the local `site` has displaced is no fallback.
 fn convert_retained_rows(mut table: &Table, site: SiteId, generate_serial: impl Fn() -> u64, writes: &mut WriteBatch) {
     for (key, _) in table.scan(&ranges::get_incomplete_range(), BATCH_LIMIT) {
         writes.push(Write::Delete { key });

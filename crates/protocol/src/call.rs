@@ -187,6 +187,20 @@ pub struct Rename {
     pub expected_target: Option<Inode>,
 }
 
+impl Rename {
+    /// Replaces whatever has the name `target`. Each argument is a directory and a name in it.
+    pub fn new(source: (Inode, &[u8]), target: (Inode, &[u8])) -> Self {
+        Self {
+            source_parent: source.0,
+            source_name: Bytes::copy_from_slice(source.1),
+            target_parent: target.0,
+            target_name: Bytes::copy_from_slice(target.1),
+            no_replace: false,
+            expected_target: None,
+        }
+    }
+}
+
 /// Replaces version `base` of an open regular file. Permissions are checked as for [`Call::Open`] with `is_open`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {

@@ -2,17 +2,20 @@
 
 use bytes::Bytes;
 use pandofs_crdt::{Location, Ownership};
+use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 
 use crate::{FileTime, Inode, VersionId};
 
 /// A file to which another site has given a version that this site may not hold yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PendingFile {
     pub inode: Inode,
     /// The file to which the version was written. It differs from `inode` for a conflict copy.
     pub source: Inode,
     pub parent: Inode,
+    /// The hard links after the first, if the record holds them itself. Empty unless the caller is root.
+    pub other_links: Vec<Location>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +25,7 @@ pub struct PendingFilePage {
     pub next_cursor: Option<u64>,
 }
 
-/// A remote operation has overwritten a version of `inode`, or has taken a name from it. This is a stored format.
+/// An operation has overwritten a version of `inode`, or has taken a name from it. This is a stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Displacement {
     pub inode: Inode,
@@ -43,16 +46,19 @@ pub struct DisplacedVersion {
     pub ownership: Ownership,
 }
 
-/// Selects the displacements that have one of `names` or one of `inodes`. Any other name is returned as `/`.
+/// Selects the displacements that have one of `names` or `inodes`, or for root, whose operation has one of `origins`. A name
+/// outside `names` is returned as `/`, unless the user may list its directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DisplacementFilter {
     pub names: Vec<Bytes>,
     pub inodes: Vec<Inode>,
+    pub origins: Vec<SiteId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DisplacementPage {
-    pub displacements: Vec<Displacement>,
+    /// Each with the origin of its operation.
+    pub displacements: Vec<(SiteId, Displacement)>,
     /// `None` after the last page.
     pub next_cursor: Option<Bytes>,
 }

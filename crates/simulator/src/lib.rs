@@ -93,7 +93,7 @@ pub fn run_seed(seed: u64) -> Outcome {
             simulation.sleep(LATE_COMMIT_TIMEOUT).await;
         }
         if is_site_lost {
-            retire_last_site(&cluster, &scenario).await;
+            retire_last_site(&cluster, &scenario, &workloads).await;
             heal_time = simulation.get_time();
         }
         let digest = wait_for_convergence(&cluster, &sites, heal_time).await;

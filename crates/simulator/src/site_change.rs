@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pandofs_client::recover_lost_files;
-use pandofs_progress::retire_sites;
+use pandofs_progress::{SitePosition, get_site_position, retire_sites};
 use pandofs_runtime::probe;
 use pandofs_server::SimulatedCluster;
 use pandofs_store::import::import_site;
@@ -43,9 +43,18 @@ pub fn destroy_last_site(cluster: &SimulatedCluster, scenario: &Scenario) {
     cluster.layout.list_nodes(scenario.get_last_site()).for_each(|node| cluster.kill_node(node));
 }
 
-pub async fn retire_last_site(cluster: &SimulatedCluster, scenario: &Scenario) {
+pub async fn retire_last_site(cluster: &SimulatedCluster, scenario: &Scenario, workloads: &Workloads) {
     let (router, lost_sites) = (&cluster.administrator, [scenario.get_last_site()]);
     let retirements = retire_sites(router, &lost_sites, RETIREMENT_TIMEOUT).await.expect("the survivors agree");
+    for site in scenario.list_lasting_sites() {
+        let deadline = cluster.simulation.get_time() + RETIREMENT_TIMEOUT;
+        let is_behind = |position: SitePosition| position.merged.get(lost_sites[0]) < retirements[0].cut;
+        while get_site_position(router, site, RETIREMENT_TIMEOUT).await.map_or(true, is_behind) {
+            assert!(cluster.simulation.get_time() < deadline, "{site:?} has not merged the final cut");
+            cluster.simulation.sleep(RETRY_DELAY).await;
+        }
+    }
+    workloads.run_before_recovery().await;
     let report_file = |file| {
         tracing::info!("{file:?}");
         Updates::check_lost_file(&file);

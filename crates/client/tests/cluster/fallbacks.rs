@@ -1,11 +1,14 @@
 //! What a path falls back to when the data of a remote update never arrives.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_client::{AttributeChanges, Client, Credentials, Inode, LostFile, OpenOptions, recover_lost_files};
+use pandofs_client::{
+    AttributeChanges, Client, Credentials, FileKind, Inode, LostFile, OpenOptions, RecoveryError, recover_lost_files,
+};
 use pandofs_fsck::check_cluster;
 use pandofs_progress::retire_sites;
 use pandofs_protocol::{Call, DisplacementFilter, Reply, Request, Response};
@@ -62,6 +65,12 @@ async fn run_script(fixture: &Fixture, client: &Client, root: &str, script: &str
             "truncate" => client.write_file(path.as_bytes(), b"").await.unwrap(),
             "mkdir" => drop(client.create_directories(path.as_bytes(), 0o755).await.unwrap()),
             "mv" => rename_path(client, &path, &format!("{root}/{}", words[2])).await,
+            "ln" => {
+                let (inode, target) =
+                    (client.resolve_path(path.as_bytes()).await.unwrap(), format!("{root}/{}", words[2]));
+                let (parent, name) = client.resolve_parent(target.as_bytes()).await.unwrap();
+                client.create_link(inode, parent, name).await.unwrap();
+            }
             "rm" => client.remove_file(resolve_parent().await.0, resolve_parent().await.1).await.unwrap(),
             "rmdir" => client.remove_directory(resolve_parent().await.0, resolve_parent().await.1).await.unwrap(),
             "sleep" => simulation.sleep(Duration::from_secs(words[1].parse().unwrap())).await,
@@ -114,7 +123,7 @@ async fn check_updates(fixture: &Fixture, scripts: &[&str], old_content: impl Fn
         assert!(reader.read_earlier_version(&version, 0, 1 << 20).await.unwrap() == old_content(index), "{script}");
     }
     let lost_files = retire_munich(fixture).await;
-    assert!(lost_files.iter().all(|file| file.alternative_path.is_none()), "{lost_files:?}");
+    assert!(lost_files.iter().all(|file| file.alternative_paths.is_empty()), "{lost_files:?}");
     for (index, script) in scripts.iter().enumerate() {
         assert!(reader.read_file(get_path(index).as_bytes()).await.unwrap() == old_content(index), "{script}");
     }
@@ -125,6 +134,150 @@ async fn check_updates(fixture: &Fixture, scripts: &[&str], old_content: impl Fn
 fn every_kind_of_update_falls_back_to_the_old_content() {
     run_test(1, async |fixture| check_updates(&fixture, &UPDATES, generate_content).await);
     run_test(2, async |fixture| check_updates(&fixture, &UPDATES, |index| index.to_string().into()).await);
+}
+
+/// Each moves `d/sub/f`, and names its new path.
+const MOVES: [(&str, &str); 8] = [
+    ("mv d/sub/f d/sub/g", "d/sub/g"),
+    ("mv d/sub/f g; mv g h", "h"),
+    ("ln d/sub/f g; rm d/sub/f", "g"),
+    ("ln d/sub/f g; mv d/sub/f h", "g"),
+    ("mv d x", "x/sub/f"),
+    ("mv d/sub x", "x/f"),
+    ("mv d x; mv x/sub y; mv y/f x/g; rmdir y; mv x z", "z/g"),
+    ("mv d/sub/f d/sub/g; mv d x; mkdir d/sub; truncate d/sub/f", "x/sub/g"),
+];
+
+/// Munich runs each of `updates`, after which `mover` runs each of [`MOVES`], side by side in separate directories.
+async fn check_moves(fixture: &Fixture, updates: &[&str], mover: SiteId) {
+    let [reader, writer, mover] = [AUSTIN, MUNICH, mover].map(|site| fixture.create_client(site));
+    let cases = Vec::from_iter(updates.iter().flat_map(|update| MOVES.map(|each| (update, each))).enumerate());
+    for (index, _) in &cases {
+        reader.create_directories(format!("{index}/d/sub").as_bytes(), 0o755).await.unwrap();
+        reader.write_file(format!("{index}/d/sub/f").as_bytes(), &generate_content(index)).await.unwrap();
+    }
+    fixture.cluster.wait_for_replication().await;
+    fixture.cluster.simulation.drop_wan_file_data();
+    join_all(cases.iter().map(async |(index, (update, (script, _)))| {
+        run_script(fixture, &writer, &index.to_string(), &format!("{update}; sleep 3")).await;
+        run_script(fixture, &mover, &index.to_string(), script).await;
+    }))
+    .await;
+    fixture.cluster.simulation.sleep(COLLECTION_TIME).await;
+
+    for (index, case @ (_, (_, path))) in cases.iter().step_by(MOVES.len()) {
+        let path = format!("{index}/{path}");
+        let user = reader.with_credentials(Credentials::new(1, 1, Vec::new()));
+        let (parent, name) = user.resolve_parent(path.as_bytes()).await.unwrap();
+        let file = user.get_incomplete_file(parent, name).await.unwrap().unwrap();
+        let client = if case.0.contains("mkdir") { &reader } else { &user };
+        assert!(client.find_last_complete_version(&file).await.unwrap().is_some(), "{case:?}");
+    }
+    retire_munich(fixture).await;
+    for (index, case @ (_, (_, path))) in &cases {
+        assert!(
+            reader.read_file(format!("{index}/{path}").as_bytes()).await.unwrap() == generate_content(index),
+            "{case:?}"
+        );
+    }
+}
+
+#[test]
+fn old_content_follows_a_file_that_a_survivor_moves() {
+    run_test(13, async |fixture| check_moves(&fixture, &UPDATES, AUSTIN).await);
+    run_test_with_sites(14, &["austin", "munich", "haifa"], Default::default(), async |fixture| {
+        check_moves(&fixture, &UPDATES, SiteId(2)).await;
+    });
+}
+
+#[test]
+fn old_content_follows_a_file_that_its_writer_moves() {
+    // The others keep the old content under another name.
+    let updates = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 11, 13].map(|index| UPDATES[index]);
+    run_test(15, async |fixture| check_moves(&fixture, &updates, MUNICH).await);
+}
+
+/// Munich runs `setup` while data is replicated, and then `update`. Austin runs `reaction`, and retires Munich. Each file in
+/// `expected` then has the content that the second path had after `setup`, or none. No other file has content.
+fn check_retirement(setup: &str, update: &str, reaction: &str, expected: &[(&str, Option<&str>)]) {
+    run_test(16, async |fixture| {
+        let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        run_script(&fixture, &writer, "", setup).await;
+        fixture.cluster.wait_for_replication().await;
+        let old_files = read_tree(&reader).await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        run_script(&fixture, &writer, "", &format!("{update}; sleep 3")).await;
+        run_script(&fixture, &reader, "", &format!("{reaction}; sleep 90")).await;
+        retire_munich(&fixture).await;
+        let find_source = |content| old_files.iter().find(|(_, old)| *old == content).map(|(path, _)| &path[..]);
+        let files = read_tree(&reader).await;
+        let sources =
+            files.iter().map(|(path, content)| (path.split(".recovered").next().unwrap(), find_source(content)));
+        assert_eq!(Vec::from_iter(sources), expected, "{update}; {reaction}");
+    });
+}
+
+async fn read_tree(client: &Client) -> BTreeMap<String, Bytes> {
+    let (mut files, mut directories) = (BTreeMap::new(), vec![(Inode::ROOT, String::new())]);
+    while let Some((directory, prefix)) = directories.pop() {
+        for entry in client.list_directory(directory).await.unwrap() {
+            let path = format!("{prefix}{}", String::from_utf8_lossy(&entry.name));
+            if entry.kind == FileKind::Directory {
+                directories.push((entry.inode, path + "/"));
+            } else {
+                files.insert(path.clone(), client.read_file(path.as_bytes()).await.unwrap());
+            }
+        }
+    }
+    files
+}
+
+#[test]
+fn every_file_that_a_lost_one_has_replaced_returns() {
+    check_retirement("write f", "write t", "mv t f", &[("f", Some("f"))]);
+    check_retirement("write f", "write t; ln t u; mv u f", "sleep 0", &[("f", Some("f")), ("t", Some("f"))]);
+    let expected = [("h", Some("h")), ("h", Some("g")), ("h", Some("f"))];
+    check_retirement("write f; write g; write h", "write t; mv t f", "mv f g; mv g h", &expected);
+}
+
+#[test]
+fn a_new_file_gets_no_content_of_an_earlier_one_with_its_temporary_name() {
+    check_retirement("write t; mv t a", "write t; mv t b", "sleep 0", &[("a", Some("a")), ("b", None)]);
+    let setup = "mkdir t; write t/f; mv t a";
+    check_retirement(setup, "mkdir t; write t/f; mv t b", "sleep 0", &[("a/f", Some("a/f")), ("b/f", None)]);
+}
+
+#[test]
+fn what_was_displaced_after_a_lost_write_is_saved_if_no_file_falls_back_to_it() {
+    let saved = ("lost+found-munich/d/f", Some("d/f"));
+    for (update, expected) in [
+        ("write z; rm d/f", &[saved, ("z", None)][..]),
+        ("write z; sleep 60; rm d/f; rmdir d", &[saved, ("z", None)]),
+        ("write z; truncate d/f", &[("d/f", None), saved, ("z", None)]),
+        ("write y; rm d/f; write z; rm y", &[saved, ("z", None)]),
+        ("write z; mv d/f d/g", &[("d/g", Some("d/f")), ("z", None)]),
+        ("rm d/f; write z", &[("z", None)]),
+    ] {
+        check_retirement("mkdir d; write d/f", update, "sleep 0", expected);
+    }
+}
+
+#[test]
+fn displaced_files_are_not_saved_in_a_directory_that_a_user_can_read() {
+    run_test(17, async |fixture| {
+        let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        run_script(&fixture, &writer, "", "mkdir lost+found-munich; write f; sleep 3").await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        run_script(&fixture, &writer, "", "write z; rm f; sleep 3").await;
+        let administrator = &fixture.cluster.administrator;
+        let retirements = retire_sites(administrator, &[MUNICH], TIMEOUT).await.unwrap();
+        let recover_files = async || recover_lost_files(administrator, &retirements, TIMEOUT, |_| {}).await;
+        assert_eq!(recover_files().await, Err(RecoveryError::DirectoryNameTaken("lost+found-munich".into())));
+
+        rename_path(&reader, "lost+found-munich", "other").await;
+        assert_eq!(recover_files().await.unwrap(), ["lost+found-munich"]);
+        assert_eq!(reader.lookup(Inode::ROOT, b"lost+found-munich").await.unwrap().mode, 0o700);
+    });
 }
 
 #[test]
@@ -183,7 +336,8 @@ fn a_rotated_log_keeps_both_its_own_version_and_the_one_that_it_replaced() {
         fixture.cluster.simulation.drop_wan_file_data();
         run_script(&fixture, &writer, "", "write log; mv log log.1; sleep 90").await;
 
-        let [LostFile { alternative_path: Some(path), .. }] = &retire_munich(&fixture).await[..] else { panic!() };
+        let [file] = &retire_munich(&fixture).await[..] else { panic!() };
+        let [path] = &file.alternative_paths[..] else { panic!("{file:?}") };
         assert!(reader.read_file(b"log.1").await.unwrap() == generate_content("log.1"));
         assert!(reader.read_file(path).await.unwrap() == generate_content("log"));
         assert_eq!(list_names(&reader, Inode::ROOT).await.len(), 2);
@@ -223,7 +377,8 @@ fn displaced_content_is_freed_once_its_replacement_has_arrived() {
         let writer = fixture.create_client(MUNICH);
         run_script(&fixture, &writer, "", "write f; sleep 2").await;
         let stored_bytes = get_stored_bytes(&fixture).await;
-        run_script(&fixture, &writer, "", "write f; write tmp; sleep 2; mv tmp f; sleep 2").await;
+        run_script(&fixture, &writer, "", "write f; write tmp; sleep 2; mv tmp f; write tmp; sleep 2").await;
+        run_script(&fixture, &fixture.create_client(AUSTIN), "", "mv tmp f").await;
         assert!(get_stored_bytes(&fixture).await > 2 * stored_bytes);
         fixture.cluster.simulation.sleep(COLLECTION_TIME).await;
         assert!(get_stored_bytes(&fixture).await <= stored_bytes);
@@ -242,13 +397,13 @@ fn a_squashed_client_gets_no_displaced_content_of_a_private_directory() {
         let router = fixture.cluster.create_client_router(AUSTIN, false);
         let mut parents = Vec::new();
         for shard in fixture.cluster.layout.list_shards() {
-            let filter = DisplacementFilter { names: vec!["f".into()], inodes: Vec::new() };
+            let filter = DisplacementFilter { names: vec!["f".into()], ..Default::default() };
             let call = Call::ListDisplacements { shard, filter, cursor: Bytes::new() };
             let request = Request::new(Credentials::new(1, 1, Vec::new()), None, call);
             let response =
                 router.call_with_retries(AUSTIN, shard, Service::Namespace, &request, TIMEOUT, TIMEOUT).await;
             let Ok(Response::Reply(Reply::Displacements(page))) = response else { panic!("{response:?}") };
-            parents.extend(page.displacements.into_iter().map(|each| each.location.unwrap().parent));
+            parents.extend(page.displacements.into_iter().map(|(_, each)| each.location.unwrap().parent));
         }
         assert_eq!(parents, [writer.resolve_path(b"public").await.unwrap()]);
     });
@@ -337,8 +492,8 @@ fn a_fragment_of_the_lost_version_does_not_replace_the_old_content() {
                 panic!()
             };
             assert!(reader.read_file(b"f").await.unwrap() == expected, "{context:?}");
-            assert_eq!(file.alternative_path.is_some(), expected_alternative.is_some(), "{context:?}");
-            if let Some((path, expected)) = file.alternative_path.as_ref().zip(expected_alternative) {
+            assert_eq!(file.alternative_paths.len(), usize::from(expected_alternative.is_some()), "{context:?}");
+            if let Some((path, expected)) = file.alternative_paths.first().zip(expected_alternative) {
                 assert!(reader.read_file(path).await.unwrap() == expected, "{context:?}");
             }
         });

@@ -84,16 +84,8 @@ pub async fn read_whole_file(file: &File) -> Bytes {
 }
 
 pub async fn rename_path(client: &Client, source: &str, target: &str) {
-    let (source_parent, source_name) = client.resolve_parent(source.as_bytes()).await.unwrap();
-    let (target_parent, target_name) = client.resolve_parent(target.as_bytes()).await.unwrap();
-    let rename = Rename {
-        source_parent,
-        source_name: Bytes::copy_from_slice(source_name),
-        target_parent,
-        target_name: Bytes::copy_from_slice(target_name),
-        no_replace: false,
-        expected_target: None,
-    };
+    let source = client.resolve_parent(source.as_bytes()).await.unwrap();
+    let rename = Rename::new(source, client.resolve_parent(target.as_bytes()).await.unwrap());
     client.rename_entry(rename).await.unwrap();
 }
 

@@ -31,6 +31,7 @@ pub(crate) use self::excerpt::serve_excerpt;
 use self::view::LockedHeader;
 use crate::application::NodeState;
 use crate::permissions::User;
+use crate::retention::record_local_departures;
 use crate::service::{Failure, NamespaceService, create_response};
 use crate::xattrs::authorize_xattr_change;
 
@@ -247,6 +248,7 @@ impl Mutation<'_, '_> {
     fn execute_call(&mut self, call: &pandofs_crdt::Call) -> CallResult<Plan> {
         let plan = self.create_plan(call)?;
         self.apply_plan(&plan)?;
+        record_local_departures(self.state, &self.service.store, self.shard, &plan, self.transaction);
         Ok(plan)
     }
 }

@@ -1,4 +1,6 @@
-//! Lists the files whose data may not have arrived, and what remote operations have displaced.
+//! Lists the files whose data may not have arrived, and what operations have displaced.
+
+use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use pandofs_crdt::{FileKind, Inode};
@@ -12,7 +14,7 @@ use pandofs_transport::{ShardId, SiteId};
 use super::peer::RowPage;
 use crate::file::File;
 use crate::permissions::User;
-use crate::rows::{decode_stored, ranges};
+use crate::rows::{RowKey, decode_stored, ranges};
 use crate::service::{Failure, NamespaceService};
 
 impl NamespaceService {
@@ -20,6 +22,7 @@ impl NamespaceService {
     pub(super) async fn list_pending_files(
         &self,
         shard: ShardId,
+        user: &User,
         origin: SiteId,
         cursor: u64,
     ) -> Result<PendingFilePage, StoreError> {
@@ -34,7 +37,9 @@ impl NamespaceService {
                     && let location = file.get_location(self.store.site)
                     && !location.is_deleted
                 {
-                    files.push(PendingFile { inode, source, parent: location.parent });
+                    let links = file.record.list_visible_links().into_iter().skip(1).filter(|_| user.is_root());
+                    let other_links = links.filter(|_| !file.is_copy).map(|link| link.location.clone()).collect();
+                    files.push(PendingFile { inode, source, parent: location.parent, other_links });
                 }
             }
         }
@@ -54,38 +59,52 @@ impl NamespaceService {
         range.start = range.start.max(cursor.clone());
         let RowPage { rows, rest } = self.scan_rows(shard, range).await?;
         let (names, inodes) = (HashSet::from_iter(&filter.names), HashSet::from_iter(&filter.inodes));
-        let (mut displacements, mut reachability) = (Vec::new(), HashMap::default());
-        for mut displacement in rows.iter().flat_map(|(_, value)| decode_stored::<Vec<Displacement>>(value)) {
-            let inode = displacement.location.as_ref().map_or(displacement.inode, |location| location.parent);
-            // A name is revealed only to a caller who knows it.
-            let is_named = displacement.location.as_ref().is_some_and(|location| names.contains(&location.name));
-            if !is_named && !inodes.contains(&displacement.inode) {
-                continue;
+        let (mut displacements, mut decisions) = (Vec::new(), HashMap::default());
+        let mut has_access = async |inode, mask: AccessMask| {
+            if let Entry::Vacant(entry) = decisions.entry((inode, mask == AccessMask::READ)) {
+                entry.insert(user.is_root() || self.is_accessible(shard, user, inode, mask).await?);
             }
-            if let Some(location) = displacement.location.as_mut().filter(|_| !is_named) {
-                location.name = Bytes::from_static(b"/");
-            }
-            if let Some(version) = &displacement.version {
-                if !user.is_root_trusted && !reachability.contains_key(&inode) {
-                    reachability.insert(inode, self.is_reachable(shard, user, inode).await?);
-                }
-                let access = user.check_access(version.ownership, FileKind::Regular, AccessMask::READ);
-                if access.is_err() || reachability.get(&inode) == Some(&false) {
+            Ok::<_, StoreError>(decisions[&(inode, mask == AccessMask::READ)])
+        };
+        for (key, value) in &rows {
+            let Some(RowKey::Displaced { origin, .. }) = RowKey::decode(key) else { continue };
+            let is_origin_selected = user.is_root() && filter.origins.contains(&origin);
+            for mut displacement in decode_stored::<Vec<Displacement>>(value) {
+                let inode = displacement.location.as_ref().map_or(displacement.inode, |location| location.parent);
+                let is_named = displacement.location.as_ref().is_some_and(|location| names.contains(&location.name));
+                if !is_named && !is_origin_selected && !inodes.contains(&displacement.inode) {
                     continue;
                 }
+                if let Some(version) = &displacement.version
+                    && (user.check_access(version.ownership, FileKind::Regular, AccessMask::READ).is_err()
+                        || !user.is_root_trusted && !has_access(inode, AccessMask::EXECUTE).await?)
+                {
+                    continue;
+                }
+                if let Some(location) = displacement.location.as_mut().filter(|_| !is_named)
+                    && !has_access(inode, AccessMask::READ).await?
+                {
+                    location.name = Bytes::from_static(b"/");
+                }
+                displacements.push((origin, displacement));
             }
-            displacements.push(displacement);
         }
         Ok(DisplacementPage { displacements, next_cursor: rest.map(|rest| rest.start) })
     }
 
-    /// Whether `user` may look up the file `inode`, or names in the directory `inode`.
-    async fn is_reachable(&self, shard: ShardId, user: &User, inode: Inode) -> Result<bool, StoreError> {
+    /// Whether `user` may look up `inode`, and has the access `mask` if it is a directory.
+    async fn is_accessible(
+        &self,
+        shard: ShardId,
+        user: &User,
+        inode: Inode,
+        mask: AccessMask,
+    ) -> Result<bool, StoreError> {
         let check_path = async {
             self.check_path(shard, user, inode).await?;
             let directories = is_directory_inode(inode).then_some(inode).into_iter().collect();
             let mut ownerships = self.read_ownerships(directories).await?.into_values();
-            Ok(ownerships.all(|each| user.check_access(each, FileKind::Directory, AccessMask::EXECUTE).is_ok()))
+            Ok(ownerships.all(|each| user.check_access(each, FileKind::Directory, mask).is_ok()))
         };
         match check_path.await {
             Ok(is_reachable) => Ok(is_reachable),

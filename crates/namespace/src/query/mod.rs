@@ -48,7 +48,7 @@ impl NamespaceService {
                 Ok(Reply::Displacements(Box::pin(self.list_displacements(shard, user, filter, cursor)).await?))
             }
             Call::ListPendingFiles { origin, cursor, .. } => {
-                Ok(Reply::PendingFiles(Box::pin(self.list_pending_files(shard, *origin, *cursor)).await?))
+                Ok(Reply::PendingFiles(Box::pin(self.list_pending_files(shard, user, *origin, *cursor)).await?))
             }
             Call::TestLock { inode, holder, lock } => Box::pin(self.test_lock(shard, *inode, *holder, *lock)).await,
             Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,

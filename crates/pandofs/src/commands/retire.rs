@@ -45,7 +45,7 @@ impl RetireCommand {
             print_line(&line).unwrap_or_else(|error| tracing::warn!(%error, "{line}"));
             log_recovery();
         };
-        run_with_router(&cluster, Identity::Administrator, async |router| {
+        let directories = run_with_router(&cluster, Identity::Administrator, async |router| {
             let active_sites = list_active_sites(&router, SITE_QUERY_TIMEOUT).await;
             ensure!(active_sites.iter().any(|site| !sites.contains(site)), "at least one site must remain");
             tracing::info!(target: "progress", "waiting for the remaining sites to agree on the last writes");
@@ -59,20 +59,23 @@ impl RetireCommand {
                 });
             result.context("the sites are retired, but the recovery of files is unfinished; run the command again")
         })??;
+        for name in directories {
+            print_line(format!("/{name}: holds files that were deleted or overwritten after a lost write"))?;
+        }
         print_line(format!("Retired {}. Files that lost data: {}.", self.sites.join(", "), file_count.get()))
     }
 }
 
-fn format_lost_file(LostFile { path, lost_size, fallback, alternative_path }: &LostFile) -> String {
+fn format_lost_file(LostFile { path, lost_size, fallback, alternative_paths }: &LostFile) -> String {
     let outcome = match fallback {
         Some((size, mtime)) => format!("reverted to {} with mtime @{}", HumanBytes(*size), mtime.seconds),
         None => "now empty".into(),
     };
-    let alternative = alternative_path.as_ref().map(|path| format!("; another version is in /{}", escape_path(path)));
+    let alternatives = alternative_paths.iter().map(|path| format!("; another version is in /{}", escape_path(path)));
     format!(
         "/{}: lost a version of {}; {outcome}{}",
         escape_path(path),
         HumanBytes(*lost_size),
-        alternative.unwrap_or_default()
+        alternatives.collect::<String>()
     )
 }

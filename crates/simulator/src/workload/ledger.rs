@@ -253,16 +253,8 @@ async fn execute_step(client: &Client, step: &Step) -> Result<(), Error> {
             write_line(client, client.lookup(*parent, name.as_bytes()).await?.inode, line, *truncate).await
         }
         Step::Rename((source_parent, source_name), (target_parent, target_name)) => {
-            let (source_parent, source_name) = (*source_parent, source_name.clone().into());
-            let (target_parent, target_name) = (*target_parent, target_name.clone().into());
-            let rename = Rename {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                no_replace: false,
-                expected_target: None,
-            };
+            let rename =
+                Rename::new((*source_parent, source_name.as_bytes()), (*target_parent, target_name.as_bytes()));
             client.rename_entry(rename).await
         }
         Step::Unlink((parent, name)) => client.remove_file(*parent, name.as_bytes()).await,

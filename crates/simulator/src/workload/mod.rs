@@ -166,6 +166,11 @@ impl Workloads {
         join(schedule.run_steps(|| self.contention.run_step(&client, false)), last_writes).await;
     }
 
+    /// Call when the survivors have agreed on the last operation of the lost site.
+    pub async fn run_before_recovery(&self) {
+        OptionFuture::from(self.updates.as_ref().map(|updates| updates.move_files(&self.clients))).await;
+    }
+
     /// Reads every file at each of `sites` through a new client, and checks the tree against what was acknowledged.
     pub async fn check_final_trees(&self, cluster: &SimulatedCluster, sites: &[SiteId]) {
         let read_site = async |site| {

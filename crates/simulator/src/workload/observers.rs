@@ -157,13 +157,5 @@ impl Observers {
 }
 
 async fn rename_entry(client: &Client, parent: Inode, source_name: String, target_name: String) -> Result<(), Error> {
-    let rename = Rename {
-        source_parent: parent,
-        source_name: source_name.into(),
-        target_parent: parent,
-        target_name: target_name.into(),
-        no_replace: false,
-        expected_target: None,
-    };
-    client.rename_entry(rename).await
+    client.rename_entry(Rename::new((parent, source_name.as_bytes()), (parent, target_name.as_bytes()))).await
 }

@@ -25,6 +25,8 @@ pub async fn read_files(client: &Client) -> Vec<NamedFile> {
     while let Some((handle, parent)) = directories.pop() {
         let entries = client.list_directory(handle).await.expect("a directory is readable after the last repair");
         let subdirectories = entries.iter().filter(|entry| entry.kind == FileKind::Directory);
+        // It holds files that the workloads have deleted.
+        let subdirectories = subdirectories.filter(|entry| !entry.name.starts_with(b"lost+found-"));
         directories.extend(subdirectories.map(|entry| (entry.inode, Inode(entry.get_inode_number()))));
         let reads = entries.iter().filter(|entry| entry.kind == FileKind::Regular).map(async |entry| {
             let read = async {

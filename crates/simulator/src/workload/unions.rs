@@ -39,11 +39,8 @@ fn format_job_file(round: usize, client_index: usize) -> String {
 }
 
 async fn rename_path(client: &Client, source: &str, target: &str) -> Result<(), Error> {
-    let (source_parent, source_name) = client.resolve_parent(source.as_bytes()).await?;
-    let (target_parent, target_name) = client.resolve_parent(target.as_bytes()).await?;
-    let [source_name, target_name] = [source_name, target_name].map(|name| name.to_vec().into());
-    let rename =
-        Rename { source_parent, source_name, target_parent, target_name, no_replace: true, expected_target: None };
+    let source = client.resolve_parent(source.as_bytes()).await?;
+    let rename = Rename { no_replace: true, ..Rename::new(source, client.resolve_parent(target.as_bytes()).await?) };
     client.rename_entry(rename).await
 }
 

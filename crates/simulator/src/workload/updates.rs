@@ -1,7 +1,7 @@
 //! The site that will be lost updates some files in the ways that tools do, until it is destroyed.
 //!
-//! Every site held each file in full before. So retirement must leave none of them without content to fall back to, and
-//! must give none the content of another path.
+//! Every site held each file in full before. So retirement must leave none of them without content to fall back to,
+//! wherever a survivor has moved it, and must give none the content of another file.
 
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ enum Step {
     MakeDirectory(&'static str),
     RemoveDirectory(&'static str),
     Move(&'static str, &'static str),
+    Link(&'static str, &'static str),
 }
 
 /// Paths are relative to the directory of one file, and `f` stands for its name.
@@ -48,6 +49,20 @@ const UPDATES: [&[Step]; 7] = {
         ],
     ]
 };
+
+/// What a survivor does before the lost files are restored.
+const MOVES: [&[Step]; 6] = {
+    use Step::*;
+    [
+        &[],
+        &[Move("d/f", "d/renamed")],
+        &[Move("d", "e")],
+        &[MakeDirectory("e"), Move("d/f", "e/f")],
+        &[MakeDirectory("e"), Link("d/f", "e/f"), Remove("d/f")],
+        &[Move("d/f", "d/renamed"), Move("d", "e"), Move("e/renamed", "e/f")],
+    ]
+};
+const FINAL_PATHS: [&str; 3] = ["d/f", "d/renamed", "e/f"];
 
 pub struct Updates {
     random: Simulation,
@@ -112,25 +127,33 @@ impl Updates {
                 client.remove_directory(parent, &name).await
             }
             Step::Move(source, target) => {
-                let ((source_parent, source_name), (target_parent, target_name)) =
-                    (resolve(source).await?, resolve(target).await?);
-                let (source_name, target_name) = (source_name.into(), target_name.into());
-                let rename = Rename {
-                    source_parent,
-                    source_name,
-                    target_parent,
-                    target_name,
-                    no_replace: false,
-                    expected_target: None,
-                };
-                client.rename_entry(rename).await
+                let (source, target) = (resolve(source).await?, resolve(target).await?);
+                client.rename_entry(Rename::new((source.0, &source.1), (target.0, &target.1))).await
+            }
+            Step::Link(source, target) => {
+                let (parent, name) = resolve(target).await?;
+                client.create_link(client.resolve_path(&get_path(index, source)).await?, parent, &name).await.map(drop)
             }
         }
     }
 
+    /// Lets one of `clients` move each file. Call when the site is lost, and the survivors have merged its last operations.
+    pub async fn move_files(&self, clients: &[Client]) {
+        let move_file = async |index| {
+            let client = &clients[self.random.generate_random_below(clients.len() as u64) as usize];
+            for &step in self.random.choose(&MOVES) {
+                // The site can have been lost in the middle of an update.
+                if let Err(error) = self.run_step(client, index, step).await {
+                    return assert!(error.is_not_found(), "{step:?} has failed: {error}");
+                }
+            }
+        };
+        join_all((0..FILE_COUNT).map(move_file)).await;
+    }
+
     /// Call for each file that retirement changes.
     pub fn check_lost_file(file: &LostFile) {
-        if (0..FILE_COUNT).any(|index| file.path == get_path(index, "d/f")) {
+        if (0..FILE_COUNT).any(|index| FINAL_PATHS.iter().any(|path| file.path == get_path(index, path))) {
             probe!("simulator.updated_file_restored");
             assert!(file.fallback.is_some(), "retirement has emptied {:?}, which every site held in full", file.path);
         }

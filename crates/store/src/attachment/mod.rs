@@ -143,8 +143,21 @@ impl Attachments {
     /// For each origin, the timestamp up to which the data that its operations have displaced is no longer needed as a
     /// fallback. It allows nothing unless this node leads `shard`.
     pub fn get_releasable(&self, shard: ShardId) -> VersionVector {
-        let leader = self.get_store().shards.get_leader(shard);
-        leader.map(|leader| leader.streams.directive.borrow().releasable.clone()).unwrap_or_default()
+        let store = self.get_store();
+        let Ok(leader) = store.shards.get_leader(shard) else { return VersionVector::default() };
+        let directive = leader.streams.directive.borrow();
+        let mut releasable = directive.releasable.clone();
+        if directive.poll_number == 0 {
+            return releasable;
+        }
+        // A local change matters for as long as anything that another site has displaced before it is retained.
+        let limits =
+            store.shards.list_peer_sites().map(|origin| (releasable.get(origin), directive.merged.get(origin)));
+        let limits = limits.filter_map(|(released, merged)| (released < merged).then_some(released));
+        let aged =
+            leader.clock.generate_timestamp().saturating_sub(store.shards.options.retention_time.as_nanos() as u64);
+        releasable.set(store.site, limits.fold(aged, u64::min));
+        releasable
     }
 
     /// One page of the subjects whose attachments from `origin` on `shard` the site may lack, and the `after` of the next

@@ -1,0 +1,167 @@
+//! Saves what a lost site has displaced after a write whose data is lost, if no file falls back to it.
+//!
+//! No path connects `f.gz` to the `f` that `gzip` then deleted, or a new release to the old one behind a symbolic link. But
+//! each such version was current at the time of a lost write, which may have been its only successor.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pandofs_chunks::Manifest;
+use pandofs_progress::Retirement;
+use pandofs_protocol::limits::MAX_DIRECTORY_DEPTH;
+use pandofs_protocol::{DisplacedVersion, DisplacementFilter, Location, Ownership};
+use pandofs_transport::SiteId;
+
+use crate::displacements::{DirectoryPath, History, ignore_inaccessible};
+use crate::fallback::Fallback;
+use crate::incomplete_files::{IncompleteFile, join_path};
+use crate::lost_files::{FILE_CONCURRENCY, RecoveryError, append_suffix};
+use crate::{AccessMask, AttributeChanges, Client, Error, FileKind, Inode};
+
+/// The former directories may have been private.
+const DIRECTORY_MODE: u16 = 0o700;
+
+struct Candidate<'a> {
+    inode: Inode,
+    version: &'a DisplacedVersion,
+    displaced_at: u64,
+}
+
+impl Client {
+    fn get_lost_and_found_name(&self, site: SiteId) -> String {
+        format!("lost+found-{}", self.get_router().layout.get_site_name(site))
+    }
+
+    pub(crate) async fn list_lost_and_found(&self, retirements: &[Retirement]) -> Result<Vec<String>, Error> {
+        let mut names = Vec::new();
+        for name in retirements.iter().map(|retirement| self.get_lost_and_found_name(retirement.site)) {
+            names.extend(ignore_inaccessible(self.lookup_entry(Inode::ROOT, name.as_bytes()).await)?.map(|_| name));
+        }
+        Ok(names)
+    }
+
+    /// `fallbacks` belong to the lost `files`, and `site_clients` are at the survivors.
+    pub(crate) async fn fill_lost_and_found(
+        &self,
+        site: SiteId,
+        files: &[IncompleteFile],
+        fallbacks: &[Fallback],
+        site_clients: &[Client],
+    ) -> Result<(), RecoveryError> {
+        let mut history = History::default();
+        history.load(site_clients, DisplacementFilter { origins: vec![site], ..Default::default() }).await?;
+        history.load_placements(self, []).await?;
+        let mut candidates = self.list_predecessors(&history, files, site_clients).await?;
+        let own_inodes = BTreeSet::from_iter(files.iter().flat_map(IncompleteFile::list_own_inodes));
+        let restored = fallbacks.iter().flat_map(|fallback| fallback.content.iter().chain(&fallback.alternatives));
+        let restored = BTreeSet::from_iter(restored.map(|complete| complete.version.timestamp));
+        candidates.retain(|each| !own_inodes.contains(&each.inode) && !restored.contains(&each.version.timestamp));
+
+        let paths = stream::iter(&candidates).map(|candidate| self.find_former_path(candidate, &history));
+        let paths: Vec<_> = paths.buffered(FILE_CONCURRENCY).try_collect().await?;
+        let mut directories = BTreeMap::<Bytes, Vec<_>>::new();
+        for (candidate, path) in candidates.iter().zip(paths) {
+            if let Some((directory, name)) = path {
+                directories.entry(directory).or_default().push((name, candidate.version));
+            }
+        }
+        if directories.is_empty() {
+            return Ok(());
+        }
+        let top_name = self.create_lost_and_found(site).await?;
+        // A subdirectory is created before a file can take its name.
+        for (directory, versions) in directories.into_iter().rev() {
+            let path = [top_name.as_bytes(), &directory].join(&b'/');
+            let parent = self.create_directories(&path, DIRECTORY_MODE).await?;
+            let save_version = async |(name, version): (Bytes, &DisplacedVersion)| {
+                let Ownership { uid, gid, mode } = version.ownership;
+                let (uid, gid, mode) = (Some(uid), Some(gid), Some(mode as u16 & 0o777));
+                let ownership = AttributeChanges { uid, gid, mode, ..AttributeChanges::default() };
+                if !self.save_copy(parent, &name, version, ownership).await? {
+                    let suffix = format!(".{}-{}", version.timestamp.time, version.timestamp.sequence);
+                    self.save_copy(parent, &append_suffix(&name, &suffix), version, ownership).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            stream::iter(versions).map(Ok).try_for_each_concurrent(FILE_CONCURRENCY, save_version).await?;
+        }
+        Ok(())
+    }
+
+    /// The complete versions in `history` that were current at a lost write: that of one of `files`, or of another
+    /// such version that is incomplete.
+    async fn list_predecessors<'a>(
+        &self,
+        history: &'a History,
+        files: &[IncompleteFile],
+        site_clients: &[Client],
+    ) -> Result<Vec<Candidate<'a>>, Error> {
+        let mut candidates = Vec::new();
+        for &inode in history.versions.keys() {
+            let versions = history.list_versions([inode]).into_iter();
+            candidates.extend(versions.map(|(version, time)| Candidate { inode, version, displaced_at: *time }));
+        }
+        candidates.sort_by_key(|candidate| Reverse(candidate.displaced_at));
+        let holders = Vec::from_iter(site_clients.iter().map(Client::get_site));
+        let is_lost = async |candidate: &Candidate| {
+            self.shared.chunks.is_content_lost(&Manifest::decode(candidate.version.manifest.clone())?, &holders).await
+        };
+        let are_lost: Vec<_> = stream::iter(&candidates).map(is_lost).buffered(FILE_CONCURRENCY).try_collect().await?;
+        let (mut loss_times, mut complete) =
+            (BTreeSet::from_iter(files.iter().map(|file| file.version.time)), Vec::new());
+        for (candidate, is_lost) in candidates.into_iter().zip(are_lost) {
+            let written_at = candidate.version.timestamp.time;
+            if loss_times.range(written_at..).next().is_some_and(|&time| time <= candidate.displaced_at) {
+                if is_lost {
+                    loss_times.insert(written_at);
+                } else {
+                    complete.push(candidate);
+                }
+            }
+        }
+        Ok(complete)
+    }
+
+    /// The path of its directory, and its name. `None` if its file still has that content, or an extension of it.
+    async fn find_former_path(
+        &self,
+        candidate: &Candidate<'_>,
+        history: &History,
+    ) -> Result<Option<(Bytes, Bytes)>, Error> {
+        let &Candidate { inode, version, displaced_at } = candidate;
+        let current = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?;
+        if let Some(current) = current.filter(|current| current.attributes.link_count > 0) {
+            let [earlier, later] =
+                [&version.manifest, &current.content.manifest].map(|each| Manifest::decode(each.clone()));
+            let (earlier, later) = (earlier?, later?);
+            if earlier == later || self.is_earlier_stage(&earlier, &later).await == Ok(true) {
+                return Ok(None);
+            }
+        }
+        let location = match history.list_departures(inode).find(|departure| departure.time >= displaced_at) {
+            Some(departure) => Some(departure.location.clone()),
+            None => {
+                ignore_inaccessible(self.locate_file(inode).await)?.map(|each| Location::new(each.parent, each.name))
+            }
+        };
+        let Location { parent, name } =
+            location.unwrap_or_else(|| Location::new(Inode::ROOT, format!("inode-{inode}")));
+        let (DirectoryPath { start, components }, _) = history.trace_path(parent, displaced_at);
+        let mut ancestors = ignore_inaccessible(self.get_path(start).await)?.unwrap_or_default();
+        ancestors.extend(components);
+        ancestors.truncate(MAX_DIRECTORY_DEPTH - 2);
+        Ok(Some((join_path(&ancestors, b""), name)))
+    }
+
+    async fn create_lost_and_found(&self, site: SiteId) -> Result<String, RecoveryError> {
+        let name = self.get_lost_and_found_name(site);
+        let attributes = match ignore_inaccessible(self.lookup(Inode::ROOT, name.as_bytes()).await)? {
+            Some(attributes) => attributes,
+            None => self.create_directory(Inode::ROOT, name.as_bytes(), DIRECTORY_MODE).await?,
+        };
+        let is_private = (attributes.kind, attributes.uid, attributes.mode & 0o077) == (FileKind::Directory, 0, 0);
+        if is_private { Ok(name) } else { Err(RecoveryError::DirectoryNameTaken(name)) }
+    }
+}

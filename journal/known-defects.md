@@ -23,9 +23,22 @@ retirement a survivor held both: 5 transfers where 4 were expected.
 | Refuse writes until a peer answers | Breaks P8 after every power loss during a partition |
 | After a cold start, send nothing until every peer has answered | Closes the fork completely, but one dead site then stops the replication of any site that loses power, and a new cluster could not start site by site |
 | Notice the copy from the inode numbers of the data directory | Misses block-level snapshots; not built |
-| A new leader waits up to 3 s for the other peers after the first one answers | Chosen. It costs up to 3 s of lag after a failover while a site is cut off |
+| A new leader waits up to 3 s for the other peers after the first one answers | Built first. It cost 3 s of lag after a failover while a site was cut off, and left a fork if every holder of the lost history was cut off |
 
-A fork remains possible if every peer that has the lost history is cut off at that moment; docs/promises.md says so.
+The second option replaced it, with its three costs reduced (`store/src/replication/verification.rs`):
+
+| Cost | Remedy | Rejected |
+|---|---|---|
+| A failover or rolling restart would wait | The result lives in memory, and each event loop copies it from the topology replicas when it starts | A stored flag is restored with the disk. A flag in the polls never reaches a follower |
+| A broken link would stop replication | A third site passes the probe on | Gossip has only the least position of all shards, so it hides lost items in one shard's inbox, and its age is unknown |
+| A new cluster could not start site by site | The first contact between two sites is stored, and a site that no answering one knows is not waited for | A majority: an emptied site and two that never heard of it are one too |
+
+The check covers all shards before any sends. A shard without lost items would otherwise move its watermark, and a peer could merge the
+half of a lost transaction that had reached it on another shard. What the site sent before its restart is relayed meanwhile,
+so that other sites do not stall on it. A dead site still holds the writes of a restarted one, until `site retire` or `site resume`.
+
+One history is undecidable: the restored disks predate any contact with the holders, and no reachable site has ever heard from them either.
+That is a new cluster, as far as anything reachable can tell.
 
 ## Two equal renames
 

@@ -130,6 +130,7 @@ impl SiteAnswers {
             unavailable_shards,
             silent_sites: list_names(|position| &position.silent_sites),
             blocking_sites: list_names(|position| &position.blocking_sites),
+            awaited_sites: list_names(|position| &position.awaited_sites),
             restored_sites: list_names(|position| &position.restored_sites),
             nodes,
         }

@@ -44,6 +44,8 @@ const LINK_GAUGES: &[Definition<LinkValue>] = &[
     ("link_drain_seconds", "The time that the file data that the peer lacks needs at that rate", |_, lag| lag.drain_seconds),
     ("link_silent", "1 if no message arrives directly from the peer", |site, lag| get_peer_flag(&site.silent_sites, lag)),
     ("cleanup_blocked", "1 if garbage collection waits for the peer", |site, lag| get_peer_flag(&site.blocking_sites, lag)),
+    ("peer_awaited", "1 if the restarted site sends no write until the peer answers",
+        |site, lag| get_peer_flag(&site.awaited_sites, lag)),
     ("peer_restored", "1 if the peer is refused as restored from a backup",
         |site, lag| get_peer_flag(&site.restored_sites, lag)),
 ];

@@ -149,6 +149,7 @@ pub(crate) fn list_problems(sites: &[SiteReport], unimported_sites: &[String], n
     problems.extend(describe_partitions(sites, &links));
     problems.extend(describe_relayed_links(&links));
     problems.extend(list_restored_sites(sites));
+    problems.extend(sites.iter().filter_map(find_held_writes));
     problems.extend(list_blocked_cleanups(sites));
     problems.extend(unimported_sites.iter().map(|name| {
         let description = "added, but serves no calls and blocks cleanup".into();
@@ -268,6 +269,7 @@ fn describe_relayed_links(links: &Links) -> Vec<Problem> {
 fn find_high_lag(site: &SiteReport, sites: &[SiteReport], links: &Links) -> Option<Problem> {
     let is_available = |name: &str| sites.iter().any(|peer| peer.name == name && peer.unavailable_shards.is_empty());
     let lags = site.lag.iter().filter(|lag| is_available(&lag.to) && links.are_connected(&site.name, &lag.to));
+    let lags = lags.filter(|_| site.awaited_sites.as_ref().is_none_or(Vec::is_empty));
     let high_lags = Vec::from_iter(lags.filter(|lag| lag.data_seconds > Some(MAX_LAG_SECONDS)));
     let seconds = high_lags.iter().filter_map(|lag| lag.data_seconds).reduce(f64::max)?;
     let names = format_names(high_lags.iter().map(|lag| &lag.to));
@@ -284,6 +286,16 @@ fn list_restored_sites(sites: &[SiteReport]) -> impl Iterator<Item = Problem> {
         let description = "refused as restored from a backup, and read-only".into();
         Problem { effect: Effect::ReadOnly, ..Problem::new(Degraded, name, description, &action) }
     })
+}
+
+fn find_held_writes(site: &SiteReport) -> Option<Problem> {
+    let (name, awaited) = (&site.name, format_names(site.awaited_sites.as_ref().filter(|names| !names.is_empty())?));
+    let description =
+        format!("restarted, and cannot rule out that it was restored from a backup, so its writes wait for {awaited}");
+    let action = format!(
+        "Reconnect or retire {awaited}. If no node of {name} was emptied or restored, you can instead run `pandofs site resume --cluster DIR {name}`."
+    );
+    Some(Problem { effect: Effect::Lag, ..Problem::new(Degraded, name, description, &action) })
 }
 
 /// One problem for all sites that wait for the same ones.

@@ -57,6 +57,8 @@ pub struct SiteReport {
     pub blocking_sites: Option<Vec<String>>,
     /// The sites that were found to have lost history. Nothing is exchanged with them.
     pub restored_sites: Option<Vec<String>>,
+    /// The site has restarted, and sends no write until these sites have answered.
+    pub awaited_sites: Option<Vec<String>>,
     pub nodes: Vec<NodeReport>,
 }
 

@@ -38,6 +38,7 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
             degraded_shards: Vec::new(),
             silent_sites: Some(Vec::new()),
             blocking_sites: Some(Vec::new()),
+            awaited_sites: Some(Vec::new()),
             restored_sites: Some(Vec::new()),
             nodes: (0..node_count).map(|index| create_node(format!("{name}-{index}"))).collect(),
         }
@@ -102,6 +103,6 @@ pub fn stop_site(site: &mut SiteReport) {
     }
     (site.healthy, site.unavailable_shards) = (false, (0..13).map(ShardId).collect());
     (site.tombstone_count, site.file_count, site.directory_count) = (None, None, None);
-    (site.silent_sites, site.blocking_sites, site.restored_sites) = (None, None, None);
+    (site.silent_sites, site.blocking_sites, site.restored_sites, site.awaited_sites) = Default::default();
     site.potential_loss = Some(LossReport { seconds: ISOLATION_SECONDS, bytes: None });
 }

@@ -28,6 +28,8 @@ pub struct SitePosition {
     pub blocking_sites: Vec<SiteId>,
     /// The sites, possibly including this one, that were found to have lost history. Nothing is exchanged with them.
     pub restored_sites: Vec<SiteId>,
+    /// The site has restarted, and sends no write until these sites have confirmed that it has lost no history.
+    pub awaited_sites: Vec<SiteId>,
     pub retirements: Retirements,
     /// The number of sites that this one knows, retired ones included.
     pub site_count: u16,

@@ -84,6 +84,7 @@ impl Store {
             store.replication.serve_import(&leader, request).await
         });
         self.register_service(Service::Leadership, |_, _, ()| std::future::ready(Ok(())));
+        self.replication.start_verification();
         self.shards.consensus.start(self.clone());
     }
 
@@ -107,6 +108,7 @@ impl Store {
         self.replication.start_streams(leader);
         if leader.shard == ShardId::TOPOLOGY {
             self.replication.start_gossip(leader);
+            leader.spawn(self.replication.clone().verify_history(leader.clone()));
             leader.spawn(self.merges.clone().coordinate_jobs(leader.clone()));
         }
     }

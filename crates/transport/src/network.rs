@@ -67,6 +67,8 @@ pub enum Service {
     LossAcceptance,
     /// Pieces of chunks between sites. A call whose connection breaks or is silent for some seconds fails before its timeout.
     ChunkTransfer,
+    /// The check that a restarted site has not lost history.
+    History,
 }
 
 impl Service {
@@ -90,7 +92,7 @@ impl Service {
             Self::Revocation => true,
             Self::Retirement | Self::Import | Self::LossAcceptance => role == Role::Administrator,
             Self::AttachmentEpoch | Self::Forward | Self::ChunkTransfer => matches!(role, Role::Node(_)),
-            Self::Snapshot | Self::Counters | Self::NodeStatus | Self::Membership => {
+            Self::Snapshot | Self::Counters | Self::NodeStatus | Self::Membership | Self::History => {
                 !matches!(role, Role::Client { .. })
             }
             Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {

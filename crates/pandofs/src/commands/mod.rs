@@ -16,6 +16,7 @@ mod monitor;
 mod mount;
 mod node;
 mod ok_to_stop;
+mod resume_site;
 mod retire;
 mod revoke;
 mod server;

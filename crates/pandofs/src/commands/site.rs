@@ -4,9 +4,10 @@ use anyhow::Result;
 use clap::Subcommand;
 
 use super::add_site::{AddCommand, ImportCommand};
+use super::resume_site::ResumeCommand;
 use super::retire::RetireCommand;
 
-/// Change the set of sites
+/// Change the set of sites, or resume one
 #[derive(Subcommand)]
 #[command(after_help = "\
 Examples:
@@ -15,6 +16,7 @@ Examples:
 pub enum SiteCommand {
     Add(AddCommand),
     Import(ImportCommand),
+    Resume(ResumeCommand),
     Retire(RetireCommand),
 }
 
@@ -23,6 +25,7 @@ impl SiteCommand {
         match self {
             Self::Add(command) => command.run(),
             Self::Import(command) => command.run(),
+            Self::Resume(command) => command.run(),
             Self::Retire(command) => command.run(),
         }
     }

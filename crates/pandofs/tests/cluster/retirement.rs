@@ -1,4 +1,4 @@
-//! The loss of a whole site.
+//! The loss and the restart of a whole site.
 
 use std::fs;
 
@@ -52,4 +52,26 @@ fn files_fall_back_when_their_site_is_retired_and_collection_resumes() {
         let is_collected = |site: &Value| site["tombstone_count"] == 0;
         status["verdict"] == "healthy" && status["sites"].as_array().unwrap().iter().all(is_collected)
     });
+}
+
+#[test]
+fn a_site_that_restarts_while_another_is_cut_off_says_why_its_writes_wait_and_can_be_resumed() {
+    let cluster = TestCluster::start("--sites 3 --shards 1");
+    let (sites, mounts) = (cluster.load_summary().sites, cluster.list_mounts());
+    fs::write(mounts[0].join("first"), "text").unwrap();
+    cluster.sync_sites();
+    cluster.run_command("dev partition DIR bengaluru");
+    for action in ["kill", "start"] {
+        for node in &sites[0].nodes {
+            cluster.run_command(&format!("dev node {action} DIR {}", node.name));
+        }
+    }
+    wait_until("austin waits", || cluster.query_json("status")["sites"][0]["awaited_sites"] == json!(["bengaluru"]));
+    let problems = cluster.query_json("status")["problems"].to_string();
+    assert!(problems.contains("its writes wait for bengaluru") && problems.contains("site resume"), "{problems}");
+    wait_until("austin accepts writes", || fs::write(mounts[0].join("second"), "text").is_ok());
+    assert!(!mounts[1].join("second").exists());
+
+    cluster.run_command("site resume --cluster DIR austin");
+    wait_until("the write has arrived", || mounts[1].join("second").exists());
 }

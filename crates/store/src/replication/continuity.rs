@@ -4,12 +4,10 @@
 //! receiver's position: a nanosecond timestamp identifies it. If not, nothing is sent, so the receiver's cut stops for
 //! that origin and no forked history is merged.
 //!
-//! A receiver that has missed all of the lost history cannot reveal the fork. So a new leader sends nothing to any peer
-//! until it has asked every peer that answers, and nothing at all once one has revealed a fork.
+//! A receiver that has missed all of the lost history cannot reveal the fork; see [`super::verification`].
 
-use std::cell::{OnceCell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use pandofs_storage::Table;
 use pandofs_transport::SiteId;
@@ -20,22 +18,15 @@ use crate::StoreError;
 use crate::replication::log::read_segment;
 use crate::shard::leader::Leader;
 
-/// How long after one peer's answer a new leader waits for the others. A site that is cut off must not stop replication.
-const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
-
 /// What a leader has learnt from the peers that have answered a probe of its own log.
 #[derive(Default)]
 pub(crate) struct ContinuityChecks {
-    checked_peers: RefCell<BTreeSet<SiteId>>,
-    deadline: OnceCell<Duration>,
     /// For each peer whose stream is not continuous, the site that has lost history.
     restored_sites: RefCell<BTreeMap<SiteId, SiteId>>,
 }
 
 impl ContinuityChecks {
     pub fn record_result(&self, peer: SiteId, restored_site: Option<SiteId>) {
-        self.checked_peers.borrow_mut().insert(peer);
         match restored_site {
             Some(site) => self.restored_sites.borrow_mut().insert(peer, site),
             None => self.restored_sites.borrow_mut().remove(&peer),
@@ -50,16 +41,8 @@ impl ContinuityChecks {
 impl Replication {
     /// Call after a peer has answered. Succeeds when `leader` may send the site's own log.
     pub(crate) async fn confirm_history(&self, leader: &Leader) -> Result<(), StoreError> {
-        let (streams, runtime) = (&leader.streams, &leader.runtime);
-        let is_unchecked = |peer| {
-            !streams.continuity.checked_peers.borrow().contains(&peer)
-                && streams.directive.borrow().retirements.get(peer).is_none()
-        };
-        let deadline = *streams.continuity.deadline.get_or_init(|| runtime.get_monotonic_time() + FIRST_ANSWER_TIMEOUT);
-        while self.shards.list_peer_sites().any(is_unchecked) && runtime.get_monotonic_time() < deadline {
-            runtime.sleep(POLL_INTERVAL).await;
-        }
-        let is_refused = streams.continuity.list_restored_sites().contains(&self.shards.site);
+        self.verification.wait_until_verified().await;
+        let is_refused = leader.streams.continuity.list_restored_sites().contains(&self.shards.site);
         if is_refused { Err(StoreError::SiteRefused) } else { Ok(()) }
     }
 }

@@ -37,6 +37,8 @@ pub(crate) struct Gossip {
     reports: Vec<SiteReport>,
     last_contact: Vec<Duration>,
     change_count: u64,
+    /// For the own report.
+    pub awaited_sites: Vec<SiteId>,
 }
 
 impl Gossip {
@@ -97,17 +99,22 @@ impl Gossip {
                 && (now - self.last_contact[other.to_index()] > SILENCE_TIMEOUT || retirements.get(*other).is_some())
         };
         position.silent_sites = self.iterate().map(|(other, _)| other).filter(is_silent).collect();
-        let choose_relay = |&origin: &SiteId| {
-            let candidates = self.iterate().filter(|(other, _)| *other != site && !is_silent(other));
+        position.awaited_sites.clone_from(&self.awaited_sites);
+        // A site that awaits others sends nothing of its own log.
+        let is_held = |origin: SiteId| origin != site && !self.get_position(origin).awaited_sites.is_empty();
+        let choose_relay = |origin: SiteId| {
+            let candidates =
+                self.iterate().filter(|(other, _)| *other != site && *other != origin && !is_silent(other));
             // A site that hears the origin stays the best choice, whereas the most advanced one keeps changing.
             // Only `merged` is durable: a failover can take a site back below what it has reported as received.
-            let rank = |other: &SitePosition| match other.silent_sites.contains(&origin) {
+            let rank = |other: &SitePosition| match other.silent_sites.contains(&origin) || is_held(origin) {
                 true => (other.merged.get(origin), other.received.get(origin)),
                 false => (u64::MAX, u64::MAX),
             };
             candidates.max_by_key(|(_, report)| rank(&report.position)).map(|(relay, _)| (origin, relay))
         };
-        let relay_requests: Vec<_> = position.silent_sites.iter().filter_map(choose_relay).collect();
+        let origins = self.iterate().map(|(origin, _)| origin).filter(|origin| is_silent(origin) || is_held(*origin));
+        let relay_requests: Vec<_> = origins.filter_map(choose_relay).collect();
         if position != previous.position
             || *announcement != previous.announcement
             || relay_requests != previous.relay_requests
@@ -198,7 +205,7 @@ mod tests {
         let mut gossip = Gossip {
             reports: [(0, 0), (90, 10), (20, 20), (0, 0)].map(create_report).into(),
             last_contact: vec![now, now, now, Duration::ZERO],
-            change_count: 0,
+            ..Gossip::default()
         };
         gossip.update_report(site, 1, now, SitePosition::default(), &Announcement::default());
         assert_eq!(gossip.list_relay_duties(SiteId(2)), [(origin, site)]);

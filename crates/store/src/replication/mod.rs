@@ -10,6 +10,7 @@ mod retirement;
 mod round_trip;
 pub(crate) mod stability;
 pub(crate) mod stream;
+pub(crate) mod verification;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,6 +19,7 @@ use pandofs_progress::RetireRequest;
 
 use self::gossip::Gossip;
 use self::round_trip::RoundTrip;
+use self::verification::Verification;
 use crate::Shards;
 
 pub(crate) struct Replication {
@@ -27,11 +29,18 @@ pub(crate) struct Replication {
     pub retire_request: Cell<Option<RetireRequest>>,
     /// Indexed by site.
     round_trips: Vec<RoundTrip>,
+    verification: Verification,
 }
 
 impl Replication {
     pub fn new(shards: Rc<Shards>) -> Rc<Self> {
         let round_trips = shards.router.layout.list_sites().map(|_| RoundTrip::default()).collect();
-        Rc::new(Self { shards, gossip: RefCell::default(), retire_request: Cell::new(None), round_trips })
+        Rc::new(Self {
+            shards,
+            gossip: RefCell::default(),
+            retire_request: Cell::new(None),
+            round_trips,
+            verification: Verification::default(),
+        })
     }
 }

@@ -6,6 +6,7 @@ use futures_util::future::{join, select};
 use pandofs_progress::{SyncError, get_site_position, get_site_progress, wait_for_replication};
 use pandofs_progress::{list_active_sites, retire_sites};
 use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
+use pandofs_store::accept_history;
 use pandofs_store::import::import_site;
 use pandofs_transport::{RouteError, SiteId};
 
@@ -187,6 +188,138 @@ fn a_restored_site_sends_nothing_to_a_peer_that_has_missed_its_lost_history() {
             assert_eq!((lag, result), (None, Err(SyncError::Restored { site: restored })));
         });
     }
+}
+
+async fn list_awaited_sites(cluster: &Cluster, site: SiteId) -> Vec<SiteId> {
+    get_site_position(&cluster.administrator, site, 5 * SECOND).await.unwrap().awaited_sites
+}
+
+/// Stops all nodes of `site` at once, and starts them again.
+fn restart_site(cluster: &Cluster, site: SiteId) {
+    cluster.layout.list_nodes(site).for_each(|node| cluster.crash_node(node));
+    cluster.layout.list_nodes(site).for_each(|node| cluster.start_node(node));
+}
+
+/// The backup is taken before the first write, or is a copy of empty disks.
+#[test]
+fn a_restored_site_sends_nothing_while_every_holder_of_its_lost_history_is_cut_off() {
+    for (seed, is_emptied, is_relayed) in [(0, false, false), (1, true, false), (2, false, true), (3, true, true)] {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3);
+            let ([current, outdated, restored], administrator) = (SITES, &cluster.administrator);
+            let (clients, empty_disks) =
+                ([0, 1, 2].map(|index| Client::new(&cluster, index)), cluster.back_up_site(restored));
+            simulation.sleep(5 * SECOND).await;
+            simulation.partition_sites(&[&[current, restored], &[outdated]]);
+            let backup = if is_emptied { empty_disks } else { cluster.back_up_site(restored) };
+            for _ in 0..3 {
+                clients[2].transfer_amount().await;
+            }
+            wait_for_replication(administrator, &[restored], &[current], 30 * SECOND).await.unwrap();
+
+            simulation.partition_sites(&[&[current], &[outdated], &[restored]]);
+            cluster.restore_nodes(backup);
+            Client::new(&cluster, 2).transfer_amount().await;
+            simulation.heal_network();
+            simulation.partition_sites(&[&[current], &[outdated, restored]]);
+            simulation.sleep(60 * SECOND).await;
+            assert_eq!(clients[1].read_counter(Counter::Transfers(2)).await, 0, "seed {seed}");
+            assert_eq!(list_awaited_sites(&cluster, restored).await, [current]);
+
+            simulation.heal_network();
+            if is_relayed {
+                simulation.cut_link(current, restored);
+            }
+            simulation.sleep(20 * SECOND).await;
+            assert_eq!(clients[2].try_transfer().await, Err(RouteError::Rejected));
+            assert_eq!(accept_history(administrator, restored, SECOND).await, Ok(false));
+            retire_sites(administrator, &[restored], 10 * SECOND).await.unwrap();
+            simulation.sleep(10 * SECOND).await;
+            for client in &clients[..2] {
+                assert_eq!(client.read_counter(Counter::Transfers(2)).await, 3, "seed {seed}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_restarted_site_sends_once_the_silent_site_is_relayed_retired_or_waived() {
+    for (seed, remedy) in (0..).zip(["relay", "retire", "accept"]) {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3);
+            let ([restarted, peer, silent], administrator) = (SITES, &cluster.administrator);
+            simulation.sleep(5 * SECOND).await;
+            simulation.partition_sites(&[&[restarted, peer], &[silent]]);
+            restart_site(&cluster, restarted);
+            Client::new(&cluster, 0).transfer_amount().await;
+            simulation.sleep(10 * SECOND).await;
+            assert_eq!(list_awaited_sites(&cluster, restarted).await, [silent]);
+            match remedy {
+                "relay" => {
+                    simulation.heal_network();
+                    simulation.cut_link(restarted, silent);
+                }
+                "retire" => drop(retire_sites(administrator, &[silent], 10 * SECOND).await.unwrap()),
+                _ => assert_eq!(accept_history(administrator, restarted, SECOND).await, Ok(true)),
+            }
+            wait_for_replication(administrator, &[restarted], &[peer], 10 * SECOND).await.expect(remedy);
+            assert_eq!(list_awaited_sites(&cluster, restarted).await, []);
+        });
+    }
+}
+
+#[test]
+fn a_rolling_restart_does_not_wait_for_a_site_that_is_cut_off() {
+    Simulation::run(6, async |simulation| {
+        let (cluster, [restarted, peer, silent]) = (Cluster::start(simulation, 3), SITES);
+        simulation.sleep(5 * SECOND).await;
+        simulation.partition_sites(&[&[restarted, peer], &[silent]]);
+        let client = Client::new(&cluster, 0);
+        for node in cluster.layout.list_nodes(restarted).chain(cluster.layout.list_nodes(restarted)) {
+            cluster.crash_node(node);
+            client.transfer_amount().await;
+            wait_for_replication(&cluster.administrator, &[restarted], &[peer], 2 * SECOND).await.unwrap();
+            cluster.start_node(node);
+            simulation.sleep(3 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_new_cluster_starts_site_by_site() {
+    Simulation::run(7, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        SITES[1..].iter().flat_map(|&site| cluster.layout.list_nodes(site)).for_each(|node| cluster.crash_node(node));
+        for index in 1..SITES.len() {
+            Client::new(&cluster, index as u8 - 1).transfer_amount().await;
+            simulation.sleep(10 * SECOND).await;
+            assert_eq!(list_awaited_sites(&cluster, SITES[0]).await, []);
+            cluster.layout.list_nodes(SITES[index]).for_each(|node| cluster.start_node(node));
+            let sites = &SITES[..=index];
+            wait_for_replication(&cluster.administrator, sites, sites, 15 * SECOND).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn operations_that_a_waiting_site_has_sent_before_its_restart_are_relayed() {
+    Simulation::run(8, async |simulation| {
+        let cluster = Cluster::start(simulation, 3).add_site();
+        let ([restarted, current, outdated], silent, administrator) = (SITES, SiteId(3), &cluster.administrator);
+        simulation.sleep(5 * SECOND).await;
+        import_site(administrator, silent, current, &|_| {}).await.unwrap();
+        simulation.sleep(5 * SECOND).await;
+        simulation.partition_sites(&[&[restarted, current], &[outdated], &[silent]]);
+        Client::new(&cluster, 0).transfer_amount().await;
+        wait_for_replication(administrator, &[restarted], &[current], 10 * SECOND).await.unwrap();
+        restart_site(&cluster, restarted);
+        simulation.sleep(5 * SECOND).await;
+        simulation.heal_network();
+        simulation.partition_sites(&[&SITES, &[silent]]);
+        wait_for_replication(administrator, &[restarted], &[outdated], 10 * SECOND).await.unwrap();
+        simulation.sleep(5 * SECOND).await;
+        assert_eq!(list_awaited_sites(&cluster, restarted).await, [silent]);
+    });
 }
 
 #[test]

@@ -1,0 +1,252 @@
+//! Holds back a site's streams after it has started from its disks, until it knows that no peer has history that it lacks.
+//!
+//! Such a site may have been restored from a backup, and a peer that has missed all of the lost history cannot reveal that. So
+//! the topology leader compares each shard's log with the position of each peer, which it asks directly and through the others.
+//!
+//! The result stays in memory, where no backup restores it, and every event loop copies it from the topology replicas. So it
+//! outlasts failovers and rolling restarts. A site with which no answering one has ever had contact is not waited for.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::TryFutureExt;
+use futures_util::future::{join, join_all, select, select_ok, try_join};
+use pandofs_runtime::codec::{decode, encode};
+use pandofs_transport::{
+    Envelope, REPLICA_COUNT, RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, register_shard_service,
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use super::Replication;
+use super::continuity::{Continuity, StreamPosition, check_continuity};
+use super::stream::PeerRequest;
+use crate::StoreError;
+use crate::shard::command::Command;
+use crate::shard::leader::Leader;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long after the first answer a site that nobody knows can still answer. A longer wait for a known one is reported.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The position that records a contact with a site from which no operation has arrived.
+const CONTACT_TIMESTAMP: u64 = 1;
+
+#[derive(Default)]
+pub(crate) struct Verification {
+    is_verified: Cell<bool>,
+    verified: Notify,
+}
+
+impl Verification {
+    pub async fn wait_until_verified(&self) {
+        while !self.is_verified.get() {
+            self.verified.notified().await;
+        }
+    }
+
+    fn set_verified(&self) {
+        self.is_verified.set(true);
+        self.verified.notify_waiters();
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// For any replica of the topology shard.
+    IsVerified,
+    /// For the topology leader. Refused if the site is known to have lost history.
+    Accept,
+    /// The position of `target` in the log of `origin`. Another site passes the request on.
+    GetPosition { origin: SiteId, target: SiteId },
+    /// Whether the shard's own log has all that `peer` has of it.
+    Compare { peer: SiteId, position: StreamPosition },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Reply {
+    is_confirmed: bool,
+    position: StreamPosition,
+    /// The sites with which the shard has had contact.
+    known_sites: Vec<SiteId>,
+}
+
+#[derive(Default)]
+struct Evidence {
+    checked_peers: BTreeSet<SiteId>,
+    known_sites: BTreeSet<SiteId>,
+    first_answer_at: Option<Duration>,
+}
+
+/// Lets `site` send its writes without the answers that it waits for. Returns false if it is refused as restored or retired.
+pub async fn accept_history(router: &Rc<ShardRouter>, site: SiteId, timeout: Duration) -> Result<bool, RouteError> {
+    let request = &Request::Accept;
+    let reply = router.call_with_retries(site, ShardId::TOPOLOGY, Service::History, request, CALL_TIMEOUT, timeout);
+    reply.await.map(|reply: Reply| reply.is_confirmed)
+}
+
+impl Replication {
+    pub(crate) fn start_verification(self: &Rc<Self>) {
+        let this = self.clone();
+        register_shard_service(&self.shards.router, Service::History, move |ShardRequest { shard, body, .. }| {
+            this.clone().serve_history(shard, body)
+        });
+        self.shards.router.runtime.spawn(self.clone().copy_verification());
+    }
+
+    async fn copy_verification(self: Rc<Self>) {
+        let (router, shard) = (&self.shards.router, ShardId::TOPOLOGY);
+        let ask_replica = async |node| {
+            let payload = encode(&Envelope { shard, timestamp: 0, body: Request::IsVerified });
+            let address = router.layout.get_shard_address(node, shard);
+            let reply = router.network.call(address, Service::History, payload, MAX_RETRY_DELAY).await.ok();
+            let reply = reply.and_then(|payload| decode::<Envelope<Result<Reply, RouteError>>>(&payload).ok());
+            if reply.is_some_and(|reply| reply.body.is_ok_and(|reply| reply.is_confirmed)) {
+                self.verification.set_verified();
+            }
+        };
+        // Each replica is asked on its own, so that a silent one delays nothing.
+        let poll_replica = async |index: usize| {
+            while !self.verification.is_verified.get() {
+                ask_replica(router.list_replicas(self.shards.site, shard)[index]).await;
+                router.runtime.sleep(RETRY_DELAY).await;
+            }
+        };
+        join_all((0..REPLICA_COUNT).map(poll_replica)).await;
+    }
+
+    /// Runs on the topology leader.
+    pub(crate) async fn verify_history(self: Rc<Self>, leader: Rc<Leader>) {
+        // After a retirement the others are asked again, because the retired site can have relayed to them meanwhile.
+        while !self.verification.is_verified.get() {
+            let (peers, evidence) = (self.list_active_peers(), RefCell::default());
+            let checks = join_all(peers.iter().map(|&peer| self.check_peer(peer, &peers, &evidence)));
+            select(pin!(join(checks, pending::<()>())), pin!(self.evaluate_evidence(&leader, &peers, &evidence))).await;
+        }
+        self.gossip.borrow_mut().awaited_sites.clear();
+    }
+
+    fn list_active_peers(&self) -> Vec<SiteId> {
+        let retirements = self.shards.load_merge_state().retirements;
+        self.shards.list_peer_sites().filter(|&peer| retirements.get(peer).is_none()).collect()
+    }
+
+    /// Returns when the history is verified, or one of `peers` is retired.
+    async fn evaluate_evidence(&self, leader: &Leader, peers: &[SiteId], evidence: &RefCell<Evidence>) {
+        evidence.borrow_mut().known_sites.extend(self.list_known_sites(leader));
+        while !self.verification.is_verified.get() && self.list_active_peers() == peers {
+            {
+                let (evidence, now) = (evidence.borrow(), leader.runtime.get_monotonic_time());
+                let mut missing =
+                    Vec::from_iter(peers.iter().copied().filter(|peer| !evidence.checked_peers.contains(peer)));
+                let is_complete = missing.is_empty();
+                missing.retain(|peer| evidence.known_sites.contains(peer));
+                let has_timed_out = evidence.first_answer_at.is_some_and(|time| now >= time + ANSWER_TIMEOUT);
+                if is_complete || missing.is_empty() && has_timed_out {
+                    return self.verification.set_verified();
+                }
+                let mut gossip = self.gossip.borrow_mut();
+                missing.retain(|_| now >= leader.started_at + ANSWER_TIMEOUT && !gossip.is_refused(self.shards.site));
+                gossip.awaited_sites = missing;
+            }
+            leader.runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns when each shard has all that `peer` has of its log. `peers` can pass the requests on.
+    async fn check_peer(self: &Rc<Self>, peer: SiteId, peers: &[SiteId], evidence: &RefCell<Evidence>) {
+        let (router, site) = (&self.shards.router, self.shards.site);
+        let try_shard = async |shard, receivers: &[SiteId]| {
+            let request = &Request::GetPosition { origin: site, target: peer };
+            let ask_site = |&receiver: &SiteId| {
+                let timeout = self.extend_timeout(receiver, CALL_TIMEOUT) * if receiver == peer { 1 } else { 2 };
+                let reply = router.call_leader::<_, Reply>(receiver, shard, Service::History, request, timeout);
+                Box::pin(reply.inspect_err(move |_| self.measure_round_trip(receiver)))
+            };
+            let (Reply { position, known_sites, .. }, _) = select_ok(receivers.iter().map(ask_site)).await?;
+            evidence.borrow_mut().known_sites.extend(known_sites.into_iter().chain([peer]));
+            let request = Request::Compare { peer, position };
+            let reply: Reply = router.call_leader(site, shard, Service::History, &request, CALL_TIMEOUT).await?;
+            if reply.is_confirmed { Ok(()) } else { Err(StoreError::SiteRefused) }
+        };
+        let check_shard = async |shard| {
+            let (mut receivers, mut delay) = (&[peer][..], RETRY_DELAY);
+            while self.abort_on_recovery(peer, try_shard(shard, receivers)).await.is_err() {
+                router.runtime.sleep_with_jitter(delay).await;
+                (receivers, delay) = (peers, MAX_RETRY_DELAY.min(2 * delay));
+            }
+        };
+        join_all(router.layout.list_shards().map(check_shard)).await;
+        let evidence = &mut *evidence.borrow_mut();
+        evidence.checked_peers.insert(peer);
+        evidence.first_answer_at.get_or_insert(router.runtime.get_monotonic_time());
+    }
+
+    fn list_known_sites(&self, leader: &Leader) -> Vec<SiteId> {
+        self.shards.list_peer_sites().filter(|&peer| leader.streams.get_log(peer).available.get() > 0).collect()
+    }
+
+    async fn record_contact(&self, leader: &Leader, peer: SiteId) -> Result<(), StoreError> {
+        let is_stored = self.shards.get_replica(leader.shard).borrow().state.received.get(peer) > 0;
+        if leader.shard == ShardId::TOPOLOGY && !is_stored {
+            leader.propose(Command::Receive { origin: peer, through: CONTACT_TIMESTAMP, items: Bytes::new() }).await?;
+        }
+        Ok(())
+    }
+
+    async fn serve_history(self: Rc<Self>, shard: ShardId, request: Request) -> Result<Reply, RouteError> {
+        let (site, get_leader) =
+            (self.shards.site, || self.shards.get_leader(shard).map_err(StoreError::to_route_error));
+        let is_peer = |other| self.shards.list_peer_sites().any(|peer| peer == other);
+        let is_confirmed = match request {
+            Request::IsVerified => self.verification.is_verified.get(),
+            Request::Accept if shard == ShardId::TOPOLOGY => {
+                get_leader()?;
+                let is_accepted = !self.gossip.borrow().is_refused(site);
+                is_accepted.then(|| self.verification.set_verified()).is_some()
+            }
+            Request::GetPosition { origin, target } if target == site && is_peer(origin) => {
+                let leader = get_leader()?;
+                let position = self.clone().serve_peer_site(leader.clone(), PeerRequest::Probe(origin));
+                let (position, ()) =
+                    try_join(position, self.record_contact(&leader, origin)).await.map_err(|_| RouteError::NoReply)?;
+                return Ok(Reply { position, known_sites: self.list_known_sites(&leader), ..Reply::default() });
+            }
+            Request::GetPosition { target, .. } if is_peer(target) => {
+                let timeout = self.extend_timeout(target, CALL_TIMEOUT);
+                let reply = self.shards.router.call_leader(target, shard, Service::History, &request, timeout).await;
+                return reply.map_err(|_| RouteError::NoReply);
+            }
+            Request::Compare { peer, position } if is_peer(peer) => {
+                self.compare_position(&*get_leader()?, peer, position).await.map_err(|_| RouteError::NoReply)?
+            }
+            _ => return Err(RouteError::Rejected),
+        };
+        Ok(Reply { is_confirmed, ..Reply::default() })
+    }
+
+    async fn compare_position(
+        &self,
+        leader: &Leader,
+        peer: SiteId,
+        position: StreamPosition,
+    ) -> Result<bool, StoreError> {
+        self.record_contact(leader, peer).await?;
+        // A deposed leader lacks the newest items.
+        leader.confirm_leadership().await?;
+        let site = self.shards.site;
+        let last_trimmed = self.shards.get_replica(leader.shard).borrow().state.last_trimmed_items.get(site);
+        let is_forked = check_continuity(&leader.table, site, last_trimmed, position) == Continuity::Forked;
+        if is_forked {
+            leader.streams.continuity.record_result(peer, Some(site));
+        }
+        Ok(!is_forked)
+    }
+}

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
-use pandofs_protocol::{Call, Reply, ShardMap};
+use pandofs_protocol::{Call, ClaimTicket, Reply, ShardMap};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::{ShardRouter, SiteId};
 
@@ -87,6 +87,12 @@ impl Client {
     }
 
     pub(crate) async fn send_call(&self, call: Call) -> Result<Reply, Error> {
+        let mut call = self.prepare_call(call, None).await?;
+        self.shared.connection.send_call(&mut call).await
+    }
+
+    /// Commits the edits on which `call` depends.
+    pub(crate) async fn prepare_call(&self, call: Call, ticket: Option<ClaimTicket>) -> Result<PendingCall, Error> {
         // The calls of a revival are steps of a commit.
         if call.is_mutation() && !self.recalls_own_cache {
             let is_new_name = matches!(call, Call::Rename(_) | Call::Link { .. });
@@ -94,7 +100,7 @@ impl Client {
         }
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.recalls_own_cache = self.recalls_own_cache;
-        call.set_claimant(self.shared.claims.claimant.get().copied());
-        self.shared.connection.send_call(&mut call).await
+        call.set_claimant(self.shared.claims.claimant.get().copied(), ticket);
+        Ok(call)
     }
 }

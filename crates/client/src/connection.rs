@@ -8,7 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_protocol::cache::CacheRequest;
-use pandofs_protocol::{Call, Redirect, Reply, Request, Response, ShardMap, is_directory_inode};
+use pandofs_protocol::{
+    Call, ClaimSession, ClaimTicket, Claimant, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
+};
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
 use tokio::sync::Semaphore;
@@ -40,16 +42,25 @@ pub(crate) struct PendingCall {
     may_have_executed: bool,
     /// Has the changes of a mutation recalled from this client too, because its caller does not know of them.
     pub recalls_own_cache: bool,
+    /// The result of its ticket, if a node has decided on that.
+    pub claim: Option<Option<ClaimSession>>,
 }
 
 impl PendingCall {
     pub fn new(credentials: Credentials, call: Call) -> Self {
         let request = Request::new(credentials, None, call);
-        Self { request, slot: None, needs_topology: false, may_have_executed: false, recalls_own_cache: false }
+        Self {
+            request,
+            slot: None,
+            needs_topology: false,
+            may_have_executed: false,
+            recalls_own_cache: false,
+            claim: None,
+        }
     }
 
-    pub fn set_claimant(&mut self, claimant: Option<pandofs_protocol::Claimant>) {
-        self.request.claimant = claimant;
+    pub fn set_claimant(&mut self, claimant: Option<Claimant>, ticket: Option<ClaimTicket>) {
+        (self.request.claimant, self.request.claim_ticket) = (claimant, ticket);
     }
 
     fn create_timeout_error(&self, shard: ShardId) -> Error {
@@ -252,7 +263,7 @@ impl Connection {
                 }
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
-                Some(Response::WithTokens(..)) => return Err(Error::UnexpectedReply),
+                Some(Response::WithTokens(..) | Response::WithClaim(..)) => return Err(Error::UnexpectedReply),
                 Some(Response::MissingToken(inode)) => match self.request_token(&call.request.credentials, inode).await
                 {
                     Ok(()) => continue,
@@ -312,8 +323,11 @@ impl Connection {
             let result = self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await;
             call.may_have_executed = earlier_may_have_executed;
             match result {
-                Ok(response) => {
+                Ok(mut response) => {
                     self.clock_recovery.cancel_recovery();
+                    if let Response::WithClaim(inner, session) = response {
+                        (response, call.claim) = (*inner, Some(session));
+                    }
                     return Ok(Some(self.tokens.take_tokens(response)));
                 }
                 Err(RouteError::Rejected) if call.may_have_executed => return Ok(None),

@@ -137,7 +137,7 @@ impl Client {
     }
 
     pub async fn read_symlink(&self, inode: Inode) -> Result<Bytes, Error> {
-        let file = self.fetch_permitted_file(inode, AccessMask::NONE).await?;
+        let (file, _) = self.fetch_permitted_file(inode, AccessMask::NONE, false).await?;
         match file.attributes.kind {
             FileKind::Symlink => Ok(file.content.manifest),
             _ => Err(NamespaceError::InvalidArgument.into()),

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
-use pandofs_protocol::{NewContent, NewFile, OpenFile};
+use pandofs_protocol::{Call, Create, NewContent, NewFile, OpenFile};
 
 use crate::dependencies::{Health, ThreadId, Trigger};
 use crate::file_state::FileState;
@@ -32,10 +32,12 @@ pub struct OpenOptions {
     pub truncate: bool,
     /// `O_EXCL`, for [`Client::create_and_open`].
     pub exclusive: bool,
+    /// Whether [`File::claim_mapping`] will follow, which then needs no round trip.
+    pub claims_mapping: bool,
 }
 
 impl OpenOptions {
-    pub const READ: Self = Self { access: AccessMask::READ, truncate: false, exclusive: false };
+    pub const READ: Self = Self { access: AccessMask::READ, truncate: false, exclusive: false, claims_mapping: false };
     pub const WRITE: Self = Self { access: AccessMask::WRITE, ..Self::READ };
     pub const READ_WRITE: Self = Self { access: AccessMask::READ_WRITE, ..Self::READ };
 
@@ -53,6 +55,8 @@ pub struct File {
     pub(crate) lock_owners: RefCell<Vec<LockOwner>>,
     pub(crate) write_through_cache: Option<Rc<dyn PageCache>>,
     pub(crate) claim: Option<Rc<HeldClaim>>,
+    /// The result of [`OpenOptions::claims_mapping`], until it is used.
+    pub(crate) early_claim: Option<Box<HeldClaim>>,
     thread: Cell<ThreadId>,
     is_closed: bool,
 }
@@ -61,16 +65,24 @@ impl Client {
     /// As in POSIX, this succeeds if the file has lost its last name since `inode` was looked up.
     pub async fn open_file(&self, inode: Inode, options: OpenOptions) -> Result<File, Error> {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
-        let file = self.fetch_permitted_file(self.shared.files.resolve_inode(inode), access).await?;
-        File::new(self.clone(), self.join_state(file, access, epoch).await?, access, options.truncate)
+        let inode = self.shared.files.resolve_inode(inode);
+        let (file, claim) = self.fetch_permitted_file(inode, access, options.claims_mapping).await?;
+        let mut file = File::new(self.clone(), self.join_state(file, access, epoch).await?, access, options.truncate)?;
+        file.early_claim = claim.map(Box::new);
+        Ok(file)
     }
 
     /// Also returns a deleted file. Otherwise a reader could fail on a name that a rename has replaced atomically.
-    pub(crate) async fn fetch_permitted_file(&self, inode: Inode, mask: AccessMask) -> Result<OpenFile, Error> {
-        match self.fetch_file(inode, mask, false).await {
+    pub(crate) async fn fetch_permitted_file(
+        &self,
+        inode: Inode,
+        mask: AccessMask,
+        is_claiming: bool,
+    ) -> Result<(OpenFile, Option<HeldClaim>), Error> {
+        match self.send_open(Call::Open { inode, mask, is_open: false }, is_claiming).await {
             Err(Error::Namespace(NamespaceError::StaleInode)) => {
                 let file = self.fetch_file(inode, mask, true).await?;
-                self.check_access(file.attributes.inode, mask).await.map(|()| file)
+                self.check_access(file.attributes.inode, mask).await.map(|()| (file, None))
             }
             result => result,
         }
@@ -86,7 +98,9 @@ impl Client {
     ) -> Result<File, Error> {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
         let open_existing = (!options.exclusive).then_some(access);
-        let file = self.create_entry(parent, name, mode, NewFile::Regular(NewContent::EMPTY), open_existing).await?;
+        let (name, file) = (Bytes::copy_from_slice(name), NewFile::Regular(NewContent::EMPTY));
+        let create = Call::Create(Create { parent, name, mode, file, open_existing, revives: None });
+        let (file, claim) = self.send_open(create, options.claims_mapping).await?;
         let state = match self.join_state(file.clone(), access, epoch).await {
             // The file exists now, so the call must succeed. Its first use repeats the refresh.
             Err(_) if file.is_created => {
@@ -97,7 +111,9 @@ impl Client {
             }
             result => result?,
         };
-        File::new(self.clone(), state, access, options.truncate && !file.is_created)
+        let mut file = File::new(self.clone(), state, access, options.truncate && !file.is_created)?;
+        file.early_claim = claim.map(Box::new);
+        Ok(file)
     }
 
     /// Changes the size of a file, and commits it.
@@ -162,6 +178,7 @@ impl File {
             lock_owners: RefCell::default(),
             write_through_cache: None,
             claim: None,
+            early_claim: None,
             thread,
             is_closed: false,
         };

@@ -8,7 +8,9 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, select};
-use pandofs_protocol::{Call, ClaimAction, ClaimRequests, ClaimSession, ClaimWatch, Claimant, MappingClaim, ShardMap};
+use pandofs_protocol::{
+    Call, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant, MappingClaim, OpenFile, ShardMap,
+};
 use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
 
@@ -41,7 +43,18 @@ pub(crate) struct HeldClaim {
     session: Cell<Option<ClaimSession>>,
 }
 
+impl FileState {
+    /// `None` unless a handle holds a claim that is not known to be lost.
+    pub fn find_claim(&self) -> Option<Rc<HeldClaim>> {
+        self.claim.borrow().upgrade().filter(|claim| claim.session.get().is_some())
+    }
+}
+
 impl HeldClaim {
+    fn new(client: &Client, request: MappingClaim, session: Option<ClaimSession>) -> Self {
+        Self { client: client.clone(), state: Weak::new(), request, session: Cell::new(session) }
+    }
+
     fn get_shard(&self) -> ShardId {
         ShardMap::new(&self.client.get_router().layout).get_home_shard(self.request.inode)
     }
@@ -81,22 +94,23 @@ impl File {
     /// Returns whether this handle may be mapped shared and writable, which the handles of one client of a site may be at
     /// a time. Other clients then see the pages that [`crate::PageCache::wait_for_write_back`] delivers.
     pub async fn claim_mapping(&mut self) -> Result<bool, Error> {
-        self.claim = self.state.claim.borrow().upgrade().filter(|claim| claim.session.get().is_some());
+        let (client, runtime, claims) = (&self.client, self.client.get_runtime(), &self.client.shared.claims);
+        let early_claim = self.early_claim.take().filter(|claim| claim.request.inode == self.state.get_inode());
+        self.claim = self.state.find_claim();
         if self.claim.is_some() {
             return Ok(true);
         }
-        let (client, runtime, claims) = (&self.client, self.client.get_runtime(), &self.client.shared.claims);
-        let request = MappingClaim {
-            inode: self.state.get_inode(),
-            claimant: *claims.claimant.get_or_init(|| Claimant(runtime.generate_random())),
-            token: runtime.generate_random(),
-            lease_holder: None,
-            action: ClaimAction::Acquire,
+        let mut claim = match early_claim {
+            Some(claim) => *claim,
+            None => {
+                // An attempt can have been granted without a reply, so the claim is released after an error too.
+                let claim = HeldClaim::new(client, client.create_ticket().to_claim(self.state.get_inode()), None);
+                claim.session.set(client.send_claim(claim.request, ClaimAction::Acquire).await?);
+                claim
+            }
         };
-        // An attempt can have been granted without a reply, so the claim is released after an error too.
-        let state = Rc::downgrade(&self.state);
-        let claim = Rc::new(HeldClaim { client: client.clone(), state, request, session: Cell::new(None) });
-        claim.session.set(client.send_claim(request, ClaimAction::Acquire).await?);
+        claim.state = Rc::downgrade(&self.state);
+        let (request, claim) = (claim.request, Rc::new(claim));
         if claim.session.get().is_none() {
             return Ok(false);
         }
@@ -123,8 +137,43 @@ impl File {
 }
 
 impl Client {
+    /// Sends an open or a create. If `is_claiming` is set, it also returns the claim on the file, unless the node has left
+    /// that to a call of its own.
+    pub(crate) async fn send_open(
+        &self,
+        call: Call,
+        is_claiming: bool,
+    ) -> Result<(OpenFile, Option<HeldClaim>), Error> {
+        let opened_inode = if let Call::Open { inode, .. } = call { Some(inode) } else { None };
+        let is_claimed = opened_inode.and_then(|inode| self.shared.files.get_state(inode)?.find_claim()).is_some();
+        let ticket = (is_claiming && !is_claimed).then(|| self.create_ticket());
+        let mut call = self.prepare_call(call, ticket).await?;
+        let result = self.shared.connection.send_call(&mut call).await.and_then(|reply| expect_reply!(reply, File));
+        let create_claim = |inode, session| ticket.map(|ticket| HeldClaim::new(self, ticket.to_claim(inode), session));
+        if let (Err(Error::Unavailable { .. }), Some(inode)) = (&result, opened_inode) {
+            // An attempt can have been granted without a reply.
+            drop(create_claim(inode, None));
+        }
+        let file = result?;
+        let claim = call.claim.and_then(|session| create_claim(file.attributes.inode, session));
+        Ok((file, claim))
+    }
+
+    fn create_ticket(&self) -> ClaimTicket {
+        let runtime = self.get_runtime();
+        ClaimTicket {
+            claimant: *self.shared.claims.claimant.get_or_init(|| Claimant(runtime.generate_random())),
+            token: runtime.generate_random(),
+            lease_holder: self.get_lease_holder(),
+        }
+    }
+
+    fn get_lease_holder(&self) -> Option<u64> {
+        self.shared.connection.cache.get().map(|cache| cache.get_holder())
+    }
+
     async fn send_claim(&self, request: MappingClaim, action: ClaimAction) -> Result<Option<ClaimSession>, Error> {
-        let lease_holder = self.shared.connection.cache.get().map(|cache| cache.get_holder());
+        let lease_holder = self.get_lease_holder();
         expect_reply!(
             self.send_call(Call::ClaimMapping(MappingClaim { lease_holder, action, ..request })).await?,
             Claim

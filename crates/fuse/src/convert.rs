@@ -85,7 +85,12 @@ pub(crate) fn to_open_options(flags: OpenFlags) -> OpenOptions {
         OpenAccMode::O_WRONLY => AccessMask::WRITE,
         OpenAccMode::O_RDWR => AccessMask::READ_WRITE,
     };
-    OpenOptions { access, truncate: flags.0 & libc::O_TRUNC != 0, exclusive: flags.0 & libc::O_EXCL != 0 }
+    OpenOptions {
+        access,
+        truncate: flags.0 & libc::O_TRUNC != 0,
+        exclusive: flags.0 & libc::O_EXCL != 0,
+        claims_mapping: access == AccessMask::READ_WRITE,
+    }
 }
 
 fn to_system_time(time: FileTime) -> SystemTime {

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use pandofs_protocol::cache::{LeasedValue, get_inode_key};
 use pandofs_protocol::{
-    AccessMask, CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, Call, ClaimAction, ClaimRequests, ClaimSession, ClaimWatch,
-    Claimant, Error, Inode, LOCK_LEASE, MappingClaim, Reply, Request, Response,
+    AccessMask, CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, Call, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket,
+    ClaimWatch, Claimant, Error, FileKind, Inode, LOCK_LEASE, MappingClaim, Reply, Request, Response,
 };
 use pandofs_runtime::HashMap;
 use pandofs_store::StoreError;
@@ -86,6 +86,24 @@ impl NamespaceService {
         }
         self.store.reads.recall_key(shard, get_inode_key(inode).lease, lease_holder).await?;
         Ok(Some(session.id))
+    }
+
+    /// Claims the file of `response`. `None` if there is none on `shard`, or after an error, which must not fail a create.
+    pub async fn serve_ticket(
+        &self,
+        shard: ShardId,
+        user: &User,
+        ticket: ClaimTicket,
+        response: &Response,
+    ) -> Option<Option<ClaimSession>> {
+        let (Response::Reply(Reply::File(file)) | Response::Leased(Ok(Reply::File(file)), _)) = response else {
+            return None;
+        };
+        if file.attributes.kind != FileKind::Regular || self.state.shards.get_home_shard(file.attributes.inode) != shard
+        {
+            return None;
+        }
+        self.serve_claim(shard, user, ticket.to_claim(file.attributes.inode)).await.ok()
     }
 
     pub async fn watch_claims(

@@ -124,10 +124,18 @@ impl NamespaceService {
             let latency = self.store.router.runtime.get_monotonic_time() - start_time;
             self.state.latencies.borrow_mut().record_call(body.call.is_mutation(), latency);
         }
-        match secret {
-            Some(secret) => Ok(attach_tokens(secret, &body.call, response?)),
-            None => response,
+        let mut response = response?;
+        let claim = match body.claim_ticket {
+            Some(ticket) => Box::pin(self.serve_ticket(shard, &user, ticket, &response)).await,
+            None => None,
+        };
+        if let Some(secret) = secret {
+            response = attach_tokens(secret, &body.call, response);
         }
+        Ok(match claim {
+            Some(session) => Response::WithClaim(Box::new(response), session),
+            None => response,
+        })
     }
 
     /// The checks that need no rows.

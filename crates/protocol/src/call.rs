@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, AttributeChanges, ChangeToken, ClaimWatch, Claimant, Credentials, DisplacementFilter, FileKind,
-    FileLock, Inode, InodeToken, ListingId, LockHolder, LockRegistration, MappingClaim, NameHash, PROTOCOL_VERSION,
-    RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
+    AccessMask, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, Credentials, DisplacementFilter,
+    FileKind, FileLock, Inode, InodeToken, ListingId, LockHolder, LockRegistration, MappingClaim, NameHash,
+    PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,7 @@ pub struct Request {
     pub tokens: Vec<InodeToken>,
     /// A read does not wait for the claims of its own client.
     pub claimant: Option<Claimant>,
+    pub claim_ticket: Option<ClaimTicket>,
 }
 
 impl Request {
@@ -37,6 +38,7 @@ impl Request {
             tokens: Vec::new(),
             cache: None,
             claimant: None,
+            claim_ticket: None,
         }
     }
 }

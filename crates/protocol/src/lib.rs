@@ -28,7 +28,8 @@ pub use fallback::{
 };
 pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks};
 pub use mapping_claim::{
-    CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimRequests, ClaimSession, ClaimWatch, Claimant, MappingClaim,
+    CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant,
+    MappingClaim,
 };
 pub use pandofs_crdt::{FileKind, FileTime, Inode, Location, Ownership};
 pub use pandofs_types::RequestId;

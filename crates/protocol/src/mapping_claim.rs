@@ -33,6 +33,21 @@ pub struct MappingClaim {
     pub action: ClaimAction,
 }
 
+/// A [`MappingClaim`] that acquires the file in the reply to an open or a create, in the same round trip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimTicket {
+    pub claimant: Claimant,
+    pub token: u64,
+    pub lease_holder: Option<u64>,
+}
+
+impl ClaimTicket {
+    pub fn to_claim(self, inode: Inode) -> MappingClaim {
+        let Self { claimant, token, lease_holder } = self;
+        MappingClaim { inode, claimant, token, lease_holder, action: ClaimAction::Acquire }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClaimAction {
     Acquire,

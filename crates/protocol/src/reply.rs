@@ -21,6 +21,9 @@ pub enum Response {
     WithTokens(Box<Response>, Vec<(Inode, InodeToken)>),
     /// The request had no effect, because it lacks a valid token of this inode.
     MissingToken(Inode),
+    /// Another response, with the result of the request's [`ClaimTicket`](crate::ClaimTicket) as in [`Reply::Claim`]. A node
+    /// that cannot decide on the ticket ignores it.
+    WithClaim(Box<Response>, Option<ClaimSession>),
 }
 
 /// The request had no effect, and belongs on another shard.

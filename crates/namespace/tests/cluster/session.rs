@@ -133,7 +133,10 @@ impl Session {
             shard = match self.send_request(shard, &request).await {
                 Response::Reply(reply) => return Ok(reply),
                 Response::Error(error) => return Err(error),
-                response @ (Response::Leased(..) | Response::WithTokens(..) | Response::MissingToken(_)) => {
+                response @ (Response::Leased(..)
+                | Response::WithTokens(..)
+                | Response::WithClaim(..)
+                | Response::MissingToken(_)) => {
                     panic!("unexpected {response:?}")
                 }
                 Response::Redirect(Redirect::Topology) => ShardId::TOPOLOGY,

@@ -120,11 +120,23 @@ impl Context {
             // A reader that stops between two names with one hash sees the first again, rather than missing the second.
             let is_last_of_hash = entries.get(index + 1).is_none_or(|next| next.hash != entry.hash);
             let next_offset = FIRST_ENTRY_OFFSET + entry.hash.0 + u64::from(is_last_of_hash);
+            let previous = self.find_previous_entry(entry);
+            let entry = previous.as_ref().unwrap_or(entry);
             if reply.add_entry(self, directory.node, entry, directory.encode_offset(next_offset)) {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// `entry` with the number that `stat` has given this thread, if that differs. `pwd` finds a directory by comparing them.
+    fn find_previous_entry(&self, entry: &DirectoryEntry) -> Option<DirectoryEntry> {
+        if entry.kind != FileKind::Directory {
+            return None;
+        }
+        let (numbers, now) = (&self.mount.kernel_cache.inode_numbers, self.client.get_runtime().get_monotonic_time());
+        let number = numbers.find_listed_number(entry.inode, entry.get_inode_number(), self.thread_id, now)?;
+        Some(DirectoryEntry { representative: Some(Inode(number)), ..entry.clone() })
     }
 }
 

@@ -3,13 +3,22 @@
 //! The number of a directory changes when it is united with an older one, or split from it. `find`, `du` and `rm -r` compare
 //! it with the one that they saw on their way down, and stop if it differs. So a thread keeps the number that was shown at
 //! the start of its *traversal*, which lasts from its first `readdir` until it has closed all directories.
+//!
+//! Their first `stat` precedes that, and the kernel can answer it from its cache. So in a process that has just
+//! started, a traversal begins with the process. An older one must see the new number, because it can be comparing it with another site's.
 
 use std::cell::RefCell;
 use std::time::Duration;
 
-use pandofs_client::Inode;
+use nix::time::ClockId;
+use nix::unistd::{SysconfVar, sysconf};
+use pandofs_client::{Inode, ThreadId};
 use pandofs_runtime::HashMap;
 
+use crate::processes::read_lineage;
+
+/// The time in which a tool is assumed to reach its first `readdir`.
+const STARTUP_TIME: Duration = Duration::from_millis(250);
 const NARROW_BITS: u32 = 32;
 /// An odd constant with evenly spread bits.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -69,7 +78,8 @@ impl InodeNumbers {
         history.current.end_time = history.current.end_time.max(now);
         history.previous.retain(|shown| {
             let traversals = self.traversals.borrow();
-            traversals.values().filter_map(|traversal| traversal.start_time).any(|start| start <= shown.end_time)
+            let start_times = traversals.values().filter_map(|traversal| traversal.start_time);
+            start_times.chain([now]).any(|start| start <= shown.end_time + STARTUP_TIME)
         });
         history.previous.is_empty()
     }
@@ -86,11 +96,44 @@ impl InodeNumbers {
     }
 
     /// The earlier number that `thread_id` must keep seeing.
-    pub fn find_previous_number(&self, directory: Inode, thread_id: u32) -> Option<u64> {
-        let start_time = self.traversals.borrow().get(&thread_id)?.start_time?;
+    pub fn find_previous_number(&self, directory: Inode, thread_id: u32, now: Duration) -> Option<u64> {
+        self.select_number(directory, thread_id, now, || read_process_age(thread_id))
+    }
+
+    /// Like [`Self::find_previous_number`], for an entry of a listing that has `number`.
+    pub fn find_listed_number(&self, directory: Inode, number: u64, thread_id: u32, now: Duration) -> Option<u64> {
+        // The listing can be older than the number that is shown, so it must not become part of the history.
+        let current = self.histories.borrow().get(&directory)?.current;
+        self.find_previous_number(directory, thread_id, now).or_else(|| {
+            let is_kept = current.number != number
+                && self.get_start_time(thread_id, now, || read_process_age(thread_id))? <= current.end_time;
+            is_kept.then_some(current.number)
+        })
+    }
+
+    fn select_number(
+        &self,
+        directory: Inode,
+        thread_id: u32,
+        now: Duration,
+        read_age: impl FnOnce() -> Option<Duration>,
+    ) -> Option<u64> {
         let histories = self.histories.borrow();
-        let shown = histories.get(&directory)?.previous.iter().find(|shown| start_time <= shown.end_time)?;
-        Some(self.narrow_number(shown.number))
+        let history = histories.get(&directory).filter(|history| !history.previous.is_empty())?;
+        let start_time = self.get_start_time(thread_id, now, read_age)?;
+        Some(history.previous.iter().find(|shown| start_time <= shown.end_time)?.number)
+    }
+
+    /// The start of the traversal of `thread_id`, if it has one.
+    fn get_start_time(
+        &self,
+        thread_id: u32,
+        now: Duration,
+        read_age: impl FnOnce() -> Option<Duration>,
+    ) -> Option<Duration> {
+        let read_at = self.traversals.borrow().get(&thread_id).and_then(|traversal| traversal.start_time);
+        let created_at = read_age().map(|age| now.saturating_sub(age));
+        created_at.filter(|&created_at| read_at.unwrap_or(now) <= created_at + STARTUP_TIME).or(read_at)
     }
 
     pub fn remove_directory(&self, directory: Inode) {
@@ -116,6 +159,21 @@ impl InodeNumbers {
     }
 }
 
+/// The age of the process of `thread_id`. It is up to one clock tick too large.
+///
+/// The read waits for an `execve` only once that has ended the other threads, and so cannot while this one has a request.
+fn read_process_age(thread_id: u32) -> Option<Duration> {
+    const START_TIME_INDEX: usize = 19;
+    let process_id = read_lineage(ThreadId(thread_id))?[0];
+    let status = std::fs::read(format!("/proc/{process_id}/stat")).ok()?;
+    // The name of the program precedes the fields, and can contain any byte.
+    let fields = str::from_utf8(status.rsplit(|&byte| byte == b')').next()?).ok()?;
+    let tick_count: u64 = fields.split_ascii_whitespace().nth(START_TIME_INDEX)?.parse().ok()?;
+    let ticks_per_second = u64::try_from(sysconf(SysconfVar::CLK_TCK).ok()??).ok()?;
+    let uptime = Duration::from(ClockId::CLOCK_BOOTTIME.now().ok()?);
+    uptime.checked_sub(Duration::from_millis(tick_count * 1000 / ticks_per_second))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -133,9 +191,37 @@ mod tests {
         assert!(numbers.observe_number(DIRECTORY, 11, Duration::from_secs(2)));
         start_traversal(late_thread, 3);
         assert!(!numbers.observe_number(DIRECTORY, 5, Duration::from_secs(4)));
-        assert_eq!([early_thread, late_thread].map(|id| numbers.find_previous_number(DIRECTORY, id)), [Some(11), None]);
-        numbers.record_close(early_thread);
+        let select_number = |id| numbers.select_number(DIRECTORY, id, Duration::from_secs(4), || None);
+        assert_eq!([early_thread, late_thread].map(select_number), [Some(11), None]);
+        [early_thread, late_thread].into_iter().for_each(|id| numbers.record_close(id));
         assert!(numbers.observe_number(DIRECTORY, 5, Duration::from_secs(5)));
+    }
+
+    #[test]
+    fn process_that_starts_just_before_a_change_keeps_the_number_through_its_first_traversal() {
+        let (numbers, to_time) = (InodeNumbers::default(), Duration::from_millis);
+        let select_number = |thread_id, created_at, now| {
+            numbers.select_number(DIRECTORY, thread_id, to_time(now), || Some(to_time(now - created_at)))
+        };
+        numbers.observe_number(DIRECTORY, 11, to_time(5000));
+        assert!(!numbers.observe_number(DIRECTORY, 5, to_time(5100)));
+        assert_eq!([1000, 4900, 5050].map(|created_at| select_number(1, created_at, 5100)), [None, Some(11), None]);
+        numbers.record_open(1);
+        numbers.record_read(Inode::ROOT, 1, to_time(5120));
+        assert!(!numbers.observe_number(DIRECTORY, 5, to_time(9000)));
+        assert_eq!([1, 2].map(|thread_id| select_number(thread_id, 4900, 9000)), [Some(11), None]);
+        numbers.record_close(1);
+        assert!(numbers.observe_number(DIRECTORY, 5, to_time(9000)));
+    }
+
+    #[test]
+    fn new_thread_has_the_age_of_its_process() {
+        let pause = Duration::from_millis(30);
+        let earlier_age = read_process_age(std::process::id()).unwrap();
+        std::thread::sleep(pause);
+        let read_own_age = || read_process_age(nix::unistd::gettid().as_raw() as u32).unwrap();
+        assert!(std::thread::spawn(read_own_age).join().unwrap() >= earlier_age + pause);
+        assert_eq!(read_process_age(0), None);
     }
 
     #[test]

@@ -112,7 +112,7 @@ impl ProcessModel for Processes {
 }
 
 /// The process of `thread`, and its ancestors. `None` if it has exited, or is in another PID namespace.
-fn read_lineage(thread: ThreadId) -> Option<Rc<[u32]>> {
+pub(crate) fn read_lineage(thread: ThreadId) -> Option<Rc<[u32]>> {
     let (mut lineage, mut next) = (Vec::new(), thread.0);
     while lineage.is_empty() || next != 0 {
         let status =

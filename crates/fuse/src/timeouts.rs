@@ -22,10 +22,9 @@ pub(crate) struct TimedAttributes {
 impl Context {
     pub fn create_attribute_reply(&self, node: NodeId, attributes: Attributes) -> TimedAttributes {
         let mut timed = self.mount.lease_attributes(node, attributes, self.thread_id);
-        if let Some(number) =
-            self.mount.kernel_cache.inode_numbers.find_previous_number(attributes.inode, self.thread_id)
-        {
-            timed.attributes.ino = INodeNo(number);
+        let (numbers, now) = (&self.mount.kernel_cache.inode_numbers, self.client.get_runtime().get_monotonic_time());
+        if let Some(number) = numbers.find_previous_number(attributes.inode, self.thread_id, now) {
+            timed.attributes.ino = INodeNo(numbers.narrow_number(number));
         }
         timed
     }

@@ -155,6 +155,10 @@ impl SiteChecker {
                 decode::<AccessRace>(value)?;
                 tables.union_access_races.insert((shard, inode));
             }
+            RowKey::Successor(inode) => {
+                decode::<(Inode, u64)>(value)?;
+                tables.succeeded_members.push(inode);
+            }
             RowKey::UnionScan(inode) => drop(tables.union_scans.insert((shard, inode))),
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
             RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),

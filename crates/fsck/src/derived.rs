@@ -28,6 +28,9 @@ pub fn check_derived_state(
             report!(violations, WrongDerivedState, "directory {directory} has a header or split marker, but no record");
         }
     }
+    for member in tables.succeeded_members.iter().filter(|member| states.contains_key(member)) {
+        report!(violations, WrongDerivedState, "directory {member} is visible, but has a successor");
+    }
     for (directory, markers) in &tables.split_markers {
         if markers.len() != layout.list_shards().count() {
             report!(violations, WrongDerivedState, "the split of directory {directory} is marked only on {markers:?}");

@@ -29,6 +29,8 @@ pub struct Tables {
     pub union_access_races: BTreeSet<(ShardId, Inode)>,
     /// The partitions whose `Collision` and `UnionAccessRace` rows can be outdated.
     pub union_scans: BTreeSet<(ShardId, Inode)>,
+    /// Those with a `Successor` row.
+    pub succeeded_members: Vec<Inode>,
     pub split_markers: HashMap<Inode, Vec<ShardId>>,
     /// The conflict, access race, alias and inactive rows.
     pub index_rows: Pair<BTreeSet<RawRow>>,

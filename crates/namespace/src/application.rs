@@ -113,8 +113,12 @@ impl NodeState {
 
     /// The directory that replaces `member`, if that was deleted from a union with a partition on `shard`.
     pub fn find_successor(&self, shard: ShardId, member: Inode) -> Option<Inode> {
-        let replica = self.get_replica(shard).borrow();
-        replica.successors.find_successor(replica.table.as_ref()?, member)
+        self.get_replica(shard).borrow().successors.find_successor(member)
+    }
+
+    /// The members whose `Successor` rows on `shard` exceed the limit.
+    pub fn list_expired_successors(&self, shard: ShardId) -> Vec<Inode> {
+        self.get_replica(shard).borrow().successors.list_expired_members()
     }
 
     /// At most `limit` of the directories that have a `UnionScan` row on `shard`.
@@ -220,17 +224,12 @@ impl NodeState {
         match RowKey::decode(key) {
             Some(RowKey::Split(directory)) => update_set(Arc::make_mut(&mut replica.split_directories), directory),
             Some(RowKey::SplitRequest(directory)) => update_set(&mut replica.split_candidates, directory),
-            Some(RowKey::Inactive(directory)) => {
-                update_set(&mut replica.inactive_directories, directory);
-                // A purge deletes the row, and must leave the successor.
-                if value.is_some() {
-                    replica.successors.remove_member(directory);
-                }
-            }
+            Some(RowKey::Inactive(directory)) => update_set(&mut replica.inactive_directories, directory),
+            Some(RowKey::Successor(member)) => replica.successors.mirror_row(member, value.map(decode_stored)),
             Some(RowKey::Union(member)) => match value.map(|value| Arc::new(decode_stored(value))) {
                 union if shard == ShardId::TOPOLOGY => self.topology.borrow_mut().set_union(member, union),
                 Some(union) => drop(replica.unions.insert(member, union)),
-                None => replica.successors.record_departure(member, replica.unions.remove(&member)),
+                None => drop(replica.unions.remove(&member)),
             },
             Some(RowKey::UnionScan(directory)) if value.is_some() => drop(replica.union_scans.insert(directory)),
             Some(RowKey::UnionScan(directory)) => drop(replica.union_scans.remove(&directory)),
@@ -322,6 +321,7 @@ impl Application for NamespaceApplication {
         }
         self.state.mirror_range(shard, table, ranges::get_union_range());
         self.state.mirror_range(shard, table, ranges::get_union_scan_range());
+        self.state.mirror_range(shard, table, ranges::get_successor_range());
     }
 
     fn observe_writes(&self, shard: ShardId, writes: &WriteBatch) {
@@ -331,8 +331,6 @@ impl Application for NamespaceApplication {
         if shard == ShardId::TOPOLOGY {
             self.state.mirror_directory_writes(writes);
         }
-        let replica = &mut *self.state.get_replica(shard).borrow_mut();
-        replica.successors.resolve_departures(writes, &replica.unions);
     }
 
     fn compute_value(&self, request: &[u8], pending: &mut PendingValues) -> Bytes {

@@ -239,6 +239,9 @@ pub(crate) fn write_header(
     if *delta != HeaderDelta::default() {
         write(Write::Delta { key: &RowKey::Header(directory).encode_inline(), delta: &encode_inline(delta) });
     }
+    if is_inactive && delta.state.is_some_and(|state| state != DirectoryState::Deleted) {
+        write(Write::Delete { key: &RowKey::Successor(directory).encode_inline() });
+    }
     let encode_key = || RowKey::Inactive(directory).encode_inline();
     match delta.state {
         Some(DirectoryState::Live) if is_inactive => write(Write::Delete { key: &encode_key() }),

@@ -60,6 +60,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.record_bytes_accessed", 200),
     ("namespace.revival_followed", 200),
     ("namespace.revived_member_split", 2000),
+    ("namespace.successor_stored", 200),
     ("namespace.stable_cycle_pinned", 20_000),
     ("namespace.topology_effects_corrected", 200),
     ("namespace.topology_evaluated_again", 5000),

@@ -19,6 +19,10 @@ const PURGE_TIME: Duration = Duration::from_secs(180);
 fn run_union_test(split_threshold: u64, test: impl AsyncFnOnce(&Fixture, Inode)) {
     let mut options = NodeOptions::default();
     options.namespace.split_threshold = split_threshold;
+    run_union_test_with_options(options, test);
+}
+
+fn run_union_test_with_options(options: NodeOptions, test: impl AsyncFnOnce(&Fixture, Inode)) {
     run_test_with_sites(1, &["austin", "munich", "sydney"], options, async |fixture| {
         let (cluster, client) = (&fixture.cluster, fixture.create_client(AUSTIN));
         cluster.simulation.sleep(Duration::from_secs(1)).await;
@@ -101,6 +105,21 @@ fn calls_on_a_deleted_member_act_on_the_remaining_ones() {
             }
         });
     }
+}
+
+#[test]
+fn successor_outlasts_the_purge_of_its_member_and_a_restart_of_all_nodes() {
+    let mut options = NodeOptions::default();
+    options.consensus.checkpoint_log_bytes = 4096;
+    run_union_test_with_options(options, async |fixture, handle| {
+        let cluster = &fixture.cluster;
+        remove_handle(fixture).await;
+        cluster.simulation.heal_network();
+        cluster.simulation.sleep(PURGE_TIME).await;
+        cluster.list_nodes().into_iter().for_each(|node| cluster.restart_node(node));
+        cluster.wait_for_leaders().await;
+        assert_calls_succeed(&fixture.create_client(AUSTIN), handle).await;
+    });
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::mem;
 use std::sync::Arc;
 
-use pandofs_crdt::{DirectoryRecord, EntryChange, Inode, Location, Union};
-use pandofs_runtime::{HashMap, probe};
+use pandofs_crdt::{DirectoryRecord, DirectoryState, EntryChange, Inode, Location, Union};
+use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_storage::TableSnapshot;
 use pandofs_store::{JobAborted, JobStep, LockMode, Write, WriteBatch};
 use pandofs_transport::ShardId;
@@ -14,8 +14,9 @@ use pandofs_transport::ShardId;
 use super::message::{Outbox, UnionUpdate, decode_messages};
 use crate::application::NodeState;
 use crate::locks::get_header_lock;
-use crate::rows::{RowKey, combine_deltas, decode_entry, ranges};
+use crate::rows::{HeaderDelta, RowKey, combine_deltas, decode_entry, decode_stored, ranges};
 use crate::split::{accept_partition, distribute_entries};
+use crate::union::successors::write_successor;
 use crate::writes::{write_collision, write_union};
 
 /// Updates the `Collision` rows for `changes` of members, by the representative of their committed union. `writes` are
@@ -71,9 +72,16 @@ pub(super) async fn apply_updates(
 ) -> Result<(), JobAborted> {
     step.lock_all(updates.iter().map(|update| (get_header_lock(update.member), LockMode::Exclusive))).await?;
     let mut outbox = Outbox::new(state, shard);
+    let departed = updates.iter().filter(|update| update.union.is_none()).map(|update| update.member);
+    let (deleted, timestamp) = (find_deleted_directories(departed.collect(), writes), step.generate_timestamp());
     for UnionUpdate { member, union, needs_split } in updates {
         step.yield_if_due().await?;
         write_union(shard, member, union.as_ref(), &mut |write| step.write(write));
+        if let Some(previous) = state.get_union(shard, member) {
+            write_successor(member, &previous, timestamp, |each| deleted.contains(&each), &mut |write| {
+                step.write(write)
+            });
+        }
         if needs_split {
             probe!("namespace.member_split_by_merge");
             let rows = read_partition(step, member, writes);
@@ -83,6 +91,19 @@ pub(super) async fn apply_updates(
     }
     step.send_all(outbox.encode_messages());
     Ok(())
+}
+
+/// Those of `directories` that are deleted after `writes`.
+fn find_deleted_directories(directories: Vec<Inode>, writes: &WriteBatch) -> HashSet<Inode> {
+    if directories.is_empty() {
+        return HashSet::default();
+    }
+    let keys = HashMap::from_iter(directories.into_iter().map(|each| (RowKey::Header(each).encode(), each)));
+    let states = HashMap::from_iter(writes.iter().filter_map(|write| match write {
+        Write::Delta { key, delta } => Some((*keys.get(key)?, decode_stored::<HeaderDelta>(delta).state?)),
+        _ => None,
+    }));
+    states.into_iter().filter(|(_, state)| *state == DirectoryState::Deleted).map(|(directory, _)| directory).collect()
 }
 
 /// The header and the entries that `directory` has after `writes`.

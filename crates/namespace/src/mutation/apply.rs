@@ -1,6 +1,8 @@
 //! Turns a plan into the writes and stream items of its transaction.
 
-use pandofs_crdt::{Collision, CollisionChange, EntryChange, FileUpdate, Inode, ListingChange, Plan, Stamp};
+use pandofs_crdt::{
+    Collision, CollisionChange, DirectoryState, EntryChange, FileUpdate, Inode, ListingChange, Plan, Stamp, UnionChange,
+};
 use pandofs_protocol::NameHash;
 use pandofs_store::{Interrupt, LockMode, Write};
 use pandofs_transport::ShardId;
@@ -11,6 +13,7 @@ use super::view::LockedHeader;
 use crate::locks::get_file_lock;
 use crate::rows::{Counts, HeaderDelta};
 use crate::stream::{ListingChanges, publish_operation};
+use crate::union::successors::write_successor;
 use crate::writes::{
     FileSummary, FileTotals, write_collision, write_counts, write_directory, write_entry, write_file, write_header,
     write_union,
@@ -46,11 +49,7 @@ impl Mutation<'_, '_> {
             write_collision(change.clone(), &mut |write| self.transaction.write(shard, write));
         }
         for change in &plan.unions {
-            for shard in self.lock_all_partitions(change.inode)?.0.into_iter().chain([ShardId::TOPOLOGY]) {
-                write_union(shard, change.inode, change.after.as_deref(), &mut |write| {
-                    self.transaction.write(shard, write)
-                });
-            }
+            self.apply_union_change(change, plan)?;
         }
         for change in &plan.states {
             self.add_header_delta(change.inode, HeaderDelta::from_state(change.after), &mut deltas)?;
@@ -79,6 +78,24 @@ impl Mutation<'_, '_> {
         let write = &mut |write: Write<&[u8]>| self.transaction.write(ShardId::TOPOLOGY, write);
         plan.directories.iter().for_each(|(inode, record)| write_directory(*inode, record, write));
         write_counts(Counts::from_state_changes(new_record_count, &plan.states), write);
+        Ok(())
+    }
+
+    fn apply_union_change(
+        &mut self,
+        UnionChange { inode, before, after }: &UnionChange,
+        plan: &Plan,
+    ) -> Result<(), Interrupt> {
+        let is_deleted =
+            |member| plan.states.iter().any(|each| (each.inode, each.after) == (member, DirectoryState::Deleted));
+        let timestamp = self.transaction.get_timestamp();
+        for shard in self.lock_all_partitions(*inode)?.0.into_iter().chain([ShardId::TOPOLOGY]) {
+            let write = &mut |write: Write<&[u8]>| self.transaction.write(shard, write);
+            write_union(shard, *inode, after.as_deref(), write);
+            if let Some(before) = before.as_ref().filter(|_| shard != ShardId::TOPOLOGY) {
+                write_successor(*inode, before, timestamp, is_deleted, write);
+            }
+        }
         Ok(())
     }
 

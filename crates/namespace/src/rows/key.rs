@@ -33,6 +33,7 @@ const UNION: u8 = 32;
 const COLLISION: u8 = 33;
 const UNION_SCAN: u8 = 34;
 const UNION_ACCESS_RACE: u8 = 35;
+const SUCCESSOR: u8 = 36;
 const DISPLACED: u8 = 40;
 const LAST_TAG: u8 = DISPLACED;
 
@@ -77,6 +78,7 @@ pub enum RowKey {
     Collision(Collision),
     UnionScan(Inode),
     UnionAccessRace(Inode),
+    Successor(Inode),
 }
 
 impl RowKey {
@@ -129,6 +131,7 @@ impl RowKey {
                 encode_location(&[COLLISION, u8::from(!is_directory)], location, &[])
             }
             Self::UnionAccessRace(inode) => encode_prefix(&[UNION_ACCESS_RACE], *inode, &[]),
+            Self::Successor(inode) => encode_prefix(&[SUCCESSOR], *inode, &[]),
             Self::UnionScan(inode) => encode_prefix(&[UNION_SCAN], *inode, &[]),
             Self::Counts => join_fields([&[COUNTS]]),
         }
@@ -167,6 +170,7 @@ impl RowKey {
             (COLLISION, rest) => Some(Self::Collision(Collision { is_directory, location: decode_location(rest)? })),
             (UNION, []) => Some(Self::Union(inode)),
             (UNION_ACCESS_RACE, []) => Some(Self::UnionAccessRace(inode)),
+            (SUCCESSOR, []) => Some(Self::Successor(inode)),
             (UNION_SCAN, []) => Some(Self::UnionScan(inode)),
             (SPLIT, []) => Some(Self::Split(inode)),
             (INACTIVE, []) => Some(Self::Inactive(inode)),
@@ -192,7 +196,7 @@ impl RowKey {
 
     /// Whether [`Self::decode`] returns one of the rows that the replicas of every shard mirror in memory.
     pub(crate) fn is_mirrored(key: &[u8]) -> bool {
-        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | INACTIVE | CONFLICT | UNION | UNION_SCAN)))
+        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | INACTIVE | CONFLICT | UNION | UNION_SCAN | SUCCESSOR)))
     }
 }
 
@@ -290,6 +294,10 @@ pub(crate) mod ranges {
         KeyRange::with_prefix([UNION])
     }
 
+    pub fn get_successor_range() -> KeyRange {
+        KeyRange::with_prefix([SUCCESSOR])
+    }
+
     pub fn get_union_scan_range() -> KeyRange {
         KeyRange::with_prefix([UNION_SCAN])
     }
@@ -382,6 +390,7 @@ mod tests {
             RowKey::Union(inode),
             RowKey::UnionScan(inode),
             RowKey::UnionAccessRace(inode),
+            RowKey::Successor(inode),
             RowKey::Entry(location),
             RowKey::Counts,
             RowKey::SplitRequest(inode),
@@ -407,8 +416,9 @@ mod tests {
 
     #[test]
     fn union_rows_have_their_stored_encoding() {
-        let keys = [RowKey::Union, RowKey::UnionScan, RowKey::UnionAccessRace].map(|create| create(Inode(7)).encode());
-        assert_eq!(keys, [32, 34, 35].map(|tag| vec![tag, 0, 0, 0, 0, 0, 0, 0, 7]));
+        let keys = [RowKey::Union, RowKey::UnionScan, RowKey::UnionAccessRace, RowKey::Successor]
+            .map(|create| create(Inode(7)).encode());
+        assert_eq!(keys, [32, 34, 35, 36].map(|tag| vec![tag, 0, 0, 0, 0, 0, 0, 0, 7]));
         let location = Location::new(Inode(7), "f");
         let key = RowKey::Collision(Collision { is_directory: false, location: location.clone() }).encode();
         assert_eq!(key, [&[33, 1, 0, 0, 0, 0, 0, 0, 0, 7], &RowKey::Entry(location).encode()[HASH_OFFSET..]].concat());

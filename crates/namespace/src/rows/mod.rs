@@ -32,6 +32,7 @@
 //! | `Collision` | `21` is-file member hash name | empty: another member of the union has that name too | the entry's |
 //! | `UnionScan` | `22` directory whose union or access has changed | the hash from which its `Collision` rows are outdated | each partition |
 //! | `UnionAccessRace` | `23` representative whose members give different access | [`AccessRace`] | its home |
+//! | `Successor` | `24` deleted member of a union that remained | a remaining member, and the timestamp of the deletion | each partition |
 //! | `Inactive` | `04` directory whose header is not live | empty | each partition of the directory |
 //!
 //! `File`, `Tombstone`, `Version`, `Link`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,

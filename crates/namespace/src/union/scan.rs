@@ -14,6 +14,7 @@ use pandofs_storage::{ScanLimit, Table};
 use pandofs_store::{JobAborted, JobStep, LockMode, Row, Write};
 use pandofs_transport::ShardId;
 
+use super::successors::expire_successors;
 use super::{MemberRows, StoredEntries, scan_members};
 use crate::application::NodeState;
 use crate::locks::{get_group_lock, get_header_lock};
@@ -25,6 +26,7 @@ const PAGE_COUNT: usize = 64;
 const PAGE_ROW_COUNT: usize = 256;
 
 pub(crate) async fn scan_unions(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
+    expire_successors(state, shard, step).await?;
     let (directories, mut page_count) = (state.list_union_scans(shard, PAGE_COUNT), 0);
     step.lock_all(directories.iter().map(|&directory| (get_header_lock(directory), LockMode::Shared))).await?;
     for directory in directories {

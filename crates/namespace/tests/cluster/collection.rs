@@ -36,10 +36,11 @@ async fn list_rows(cluster: &SimulatedCluster, site: SiteId) -> Vec<Row> {
     rows
 }
 
-/// The rows of the namespace, other than those that an empty tree has, the bounded log of moves and displacements.
+/// The rows of the namespace, other than those that an empty tree has, the bounded rows of moves and successors, and displacements.
 async fn list_variable_keys(cluster: &SimulatedCluster, site: SiteId) -> Vec<RowKey> {
     let keys = list_rows(cluster, site).await.into_iter().filter_map(|(key, _)| RowKey::decode(&key));
     keys.filter(|key| !matches!(key, RowKey::LoggedMove { .. } | RowKey::LoggedMoveCount | RowKey::Displaced { .. }))
+        .filter(|key| !matches!(key, RowKey::Successor(_)))
         .filter(|key| !matches!(key, RowKey::Counts | RowKey::Header(Inode::ROOT) | RowKey::Split(Inode::ROOT)))
         .collect()
 }

@@ -386,6 +386,24 @@ fn local_mkdir_that_overlaps_the_merge_of_another_unites_with_it() {
     }
 }
 
+#[test]
+fn member_that_is_revived_elsewhere_loses_its_successor() {
+    run_test(13, 4000, async |cluster, [p, q, r]| {
+        let (successor, member) =
+            (p.make_directory(ROOT, "d").await.unwrap(), q.make_directory(ROOT, "d").await.unwrap());
+        cluster.pull_operations(P, &[Q]).await;
+        cluster.pull_operations(R, &[Q]).await;
+        q.remove(ROOT, "d", true).await.unwrap();
+        r.rename((ROOT, "d"), (ROOT, "e")).await.unwrap();
+        cluster.pull_operations(P, &[Q]).await;
+        assert_eq!(p.look_up(member, "f").await, Err(Error::MemberRemoved { member, successor }));
+        merge_sites(cluster).await;
+        assert_eq!(p.look_up(member, "f").await, Err(Error::NotFound));
+        p.remove(ROOT, "e", true).await.unwrap();
+        assert_eq!(p.look_up(member, "f").await, Err(Error::NotFound));
+    });
+}
+
 /// One site keeps using a revived member, in which another site never sees a file.
 #[test]
 fn member_in_use_at_one_site_is_not_purged_at_another() {

@@ -45,7 +45,7 @@ pub use operation::{Change, CopySource, FileChange, Operation, PinTarget};
 pub use overflow::{LoadedRows, Overflow, RecordPart, VersionRows};
 pub use planner::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View, plan_call};
 pub use topology::{
-    MergeBatch, MergeEffects, PlacementChange, RecordSummary, RecordUpdate, StateChange, Topology, TopologyChanges,
-    UndoneMove, UnionChange,
+    MergeBatch, MergeEffects, PREFETCH_COUNT, PlacementChange, RecordSummary, RecordUpdate, StateChange, Topology,
+    TopologyChanges, UndoneMove, UnionChange,
 };
 pub use union::{AccessClass, Collision, CollisionChange, Union, combine_entries, list_collisions};

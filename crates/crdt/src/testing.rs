@@ -152,7 +152,7 @@ pub fn evaluate_merge(topology: &mut Topology, records: &[(Inode, DirectoryRecor
         update
     };
     let mut batch = MergeBatch::new(records.iter().map(create_update).collect());
-    (0..records.len()).for_each(|index| batch.check_record(topology, index));
+    while batch.check_next_records(topology) {}
     let written = batch.evaluate_dependent_records(topology).written.clone();
     (batch.collect_effects().1, written)
 }

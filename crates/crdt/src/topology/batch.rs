@@ -11,7 +11,7 @@
 use pandofs_runtime::{HashMap, probe};
 
 use super::child_index::PlacementKey;
-use super::{StateChange, Topology, TopologyChanges, UnionChange, create_claim};
+use super::{PREFETCH_COUNT, StateChange, Topology, TopologyChanges, UnionChange, create_claim};
 use crate::{ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Location, Placement};
 
 /// Each evaluation of the dependent records can reach further ones. After this many, all records are dependent.
@@ -108,13 +108,14 @@ pub struct MergeEffects {
     pub discarded_moves: Vec<DiscardedMove>,
 }
 
-/// The caller [checks](Self::check_record) each record, [evaluates](Self::evaluate_dependent_records) the dependent
+/// The caller [checks](Self::check_next_records) all records, [evaluates](Self::evaluate_dependent_records) the dependent
 /// ones, and [collects](Self::collect_effects) the effects. Between these calls, the topology can change in ways that
 /// close no cycle and leave alone what [`RecordUpdate`] and [`TopologyChanges`] list.
 pub struct MergeBatch {
     updates: Vec<RecordUpdate>,
     transitions: Vec<Transition>,
     indexes: HashMap<Inode, usize>,
+    checked_count: usize,
     /// A member of the group that has each edge on which directories can unite.
     unitable_edges: HashMap<Edge, usize>,
     /// The latest walk that has reached each directory, by its start.
@@ -139,6 +140,7 @@ impl MergeBatch {
         let mut batch = Self {
             transitions: updates.iter().zip(0..).map(create_transition).collect(),
             indexes: updates.iter().map(|update| update.inode).zip(0..).collect(),
+            checked_count: 0,
             unitable_edges: HashMap::default(),
             walks: HashMap::with_capacity_and_hasher(2 * updates.len(), Default::default()),
             dependent_changes: TopologyChanges::default(),
@@ -150,12 +152,22 @@ impl MergeBatch {
         batch
     }
 
-    pub fn get_record_count(&self) -> usize {
-        self.updates.len()
+    /// Finds out which of the next few records are independent, unless a dependent one reaches them. Returns whether any
+    /// records remain.
+    pub fn check_next_records(&mut self, topology: &Topology) -> bool {
+        let indexes = self.checked_count..self.transitions.len().min(self.checked_count + PREFETCH_COUNT);
+        let transitions = self.transitions[indexes.clone()].iter();
+        let edges = transitions.clone().flat_map(|transition| transition.edges).flatten();
+        topology.nodes.prefetch_parents(edges.map(|(parent, _)| parent));
+        topology
+            .nodes
+            .prefetch_ancestors(transitions.filter(|each| each.can_close_cycle).filter_map(|each| each.parent));
+        self.checked_count = indexes.end;
+        indexes.for_each(|index| self.check_record(topology, index));
+        self.checked_count < self.transitions.len()
     }
 
-    /// Finds out whether the record at `index` is independent, unless a dependent one reaches it.
-    pub fn check_record(&mut self, topology: &Topology, index: usize) {
+    fn check_record(&mut self, topology: &Topology, index: usize) {
         let transition @ &Transition { inode, edges, can_close_cycle, .. } = &self.transitions[index];
         let has_no_other_children = || {
             let child_count = topology.nodes.get(inode).map_or(0, |node| node.visible_child_count);

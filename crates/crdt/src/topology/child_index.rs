@@ -63,6 +63,12 @@ impl ChildIndex {
         }
     }
 
+    pub fn prefetch(&self) {
+        if let Self::Slice(children) = self {
+            std::hint::black_box(children.first().copied());
+        }
+    }
+
     pub fn list_children(&self, keys: RangeInclusive<PlacementKey>) -> impl Iterator<Item = Inode> {
         let range = (*keys.start(), Inode(0))..=(*keys.end(), Inode(u64::MAX));
         let (slice, tree) = match self {

@@ -27,6 +27,7 @@ use smallvec::SmallVec;
 pub use self::batch::{MergeBatch, MergeEffects, RecordUpdate};
 use self::child_index::PlacementKey;
 use self::nodes::NodeMap;
+pub use self::nodes::PREFETCH_COUNT;
 use self::pop_log::PopLog;
 use self::stable::StableResolution;
 pub use self::summary::RecordSummary;
@@ -136,6 +137,9 @@ impl Topology {
     }
 
     /// Like [`load_records`](Self::load_records), for encoded records. `observe` gets each record before and after.
+    ///
+    /// No record may have a parent that only a later call loads. So each cycle through a new directory with one placement
+    /// also has a move of this call, and only moves are checked.
     pub fn load_rows(
         &mut self,
         rows: impl IntoIterator<Item = (Inode, Option<impl AsRef<[u8]>>)>,
@@ -206,6 +210,17 @@ impl Topology {
 
     pub fn get_encoded_record(&self, inode: Inode) -> Option<&[u8]> {
         self.nodes.get(inode).filter(|node| node.has_record()).map(|node| &*node.encoded_record)
+    }
+
+    /// Makes the next reads of the records of up to [`PREFETCH_COUNT`] `inodes` faster.
+    pub fn prefetch_records(&self, inodes: &[Inode]) {
+        self.nodes.prefetch_records(inodes.iter().copied());
+    }
+
+    /// Like [`Self::prefetch_records`], also for walks from them.
+    pub fn prefetch_ancestors(&self, inodes: &[Inode]) {
+        self.prefetch_records(inodes);
+        self.nodes.prefetch_ancestors(inodes.iter().copied());
     }
 
     pub fn get_state(&self, inode: Inode) -> DirectoryState {

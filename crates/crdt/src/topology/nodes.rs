@@ -4,16 +4,23 @@ use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
-use std::{array, iter};
+use std::{array, hint, iter};
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
 
 use super::child_index::{ChildIndex, PlacementKey};
 use crate::Inode;
 
 /// A hash table blocks its thread while it grows. With this many tables, each pause is that many times shorter.
 const TABLE_COUNT: usize = 256;
+
+/// The lookups whose cache misses one call of [`NodeMap::prefetch_records`] or [`NodeMap::prefetch_ancestors`] should overlap.
+/// The lines that they load stay in the second-level cache.
+pub const PREFETCH_COUNT: usize = 64;
+/// Few paths have more components. A longer walk can be on a cycle, and is worth remembering.
+pub(super) const SHORT_WALK_LENGTH: usize = 16;
 
 /// What makes a directory visible without a visible subdirectory.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -39,6 +46,8 @@ pub(super) struct Node {
     parent_index_hint: Cell<u16>,
     /// Whether `parent` counts this node while it is visible. False for a changed node during an update.
     pub is_attached: bool,
+    /// The [coarse](coarsen_time) time of the newest placement.
+    pub placed_at: u32,
 }
 
 impl Node {
@@ -59,11 +68,22 @@ impl Node {
     }
 }
 
+/// About a second. It does not decrease as `time` grows.
+pub(super) fn coarsen_time(time: u64) -> u32 {
+    (time >> 30).try_into().unwrap_or(u32::MAX)
+}
+
+/// One cache line.
+#[repr(align(64))]
+struct Entry(Inode, Node);
+
+const _: () = assert!(size_of::<Entry>() == 64);
+
 /// A hash table is up to 56% empty, so its slots hold only indexes into a dense array.
 #[derive(Default)]
 struct Table {
     indexes: HashTable<u32>,
-    entries: Vec<(Inode, Node)>,
+    entries: Vec<Entry>,
 }
 
 pub(super) struct NodeMap {
@@ -100,7 +120,7 @@ impl Table {
 
     fn push_node(&mut self, inode: Inode) -> usize {
         let index = self.entries.len();
-        self.entries.push((inode, Node::default()));
+        self.entries.push(Entry(inode, Node::default()));
         self.indexes
             .insert_unique(hash_inode(inode), index as u32, |&index| hash_inode(self.entries[index as usize].0));
         index
@@ -141,7 +161,35 @@ impl NodeMap {
             child.parent_index_hint.set(index as u16);
             Some(&table.entries[index])
         });
-        Some((parent, entry.map(|(_, node)| node)))
+        Some((parent, entry.map(|entry| &entry.1)))
+    }
+
+    /// Loads the nodes of `inodes` into the cache, with their records. Lookups that do not depend on each
+    /// other wait for memory at the same time.
+    pub fn prefetch_records(&self, inodes: impl Iterator<Item = Inode>) -> SmallVec<[&Node; PREFETCH_COUNT]> {
+        let nodes: SmallVec<[&Node; PREFETCH_COUNT]> = inodes.filter_map(|inode| self.get(inode)).collect();
+        for Node { encoded_record, .. } in &nodes {
+            hint::black_box([encoded_record.first().copied(), encoded_record.last().copied()]);
+        }
+        nodes
+    }
+
+    /// Like [`Self::prefetch_records`], for the nodes and child indexes of `parents`.
+    pub fn prefetch_parents(&self, parents: impl Iterator<Item = Inode>) {
+        let nodes: SmallVec<[&Node; 2 * PREFETCH_COUNT]> = parents.filter_map(|inode| self.get(inode)).collect();
+        nodes.iter().for_each(|node| node.children.prefetch());
+    }
+
+    /// Like [`Self::prefetch_records`], for the nodes of `inodes` and of their nearest ancestors, one level at a time.
+    pub fn prefetch_ancestors(&self, inodes: impl Iterator<Item = Inode>) {
+        let mut nodes: SmallVec<[&Node; PREFETCH_COUNT]> = inodes.filter_map(|inode| self.get(inode)).collect();
+        for _ in 0..SHORT_WALK_LENGTH {
+            if nodes.len() > 1 {
+                nodes.retain(|node| {
+                    self.find_parent(node).and_then(|(_, parent)| parent).map(|each| *node = each).is_some()
+                });
+            }
+        }
     }
 
     pub fn get_mut(&mut self, inode: Inode) -> Option<&mut Node> {

@@ -4,6 +4,7 @@ use std::iter;
 
 use pandofs_runtime::HashMap;
 
+use super::nodes::coarsen_time;
 use super::{RecordSummary, Topology};
 use crate::{DirectoryRecord, Inode, PlacementTimestamp};
 
@@ -30,7 +31,11 @@ impl Topology {
             *resolution = StableResolution { horizon, ..StableResolution::default() };
         }
         let get_stable_parent = |inode: &Inode| {
-            let placements = RecordSummary::decode(self.get_encoded_record(*inode)?).placements;
+            let node = self.nodes.get(*inode).filter(|node| node.has_record())?;
+            if node.placed_at < coarsen_time(horizon) && !self.is_popped(*inode) {
+                return node.get_parent();
+            }
+            let placements = RecordSummary::decode(&node.encoded_record).placements;
             placements.into_iter().rfind(|&(time, _)| time < horizon).map(|(_, parent)| parent)
         };
         // If the stable placements lead to the root, none of them is popped.

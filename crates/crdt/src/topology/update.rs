@@ -17,16 +17,14 @@ use std::num::NonZeroU64;
 
 use pandofs_runtime::codec;
 use pandofs_runtime::{HashMap, HashSet, probe};
+use smallvec::SmallVec;
 
 use super::child_index::PlacementKey;
-use super::nodes::Liveness;
+use super::nodes::{Liveness, PREFETCH_COUNT, SHORT_WALK_LENGTH, coarsen_time};
 use super::pop_log::Member;
 use super::regrouping::Regrouping;
 use super::{PlacementChange, RecordSummary, StateChange, Topology, TopologyChanges, UnionChange, unite_claim};
 use crate::{Claim, ClaimChange, DirectoryRecord, DirectoryState, Inode, Placement, PlacementTimestamp};
-
-/// With this many walks left, it pays to record where earlier ones went.
-const MIN_SHARED_WALK_COUNT: usize = 3;
 
 pub(super) struct Update<'a> {
     topology: &'a mut Topology,
@@ -37,7 +35,7 @@ pub(super) struct Update<'a> {
     former_parents: Vec<Inode>,
     /// Every cycle contains one of these directories.
     reparented: Vec<Inode>,
-    /// In a large batch: the directories whose walk has reached the root. No pop changes those.
+    /// The directories on the long walks that have reached the root. No pop changes those.
     acyclic: HashSet<Inode>,
     /// As in [`TopologyChanges`], if the effects are requested.
     ancestors: Vec<Inode>,
@@ -50,6 +48,7 @@ pub(super) struct PackedRecord {
     encoded: Box<[u8]>,
     liveness: Liveness,
     newest_edge: Edge,
+    placed_at: u32,
 }
 
 /// The parent and the key of a placement.
@@ -61,8 +60,9 @@ fn get_edge(placement: Option<&Placement>) -> Edge {
 
 impl PackedRecord {
     fn new(encoded: &[u8], summary: &RecordSummary) -> Self {
-        let parent = summary.placements.last().and_then(|(_, parent)| NonZeroU64::new(parent.0));
-        Self { encoded: encoded.into(), liveness: summary.liveness, newest_edge: (parent, summary.key) }
+        let (time, parent) = summary.placements.last().copied().unwrap_or_default();
+        let (newest_edge, placed_at) = ((NonZeroU64::new(parent.0), summary.key), coarsen_time(time));
+        Self { encoded: encoded.into(), liveness: summary.liveness, newest_edge, placed_at }
     }
 
     fn from_encoded(encoded: &[u8]) -> Self {
@@ -78,6 +78,7 @@ impl PackedRecord {
                 encoded: node.encoded_record.clone(),
                 liveness: node.liveness,
                 newest_edge: (node.parent, node.key),
+                placed_at: node.placed_at,
             })
         };
         packed.unwrap_or_default()
@@ -149,15 +150,39 @@ impl<'a> Update<'a> {
         rows: impl IntoIterator<Item = (Inode, Option<impl AsRef<[u8]>>)>,
         mut observe: impl FnMut(Inode, Option<&RecordSummary>, Option<&RecordSummary>),
     ) {
-        for (inode, encoded) in rows {
-            let encoded = encoded.as_ref().map(AsRef::as_ref);
-            let [before, after] =
-                [self.topology.get_encoded_record(inode), encoded].map(|each| each.map(RecordSummary::decode));
-            observe(inode, before.as_ref(), after.as_ref());
-            let packed = encoded.zip(after).map(|(encoded, summary)| PackedRecord::new(encoded, &summary));
-            self.store_record(inode, packed.unwrap_or_default());
+        let mut rows = rows.into_iter().peekable();
+        let mut chunk = SmallVec::<[_; 1]>::new();
+        while rows.peek().is_some() {
+            chunk.extend(rows.by_ref().take(PREFETCH_COUNT).map(|(inode, encoded)| {
+                (inode, encoded.as_ref().map(|encoded| RecordSummary::decode(encoded.as_ref())), encoded)
+            }));
+            let nodes = &self.topology.nodes;
+            let previous = nodes.prefetch_records(chunk.iter().map(|(inode, ..)| *inode));
+            let parents = chunk.iter().filter_map(|(_, summary, _)| Some(summary.as_ref()?.placements.last()?.1));
+            nodes.prefetch_parents(previous.into_iter().filter_map(|node| node.get_parent()).chain(parents));
+            for (inode, after, encoded) in chunk.drain(..) {
+                let before = self.topology.get_encoded_record(inode).map(RecordSummary::decode);
+                observe(inode, before.as_ref(), after.as_ref());
+                let is_new = before.is_none() && after.as_ref().is_some_and(|each| each.placements.len() == 1);
+                let packed = encoded.zip(after).map(|(encoded, after)| PackedRecord::new(encoded.as_ref(), &after));
+                self.store_record(inode, packed.unwrap_or_default());
+                self.reparented.pop_if(|reparented| is_new && *reparented == inode);
+                self.settle_node();
+            }
         }
         self.finish_update();
+    }
+
+    /// Does phase 3 for the last record while its nodes are in the cache, if no change of visibility can propagate.
+    fn settle_node(&mut self) {
+        let nodes = &self.topology.nodes;
+        let is_settled = |parent: Inode| {
+            parent == Inode::ROOT || nodes.get(parent).is_some_and(|node| node.liveness != Liveness::None)
+        };
+        let inode = self.detached.pop_if(|inode| self.topology.get_parent(*inode).is_none_or(is_settled));
+        let former_parent = self.former_parents.pop_if(|parent| is_settled(*parent));
+        inode.into_iter().for_each(|inode| self.attach_node(inode));
+        former_parent.into_iter().for_each(|parent| self.add_visible_children(parent, -1));
     }
 
     pub fn restore_records(mut self, records: Vec<(Inode, PackedRecord)>) {
@@ -167,10 +192,19 @@ impl<'a> Update<'a> {
 
     /// Phases 2 and 3.
     fn finish_update(mut self) -> TopologyChanges {
-        while let Some(start) = self.reparented.pop() {
-            if let Some(member) = self.find_cycle_member(start, |_| true) {
+        for walk_count in 0.. {
+            if walk_count % PREFETCH_COUNT == 0 && self.reparented.len() > 1 && self.acyclic.is_empty() {
+                self.topology.nodes.prefetch_ancestors(self.reparented.iter().rev().take(PREFETCH_COUNT).copied());
+            }
+            let Some(start) = self.reparented.pop() else { break };
+            let mut step_count = 0;
+            let count_step = |_| {
+                step_count += 1;
+                true
+            };
+            if let Some(member) = self.find_cycle_member(start, count_step) {
                 self.break_cycle(member);
-            } else if self.reparented.len() >= MIN_SHARED_WALK_COUNT {
+            } else if step_count > SHORT_WALK_LENGTH && !self.reparented.is_empty() {
                 self.topology.list_ancestors(start).skip(1).find(|&inode| !self.acyclic.insert(inode));
             }
         }
@@ -195,7 +229,7 @@ impl<'a> Update<'a> {
         }
         let node = self.topology.nodes.get_or_insert(inode);
         let had_record = node.has_record();
-        (node.encoded_record, node.liveness) = (record.encoded, record.liveness);
+        (node.encoded_record, node.liveness, node.placed_at) = (record.encoded, record.liveness, record.placed_at);
         let is_popped = self.topology.is_popped(inode);
         self.set_edge(
             inode,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use pandofs_crdt::testing::evaluate_merge;
 use pandofs_crdt::*;
+use pandofs_runtime::codec::encode;
 use pandofs_runtime_sim::select_seeds;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -23,16 +24,22 @@ pub fn merge_records(topology: &mut Topology, records: &[(Inode, DirectoryRecord
     (changes, records.iter().filter(|(inode, _)| !written.contains(inode)).count())
 }
 
-/// The changes of one merge.
 #[derive(Default)]
 struct Tree {
     topology: Topology,
+    /// It loads the rows of each merge.
+    replica: Topology,
+    /// The changes of the next merge.
     records: BTreeMap<Inode, DirectoryRecord>,
     time: u64,
     directory_count: u64,
 }
 
 impl Tree {
+    fn list_inodes(&self) -> impl DoubleEndedIterator<Item = Inode> + use<> {
+        (2..=self.directory_count + 1).map(Inode)
+    }
+
     fn load_record(&mut self, inode: Inode) -> &mut DirectoryRecord {
         self.records.entry(inode).or_insert_with(|| self.topology.get_record(inode).unwrap_or_default())
     }
@@ -63,7 +70,17 @@ impl Tree {
     /// Returns the numbers of independent records and of all.
     fn merge(&mut self) -> (usize, usize) {
         let records = Vec::from_iter(std::mem::take(&mut self.records));
-        (merge_records(&mut self.topology, &records).1, records.len())
+        let (_, independent_count) = merge_records(&mut self.topology, &records);
+        self.replica.load_rows(records.iter().map(|(inode, record)| (*inode, Some(encode(record)))), |_, _, _| {});
+        let mut restarted = Topology::default();
+        let rows = self.list_inodes().rev().map(|inode| (inode, self.topology.get_encoded_record(inode)));
+        restarted.load_rows(rows, |_, _, _| {});
+        for inode in self.list_inodes() {
+            let describe =
+                |each: &Topology| (each.get_state(inode), each.get_parent(inode), each.has_visible_child(inode));
+            assert_eq!([&self.replica, &restarted].map(describe), [describe(&self.topology); 2]);
+        }
+        (independent_count, records.len())
     }
 
     /// The changes ignore each other, as those of different sites do.
@@ -76,7 +93,7 @@ impl Tree {
             13..17 => self.remove_directory(inode),
             17 => {
                 let is_below = |each: &Inode| self.topology.list_ancestors(*each).any(|ancestor| ancestor == inode);
-                let subtree = Vec::from_iter((2..=self.directory_count + 1).map(Inode).filter(is_below));
+                let subtree = Vec::from_iter(self.list_inodes().filter(is_below));
                 subtree.into_iter().for_each(|each| self.remove_directory(each));
             }
             18 => {
@@ -91,7 +108,7 @@ impl Tree {
 #[test]
 fn random_batches_have_the_effects_of_a_joint_evaluation() {
     let (mut independent_count, mut record_count) = (0, 0);
-    for seed in select_seeds(0..3000) {
+    for seed in select_seeds(0..1500) {
         let (mut rng, mut tree) = (Pcg64::seed_from_u64(seed), Tree::default());
         let (name_count, max_change_count) = (rng.random_range(1..8), rng.random_range(2..12));
         tree.make_directory(Inode::ROOT, "0", 0o755);

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use pandofs_crdt::{DirectoryRecord, Inode};
+use pandofs_crdt::{DirectoryRecord, Inode, PREFETCH_COUNT};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode, Write};
@@ -75,9 +75,14 @@ pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -
     write_counts(Counts { visible_count: 0, tombstone_count: -(purged.len() as i64) }, &mut |write| step.write(write));
 
     let purged = HashSet::from_iter(purged);
-    for inode in prunable.into_iter().filter(|inode| !purged.contains(inode)) {
-        step.yield_if_due().await?;
-        if let Some(record) = prune_record(state, inode, horizon) {
+    for (index, &inode) in prunable.iter().enumerate() {
+        if index % PREFETCH_COUNT == 0 {
+            step.yield_if_slice_ended().await?;
+            state.topology.borrow().prefetch_ancestors(&prunable[index..prunable.len().min(index + PREFETCH_COUNT)]);
+        }
+        if !purged.contains(&inode)
+            && let Some(record) = prune_record(state, inode, horizon)
+        {
             probe!("namespace.placements_pruned");
             let record = DirectoryRecord { changed_at: step.generate_timestamp(), ..record };
             write_directory(inode, &record, &mut |write| step.write(write));

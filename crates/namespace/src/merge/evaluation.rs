@@ -40,9 +40,8 @@ impl Evaluation {
         }
         request_opposed_moves(&state.topology.borrow(), step)?;
         step.lock_all(locks).await?;
-        for index in 0..batch.get_record_count() {
-            step.yield_if_due().await?;
-            batch.check_record(&state.topology.borrow(), index);
+        while batch.check_next_records(&state.topology.borrow()) {
+            step.yield_if_slice_ended().await?;
         }
         while evaluate_dependent_records(&mut batch, &mut state.topology.borrow_mut(), step)? {
             probe!("namespace.topology_evaluated_again");

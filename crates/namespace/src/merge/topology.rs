@@ -7,7 +7,7 @@ use std::mem;
 
 use pandofs_crdt::{
     Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, Inode, MergeEffects, Operation,
-    RecordUpdate, UnionChange,
+    PREFETCH_COUNT, RecordUpdate, UnionChange,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, probe};
@@ -79,12 +79,15 @@ impl EncodedRecords {
     async fn load(state: &NodeState, step: &mut JobStep, inodes: &[Inode]) -> Result<Self, JobAborted> {
         step.lock_all(inodes.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive))).await?;
         let mut records = Self::default();
-        for &inode in inodes {
-            step.yield_if_due().await?;
+        for inodes in inodes.chunks(PREFETCH_COUNT) {
+            step.yield_if_slice_ended().await?;
             let topology = state.topology.borrow();
-            let record = topology.get_encoded_record(inode).unwrap_or_default();
-            records.bytes.extend_from_slice(record);
-            records.lengths.push((inode, record.len()));
+            topology.prefetch_records(inodes);
+            for &inode in inodes {
+                let record = topology.get_encoded_record(inode).unwrap_or_default();
+                records.bytes.extend_from_slice(record);
+                records.lengths.push((inode, record.len()));
+            }
         }
         Ok(records)
     }

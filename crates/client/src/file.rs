@@ -420,6 +420,7 @@ impl Drop for File {
         for owner in self.lock_owners.take() {
             self.start_unlock(owner, LockRange::WHOLE_FILE);
         }
+        self.start_delegation_return();
         if self.is_writable() && !self.is_closed && self.state.is_dirty() {
             self.start_commit(Trigger::Call);
         }

@@ -37,6 +37,7 @@ mod incomplete_files;
 mod listing;
 mod listing_leases;
 mod location;
+mod lock_delegation;
 mod lock_set;
 mod locks;
 mod lost_and_found;

@@ -20,6 +20,7 @@ use crate::connection::{CALL_TIMEOUT, PendingCall};
 use crate::dependencies::Trigger;
 use crate::error::expect_reply;
 use crate::file_state::FileState;
+use crate::lock_delegation::{Delegation, RECALL_TIMEOUT};
 use crate::lock_set::LockSet;
 use crate::{AccessMask, Client, Error, File, FileLock, LockOwner, LockRange, NamespaceError};
 
@@ -34,17 +35,22 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub(crate) struct LockState {
     held: RefCell<LockSet>,
-    /// Set while `held` is not empty.
+    /// Set while `held` is not empty, and during a delegation.
     registration: Cell<Option<LockRegistration>>,
     /// Held during a change.
     change_lock: Mutex<()>,
     changed: Notify,
+    pub delegation: Delegation,
 }
 
 impl LockState {
     /// The fencing token of a commit.
     pub fn get_registration(&self) -> Option<LockRegistration> {
         self.registration.get()
+    }
+
+    pub fn list_held_locks(&self) -> Vec<FileLock> {
+        self.held.borrow().0.clone()
     }
 }
 
@@ -53,6 +59,7 @@ impl FileState {
     pub(crate) fn forget_locks(&self) {
         self.locks.held.take();
         self.locks.registration.take();
+        self.locks.delegation.forget_tenure();
         self.locks.changed.notify_waiters();
         self.fence_handles();
     }
@@ -64,10 +71,8 @@ impl File {
         if let Some(conflict) = self.state.locks.held.borrow().find_conflict(&lock) {
             return Ok(Some(conflict));
         }
-        let registration = self.state.locks.get_registration();
-        let inode = registration.map_or(self.state.get_inode(), |each| each.inode);
-        let call = Call::TestLock { inode, holder: registration.map(|each| each.holder), lock };
-        let conflict = expect_reply!(self.client.send_call(call).await?, ConflictingLock)?;
+        let deadline = self.client.get_runtime().get_monotonic_time() + RECALL_TIMEOUT;
+        let conflict = self.client.test_lock(&self.state, lock, deadline).await?;
         Ok(conflict.map(|conflict| FileLock { pid: 0, ..conflict }))
     }
 
@@ -87,6 +92,7 @@ impl File {
             let previous = state.locks.held.borrow().clone();
             let result = client.take_lock(&state, lock, access).await;
             if result.is_err() || sender.is_closed() {
+                let _guard = state.locks.delegation.store_lock.lock().await;
                 // This fails only if `lock` was a downgrade, and another client has taken the range since.
                 let _ = client.store_locks(&state, previous).await;
             }
@@ -140,7 +146,23 @@ impl File {
         for owner in self.lock_owners.take() {
             result = result.and(self.unlock_range(owner, LockRange::WHOLE_FILE).await);
         }
-        result
+        // It would keep the claim.
+        let Some(receiver) = self.start_delegation_return() else { return result };
+        result.and(
+            self.wait_for_change(receiver).await.unwrap_or(Err(Error::OutcomeUnknown { shard: self.get_home_shard() })),
+        )
+    }
+
+    /// Returns `None` unless there is a delegation, and this handle shares its claim.
+    pub(crate) fn start_delegation_return(&self) -> Option<oneshot::Receiver<Result<(), Error>>> {
+        if self.claim.is_none() || !self.state.locks.delegation.is_held() {
+            return None;
+        }
+        let (client, state, (sender, receiver)) = (self.get_caller(), self.state.clone(), oneshot::channel());
+        self.client
+            .get_runtime()
+            .spawn(async move { sender.send(client.return_delegation(&state).await).unwrap_or_default() });
+        Some(receiver)
     }
 
     /// Returns `None` if `owner` holds nothing.
@@ -155,6 +177,7 @@ impl File {
         let (client, state, (sender, receiver)) = (self.get_caller(), self.state.clone(), oneshot::channel());
         self.client.get_runtime().spawn(async move {
             let _guard = state.locks.change_lock.lock().await;
+            let _store_guard = state.locks.delegation.store_lock.lock().await;
             let saved = client.commit_or_fence(&state).await;
             let mut locks = state.locks.held.borrow().clone();
             locks.remove_range(owner, range);
@@ -173,19 +196,30 @@ impl File {
     }
 }
 
-/// These run under the change lock, except for the renewal.
+/// The changes run under the change lock and the store lock. A delegation ends under only the latter.
 impl Client {
     async fn take_lock(&self, state: &Rc<FileState>, lock: FileLock, access: AccessMask) -> Result<(), Error> {
+        let guard = state.locks.delegation.store_lock.lock().await;
         let mut locks = state.locks.held.borrow().clone();
         if locks.find_conflict(&lock).is_some() {
             return Err(Error::Locked);
         }
+        self.update_delegation(state).await?;
         if locks.is_downgraded_by(&lock) {
             self.commit_or_fence(state).await?;
         }
         state.check_not_fenced()?;
         locks.insert_lock(lock);
-        if self.store_locks(state, locks).await?.is_some_and(|version| version != state.get_base_version()) {
+        let (mut version, is_delegated) = (self.store_locks(state, locks).await?, state.locks.delegation.is_held());
+        drop(guard);
+        if is_delegated {
+            // Another client can have written without a lock.
+            version = match self.fetch_attributes(state.get_inode(), false).await {
+                Err(error) if error.is_not_found() => None,
+                result => result?.version,
+            };
+        }
+        if version.is_some_and(|version| version != state.get_base_version()) {
             self.refresh_state(state, access).await?;
         }
         state.pages.wait_for_invalidation().await;
@@ -198,10 +232,13 @@ impl Client {
 
     /// Edits that were made under a lock must not be committed after its release, so they are saved now or never.
     /// The release also tells the next holder that the edits of other files are saved.
-    async fn commit_or_fence(&self, state: &Rc<FileState>) -> Result<(), Error> {
+    /// During a delegation the next holder is on this client, and shares its mappings, so those are left to its end.
+    pub(crate) async fn commit_or_fence(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        state.locks.delegation.record_release(self.thread);
+        let trigger = if state.locks.delegation.is_held() { Trigger::Edit } else { Trigger::Call };
         let commit = async || {
-            self.commit_earlier_edits(Trigger::Call).await?;
-            self.commit_edits(state, Trigger::Call).await
+            self.commit_earlier_edits(trigger).await?;
+            self.commit_edits(state, trigger).await
         };
         self.repeat_call(state, commit).await.inspect_err(|_| state.fence_handles())
     }
@@ -229,37 +266,57 @@ impl Client {
 
     /// Replaces the set of held locks. Returns the file's current version, if the node has reported it.
     async fn store_locks(&self, state: &Rc<FileState>, locks: LockSet) -> Result<Option<VersionId>, Error> {
-        let current = state.locks.registration.get();
         if locks == *state.locks.held.borrow() {
             return Ok(None);
         } else if locks.0.len() > MAX_LOCKS_PER_HOLDER {
             return Err(NamespaceError::TooManyLocks.into());
-        } else if current.is_none() {
-            state.check_not_fenced()?;
         }
-        let LockRegistration { inode, holder } = current.unwrap_or_else(|| LockRegistration {
-            inode: state.get_inode(),
-            holder: LockHolder(self.get_runtime().generate_random()),
-        });
-        if locks.0.is_empty() {
-            // A commit or a renewal that overtakes the release must not take it for an eviction.
-            state.locks.registration.take();
-            state.locks.held.take();
-        }
-        let request = SetLocks { inode, holder, is_new_holder: current.is_none(), locks: locks.0.clone() };
-        let mut call = PendingCall::new(self.credentials.clone(), Call::SetLocks(request));
-        let reply = self.repeat_call(state, async || self.shared.connection.send_call(&mut call).await).await?;
-        let LockOutcome::Granted { inode, version } = expect_reply!(reply, Locks)? else { return Err(Error::Locked) };
-        if current.is_none() {
-            let registration = LockRegistration { inode, holder };
-            state.locks.registration.set(Some(registration));
-            self.get_runtime().spawn(self.clone().renew_lease(Rc::downgrade(state), registration));
+        let (runtime, mut version) = (self.get_runtime(), None);
+        let deadline = runtime.get_monotonic_time() + RECALL_TIMEOUT;
+        while !state.locks.delegation.is_held() {
+            match self.send_locks(state, locks.0.clone()).await? {
+                LockOutcome::Granted { version: current, .. } => {
+                    version = current;
+                    break;
+                }
+                LockOutcome::Conflict(lock) if lock.is_delegation() && runtime.get_monotonic_time() < deadline => {
+                    self.test_lock(state, lock, deadline).await?;
+                }
+                LockOutcome::Conflict(_) => return Err(Error::Locked),
+            }
         }
         if state.locks.registration.get().is_some() {
             state.locks.held.replace(locks);
         }
         state.locks.changed.notify_waiters();
         Ok(version)
+    }
+
+    /// Replaces the set that the node has.
+    pub(crate) async fn send_locks(&self, state: &Rc<FileState>, locks: Vec<FileLock>) -> Result<LockOutcome, Error> {
+        let current = state.locks.registration.get();
+        if current.is_none() {
+            state.check_not_fenced()?;
+        }
+        let LockRegistration { inode, holder } = current.unwrap_or_else(|| LockRegistration {
+            inode: state.get_inode(),
+            holder: LockHolder(self.get_runtime().generate_random()),
+        });
+        if locks.is_empty() {
+            // A commit or a renewal that overtakes the release must not take it for an eviction.
+            state.locks.registration.take();
+            state.locks.held.take();
+        }
+        let request = SetLocks { inode, holder, is_new_holder: current.is_none(), locks };
+        let mut call = PendingCall::new(self.credentials.clone(), Call::SetLocks(request));
+        let reply = self.repeat_call(state, async || self.shared.connection.send_call(&mut call).await).await?;
+        let outcome = expect_reply!(reply, Locks)?;
+        if let (LockOutcome::Granted { inode, .. }, None) = (outcome, current) {
+            let registration = LockRegistration { inode, holder };
+            state.locks.registration.set(Some(registration));
+            self.get_runtime().spawn(self.clone().renew_lease(Rc::downgrade(state), registration));
+        }
+        Ok(outcome)
     }
 
     async fn renew_lease(self, state: Weak<FileState>, registration: LockRegistration) {

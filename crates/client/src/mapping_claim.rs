@@ -217,6 +217,9 @@ impl Client {
     }
 
     async fn save_mapped_pages(&self, state: &Weak<FileState>) {
+        if let Some(state) = state.upgrade() {
+            self.serve_recall(&state).await;
+        }
         for cache in state.upgrade().map(|state| state.pages.list_caches()).unwrap_or_default() {
             cache.wait_for_write_back().await;
         }

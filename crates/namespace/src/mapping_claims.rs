@@ -198,7 +198,7 @@ impl NamespaceService {
         }
     }
 
-    async fn wait_for_claimant(&self, inode: Inode, reader: Option<Claimant>) {
+    pub async fn wait_for_claimant(&self, inode: Inode, reader: Option<Claimant>) {
         let Some(session) = self.find_claimant(inode).filter(|session| Some(session.claimant) != reader) else {
             return;
         };

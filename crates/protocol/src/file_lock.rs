@@ -12,6 +12,8 @@ use crate::{Inode, VersionId};
 
 /// A holder that has not renewed its lease for this long loses all its locks to the first request that conflicts.
 pub const LOCK_LEASE: Duration = Duration::from_secs(15);
+/// See [`FileLock::DELEGATION`].
+pub const DELEGATION_TIME: Duration = Duration::from_millis(500);
 
 /// Drawn at random and never reused, so that it also serves as the fencing token of a [`Commit`](crate::Commit).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,6 +62,19 @@ pub struct FileLock {
 }
 
 impl FileLock {
+    /// All locks of a file. Their holder grants locks to its processes by itself, and replaces this set by the one that they
+    /// hold when its [claim](crate::MappingClaim) gets a request, and after [`DELEGATION_TIME`] at the latest.
+    pub const DELEGATION: [Self; 2] =
+        [Self::delegate_family(LockOwner::Fcntl(0)), Self::delegate_family(LockOwner::Flock(0))];
+
+    const fn delegate_family(owner: LockOwner) -> Self {
+        Self { owner, range: LockRange::WHOLE_FILE, is_exclusive: true, pid: u32::MAX }
+    }
+
+    pub fn is_delegation(&self) -> bool {
+        Self::DELEGATION.contains(self)
+    }
+
     /// Whether different owners cannot hold both locks.
     pub fn excludes(&self, other: &Self) -> bool {
         let is_same_family = std::mem::discriminant(&self.owner) == std::mem::discriminant(&other.owner);

@@ -26,7 +26,9 @@ pub use error::Error;
 pub use fallback::{
     DisplacedVersion, Displacement, DisplacementFilter, DisplacementPage, PendingFile, PendingFilePage,
 };
-pub use file_lock::{FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks};
+pub use file_lock::{
+    DELEGATION_TIME, FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks,
+};
 pub use mapping_claim::{
     CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant,
     MappingClaim,

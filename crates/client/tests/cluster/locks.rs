@@ -1,14 +1,18 @@
 //! File locks between the clients of one site.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{join, join_all};
 use pandofs_client::limits::MAX_LOCKS_PER_HOLDER;
-use pandofs_client::{Client, Credentials, Error, File, FileLock, LockOwner, LockRange, NamespaceError, OpenOptions};
+use pandofs_client::{
+    Client, Credentials, Error, File, FileLock, LeasePolicy, LockOwner, LockRange, NamespaceError, OpenOptions,
+};
 use pandofs_protocol::LOCK_LEASE;
 use pandofs_runtime_sim::Process;
+use pandofs_server::get_node_status;
 use pandofs_transport::{NodeId, ShardRouter};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, run_test};
@@ -34,6 +38,22 @@ impl Fixture {
         let process = self.cluster.simulation.start_client(AUSTIN, true);
         let router = ShardRouter::new(process.get_runtime(), process.get_network(), self.cluster.layout.clone());
         (process, Client::new(router, AUSTIN, Credentials::ROOT))
+    }
+
+    /// Opens `f` as a mount does, which lets `client` take delegations.
+    async fn open_claimed_file(&self, client: &Client) -> File {
+        client.enable_cache(LeasePolicy::WhenBusy, Box::new(|_| None));
+        let mut file = open_path(client, "f", OpenOptions { claims_mapping: true, ..OpenOptions::READ_WRITE }).await;
+        assert!(file.claim_mapping().await.unwrap());
+        file
+    }
+
+    async fn count_mutations(&self) -> u64 {
+        let count_at_node = async |node| {
+            let status = get_node_status(&self.cluster.administrator, node, LOCK_LEASE).await.unwrap();
+            status.latencies.mutations.bucket_counts.iter().sum::<u64>()
+        };
+        join_all(self.cluster.layout.list_nodes(AUSTIN).map(count_at_node)).await.into_iter().sum()
     }
 
     async fn sleep(&self, duration: Duration) {
@@ -198,4 +218,84 @@ fn too_many_ranges_are_refused() {
         assert_eq!(lock_byte(MAX_LOCKS_PER_HOLDER).await, Err(NamespaceError::TooManyLocks.into()));
         file.try_lock(EXCLUSIVE).await.unwrap();
     });
+}
+
+async fn cycle_lock(file: &File, count: usize) {
+    for _ in 0..count {
+        file.try_lock(create_range_lock(5, 5)).await.unwrap();
+        file.unlock_range(OWNER, LockRange { start: 5, end: 5 }).await.unwrap();
+    }
+}
+
+#[test]
+fn a_delegation_saves_log_writes_and_changes_no_result() {
+    run_test(7, async |fixture| {
+        let [other] = fixture.open_from_clients().await;
+        let file = fixture.open_claimed_file(&fixture.create_client(AUSTIN)).await;
+        file.try_lock(create_range_lock(0, 0)).await.unwrap();
+        for round in 0..4 {
+            fixture.sleep(Duration::from_secs(3)).await;
+            let count = fixture.count_mutations().await;
+            cycle_lock(&file, 50).await;
+            assert_eq!(fixture.count_mutations().await - count, 3);
+            match round {
+                0 => assert_eq!(other.find_conflicting_lock(create_range_lock(5, 5)).await, Ok(None)),
+                1 => cycle_lock(&other, 1).await,
+                2 => assert_eq!(other.try_lock(create_range_lock(0, 5)).await, Err(Error::Locked)),
+                _ => {
+                    other.write_at(0, b"1").await.and(other.sync().await).unwrap();
+                    file.try_lock(create_range_lock(5, 5)).await.unwrap();
+                    assert_eq!(read_whole_file(&file).await, "1");
+                }
+            }
+        }
+        drop(file);
+        fixture.sleep(Duration::from_millis(50)).await;
+        fixture.open_claimed_file(&fixture.create_client(AUSTIN)).await.try_lock(EXCLUSIVE).await.unwrap();
+    });
+}
+
+#[test]
+fn a_paused_client_grants_no_lock_from_a_delegation_that_it_has_lost() {
+    run_test(8, async |fixture| {
+        let [contender] = fixture.open_from_clients().await;
+        let (process, client) = fixture.create_pausable_client();
+        let file = fixture.open_claimed_file(&client).await;
+        cycle_lock(&file, 5).await;
+        process.pause();
+        contender.wait_for_lock(EXCLUSIVE).await.unwrap();
+        process.resume();
+        file.try_lock(EXCLUSIVE).await.unwrap_err();
+    });
+}
+
+#[test]
+fn delegations_exclude_other_clients_while_nodes_restart() {
+    for seed in 0..8 {
+        run_test(seed, async |fixture| {
+            let [other] = fixture.open_from_clients().await;
+            let file = fixture.open_claimed_file(&fixture.create_client(AUSTIN)).await;
+            let (count, is_finished, simulation) = (Cell::new(0), Cell::new(false), &fixture.cluster.simulation);
+            let increment = async |file: &File, max_pause_millis| {
+                while !is_finished.get() {
+                    file.wait_for_lock(EXCLUSIVE).await.unwrap();
+                    assert_eq!(read_whole_file(file).await, count.get().to_string());
+                    count.update(|count| count + 1);
+                    file.write_at(0, count.get().to_string().as_bytes()).await.unwrap();
+                    file.release_owner(OWNER).await.unwrap();
+                    fixture.sleep(Duration::from_millis(simulation.generate_random_below(max_pause_millis))).await;
+                }
+            };
+            let restart_nodes = async {
+                for node in (0..6).map(|index| NodeId { site: AUSTIN, index: index % 3 }) {
+                    fixture.cluster.kill_node_with_power_loss(node);
+                    fixture.sleep(Duration::from_secs(2)).await;
+                    fixture.cluster.restart_node(node);
+                    fixture.sleep(Duration::from_secs(2)).await;
+                }
+                is_finished.set(true);
+            };
+            join(join(increment(&file, 30), increment(&other, 5000)), restart_nodes).await;
+        });
+    }
 }

@@ -1,6 +1,6 @@
 //! Changes of `flock` and `fcntl` locks. They publish nothing.
 
-use pandofs_protocol::{AccessMask, Error, Inode, LockOutcome, SetLocks};
+use pandofs_protocol::{AccessMask, Error, FileLock, Inode, LockOutcome, SetLocks};
 use pandofs_store::{Interrupt, LockMode};
 
 use super::{CallResult, Mutation};
@@ -23,7 +23,10 @@ impl Mutation<'_, '_> {
         if !request.is_new_holder {
             locks.check_holder(request.holder)?;
         }
-        let is_expired = self.service.create_expiry_check(self.shard);
+        // A delegation is only an optimization, and evicts nobody.
+        let (has_expired, may_evict) =
+            (self.service.create_expiry_check(self.shard), request.locks != FileLock::DELEGATION);
+        let is_expired = |holder| may_evict && has_expired(holder);
         if let Some(conflict) = locks.find_conflict(Some(request.holder), &request.locks, is_expired) {
             return Ok(LockOutcome::Conflict(conflict));
         }

@@ -18,9 +18,17 @@ impl NamespaceService {
         lock: FileLock,
     ) -> QueryResult<Reply> {
         let target = self.store.reads.read(shard, |view| HandleTarget::load(inode, view)).await?;
-        let inode = target.filter(|_| holder.is_none()).map_or(inode, |target| target.get_lock_inode());
-        let locks = self.read_file_locks(shard, inode).await?;
-        Ok(Reply::ConflictingLock(locks.find_conflict(holder, &[lock], self.create_expiry_check(shard))))
+        let lock_inode = target.filter(|_| holder.is_none()).map_or(inode, |target| target.get_lock_inode());
+        let find_conflict = async || {
+            let locks = self.read_file_locks(shard, lock_inode).await;
+            locks.map(|locks| locks.find_conflict(holder, &[lock], self.create_expiry_check(shard)))
+        };
+        let mut conflict = find_conflict().await?;
+        if conflict.is_some_and(|conflict| conflict.is_delegation()) {
+            self.wait_for_claimant(inode, None).await;
+            conflict = find_conflict().await?;
+        }
+        Ok(Reply::ConflictingLock(conflict))
     }
 
     pub(super) async fn renew_locks(&self, shard: ShardId, inode: Inode, holder: LockHolder) -> QueryResult<Reply> {

@@ -1,0 +1,147 @@
+//! Saves the log writes of a process that locks and unlocks a file in quick succession, as SQLite does nine times in a commit.
+//!
+//! The claimant of such a file takes [all its locks](FileLock::DELEGATION) for a short time, and grants them itself. Another
+//! client that meets this set waits until it is replaced by the exact one, so it gets the same results as without it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_protocol::{Call, DELEGATION_TIME, LockOutcome};
+use tokio::sync::Mutex;
+
+use crate::error::expect_reply;
+use crate::file_state::FileState;
+use crate::mapping_claim::HeldClaim;
+use crate::{Client, Error, FileLock, ThreadId};
+
+/// A lock that follows another within this time starts a delegation.
+const BURST_TIME: Duration = Duration::from_millis(50);
+/// No delegation starts for this long after another client has used the file.
+const CONTENTION_TIME: Duration = Duration::from_secs(2);
+/// Another client's delegation that lasts for this long is that of a stopped client, and counts as a conflict.
+pub(crate) const RECALL_TIMEOUT: Duration = DELEGATION_TIME.saturating_mul(4);
+const RECALL_INTERVAL: Duration = Duration::from_millis(20);
+
+struct Tenure {
+    end_time: Duration,
+    /// The thread that has released a lock, and whose mappings are saved at the end.
+    releaser: Option<ThreadId>,
+    /// Recalls arrive only while the claim is held.
+    _claim: Rc<HeldClaim>,
+    /// The set at the node must be replaced even if the last handle has gone.
+    _state: Rc<FileState>,
+}
+
+#[derive(Default)]
+pub(crate) struct Delegation {
+    /// Held while the set at the node, or the tenure, can change. Its holder waits for no claimant that can wait for it.
+    pub store_lock: Mutex<()>,
+    tenure: RefCell<Option<Tenure>>,
+    burst_end_time: Cell<Duration>,
+    contention_end_time: Cell<Duration>,
+}
+
+impl Delegation {
+    pub fn is_held(&self) -> bool {
+        self.tenure.borrow().is_some()
+    }
+
+    pub fn record_release(&self, thread: ThreadId) {
+        if let Some(Tenure { releaser, .. }) = &mut *self.tenure.borrow_mut() {
+            *releaser = Some(if releaser.is_some_and(|other| other != thread) { ThreadId::UNKNOWN } else { thread });
+        }
+    }
+
+    /// For a holder that the node has evicted.
+    pub fn forget_tenure(&self) {
+        self.tenure.take();
+    }
+
+    fn has_expired(&self, now: Duration) -> bool {
+        self.tenure.borrow().as_ref().is_some_and(|tenure| now >= tenure.end_time)
+    }
+}
+
+impl Client {
+    /// Call under the store lock, before a lock is taken. A client without a cache must rely on no clock.
+    pub(crate) async fn update_delegation(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        let (runtime, delegation) = (self.get_runtime(), &state.locks.delegation);
+        let now = runtime.get_monotonic_time();
+        let is_burst = now < delegation.burst_end_time.replace(now + BURST_TIME);
+        if delegation.has_expired(now) {
+            return self.end_tenure(state).await;
+        }
+        let is_needed = is_burst && !delegation.is_held() && now >= delegation.contention_end_time.get();
+        let Some(claim) = state.find_claim().filter(|_| is_needed && self.shared.connection.cache.get().is_some())
+        else {
+            return Ok(());
+        };
+        if let LockOutcome::Conflict(_) = self.send_locks(state, FileLock::DELEGATION.into()).await? {
+            delegation.contention_end_time.set(now + CONTENTION_TIME);
+        } else if state.locks.get_registration().is_some() {
+            delegation.tenure.replace(Some(Tenure {
+                end_time: now + DELEGATION_TIME,
+                releaser: None,
+                _claim: claim,
+                _state: state.clone(),
+            }));
+            let (client, state) = (self.clone(), Rc::downgrade(state));
+            runtime.spawn(async move {
+                client.get_runtime().sleep(DELEGATION_TIME).await;
+                let now = client.get_runtime().get_monotonic_time();
+                if let Some(state) = state.upgrade().filter(|state| state.locks.delegation.has_expired(now)) {
+                    client.return_delegation(&state).await.unwrap_or_default();
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// For a request of another client on the claim.
+    pub(crate) async fn serve_recall(&self, state: &Rc<FileState>) {
+        state.locks.delegation.contention_end_time.set(self.get_runtime().get_monotonic_time() + CONTENTION_TIME);
+        self.return_delegation(state).await.unwrap_or_default();
+    }
+
+    /// An error has fenced the file, or left the node with too many locks, and so needs no further handling.
+    pub(crate) async fn return_delegation(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        if !state.locks.delegation.is_held() {
+            return Ok(());
+        }
+        let _guard = state.locks.delegation.store_lock.lock().await;
+        self.end_tenure(state).await
+    }
+
+    async fn end_tenure(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        let Some(tenure) = state.locks.delegation.tenure.take() else { return Ok(()) };
+        let saved = match tenure.releaser {
+            Some(thread) => self.with_thread(thread).commit_or_fence(state).await,
+            None => Ok(()),
+        };
+        if state.locks.get_registration().is_none() {
+            return saved;
+        }
+        saved.and(self.send_locks(state, state.locks.list_held_locks()).await.map(drop))
+    }
+
+    /// A lock of another client that excludes `lock`. It is a delegation only after `deadline`.
+    pub(crate) async fn test_lock(
+        &self,
+        state: &FileState,
+        lock: FileLock,
+        deadline: Duration,
+    ) -> Result<Option<FileLock>, Error> {
+        loop {
+            let registration = state.locks.get_registration();
+            let inode = registration.map_or(state.get_inode(), |each| each.inode);
+            let call = Call::TestLock { inode, holder: registration.map(|each| each.holder), lock };
+            match expect_reply!(self.send_call(call).await?, ConflictingLock)? {
+                Some(conflict) if conflict.is_delegation() && self.get_runtime().get_monotonic_time() < deadline => {
+                    self.get_runtime().sleep(RECALL_INTERVAL).await;
+                }
+                conflict => return Ok(conflict),
+            }
+        }
+    }
+}

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join;
+use pandofs_transport::SiteId;
 
 use crate::driver::{CallSource, Group, Measurements, PhaseStatistics, Worker};
 use crate::isolation::Isolation;
@@ -14,7 +15,7 @@ use crate::metadata::{MetadataCalls, Mix, SharedState};
 use crate::outcome::Failure;
 use crate::{Load, TreeSize, WorkloadResults};
 
-const BASELINE_DURATION: Duration = Duration::from_secs(10);
+pub const BASELINE_DURATION: Duration = Duration::from_secs(10);
 
 pub fn run_workload(group: &Arc<Group>, backlog: u64, rate: u64, size: TreeSize) -> Result<Measurements> {
     let isolation = Isolation::new(group)?;
@@ -28,13 +29,8 @@ pub fn run_workload(group: &Arc<Group>, backlog: u64, rate: u64, size: TreeSize)
             isolation.isolate_site().await
         };
         worker.run_once(partition).await?;
-        queue_backlog(&worker, &calls, backlog).await?;
-        let prepare_heal = async || {
-            worker.sync_sites(isolation.connected_sites).await?;
-            ensure!(!worker.is_cluster_synced().await, "the last site has received the backlog, so it was not cut off");
-            Ok(())
-        };
-        worker.run_once(prepare_heal).await?;
+        queue_backlog(&worker, &calls, backlog, &group.sites).await?;
+        worker.run_once(async || check_isolation(&worker, &isolation).await).await?;
         worker.run_once(async || isolation.heal_network().await).await?;
 
         let (start, has_converged) = (Instant::now(), Cell::new(false));
@@ -73,8 +69,15 @@ pub fn run_workload(group: &Arc<Group>, backlog: u64, rate: u64, size: TreeSize)
     Ok(measurements)
 }
 
-/// Returns when `backlog` calls have succeeded over all workers.
-async fn queue_backlog(worker: &Worker, calls: &Rc<MetadataCalls>, backlog: u64) -> Result<()> {
+/// Waits until the connected sites are in step.
+pub async fn check_isolation(worker: &Worker, isolation: &Isolation<'_>) -> Result<()> {
+    worker.sync_sites(isolation.connected_sites).await?;
+    ensure!(!worker.is_cluster_synced().await, "the last site has received the backlog, so it was not cut off");
+    Ok(())
+}
+
+/// Returns when `backlog` calls have succeeded over the workers of `sites`, which are the first sites of the run.
+pub async fn queue_backlog(worker: &Worker, calls: &Rc<MetadataCalls>, backlog: u64, sites: &[SiteId]) -> Result<()> {
     worker.announce_step("Queuing the backlog", Some(backlog)).await;
     let make_successful_call = async |_| {
         let deadline = Instant::now() + worker.group.settings.sync_timeout;
@@ -86,5 +89,7 @@ async fn queue_backlog(worker: &Worker, calls: &Rc<MetadataCalls>, backlog: u64)
         }
         Ok(())
     };
-    worker.run_closed_loop(worker.get_share(backlog), make_successful_call).await
+    let worker_count = sites.len() * worker.group.threads_per_site;
+    let share = if worker.index < worker_count { (backlog + worker.index as u64) / worker_count as u64 } else { 0 };
+    worker.run_closed_loop(share, make_successful_call).await
 }

@@ -17,6 +17,7 @@ mod deletes;
 mod distribution;
 mod driver;
 mod eda;
+mod feed;
 mod file_set;
 mod isolation;
 mod large_directory;
@@ -50,6 +51,7 @@ pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<
             eda::run_workload(&group, load, directory_count, file_count)
         }
         Workload::CatchUp { backlog, rate, size } => catch_up::run_workload(&group, backlog, rate, size),
+        Workload::Feed { backlog, rate, mix, size } => feed::run_workload(&group, backlog, rate, mix, size),
         Workload::Data { duration, bytes_per_site } => data::run_workload(&group, duration, bytes_per_site),
         Workload::Deletes(parameters) => deletes::run_workload(&group, parameters),
     }?;

@@ -71,6 +71,14 @@ pub enum WorkloadResults {
         converge_seconds: Option<f64>,
         baseline_p99_ms: Option<f64>,
     },
+    /// The calls and latencies of the report are those of the last site.
+    Feed {
+        backlog_operations: u64,
+        merge_seconds: f64,
+        merged_per_second: f64,
+        ops_per_second_per_site: f64,
+        baseline_p99_ms: Option<f64>,
+    },
     Data {
         write_mb_per_second_per_site: f64,
         read_mb_per_second_per_site: f64,

@@ -1,5 +1,6 @@
 //! The parameters of a run.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::Mix;
@@ -15,8 +16,10 @@ const CLOSED_LOOP_THREAD_COUNT: usize = 2;
 pub struct Settings {
     pub workload: Workload,
     pub seed: u64,
-    /// Whether the measured calls go through the mounts of a local cluster. The setup always uses the client library.
+    /// Whether the measured calls go through mounts. The setup always uses the client library.
     pub uses_mounts: bool,
+    /// The mounts of this machine, each with the name of its site. If empty, those of a local cluster are used.
+    pub mount_points: Vec<(String, PathBuf)>,
     /// Whether the library clients cache, as mounts do.
     pub uses_cache: bool,
     /// Each client has its own connections.
@@ -70,6 +73,13 @@ pub enum Workload {
         rate: u64,
         size: TreeSize,
     },
+    /// The other sites queue `backlog`. `rate` applies only to the last site, for the baseline and while it merges.
+    Feed {
+        backlog: u64,
+        rate: u64,
+        mix: Mix,
+        size: TreeSize,
+    },
     /// Writing stops early after `bytes_per_site`. `None` derives that limit from the free disk space.
     Data {
         duration: Duration,
@@ -108,6 +118,7 @@ impl Settings {
         self.threads_per_site.unwrap_or(match self.workload {
             Workload::Ramp { ref rates, .. } => count_threads(rates.iter().copied().max().unwrap_or(0)),
             Workload::Metadata { load, .. } | Workload::Eda { load, .. } => count_threads(load.rate),
+            Workload::Feed { rate, .. } => count_threads(rate).max(CLOSED_LOOP_THREAD_COUNT),
             Workload::CatchUp { .. }
             | Workload::Data { .. }
             | Workload::Deletes(_)

@@ -90,14 +90,8 @@ impl Access<'_> {
     pub async fn rename_entry(self, source: Location, target: Location, is_directory: bool) -> Result<(), Error> {
         match self {
             Self::Library(client) => {
-                let rename = Rename {
-                    source_parent: source.directory,
-                    source_name: source.name.into(),
-                    target_parent: target.directory,
-                    target_name: target.name.into(),
-                    no_replace: false,
-                    expected_target: None,
-                };
+                let rename =
+                    Rename::new((source.directory, source.name.as_bytes()), (target.directory, target.name.as_bytes()));
                 client.rename_entry(rename).await
             }
             Self::Mount(mount) => mount.rename_entry(source, target, is_directory).await,

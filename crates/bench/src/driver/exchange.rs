@@ -138,7 +138,7 @@ impl<T: 'static> Exchange<T> {
     pub fn draw_destination(&self) -> Option<SiteId> {
         let site = self.list_other_sites().choose(&mut self.worker.borrow_random())?;
         let is_full = self.outboxes[site.to_index()].borrow().len() >= MAX_OUTBOX_LENGTH;
-        (!is_full && !self.is_lagging[site.to_index()].get()).then_some(site)
+        (self.is_sending.get() && !is_full && !self.is_lagging[site.to_index()].get()).then_some(site)
     }
 
     pub fn send_object(&self, destination: SiteId, object: T) {

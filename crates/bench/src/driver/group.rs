@@ -78,9 +78,10 @@ impl Measurements {
 
 impl Group {
     pub fn new(cluster: &ClusterDirectory, settings: &Settings) -> Result<Arc<Self>> {
-        let mount_points = if settings.uses_mounts { list_mount_points(cluster)? } else { Vec::new() };
         let list_sites = async |router| list_active_sites(&router, SITE_QUERY_TIMEOUT).await;
         let sites = run_with_router(cluster, Identity::Administrator, list_sites)?;
+        let mount_points =
+            if settings.uses_mounts { list_mount_points(cluster, settings, &sites)? } else { Vec::new() };
         let machines = Machines::connect(settings.machine.as_ref())?;
         let settings = agree_on_settings(&machines, settings, &sites)?;
         let threads_per_site = settings.get_threads_per_site().next_multiple_of(machines.count);
@@ -139,7 +140,7 @@ impl Group {
 
 /// Returns `settings` with the seed of machine 0, if all else is equal on all machines.
 fn agree_on_settings(machines: &Machines, settings: &Settings, sites: &[SiteId]) -> Result<Settings> {
-    let common = Settings { seed: 0, machine: None, ..settings.clone() };
+    let common = Settings { seed: 0, machine: None, mount_points: Vec::new(), ..settings.clone() };
     let description = format!("{common:?} at {sites:?}");
     let all = machines.gather_values((settings.seed, description.clone()))?;
     for (index, (_, other)) in all.iter().enumerate() {
@@ -151,11 +152,23 @@ fn agree_on_settings(machines: &Machines, settings: &Settings, sites: &[SiteId])
     Ok(Settings { seed: all[0].0, ..settings.clone() })
 }
 
-fn list_mount_points(cluster: &ClusterDirectory) -> Result<Vec<Vec<PathBuf>>> {
-    let dev_cluster = DevCluster::open(cluster.get_path()).context("--via mount needs a local cluster")?;
-    let mount_points: Vec<_> = dev_cluster.load_summary()?.sites.into_iter().map(|site| site.mounts).collect();
-    let message = "--via mount needs a mount at each site, but the cluster was started with --mounts 0";
-    ensure!(mount_points.iter().all(|mounts| !mounts.is_empty()), UsageError(message.into()));
+fn list_mount_points(cluster: &ClusterDirectory, settings: &Settings, sites: &[SiteId]) -> Result<Vec<Vec<PathBuf>>> {
+    let mut mount_points = vec![Vec::new(); cluster.get_layout().sites.len()];
+    for (name, path) in &settings.mount_points {
+        mount_points[cluster.find_site(name)?.to_index()].push(path.clone());
+    }
+    if settings.mount_points.is_empty() {
+        let dev_cluster =
+            DevCluster::open(cluster.get_path()).context("--via mount needs --mount, or a local cluster")?;
+        mount_points = dev_cluster.load_summary()?.sites.into_iter().map(|site| site.mounts).collect();
+    }
+    for &site in sites {
+        let message = format!(
+            "--via mount needs a mount at each site, but has none at {}",
+            cluster.get_layout().get_site_name(site)
+        );
+        ensure!(!mount_points[site.to_index()].is_empty(), UsageError(message));
+    }
     Ok(mount_points)
 }
 

@@ -58,8 +58,10 @@ impl Worker {
         };
         let client_count = group.settings.clients_per_site.div_ceil(group.threads_per_site);
         let clients: Vec<_> = (0..client_count).map(create_client).collect::<Result<_>>()?;
-        let mount_point = group.mount_points.get(site.to_index()).map(|mounts| &mounts[index % mounts.len()]);
-        let mount = mount_point.map(|path| Mount::open(path, clients[0].clone(), group.worker_count)).transpose()?;
+        let local_index = index / group.machines.count;
+        let mount_point = group.mount_points.get(site.to_index()).map(|mounts| &mounts[local_index % mounts.len()]);
+        let mount =
+            mount_point.map(|path| Mount::open(path, clients[0].clone(), group.local_indexes.len())).transpose()?;
         Ok(Rc::new(Self {
             index,
             site,
@@ -176,9 +178,14 @@ impl Worker {
 
     /// Waits until each of `sites` holds what all of them have saved.
     pub async fn sync_sites(&self, sites: &[SiteId]) -> Result<()> {
+        self.wait_for_delivery(sites, sites).await
+    }
+
+    /// Waits until each of `targets` holds what `origins` have saved.
+    pub async fn wait_for_delivery(&self, origins: &[SiteId], targets: &[SiteId]) -> Result<()> {
         let timeout = self.group.settings.sync_timeout;
         self.group.start_step("Waiting for replication", None);
-        let result = wait_for_replication(&self.administrator, sites, sites, timeout).await;
+        let result = wait_for_replication(&self.administrator, origins, targets, timeout).await;
         result.with_context(|| format!("sync timed out after {timeout:?}"))
     }
 

@@ -128,6 +128,11 @@ impl MetadataCalls {
         self.exchange.is_measuring.set(is_measured);
     }
 
+    /// Makes this worker keep its objects, and create no more probes.
+    pub async fn stop_transfers(&self) {
+        self.exchange.stop_sending().await;
+    }
+
     /// Syncs the cluster, on all workers. Returns whether that succeeded.
     pub async fn finish_exchange(&self) -> Result<bool> {
         self.exchange.finish().await

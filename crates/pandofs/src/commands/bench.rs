@@ -1,11 +1,13 @@
 //! `pandofs bench`.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, ValueEnum};
 use pandofs_bench::{DeleteParameters, Load, Machine, Mix, Settings, TreeSize, Workload, run_benchmark};
+use pandofs_dev::UsageError;
 
 use super::bench_costs::CostsCommand;
 use super::bench_report::format_report;
@@ -101,6 +103,22 @@ pub enum WorkloadCommand {
         #[command(flatten)]
         common: CommonArguments,
     },
+    /// Feed the last site the recorded calls of the others, which can be much smaller, and load only that site
+    #[command(after_help = "Example:\n  pandofs bench feed --cluster /tmp/demo --backlog 1000000 --rate 3000")]
+    Feed {
+        /// The number of operations to record, over the other sites
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10 * MAX_OBJECT_COUNT))]
+        backlog: u64,
+        /// Operations per second at the last site, for the baseline and while it merges
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=MAX_RATE))]
+        rate: u64,
+        #[command(flatten)]
+        mix: MixArgument,
+        #[command(flatten)]
+        size: TreeArguments,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
     /// Delete many files while one site of a local cluster is cut off, then heal and wait for the cleanup
     #[command(after_help = "Example:\n  pandofs bench deletes --cluster /tmp/demo --count 1000000")]
     Deletes {
@@ -173,6 +191,9 @@ pub struct CommonArguments {
     /// How calls reach the cluster
     #[arg(long, value_enum, default_value_t = Via::Library)]
     via: Via,
+    /// A mount on this machine, for --via mount. Give one or more for each site [default: those of a local cluster]
+    #[arg(long = "mount", value_name = "SITE=PATH", value_parser = parse_mount_point)]
+    mount_points: Vec<(String, PathBuf)>,
     /// Clients at each site, each with its own connections
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = parse_count(1, 4096))]
     clients: usize,
@@ -209,12 +230,16 @@ enum Via {
     Library,
     /// The client library with the cache that mounts use
     CachingLibrary,
-    /// System calls on the mounts of a local cluster
+    /// System calls on mounts
     Mount,
 }
 
 fn parse_count(minimum: u64, maximum: u64) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(minimum..=maximum)
+}
+
+fn parse_mount_point(text: &str) -> Result<(String, PathBuf), String> {
+    text.split_once('=').map(|(site, path)| (site.into(), path.into())).ok_or_else(|| "expected SITE=PATH".into())
 }
 
 pub(super) fn parse_duration(text: &str) -> Result<Duration, String> {
@@ -253,11 +278,15 @@ impl BenchCommand {
 impl WorkloadCommand {
     fn run(self) -> Result<()> {
         let (workload, common) = self.into_workload();
-
+        ensure!(
+            common.via == Via::Mount || common.mount_points.is_empty(),
+            UsageError("--mount needs --via mount".into())
+        );
         let settings = Settings {
             workload,
             seed: common.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             uses_mounts: common.via == Via::Mount,
+            mount_points: common.mount_points,
             uses_cache: common.via == Via::CachingLibrary,
             clients_per_site: common.clients,
             threads_per_site: common.threads,
@@ -291,6 +320,9 @@ impl WorkloadCommand {
             }
             Self::CatchUp { backlog, rate, size, common } => {
                 (Workload::CatchUp { backlog, rate, size: size.into() }, common)
+            }
+            Self::Feed { backlog, rate, mix, size, common } => {
+                (Workload::Feed { backlog, rate, mix: mix.into(), size: size.into() }, common)
             }
             Self::Deletes { count, files_per_directory, rate, sample_duration, common } => {
                 let sample_load = Load { rate, duration: sample_duration };

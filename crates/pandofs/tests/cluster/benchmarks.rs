@@ -61,9 +61,24 @@ fn the_other_workloads_are_verified() {
     let report = cluster
         .query_json("bench ramp --rates 100,200 --duration 1 --directories-only --directories 300 --shared-entries 0");
     assert_eq!((&report["verified"], &report["steps"][0]["rate"]), (&true.into(), &100.into()), "{report}");
+    let report =
+        cluster.query_json(&format!("bench metadata --via caching-library --rate 200 --duration 2 {SMALL_TREE}"));
+    assert_verified(&report, &["ops_per_second_per_site"]);
     let output = cluster.run_command("bench large-directory --cluster DIR --entries 300 --rate 100 --duration 0.1");
     assert!(output.contains("lookup p50") && output.contains("create p99"), "{output}");
     cluster.assert_failure("bench data --cluster DIR --duration 1 --via mount", 2, "needs a mount at each site");
+}
+
+#[test]
+fn only_the_last_site_is_loaded_while_it_merges_the_recorded_calls_of_the_others() {
+    let cluster = TestCluster::start("--sites 3 --shards 2 --mounts 0");
+    let report = cluster.query_json(&format!("bench feed --backlog 4000 --rate 500 {SMALL_TREE}"));
+    let get_figure = |name| report[name].as_f64().unwrap_or_else(|| panic!("{name} in {report}"));
+    assert_eq!(report["verified"], true, "{report}");
+    assert!(get_figure("merged_per_second") > 0.0 && get_figure("baseline_p99_ms") > 0.0, "{report}");
+    let rows = report["timeline"].as_array().unwrap().iter();
+    let slowest_site_count: u64 = rows.map(|row| row["ops_per_second_per_site"].as_u64().unwrap()).sum();
+    assert_eq!(report["calls"]["succeeded"], slowest_site_count, "{report}");
 }
 
 #[test]
@@ -122,6 +137,23 @@ fn workloads_are_verified_through_mounts() {
         let report = cluster.query_json(&format!("bench {workload} --via mount --rate 100 --duration 2 --seed 1"));
         assert_verified(&report, &["ops_per_second_per_site"]);
     }
+}
+
+#[test]
+fn several_processes_share_a_run_through_their_own_mounts() {
+    let cluster = &TestCluster::start("--sites 2 --shards 2 --mounts 2 --wan none");
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let load = "bench metadata --via mount --rate 100 --duration 2 --directories 200 --shared-entries 100";
+    let run_machine = |index: usize| {
+        let mounts = ["austin", "munich"].map(|site| format!(" --mount {site}=DIR/mounts/{site}-{index}")).concat();
+        cluster.query_json(&format!("{load} --machines 2 --machine-index {index} --coordinator {address}{mounts}"))
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| run_machine(1));
+        assert_verified(&run_machine(0), &["ops_per_second_per_site"]);
+    });
+    cluster.assert_failure(&format!("{load} --cluster DIR --mount austin=DIR"), 2, "has none at munich");
+    cluster.assert_failure(&format!("{load} --cluster DIR --mount austin=DIR --mount munich=DIR"), 1, "is not mounted");
 }
 
 #[test]

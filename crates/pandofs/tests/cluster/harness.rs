@@ -26,11 +26,13 @@ pub struct TestCluster {
     _lock: MutexGuard<'static, ()>,
 }
 
-/// Runs `pandofs` with the words of `command_line`, in which `DIR` at the start of a word stands for `directory`.
+/// Runs `pandofs` with the words of `command_line`, in which `DIR` at the start of a word or after `=` stands for `directory`.
 pub fn run_pandofs(directory: &Path, command_line: &str) -> Output {
-    let expand_word = |word: &str| match word.strip_prefix("DIR") {
-        Some(suffix) => format!("{}{suffix}", directory.display()),
-        None => word.to_string(),
+    let expand_word = |word: &str| match word.split_once("DIR") {
+        Some((prefix, suffix)) if prefix.is_empty() || prefix.ends_with('=') => {
+            format!("{prefix}{}{suffix}", directory.display())
+        }
+        _ => word.to_string(),
     };
     // The variable selects another build, such as the release that is to write a fixture.
     let program = std::env::var_os("PANDOFS_TEST_PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_pandofs").into());

@@ -5,12 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pandofs_rocksdb::RocksDbOptions;
 use pandofs_storage::{Change, Engine, EngineReader, KeyRange, RowVisitor, TableChanges};
 use pandofs_transport::ShardId;
 use rocksdb::{DB, ReadOptions, WriteBatch, WriteOptions};
 
 use crate::Rows;
-use crate::options::RocksDbOptions;
 
 /// As an `Engine`, it writes a checkpoint as a sorted write batch and flushes. As `Rows`, it has no write-back layer.
 pub struct MemtableEngine {

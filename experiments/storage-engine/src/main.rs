@@ -1,14 +1,16 @@
-//! Usage: `cargo run --release -- lsm|ingest|batch|direct LIVE_FILE_COUNT|leader|follower FILE_COUNT NEW_DIRECTORY`
+//! Usage: `cargo run --release -- DESIGN LIVE_FILE_COUNT|leader|follower FILE_COUNT NEW_DIRECTORY`
+//!
+//! `DESIGN` is `lsm`, `batch`, `direct`, or for RocksDB with ingestion and each [`Tuning`] `ingest`, `prefix`, `resident`,
+//! `reuse` or `fast`.
 //!
 //! Creates `FILE_COUNT` files, and unlinks the oldest one whenever more than `LIVE_FILE_COUNT` exist. A create reads
 //! 2 rows and writes 3; an unlink reads 3 and writes 3. Every read is checked. With `leader` or `follower`, it runs
-//! `FILE_COUNT` operations of the workload in `apply` instead. The build compiles RocksDB, which needs libclang.
+//! `FILE_COUNT` operations of the workload in `apply` instead. The build needs libclang. It compiles RocksDB,
+//! unless `ROCKSDB_LIB_DIR` names a directory with version 11.8 of the library.
 
 mod alternatives;
 mod apply;
 mod layered;
-#[path = "../rocksdb/src/options.rs"]
-mod options;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -17,9 +19,9 @@ use std::time::{Duration, Instant};
 use alternatives::MemtableEngine;
 use bytes::Bytes;
 use layered::LayeredRows;
+use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions, Tuning};
 use pandofs_runtime_host::HostDisk;
 use pandofs_storage::{LsmEngine, LsmOptions};
-use pandofs_rocksdb::{RocksDbEngine, RocksDbOptions};
 use pandofs_transport::ShardId;
 
 #[global_allocator]
@@ -107,15 +109,23 @@ fn run_workload(rows: &dyn Rows, live_file_count: u64, file_count: u64) {
 fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [design, live_file_count, file_count, directory] = arguments.as_slice() else {
-        panic!(
-            "expected the arguments lsm|ingest|batch|direct LIVE_FILE_COUNT|leader|follower FILE_COUNT NEW_DIRECTORY"
-        );
+        panic!("expected the arguments DESIGN LIVE_FILE_COUNT|leader|follower FILE_COUNT NEW_DIRECTORY");
     };
     let run = |rows: &dyn Rows| run_workload(rows, live_file_count.parse().unwrap(), file_count.parse().unwrap());
     let directory = Path::new(directory);
+    let open_rocksdb = |tuning| {
+        let options = RocksDbOptions { tuning, ..RocksDbOptions::default() };
+        LayeredRows::new(Arc::new(RocksDbEngine::open(directory, &options).unwrap()))
+    };
     let rows = match design.as_str() {
-        "lsm" => LayeredRows::new(Arc::new(LsmEngine::open(HostDisk::open(directory).unwrap(), &LsmOptions::default()).unwrap())),
-        "ingest" => LayeredRows::new(Arc::new(RocksDbEngine::open(directory, &RocksDbOptions::default()).unwrap())),
+        "lsm" => LayeredRows::new(Arc::new(
+            LsmEngine::open(HostDisk::open(directory).unwrap(), &LsmOptions::default()).unwrap(),
+        )),
+        "ingest" => open_rocksdb(Tuning::WholeKeys),
+        "prefix" => open_rocksdb(Tuning::Prefixes),
+        "resident" => open_rocksdb(Tuning::ResidentFilters),
+        "reuse" => open_rocksdb(Tuning::ReusedIterator),
+        "fast" => open_rocksdb(Tuning::FastBlocks),
         "batch" => LayeredRows::new(Arc::new(MemtableEngine::open(directory))),
         "direct" => {
             run(&MemtableEngine::open(directory));

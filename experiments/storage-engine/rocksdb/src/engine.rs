@@ -1,17 +1,18 @@
 //! Opening the database and writing checkpoints.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use pandofs_storage::{Change, Engine, EngineReader, TableChanges};
+use pandofs_transport::ShardId;
 use rocksdb::{DB, IngestExternalFileOptions, IteratorMode, Options, ReadOptions, SstFileWriter, properties};
 
-use crate::RocksDbOptions;
 use crate::compaction::Compactor;
 use crate::format::{self, TABLE_PREFIX_LENGTH, VERSION, VERSION_KEY, encode_key, encode_table_end};
-use crate::reader::SnapshotReader;
+use crate::reader::{PrefixIterator, SnapshotReader};
+use crate::{RocksDbOptions, Tuning};
 
 /// The file that is about to be ingested. RocksDB ignores this name.
 const STAGING_FILE_NAME: &str = "checkpoint.staging";
@@ -26,6 +27,9 @@ pub struct RocksDbEngine {
     pub(crate) database: Arc<DB>,
     compactor: Compactor,
     pub(crate) read_options: ReadOptions,
+    pub(crate) tuning: Tuning,
+    /// For the state after the last checkpoint.
+    pub(crate) prefix_iterator: Mutex<Option<PrefixIterator>>,
     options: Options,
     staging_path: PathBuf,
 }
@@ -33,16 +37,17 @@ pub struct RocksDbEngine {
 impl RocksDbEngine {
     /// Opens the database in `directory`, and creates both if needed. It blocks, and fails if the database is in use.
     pub fn open(directory: &Path, options: &RocksDbOptions) -> io::Result<Self> {
-        Self::open_database(directory, options.build_options()).map_err(|error| {
+        Self::open_database(directory, options.build_options(), options.tuning).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open the database in {}: {error}", directory.display()))
         })
     }
 
-    fn open_database(directory: &Path, options: Options) -> io::Result<Self> {
+    fn open_database(directory: &Path, options: Options, tuning: Tuning) -> io::Result<Self> {
         let database = Arc::new(DB::open(&options, directory).map_err(convert_error)?);
         let compactor = Compactor::start(database.clone())?;
         let staging_path = directory.join(STAGING_FILE_NAME);
-        let engine = Self { database, compactor, read_options: ReadOptions::default(), options, staging_path };
+        let (read_options, prefix_iterator) = Default::default();
+        let engine = Self { database, compactor, read_options, tuning, prefix_iterator, options, staging_path };
         engine.remove_staging_file()?;
         if engine.database.iterator(IteratorMode::Start).next().is_none() {
             // The entry of a new directory must be durable before any checkpoint in it is.
@@ -113,6 +118,7 @@ impl Engine for RocksDbEngine {
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
         self.wait_for_compaction()?;
         self.ingest_rows(|writer| tables.iter().try_for_each(|table| write_table(writer, table)))?;
+        self.prefix_iterator.lock().unwrap().take();
         self.compactor.add_tombstones(
             tables.iter().map(|table| table.iter_rows().filter(|row| row.value.is_none()).count() as u64).sum(),
         );

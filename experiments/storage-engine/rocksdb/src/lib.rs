@@ -11,4 +11,4 @@ mod options;
 mod reader;
 
 pub use engine::RocksDbEngine;
-pub use options::RocksDbOptions;
+pub use options::{RocksDbOptions, Tuning};

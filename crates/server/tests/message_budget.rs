@@ -136,7 +136,7 @@ async fn measure_costs(simulation: &Simulation, load: Load) -> Costs {
 fn a_busy_site_stays_within_its_budget() {
     let load = Load { site_count: 1, node_count: 9, calls_per_second: 4800, duration: 500 * MILLISECOND };
     let costs = Simulation::run(0, async |simulation| measure_costs(simulation, load).await);
-    assert!(costs.messages_per_call[&Service::Raft] < 1.8 && costs.log_writes_per_call < 1.2, "{costs:.2?}");
+    assert!(costs.messages_per_call[&Service::Raft] < 1.5 && costs.log_writes_per_call < 1.2, "{costs:.2?}");
     assert!(costs.latencies[2] < 30 * MILLISECOND, "{costs:.2?}");
 }
 

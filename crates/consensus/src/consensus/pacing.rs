@@ -1,4 +1,4 @@
-//! The minimum interval between two appends, and between two log writes, of a busy node.
+//! The limits on the appends and log writes of a busy node.
 //!
 //! Each append and each write has a fixed cost on three nodes. An event loop with time to spare starts them at once. As
 //! it nears saturation, waiting for a larger batch adds less latency than the queueing that it prevents.
@@ -13,6 +13,8 @@ use super::Consensus;
 /// Over this range of the event loop's utilization, the interval grows from zero to [`MAXIMUM_INTERVAL`].
 const PACED_UTILIZATION: Range<f32> = 0.5..0.8;
 const MAXIMUM_INTERVAL: Duration = Duration::from_millis(1);
+/// The kernel's share of a message can be twice that of the event loop, so a machine with two cores is busy from here on.
+const SINGLE_APPEND_UTILIZATION: f32 = 0.3;
 
 #[derive(Default)]
 pub(super) struct Pacing {
@@ -22,6 +24,11 @@ pub(super) struct Pacing {
 }
 
 impl Consensus {
+    /// The small appends that a shard may have in flight. With two, a call on a quiet shard does not wait for a periodic entry.
+    pub(super) fn get_append_window(&self) -> u64 {
+        if self.router.runtime.get_utilization() < SINGLE_APPEND_UTILIZATION { 2 } else { 1 }
+    }
+
     /// Returns whether a batch may follow the one that started at `last_time`, and then updates that. Otherwise it
     /// ensures a later turn.
     pub(super) fn admit_batch(self: &Rc<Self>, last_time: &Cell<Duration>) -> bool {

@@ -67,8 +67,11 @@ impl Consensus {
             self.observe_refusals(node);
             node.handle_tick();
         }
-        if node.groups.iter().any(Group::has_due_proposals) && self.admit_batch(&self.pacing.last_append_time) {
-            node.groups.iter_mut().for_each(Group::append_queued_proposals);
+        let window = self.get_append_window();
+        if node.groups.iter().any(|group| group.has_due_proposals(window))
+            && self.admit_batch(&self.pacing.last_append_time)
+        {
+            node.groups.iter_mut().for_each(|group| group.append_queued_proposals(window));
         }
         let (now, mut transfers) = (self.router.runtime.get_monotonic_time(), Vec::new());
         for group in &mut node.groups {

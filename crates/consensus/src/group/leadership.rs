@@ -22,9 +22,6 @@ const HANDOVER_TICKS: usize = 2;
 const LATENCY_RATIO: usize = 4;
 /// With a recent write that was longer, the preferred replica takes over only from a leader that is being replaced.
 const SLOW_WRITE_TICKS: usize = 10;
-/// Further small proposals wait for a commit, which bounds a shard's appends per round trip at any load. With only one, a call
-/// on a quiet shard would often wait for a periodic entry.
-const MAX_UNCOMMITTED_ENTRIES: u64 = 2;
 /// This many proposed bytes are worth their messages, and do not wait for a commit.
 const FULL_BATCH_BYTES: usize = 32 << 10;
 
@@ -107,15 +104,15 @@ impl Group {
         self.raft.bcast_append();
     }
 
-    /// Whether there are proposals for [`Self::append_queued_proposals`].
-    pub fn has_due_proposals(&self) -> bool {
-        let has_room = self.raft.raft_log.last_index() - self.raft.raft_log.committed < MAX_UNCOMMITTED_ENTRIES;
+    /// Whether there are proposals for [`Self::append_queued_proposals`]. Small ones wait while `window` entries are uncommitted.
+    pub fn has_due_proposals(&self, window: u64) -> bool {
+        let has_room = self.raft.raft_log.last_index() - self.raft.raft_log.committed < window;
         let is_due = |queue: &CommandQueue| !queue.is_empty() && has_room || queue.get_byte_count() >= FULL_BATCH_BYTES;
         self.is_leading() && self.leadership.as_ref().is_some_and(|leadership| is_due(&leadership.proposals))
     }
 
-    pub fn append_queued_proposals(&mut self) {
-        if self.has_due_proposals()
+    pub fn append_queued_proposals(&mut self, window: u64) {
+        if self.has_due_proposals(window)
             && let Some(leadership) = &mut self.leadership
         {
             let data = leadership.proposals.pack_entries();

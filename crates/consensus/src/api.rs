@@ -7,6 +7,8 @@ use bytes::Bytes;
 use pandofs_transport::{RouteError, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::ReplicaLoad;
+
 /// The largest command that fits in one network message together with a full append.
 pub const MAX_COMMAND_BYTES: usize = 48 << 20;
 
@@ -151,4 +153,5 @@ pub struct GroupStatus {
     pub last_index: u64,
     pub commit_index: u64,
     pub applied_index: u64,
+    pub load: ReplicaLoad,
 }

@@ -21,6 +21,7 @@
 //! | `node` | The synchronous state of all groups, back-pressure, checkpoints and trimming |
 //! | `groups` | The creation and removal of replicas |
 //! | `group` | One replica: Raft, read barriers, handover, admission, verification, replacement and snapshot installation |
+//! | `load` | The utilization and the speed of the event loop |
 //! | `peers` | Sessions, and the detection of old disks |
 //! | `transfer` | The sender of a snapshot |
 //! | `wal` | The log on disk |
@@ -32,6 +33,7 @@ mod consensus;
 mod group;
 mod groups;
 mod idle;
+mod load;
 mod message;
 mod node;
 mod peers;
@@ -43,3 +45,4 @@ pub use api::{
     ConsensusError, ConsensusOptions, ConsensusStatus, GroupStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine,
 };
 pub use consensus::Consensus;
+pub use load::ReplicaLoad;

@@ -11,6 +11,7 @@ use pandofs_transport::{LoopAddress, ShardId, ShardRouter, SiteMap};
 
 use crate::group::{DiskState, Event, Group, GroupLog, load_applied_entry};
 use crate::idle::IdleDetector;
+use crate::load::LoadMeter;
 use crate::message::{GreetingReply, NUMBER_LIMIT, Packet, SnapshotReply, SnapshotRequest};
 use crate::peers::{Peers, SessionChange};
 use crate::wal::{Wal, Written};
@@ -62,6 +63,7 @@ pub struct Node {
     /// Proposed bytes that are not yet applied.
     pub unapplied_bytes: u64,
     write_latency: WriteLatency,
+    pub load_meter: LoadMeter,
     pub disk_space: DiskSpace,
     /// The process is about to exit, so it must not lead.
     pub is_resigning: bool,
@@ -113,6 +115,7 @@ impl Node {
             wal,
             unapplied_bytes: 0,
             write_latency: WriteLatency::default(),
+            load_meter: LoadMeter::default(),
             disk_space: DiskSpace::default(),
             is_resigning: false,
             idle_detector: IdleDetector::default(),
@@ -321,7 +324,7 @@ impl Node {
 
     pub fn get_status(&self) -> ConsensusStatus {
         ConsensusStatus {
-            groups: self.groups.iter().map(Group::get_status).collect(),
+            groups: self.groups.iter().map(|group| group.get_status(self.load_meter.get_load(group.shard))).collect(),
             log_bytes: self.wal.get_byte_count(),
             entry_bytes: self.get_entry_bytes(),
             sync_count: self.wal.sync_count,

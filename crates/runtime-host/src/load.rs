@@ -9,6 +9,7 @@ const AVERAGING_TIME: Duration = Duration::from_millis(50);
 thread_local! {
     /// The average, and the end of the last interval in it.
     static UTILIZATION: Cell<(f32, Instant)> = Cell::new((0.0, Instant::now()));
+    static BUSY_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// Adds the interval since the previous call to the average, and returns the result.
@@ -17,7 +18,14 @@ fn record_interval(is_running: bool) -> f32 {
     let weight = (now - start).div_duration_f32(AVERAGING_TIME).min(1.0);
     let average = average + (f32::from(is_running) - average) * weight;
     UTILIZATION.set((average, now));
+    if is_running {
+        BUSY_TIME.set(BUSY_TIME.get() + (now - start));
+    }
     average
+}
+
+pub(crate) fn get_busy_time() -> Duration {
+    BUSY_TIME.get()
 }
 
 pub(crate) fn record_park() {

@@ -60,6 +60,10 @@ impl Runtime for HostRuntime {
         load::get_utilization()
     }
 
+    fn get_busy_time(&self) -> Duration {
+        load::get_busy_time()
+    }
+
     fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
         Box::pin(tokio::time::sleep(duration))
     }

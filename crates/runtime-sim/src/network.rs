@@ -143,6 +143,7 @@ impl Process {
         self.0.world.executor.record_trace((payload.len() as u64) << 8 | service as u64);
         let caller = self.clone();
         self.transmit(&callee.clone(), connection, service, payload.len(), move || {
+            callee.charge_request();
             let handler = callee.0.handlers.borrow().get(&(connection.callee_loop_index, service)).cloned();
             let mut reply_path = ReplyPath { caller, callee, connection, service, sender };
             let Some(handler) = handler else { return reply_path.send_reply(Err(CallError::NotSent)) };

@@ -39,6 +39,8 @@ pub(crate) struct ProcessData {
     blocking_jobs: RefCell<BTreeMap<u64, Box<dyn FnOnce() + Send>>>,
     maximum_blocking_delay: Cell<Duration>,
     clock_offset_nanos: Cell<i64>,
+    request_cost: Cell<Duration>,
+    busy_time: Cell<Duration>,
 }
 
 impl Process {
@@ -55,6 +57,8 @@ impl Process {
             blocking_jobs: RefCell::default(),
             maximum_blocking_delay: Cell::new(DEFAULT_BLOCKING_DELAY),
             clock_offset_nanos: Cell::new(0),
+            request_cost: Cell::default(),
+            busy_time: Cell::default(),
         }));
         world.processes.borrow_mut().push(process.clone());
         process
@@ -126,6 +130,15 @@ impl Process {
         self.0.clock_offset_nanos.set(offset_nanos);
     }
 
+    /// Each received request adds `cost` to the busy time that the process reports. It delays nothing.
+    pub fn set_request_cost(&self, cost: Duration) {
+        self.0.request_cost.set(cost);
+    }
+
+    pub(crate) fn charge_request(&self) {
+        self.0.busy_time.update(|time| time + self.0.request_cost.get());
+    }
+
     /// Each blocking job runs after a uniformly distributed delay of at most `maximum`. The default is 2 ms.
     pub fn set_blocking_delay(&self, maximum: Duration) {
         self.0.maximum_blocking_delay.set(maximum);
@@ -149,6 +162,10 @@ impl Runtime for Process {
     /// Varies with time and between processes, so that batching is tested in all its settings.
     fn get_utilization(&self) -> f32 {
         ((self.get_monotonic_time().as_secs() + self.0.id as u64) % 5) as f32 / 4.0
+    }
+
+    fn get_busy_time(&self) -> Duration {
+        self.0.busy_time.get()
     }
 
     fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {

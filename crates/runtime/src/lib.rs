@@ -40,6 +40,11 @@ pub trait Runtime {
         0.0
     }
 
+    /// The total time in which this thread was not waiting for events.
+    fn get_busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()>;
 
     /// Resumes after the other runnable tasks and pending network input have had a turn.

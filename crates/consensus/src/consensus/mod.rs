@@ -18,6 +18,7 @@ use pandofs_transport::{LoopAddress, NodeId, ShardId, ShardRouter, SiteId, SiteM
 use tokio::sync::Notify;
 
 use self::pacing::Pacing;
+use crate::load::READ_WORK;
 use crate::node::Node;
 use crate::{ConsensusError, ConsensusOptions, ConsensusStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine};
 
@@ -122,6 +123,7 @@ impl Consensus {
     pub async fn confirm_leadership(&self, shard: ShardId) -> Result<(), NotLeader> {
         let receiver = self.node.borrow_mut().find_group(shard).and_then(|group| group.enter_barrier());
         if let Some(receiver) = receiver {
+            self.node.borrow_mut().load_meter.add_work(shard, READ_WORK);
             self.schedule_turn();
             if receiver.await.is_ok() {
                 return Ok(());

@@ -58,7 +58,7 @@ impl Consensus {
 
     /// Returns whether it has sent a packet.
     fn flush_node(self: &Rc<Self>, node: &mut Node, is_tick: bool) -> bool {
-        let map = self.router.membership.get_map(self.site);
+        let (map, now) = (self.router.membership.get_map(self.site), self.router.runtime.get_monotonic_time());
         let is_map_new = map.version > node.map.version;
         if is_map_new {
             node.apply_map(map);
@@ -66,6 +66,8 @@ impl Consensus {
         if is_tick {
             self.observe_refusals(node);
             node.handle_tick();
+            let led_shards = node.groups.iter().filter(|group| group.is_leading()).map(|group| group.shard).collect();
+            node.load_meter.handle_tick(now, self.router.runtime.get_busy_time(), led_shards);
         }
         let window = self.get_append_window();
         if node.groups.iter().any(|group| group.has_due_proposals(window))
@@ -73,7 +75,7 @@ impl Consensus {
         {
             node.groups.iter_mut().for_each(|group| group.append_queued_proposals(window));
         }
-        let (now, mut transfers) = (self.router.runtime.get_monotonic_time(), Vec::new());
+        let mut transfers = Vec::new();
         for group in &mut node.groups {
             group.flush_output(now, &mut node.wal, &mut node.peers, &mut transfers);
         }
@@ -125,7 +127,7 @@ impl Consensus {
         let mut applied_bytes = 0;
         loop {
             let event = self.node.borrow_mut().groups[group_index].take_event(applied_bytes < byte_count);
-            let Some(event) = event else { return };
+            let Some(event) = event else { break };
             match &event {
                 Event::Apply(data) => applied_bytes += data.len(),
                 Event::Load if shard == ShardId::TOPOLOGY => {
@@ -135,6 +137,9 @@ impl Consensus {
                 _ => {}
             }
             self.dispatch_event(shard, event, state_machine);
+        }
+        if applied_bytes > 0 {
+            self.node.borrow_mut().load_meter.add_work(shard, applied_bytes as u64);
         }
     }
 

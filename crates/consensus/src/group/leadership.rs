@@ -42,7 +42,7 @@ pub struct Leadership {
 }
 
 impl Group {
-    fn is_leading(&self) -> bool {
+    pub fn is_leading(&self) -> bool {
         self.is_raft_leader() && self.leadership.as_ref().is_some_and(|leadership| leadership.term == self.raft.term)
     }
 

@@ -47,7 +47,7 @@ use crate::message::{Body, Entry, EntryId, Message};
 use crate::peers::Peers;
 use crate::transfer::Transfer;
 use crate::wal::{HardState, LogChange, Record, Wal};
-use crate::{ConsensusError, GroupStatus, NotLeader};
+use crate::{ConsensusError, GroupStatus, NotLeader, ReplicaLoad};
 
 /// The Raft id of the extra node of a move. Raft treats it as a learner, whether or not there is such a node.
 const EXTRA_ID: u64 = REPLICA_COUNT as u64 + 1;
@@ -281,7 +281,7 @@ impl Group {
         self.raft.raft_log.applied < self.raft.raft_log.committed
     }
 
-    pub fn get_status(&self) -> GroupStatus {
+    pub fn get_status(&self, load: ReplicaLoad) -> GroupStatus {
         GroupStatus {
             shard: self.shard,
             term: self.raft.term,
@@ -295,6 +295,7 @@ impl Group {
             last_index: self.raft.raft_log.last_index(),
             commit_index: self.raft.raft_log.committed,
             applied_index: self.applied.index,
+            load,
         }
     }
 

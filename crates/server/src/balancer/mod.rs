@@ -7,6 +7,7 @@ mod changes;
 mod planner;
 #[cfg(test)]
 mod tests;
+mod utilization;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -134,6 +135,9 @@ fn log_changes(before: &SiteMap, after: &SiteMap) {
         }
     }
     for (shard, (before, after)) in (0..).map(ShardId).zip(before.placements.iter().zip(&after.placements)) {
+        if before.leader_rank != after.leader_rank {
+            tracing::info!("{shard} is to be led by node {}", after.list_voters()[0]);
+        }
         if before.replica_move != after.replica_move {
             tracing::info!("{shard} is on nodes {:?}, with the move {:?}", after.list_voters(), after.replica_move);
         }

@@ -7,6 +7,8 @@ use std::cmp::Reverse;
 use pandofs_consensus::{ConsensusStatus, GroupStatus};
 use pandofs_transport::{Layout, NodeState, Placement, REPLICA_COUNT, ReplicaMove, ShardId, SiteMap};
 
+use super::utilization::{has_spare_capacity, predict_relief};
+
 pub struct Observation {
     /// `None` if the node did not answer in this round.
     pub status: Option<ConsensusStatus>,
@@ -30,6 +32,9 @@ pub fn plan_map(layout: &Layout, map: &SiteMap, observations: &[Observation], ma
     }
     while planner.map.count_moves() < max_move_count && planner.start_move() {}
     planner.spread_leaders();
+    if planner.map == *map {
+        planner.relieve_busiest_leader();
+    }
     planner.map
 }
 
@@ -199,13 +204,38 @@ impl Planner<'_> {
                 (0..REPLICA_COUNT).filter(|&rank| !is_moving(rank) && self.is_voter(get_node(rank), shard));
             let Some(best) = candidates.min_by_key(|&rank| (is_inactive(rank), get_load(rank))) else { continue };
             let current = usize::from(placement.leader_rank);
+            let measure_load =
+                |rank| self.find_group(get_node(rank), shard).map(|group| group.load).unwrap_or_default();
             if is_moving(current)
                 || (is_inactive(best), get_load(best) + weight) < (is_inactive(current), get_load(current))
+                    && (is_inactive(current) || has_spare_capacity(measure_load(current), measure_load(best)))
             {
                 loads[usize::from(get_node(current))] -= weight;
                 loads[usize::from(get_node(best))] += weight;
                 self.map.placements[shard.to_index()].leader_rank = best as u8;
             }
+        }
+    }
+
+    /// Moves one leadership, off the event loop with the highest utilization that a move can lower.
+    fn relieve_busiest_leader(&mut self) {
+        let mut candidates = Vec::new();
+        for (shard, placement) in self.layout.list_shards().zip(&self.map.placements) {
+            let leader = self.find_group(placement.list_voters()[0], shard);
+            let Some(leader) = leader.filter(|group| group.is_leading && placement.replica_move.is_none()) else {
+                continue;
+            };
+            for (rank, replica) in (0..).zip(placement.replicas).filter(|&(rank, _)| rank != placement.leader_rank) {
+                if self.can_receive(replica.node_index)
+                    && let Some(follower) = self.find_group(replica.node_index, shard).filter(|group| group.is_voter)
+                    && let Some(peak_permille) = predict_relief(leader.load, follower.load)
+                {
+                    candidates.push((Reverse(leader.load.utilization_permille), peak_permille, shard, rank));
+                }
+            }
+        }
+        if let Some((_, _, shard, rank)) = candidates.into_iter().min() {
+            self.map.placements[shard.to_index()].leader_rank = rank;
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The planner and the requested changes, on synthetic maps and node statuses.
 
-use pandofs_consensus::{ConsensusStatus, GroupStatus};
+use pandofs_consensus::{ConsensusStatus, GroupStatus, ReplicaLoad};
 use pandofs_transport::{Layout, NodeAddresses, Placement, ReplicaMove};
 
 use super::*;
@@ -38,6 +38,7 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
             last_index: 0,
             commit_index: 0,
             applied_index: 0,
+            load: ReplicaLoad::default(),
         })
     });
     let status = ConsensusStatus { groups: groups.collect(), sessions: vec![0], ..ConsensusStatus::default() };

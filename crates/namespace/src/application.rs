@@ -10,9 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join;
-use pandofs_crdt::{
-    DirectoryRecord, DirectoryState, FileRecord, FileTime, Inode, NameGroup, Stamp, Timestamp, Topology, Union,
-};
+use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, FileTime, Inode, NameGroup, Stamp, Timestamp, Union};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 use pandofs_storage::{DeltaCombiner, KeyRange, ScanLimit, Table};
@@ -21,7 +19,6 @@ use pandofs_store::{
 };
 use pandofs_transport::ShardId;
 
-use crate::collection::directory_index::DirectoryIndex;
 use crate::collection::files::purge_files;
 use crate::collection::leases::Leases;
 use crate::import;
@@ -30,6 +27,7 @@ use crate::merge::MergeWorker;
 use crate::mutation::serve_excerpt;
 use crate::retention::release_displacements;
 use crate::rows::{Header, HeaderDelta, RowKey, combine_deltas, decode_stored, ranges};
+use crate::topology_mirror::TopologyMirror;
 use crate::union::successors::Successors;
 use crate::{CallLatencies, NamespaceOptions};
 
@@ -41,8 +39,7 @@ pub(crate) struct NodeState {
     pub shards: ShardMap,
     pub site_names: Arc<[String]>,
     /// The committed `Directory` rows, if this node has a replica of the topology shard.
-    pub topology: RefCell<Topology>,
-    pub directory_index: RefCell<DirectoryIndex>,
+    pub topology: TopologyMirror,
     pub leases: RefCell<Leases>,
     pub latencies: Rc<RefCell<CallLatencies>>,
     /// Weak, because the store owns the application.
@@ -82,8 +79,7 @@ impl NodeState {
         Self {
             shards: ShardMap::new(layout),
             site_names: layout.sites.iter().map(|site| site.name.clone()).collect(),
-            topology: RefCell::default(),
-            directory_index: RefCell::default(),
+            topology: TopologyMirror::new(options.topology_slice_row_count),
             leases: RefCell::default(),
             latencies: Rc::default(),
             store: Rc::downgrade(store),
@@ -227,7 +223,7 @@ impl NodeState {
             Some(RowKey::Inactive(directory)) => update_set(&mut replica.inactive_directories, directory),
             Some(RowKey::Successor(member)) => replica.successors.mirror_row(member, value.map(decode_stored)),
             Some(RowKey::Union(member)) => match value.map(|value| Arc::new(decode_stored(value))) {
-                union if shard == ShardId::TOPOLOGY => self.topology.borrow_mut().set_union(member, union),
+                union if shard == ShardId::TOPOLOGY => self.topology.set_union(member, union),
                 Some(union) => drop(replica.unions.insert(member, union)),
                 None => drop(replica.unions.remove(&member)),
             },
@@ -251,22 +247,27 @@ impl NodeState {
         scan_range(table, range).for_each(|(key, value)| self.mirror_row(shard, &key, Some(&value)));
     }
 
-    /// Sets the `Directory` rows among `writes` as one batch, so that their common ancestors are visited once.
-    fn mirror_directory_writes(&self, writes: &WriteBatch) {
-        let (mut topology, mut index) = (self.topology.borrow_mut(), self.directory_index.borrow_mut());
+    fn mirror_directory_writes(self: &Rc<Self>, writes: &WriteBatch) {
         let rows =
             writes.iter().filter_map(|write| Some((decode_directory_key(write.get_key())?, get_written_value(&write))));
-        topology.load_rows(rows, |inode, before, after| index.replace_record(inode, before, after));
+        if self.topology.commit_rows(rows)
+            && let Some(store) = self.store.upgrade()
+        {
+            let (state, runtime) = (self.clone(), store.router.runtime.clone());
+            store.router.runtime.spawn(async move {
+                let pause = state.options.topology_slice_pause;
+                while state.topology.has_deferred_rows() {
+                    if pause.is_zero() { runtime.yield_now() } else { runtime.sleep(pause) }.await;
+                    state.topology.apply_slice();
+                }
+            });
+        }
     }
 
     fn load_directories(&self, table: &Table) {
-        let (mut topology, mut index) = (self.topology.borrow_mut(), self.directory_index.borrow_mut());
-        (*topology, *index) = Default::default();
-        let rows = scan_range(table, ranges::get_directory_range()).map(|(key, value)| {
-            (decode_directory_key(&key).expect("the range has only `Directory` rows"), Some(value))
-        });
-        topology.load_rows(rows, |inode, before, after| index.replace_record(inode, before, after));
-        index.finish_loading();
+        let decode_key = |key: Bytes| decode_directory_key(&key).expect("the range has only `Directory` rows");
+        self.topology
+            .load_rows(scan_range(table, ranges::get_directory_range()).map(|(key, value)| (decode_key(key), value)));
     }
 }
 

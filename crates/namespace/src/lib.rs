@@ -37,6 +37,7 @@ pub mod rows;
 mod service;
 mod split;
 mod stream;
+mod topology_mirror;
 mod union;
 mod writes;
 mod xattrs;
@@ -60,11 +61,20 @@ pub struct NamespaceOptions {
     pub split_threshold: u64,
     /// The least pause between two rounds of the collection of file data.
     pub content_collection_interval: Duration,
+    /// The directory records that a replica applies to its topology without yielding.
+    pub topology_slice_row_count: usize,
+    /// The pause before each such slice. Tests lengthen it, so that calls meet a topology that lacks some records.
+    pub topology_slice_pause: Duration,
 }
 
 impl Default for NamespaceOptions {
     fn default() -> Self {
-        Self { split_threshold: 4000, content_collection_interval: Duration::from_secs(10) }
+        Self {
+            split_threshold: 4000,
+            content_collection_interval: Duration::from_secs(10),
+            topology_slice_row_count: 128,
+            topology_slice_pause: Duration::ZERO,
+        }
     }
 }
 

@@ -45,6 +45,8 @@ pub const PROBES: &[(&str, u64)] = &[
     ("crdt.union_separated", 200),
     ("namespace.chunks_collected", 200),
     ("namespace.collision_corrected", 200),
+    ("namespace.deferred_row_applied_for_excerpt", 200),
+    ("namespace.deferred_rows_applied_at_once", 200),
     ("namespace.directory_purged", 200),
     ("namespace.directory_split", 200),
     ("namespace.displacements_released", 200),

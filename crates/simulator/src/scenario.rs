@@ -125,6 +125,8 @@ fn generate_options(random: &Simulation) -> NodeOptions {
     store.attachment_delay = random.choose(&[Duration::ZERO, store.attachment_delay]);
     store.stream_batch_bytes = random.choose(&[1, 512, store.stream_batch_bytes]);
     namespace.split_threshold = random.choose(&[1, 2, 4, namespace.split_threshold]);
+    namespace.topology_slice_row_count = random.choose(&[1, 1, 2, namespace.topology_slice_row_count]);
+    namespace.topology_slice_pause = Duration::from_millis(random.choose(&[0, 20, 200]));
     namespace.content_collection_interval = Duration::from_millis(500);
     options
 }

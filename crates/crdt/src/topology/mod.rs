@@ -138,14 +138,15 @@ impl Topology {
 
     /// Like [`load_records`](Self::load_records), for encoded records. `observe` gets each record before and after.
     ///
-    /// No record may have a parent that only a later call loads. So each cycle through a new directory with one placement
-    /// also has a move of this call, and only moves are checked.
+    /// `is_complete` promises that no earlier record has one of the new directories as its parent. Each cycle through a new
+    /// directory with one placement then also has a move of this call, so only moves are checked.
     pub fn load_rows(
         &mut self,
         rows: impl IntoIterator<Item = (Inode, Option<impl AsRef<[u8]>>)>,
+        is_complete: bool,
         observe: impl FnMut(Inode, Option<&RecordSummary>, Option<&RecordSummary>),
     ) {
-        Update::new(self, false).load_rows(rows, observe);
+        Update::new(self, false).load_rows(rows, is_complete, observe);
     }
 
     /// Like [`load_records`](Self::load_records), for one record.

@@ -148,6 +148,7 @@ impl<'a> Update<'a> {
     pub fn load_rows(
         mut self,
         rows: impl IntoIterator<Item = (Inode, Option<impl AsRef<[u8]>>)>,
+        is_complete: bool,
         mut observe: impl FnMut(Inode, Option<&RecordSummary>, Option<&RecordSummary>),
     ) {
         let mut rows = rows.into_iter().peekable();
@@ -166,7 +167,7 @@ impl<'a> Update<'a> {
                 let is_new = before.is_none() && after.as_ref().is_some_and(|each| each.placements.len() == 1);
                 let packed = encoded.zip(after).map(|(encoded, after)| PackedRecord::new(encoded.as_ref(), &after));
                 self.store_record(inode, packed.unwrap_or_default());
-                self.reparented.pop_if(|reparented| is_new && *reparented == inode);
+                self.reparented.pop_if(|reparented| is_complete && is_new && *reparented == inode);
                 self.settle_node();
             }
         }

@@ -27,7 +27,7 @@ pub fn merge_records(topology: &mut Topology, records: &[(Inode, DirectoryRecord
 #[derive(Default)]
 struct Tree {
     topology: Topology,
-    /// It loads the rows of each merge.
+    /// It loads the rows of each merge, in slices.
     replica: Topology,
     /// The changes of the next merge.
     records: BTreeMap<Inode, DirectoryRecord>,
@@ -71,10 +71,13 @@ impl Tree {
     fn merge(&mut self) -> (usize, usize) {
         let records = Vec::from_iter(std::mem::take(&mut self.records));
         let (_, independent_count) = merge_records(&mut self.topology, &records);
-        self.replica.load_rows(records.iter().map(|(inode, record)| (*inode, Some(encode(record)))), |_, _, _| {});
+        for rows in records.chunks(1 + self.time as usize % 4).rev() {
+            let rows = rows.iter().map(|(inode, record)| (*inode, Some(encode(record))));
+            self.replica.load_rows(rows.clone(), rows.len() == records.len(), |_, _, _| {});
+        }
         let mut restarted = Topology::default();
         let rows = self.list_inodes().rev().map(|inode| (inode, self.topology.get_encoded_record(inode)));
-        restarted.load_rows(rows, |_, _, _| {});
+        restarted.load_rows(rows, true, |_, _, _| {});
         for inode in self.list_inodes() {
             let describe =
                 |each: &Topology| (each.get_state(inode), each.get_parent(inode), each.has_visible_child(inode));

@@ -25,15 +25,18 @@ const MAX_BATCH_SIZE: usize = 1 << 15;
 const PROBE_COUNT: usize = 32;
 
 pub(crate) fn has_due_work(state: &NodeState) -> bool {
+    if state.topology.has_deferred_rows() {
+        return false;
+    }
     let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
-    let prunable = state.directory_index.borrow().list_prunable(horizon, PROBE_COUNT);
+    let prunable = state.topology.borrow_index().list_prunable(horizon, PROBE_COUNT);
     !list_purgeable(state, 1).is_empty()
         || prunable.into_iter().any(|inode| prune_record(state, inode, horizon).is_some())
 }
 
 fn list_purgeable(state: &NodeState, limit: usize) -> Vec<Inode> {
     let through = state.get_stable_timestamps(ShardId::TOPOLOGY).get_unchanged_before(DIRECTORY_GRACE_GENERATIONS);
-    state.directory_index.borrow().list_purgeable(through, limit)
+    state.topology.borrow_index().list_purgeable(through, limit)
 }
 
 /// The record of `inode` without the placements that can never be effective. If it has none, its pruning is deferred.
@@ -43,17 +46,18 @@ fn prune_record(state: &NodeState, inode: Inode, horizon: u64) -> Option<Directo
     let placement_count = record.placements.len();
     topology.prune_placements(inode, &mut record, horizon);
     if record.placements.len() == placement_count {
-        state.directory_index.borrow_mut().defer_pruning(inode, horizon);
+        state.topology.borrow_index().defer_pruning(inode, horizon);
         return None;
     }
     Some(record)
 }
 
 pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
-    let batch_size = MAX_BATCH_SIZE.min(MIN_BATCH_SIZE + state.directory_index.borrow_mut().take_new_garbage_count());
+    state.topology.catch_up(step).await?;
+    let batch_size = MAX_BATCH_SIZE.min(MIN_BATCH_SIZE + state.topology.borrow_index().take_new_garbage_count());
     let candidates = HashSet::from_iter(list_purgeable(state, batch_size));
     let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
-    let prunable = state.directory_index.borrow().list_prunable(horizon, batch_size);
+    let prunable = state.topology.borrow_index().list_prunable(horizon, batch_size);
     step.lock_all(candidates.iter().chain(&prunable).map(|&inode| (get_directory_lock(inode), LockMode::Exclusive)))
         .await?;
     // A call that held one of the locks can have changed the directory, or referred to it.

@@ -105,6 +105,7 @@ impl EncodedRecords {
 pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan: Plan) -> Result<Draft, JobAborted> {
     let Plan { cut: DecodedCut { operations, headers }, inodes } = plan;
     let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
+    state.topology.catch_up(step).await?;
     let records = EncodedRecords::load(state, step, &inodes).await?;
     let apply = move || {
         let (updates, displacements) = apply_changes(&records, &operations, &mut outbox);

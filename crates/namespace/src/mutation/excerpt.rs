@@ -95,11 +95,19 @@ impl Mutation<'_, '_> {
 /// Answers an encoded [`ExcerptRequest`] on the topology leader.
 pub(crate) fn serve_excerpt(state: &NodeState, store: &Store, request: &[u8], pending: &mut PendingValues) -> Bytes {
     let request @ ExcerptRequest { directory, target_parent, .. } = decode_stored(request);
-    let topology = state.topology.borrow();
     let has_space = target_parent.is_none() || !store.shards.is_out_of_space(ShardId::TOPOLOGY);
-    let reply = (has_space && is_excerpt_sufficient(&topology, request, pending)).then(|| {
+    let topology = state.topology.borrow_paths(|topology, is_match| {
+        let find =
+            |start| find_possible_ancestor(topology, start, |lock| pending.get_value(lock), |each, _| is_match(each));
+        // An unknown pending parent refuses a move, and does not concern the other calls.
+        let find_committed = |start| topology.list_ancestors(start).find(|&each| is_match(each));
+        request.list_parents().chain([directory]).find_map(find_committed).or_else(|| find(target_parent?).ok()?)
+    });
+    let record =
+        (has_space && is_excerpt_sufficient(&topology, request, pending)).then(|| topology.get_record(directory));
+    drop(topology);
+    let reply = record.map(|mut record| {
         pending.set_value(get_directory_lock(directory), target_parent.and_then(|parent| NonZeroU64::new(parent.0)));
-        let mut record = topology.get_record(directory);
         if let Some(record) = &mut record {
             state.prune_directory(directory, record);
         }
@@ -120,6 +128,7 @@ fn is_excerpt_sufficient(topology: &Topology, request: ExcerptRequest, pending: 
     match target_parent {
         Some(parent) if request.is_move() => is_destination_safe(topology, directory, parent, pending),
         Some(parent) => topology.list_ancestors(parent).nth(MAX_DIRECTORY_DEPTH - 1).is_none(),
+        // A child with a deferred row can be missed here, but is counted in the header that the call checks.
         None => !topology.has_visible_child(directory),
     }
 }

@@ -98,7 +98,7 @@ impl WriteBatch {
         self.0.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Write<&[u8]>> {
+    pub fn iter(&self) -> impl Iterator<Item = Write<&[u8]>> + Clone {
         let mut remainder = self.0.as_slice();
         std::iter::from_fn(move || take_write(&mut remainder))
     }

@@ -10,7 +10,7 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::application::NodeState;
-use crate::collection::directories;
+use crate::collection::directories::{self, Collection};
 use crate::rows::decode_stored;
 use crate::split::{self, SplitMessage};
 use crate::union::scan::scan_unions;
@@ -38,7 +38,11 @@ impl MaintenanceWorker {
     async fn run_due_work(&self, step: &mut JobStep) -> Result<(), JobAborted> {
         let (state, shard) = (&*self.state, self.shard);
         if shard == ShardId::TOPOLOGY {
-            return directories::collect_directories(state, step).await;
+            let mut collection = Collection::start(state, step, &[]).await?;
+            for (shard, inodes) in collection.purge_records(state, step)? {
+                step.send(shard, encode(&Message::PurgeDirectories(inodes)));
+            }
+            return collection.prune_records(state, step).await;
         }
         // A split changes the rows that a scan reads and writes, so one job does not do both.
         let Some(directory) = state.get_split_candidate(shard) else { return scan_unions(state, shard, step).await };

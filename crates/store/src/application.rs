@@ -11,7 +11,8 @@ use crate::{Attachment, ComputePool, JobAborted, JobStep, PendingValues, RemoteO
 /// A job is a site-wide transaction that the topology leader runs in steps. A site runs one job at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JobKind {
-    /// Step 0 runs on each shard that has operations in the cut.
+    /// Step 0 runs on each shard that has operations in the cut. It includes the maintenance of the topology shard, and so
+    /// runs there too if that is due.
     Merge,
     /// Step 0 runs on each shard for which [`Application::needs_maintenance`] was true.
     Maintenance,

@@ -1,11 +1,13 @@
 //! Purges deleted directories, and prunes the placements that refer to former parents.
 //!
-//! In step 0 the topology shard changes the records. In step 1 the other shards delete the headers and split markers.
+//! Each job in which the topology shard takes part does some of both, so a busy site needs no job for it. In step 0 that
+//! shard deletes records, and in step 1 the others delete their headers. Nothing here waits for a directory's lock.
+//!
+//! A merge does not read these writes. It need not, because collection changes no result of a later merge.
 
 use std::collections::BTreeMap;
 
 use pandofs_crdt::{DirectoryRecord, Inode, PREFETCH_COUNT};
-use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode, Write};
 use pandofs_transport::ShardId;
@@ -13,7 +15,6 @@ use pandofs_transport::ShardId;
 use super::DIRECTORY_GRACE_GENERATIONS;
 use crate::application::NodeState;
 use crate::locks::{get_directory_lock, get_header_lock};
-use crate::maintenance::Message;
 use crate::rows::{Counts, RowKey};
 use crate::writes::{write_counts, write_directory};
 
@@ -52,47 +53,72 @@ fn prune_record(state: &NodeState, inode: Inode, horizon: u64) -> Option<Directo
     Some(record)
 }
 
-pub(crate) async fn collect_directories(state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
-    state.topology.catch_up(step).await?;
-    let batch_size = MAX_BATCH_SIZE.min(MIN_BATCH_SIZE + state.topology.borrow_index().take_new_garbage_count());
-    let candidates = HashSet::from_iter(list_purgeable(state, batch_size));
-    let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
-    let prunable = state.topology.borrow_index().list_prunable(horizon, batch_size);
-    step.lock_all(candidates.iter().chain(&prunable).map(|&inode| (get_directory_lock(inode), LockMode::Exclusive)))
-        .await?;
-    // A call that held one of the locks can have changed the directory, or referred to it.
-    let mut purged = list_purgeable(state, batch_size);
-    purged.retain(|inode| candidates.contains(inode));
-    let mut messages: BTreeMap<ShardId, Vec<Inode>> = BTreeMap::new();
-    for &inode in &purged {
-        probe!("namespace.directory_purged");
-        step.write(Write::Delete { key: RowKey::Directory(inode).encode() });
-        let home = state.shards.get_home_shard(inode).0;
-        let shards = if state.is_split(ShardId::TOPOLOGY, inode) {
-            0..=state.shards.get_data_shard_count()
-        } else {
-            home..=home
-        };
-        shards.for_each(|shard| messages.entry(ShardId(shard)).or_default().push(inode));
-    }
-    messages.into_iter().for_each(|(shard, inodes)| step.send(shard, encode(&Message::PurgeDirectories(inodes))));
-    write_counts(Counts { visible_count: 0, tombstone_count: -(purged.len() as i64) }, &mut |write| step.write(write));
+/// The collection of one job, on the topology shard.
+#[derive(Default)]
+pub(crate) struct Collection {
+    batch_size: usize,
+    /// Those whose records the job writes otherwise.
+    excluded: HashSet<Inode>,
+}
 
-    let purged = HashSet::from_iter(purged);
-    for (index, &inode) in prunable.iter().enumerate() {
-        if index % PREFETCH_COUNT == 0 {
-            step.yield_if_slice_ended().await?;
-            state.topology.borrow().prefetch_ancestors(&prunable[index..prunable.len().min(index + PREFETCH_COUNT)]);
-        }
-        if !purged.contains(&inode)
-            && let Some(record) = prune_record(state, inode, horizon)
-        {
-            probe!("namespace.placements_pruned");
-            let record = DirectoryRecord { changed_at: step.generate_timestamp(), ..record };
-            write_directory(inode, &record, &mut |write| step.write(write));
-        }
+impl Collection {
+    /// `changed` are the directories of the job's cut.
+    pub async fn start(state: &NodeState, step: &mut JobStep, changed: &[Inode]) -> Result<Self, JobAborted> {
+        state.topology.catch_up(step).await?;
+        let batch_size = MIN_BATCH_SIZE + state.topology.borrow_index().take_new_garbage_count();
+        Ok(Self { batch_size: batch_size.min(MAX_BATCH_SIZE), excluded: changed.iter().copied().collect() })
     }
-    Ok(())
+
+    /// Returns the arguments of [`delete_partitions`] for each data shard.
+    pub fn purge_records(
+        &mut self,
+        state: &NodeState,
+        step: &mut JobStep,
+    ) -> Result<BTreeMap<ShardId, Vec<Inode>>, JobAborted> {
+        let (mut partitions, mut counts) = (BTreeMap::<_, Vec<_>>::new(), Counts::default());
+        for inode in list_purgeable(state, self.batch_size) {
+            if !self.try_claim_record(step, inode)? {
+                continue;
+            }
+            probe!("namespace.directory_purged");
+            step.write(Write::Delete { key: RowKey::Directory(inode).encode_inline() });
+            counts.tombstone_count -= 1;
+            let home = state.shards.get_home_shard(inode).0;
+            let mut shards = home..=home;
+            if state.is_split(ShardId::TOPOLOGY, inode) {
+                step.write(Write::Delete { key: RowKey::Split(inode).encode_inline() });
+                shards = 1..=state.shards.get_data_shard_count();
+            }
+            shards.for_each(|shard| partitions.entry(ShardId(shard)).or_default().push(inode));
+        }
+        write_counts(counts, &mut |write| step.write(write));
+        Ok(partitions)
+    }
+
+    /// During a backlog, most pruning is left for later: a record is also pruned when it grows.
+    pub async fn prune_records(mut self, state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
+        let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
+        let limit = if step.has_backlog { MIN_BATCH_SIZE } else { self.batch_size };
+        let prunable = state.topology.borrow_index().list_prunable(horizon, limit);
+        for inodes in prunable.chunks(PREFETCH_COUNT) {
+            step.yield_if_slice_ended().await?;
+            state.topology.borrow().prefetch_ancestors(inodes);
+            for &inode in inodes {
+                if let Some(record) = prune_record(state, inode, horizon)
+                    && self.try_claim_record(step, inode)?
+                {
+                    probe!("namespace.placements_pruned");
+                    let record = DirectoryRecord { changed_at: step.generate_timestamp(), ..record };
+                    write_directory(inode, &record, &mut |write| step.write(write));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn try_claim_record(&mut self, step: &mut JobStep, inode: Inode) -> Result<bool, JobAborted> {
+        Ok(self.excluded.insert(inode) && step.try_lock(get_directory_lock(inode), LockMode::Exclusive)?)
+    }
 }
 
 pub(crate) async fn delete_partitions(

@@ -17,6 +17,7 @@ use super::entry_source::{GroupedChange, MergedEntries, Overlay, StoredEntry};
 use super::message::{Outbox, UnionUpdate, decode_messages};
 use super::unions;
 use crate::application::NodeState;
+use crate::collection::directories::delete_partitions;
 use crate::locks::{get_group_lock, get_header_lock};
 use crate::rows::{Header, HeaderDelta, RowKey};
 use crate::union::scan::request_access_scan;
@@ -57,6 +58,7 @@ struct Work {
     /// The time of the merge at this site.
     stamp: Stamp,
     union_updates: Vec<UnionUpdate>,
+    purged: Vec<Inode>,
     /// The committed union of each of `partitions` that has one.
     unions: HashMap<Inode, Arc<Union>>,
     /// The changes to the entries of those, by representative.
@@ -113,6 +115,7 @@ pub(super) async fn apply_messages(
     all_writes.append(work.writes);
     unions::write_collisions(step, work.member_changes, &all_writes).await?;
     unions::apply_updates(state, shard, step, work.union_updates, &all_writes).await?;
+    delete_partitions(state, shard, step, &work.purged).await?;
     Ok(all_writes)
 }
 
@@ -122,6 +125,7 @@ impl Work {
         for (_, message) in decode_messages(messages) {
             claims.extend(message.claims);
             work.union_updates.extend(message.unions);
+            work.purged.extend(message.purged);
             for (directory, delta) in message.headers {
                 work.partitions.entry(directory).or_default().delta.merge(delta);
             }

@@ -28,6 +28,8 @@ pub(super) struct Message {
     pub reports: Vec<(Inode, bool)>,
     pub unions: Vec<UnionUpdate>,
     pub splits: Vec<SplitMessage>,
+    /// The directories whose records the merge has collected.
+    pub purged: Vec<Inode>,
 }
 
 /// The new union of a directory of which the receiver has a partition.

@@ -2,8 +2,8 @@
 //!
 //! | Step | Data shards | Topology shard |
 //! |---|---|---|
-//! | 0 | apply file operations; send claim changes and header deltas | the same for directories; announces token removals |
-//! | 1 | update entries and headers; report whether announced and non-live directories have files | |
+//! | 0 | apply file operations; send claim changes and header deltas | the same for directories; announces token removals; purges |
+//! | 1 | update entries and headers; report whether announced and non-live directories have files | prunes placements |
 //! | 2 | | adds the reports; sends corrections if they revive or hide a directory, and the unions that change |
 //! | 3 | apply any corrections and unions; split a member whose union is split | |
 //! | 4 | take their partitions of such a member | records the split |
@@ -32,6 +32,7 @@ use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperation
 use pandofs_transport::ShardId;
 
 use crate::application::NodeState;
+use crate::collection::directories::Collection;
 
 const ROUTING_STEP: u32 = 0;
 const REPORTING_STEP: u32 = 1;
@@ -49,6 +50,7 @@ pub(crate) struct MergeWorker {
     plans: Vec<files::Plan>,
     /// On the topology shard: the result that awaits step 2.
     draft: topology::Draft,
+    collection: Collection,
     /// On the topology shard: the new records of the directories that step 3 splits.
     split_records: HashMap<Inode, DirectoryRecord>,
     /// On a data shard: the writes to entries and headers, which later ones read on top of the committed rows.
@@ -57,8 +59,8 @@ pub(crate) struct MergeWorker {
 
 impl MergeWorker {
     pub fn new(state: Rc<NodeState>, shard: ShardId) -> Self {
-        let (cut, plans, draft, split_records, entry_writes) = Default::default();
-        Self { state, shard, cut, plans, draft, split_records, entry_writes }
+        let (cut, plans, draft, collection, split_records, entry_writes) = Default::default();
+        Self { state, shard, cut, plans, draft, collection, split_records, entry_writes }
     }
 }
 
@@ -84,9 +86,14 @@ impl JobWorker for MergeWorker {
             let state = &*self.state;
             match (self.shard, step.index) {
                 (ShardId::TOPOLOGY, ROUTING_STEP) => {
-                    self.draft = topology::apply_operations(state, step, mem::take(&mut self.cut)).await?
+                    self.collection = Collection::start(state, step, &self.cut.inodes).await?;
+                    self.draft = topology::apply_operations(state, step, mem::take(&mut self.cut)).await?;
+                    topology::purge_directories(state, step, &mut self.collection)?;
                 }
-                (ShardId::TOPOLOGY, REPORTING_STEP) => topology::schedule_next_step(step),
+                (ShardId::TOPOLOGY, REPORTING_STEP) => {
+                    mem::take(&mut self.collection).prune_records(state, step).await?;
+                    topology::schedule_next_step(step);
+                }
                 (shard, SPLITTING_STEP) => unions::accept_splits(state, shard, step, &mut self.split_records).await?,
                 (ShardId::TOPOLOGY, _) => {
                     self.split_records = topology::write_records(state, step, mem::take(&mut self.draft)).await?;

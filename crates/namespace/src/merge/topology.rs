@@ -18,6 +18,7 @@ use super::evaluation::Evaluation;
 use super::message::{DecodedCut, Message, Outbox, decode_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
+use crate::collection::directories::Collection;
 use crate::locks::get_directory_lock;
 use crate::retention::DisplacementLog;
 use crate::rows::{Counts, HeaderDelta, decode_stored};
@@ -30,6 +31,17 @@ fn list_changes(operations: &[Operation]) -> impl Iterator<Item = (&Operation, &
     })
 }
 
+pub(super) fn purge_directories(
+    state: &NodeState,
+    step: &mut JobStep,
+    collection: &mut Collection,
+) -> Result<(), JobAborted> {
+    for (shard, purged) in collection.purge_records(state, step)? {
+        step.send(shard, encode(&Message { purged, ..Message::default() }));
+    }
+    Ok(())
+}
+
 pub(super) fn schedule_next_step(step: &mut JobStep) {
     step.send(ShardId::TOPOLOGY, encode(&Message::default()));
 }
@@ -39,7 +51,7 @@ pub(super) fn schedule_next_step(step: &mut JobStep) {
 pub(super) struct Plan {
     /// Its operations are sorted by inode, and for each in causal order.
     cut: DecodedCut,
-    inodes: Vec<Inode>,
+    pub inodes: Vec<Inode>,
 }
 
 impl Plan {

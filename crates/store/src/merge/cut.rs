@@ -13,7 +13,7 @@ pub(crate) struct Cut {
     pub byte_limit: usize,
     /// `limits`, lowered until it is causally closed.
     pub through: VersionVector,
-    /// Those that have operations in the cut.
+    /// Those on which step 0 runs.
     pub shards: Vec<ShardId>,
 }
 

@@ -38,6 +38,8 @@ pub struct JobAborted;
 pub struct JobStep {
     /// The number of earlier steps of the job, on any shard.
     pub index: u32,
+    /// Whether this merge leaves operations that could be merged, so that work which can wait should.
+    pub has_backlog: bool,
     /// What the previous step sent to this shard, ordered by the sending shard.
     pub messages: Vec<(ShardId, Bytes)>,
     id: TransactionId,
@@ -60,10 +62,15 @@ impl JobStep {
         self.wait_for_locks().await.map(drop)
     }
 
+    /// Takes `lock` unless it is contended.
+    pub fn try_lock(&mut self, lock: LockId, mode: LockMode) -> Result<bool, JobAborted> {
+        self.leader.try_lock(self.id, lock, mode).map_err(|_| JobAborted)
+    }
+
     /// Takes `lock` or queues for it, and lets no other task run. [`Self::wait_for_locks`] must precede the next
     /// [`Self::lock`]. Together they wait for the slowest holder of many locks, rather than for one after the other.
     pub fn request_lock(&mut self, lock: LockId, mode: LockMode) -> Result<(), JobAborted> {
-        if !self.leader.try_lock(self.id, lock, mode).map_err(|_| JobAborted)? {
+        if !self.try_lock(lock, mode)? {
             // A second request would queue behind calls that wait for the first.
             let enqueue = || (mode, self.leader.enqueue_for_lock(self.id, lock, mode));
             let (requested_mode, _) = self.requests.entry(lock).or_insert_with(enqueue);
@@ -221,6 +228,7 @@ pub(crate) struct JobDescription {
     pub kind: JobKind,
     /// The cut of a merge.
     pub interval: Interval,
+    pub has_backlog: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -323,6 +331,7 @@ impl Merges {
         self.job_slice.renew_if_used_up(&*leader.runtime);
         let mut step = JobStep {
             index,
+            has_backlog: job.has_backlog,
             messages,
             id: job.id,
             clock: self.shards.router.clock.clone(),

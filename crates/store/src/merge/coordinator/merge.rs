@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::future::join;
 use pandofs_runtime::codec::decode;
 use pandofs_runtime::{count, probe};
+use pandofs_transport::ShardId;
 
 use super::Coordinator;
 use super::poller::Poll;
@@ -63,7 +64,9 @@ impl Coordinator {
         let through = choose_cut(self.merges.shards.site, limits.clone(), &self.read_merge_records(after, &limits));
         let is_included = |&(origin, first): &(_, u64)| first <= through.get(origin);
         let shards = self.merges.shards.router.layout.list_shards().zip(&poll.reports);
-        let shards = shards.filter(|(_, report)| report.first_operations.iter().any(is_included));
+        let shards = shards.filter(|&(shard, report)| {
+            report.first_operations.iter().any(is_included) || shard == ShardId::TOPOLOGY && report.needs_maintenance
+        });
         Cut {
             shards: shards.map(|(shard, _)| shard).collect(),
             mergeable: poll.find_minimum(|report| &report.mergeable),
@@ -78,6 +81,7 @@ impl Coordinator {
         let state = MergeState { merged: cut.through.clone(), ..state };
         self.poller.directive.borrow_mut().cut_start = cut.through.clone();
         let mut job = self.start_job(JobKind::Merge, cut.shards.clone(), state).await?;
+        job.description.has_backlog = cut.is_partial();
         job.run_step().await;
         // A poll of local shards and a failing job can both end without I/O, so retries must wait for the poll interval.
         if self.has_last_job_failed() {

@@ -96,24 +96,25 @@ impl Coordinator {
         }
     }
 
-    /// Runs the maintenance that `poll` asks for.
+    /// Runs the maintenance that `poll` asks for. A merge has done that of the topology shard.
     async fn run_maintenance(&mut self, poll: &Poll, has_merged: bool) {
         let shards = self.merges.shards.router.layout.list_shards().zip(&poll.reports);
         let shards: Vec<_> = shards.filter_map(|(shard, report)| report.needs_maintenance.then_some(shard)).collect();
         let start = self.get_time();
-        if shards.is_empty()
-            || poll.started_at < self.last_maintenance_end
-            || has_merged && start < self.last_maintenance_end + MAINTENANCE_INTERVAL
-        {
+        if shards.is_empty() || poll.started_at < self.last_maintenance_end {
             return;
         }
-        if self.run_maintenance_job(shards, self.merges.shards.load_merge_state()).await.is_ok() {
-            // The rows that the job changed become stable only after the watermarks have passed it.
-            self.poller.raise_published(self.leader.clock.get_highest_timestamp());
+        if !has_merged || shards != [ShardId::TOPOLOGY] && start >= self.last_maintenance_end + MAINTENANCE_INTERVAL {
+            let result = self.run_maintenance_job(shards, self.merges.shards.load_merge_state()).await;
+            self.last_maintenance_end = self.get_time();
+            count!("maintenance.jobs");
+            count!("maintenance.time_us", time: self.last_maintenance_end - start);
+            if result.is_err() {
+                return;
+            }
         }
-        self.last_maintenance_end = self.get_time();
-        count!("maintenance.jobs");
-        count!("maintenance.time_us", time: self.last_maintenance_end - start);
+        // The rows that a job changed become stable only after the watermarks have passed it.
+        self.poller.raise_published(self.leader.clock.get_highest_timestamp());
     }
 
     fn get_time(&self) -> Duration {

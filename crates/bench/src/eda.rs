@@ -160,13 +160,14 @@ impl EdaCalls {
             }
             Call::WriteBlock => {
                 seeds[block_index] = self.worker.borrow_random().random();
-                write_file(access, *file, OpenOptions::WRITE, block_offset, generate_block(seeds[block_index])).await?;
+                let block = generate_block(seeds[block_index]);
+                access.write_file(file.inode, location, OpenOptions::WRITE, block_offset, block).await?;
                 file.block_seeds = Some(seeds);
             }
             Call::WriteFile => {
                 let changed = File { block_seeds: Some(self.worker.borrow_random().random()), ..*file };
                 let options = OpenOptions { truncate: true, ..OpenOptions::WRITE };
-                write_file(access, *file, options, 0, changed.generate_content()).await?;
+                access.write_file(file.inode, location, options, 0, changed.generate_content()).await?;
                 *file = changed;
             }
             Call::SetMode => {
@@ -180,25 +181,6 @@ impl EdaCalls {
         let is_read = matches!(call, Call::Stat | Call::Access | Call::ReadBlock | Call::ReadFile);
         Ok(if is_read { Success::Read } else { Success::Mutation })
     }
-}
-
-/// After a failed write the handle is dropped with its edits, which it may still commit.
-async fn write_file(
-    access: Access<'_>,
-    file: File,
-    options: OpenOptions,
-    offset: u64,
-    data: Vec<u8>,
-) -> Result<(), Failure> {
-    let handle = access.open_file(file.inode, file.get_location(), options).await?;
-    let write = async {
-        handle.write_at(offset, data).await?;
-        handle.close().await
-    };
-    write.await.map_err(|error| match Failure::from(error) {
-        Failure::Refused => Failure::Unknown,
-        failure => failure,
-    })
 }
 
 impl CallSource for EdaCalls {

@@ -11,8 +11,9 @@ pub use mount::Mount;
 use pandofs_client::{
     AccessMask, AttributeChanges, Attributes, Client, Error, File, Inode, OpenOptions, Rename, ThreadId,
 };
+use pandofs_transport::ShardId;
 
-use crate::outcome::{DIRECTORY_MODE, FILE_MODE};
+use crate::outcome::{DIRECTORY_MODE, FILE_MODE, Failure};
 
 /// One name in one directory.
 #[derive(Clone, Debug)]
@@ -121,9 +122,35 @@ impl Access<'_> {
 
     /// Opens the file, reads `length` bytes or fewer at its end, and closes it.
     pub async fn read_file(self, inode: Inode, location: Location, offset: u64, length: usize) -> Result<Bytes, Error> {
+        if let Self::Mount(mount) = self {
+            return mount.read_file(location, offset, length).await;
+        }
         let handle = self.open_file(inode, location, OpenOptions::READ).await?;
         let content = handle.read_at(offset, length).await;
         handle.close().await.and(content)
+    }
+
+    /// Opens the file, writes `data` and closes it. After a failed write the handle may still commit its edits.
+    pub async fn write_file(
+        self,
+        inode: Inode,
+        location: Location,
+        options: OpenOptions,
+        offset: u64,
+        data: Vec<u8>,
+    ) -> Result<(), Error> {
+        if let Self::Mount(mount) = self {
+            return mount.write_file(location, options, offset, data).await;
+        }
+        let handle = self.open_file(inode, location, options).await?;
+        let write = async {
+            handle.write_at(offset, data).await?;
+            handle.close().await
+        };
+        write.await.map_err(|error| match Failure::from(error) {
+            Failure::Refused => Error::OutcomeUnknown { shard: ShardId::TOPOLOGY },
+            _ => error,
+        })
     }
 }
 

@@ -115,21 +115,34 @@ impl Mount {
     }
 
     pub async fn open_file(&self, location: Location, options: OpenOptions) -> Result<File, Error> {
-        let mut flags = OFlag::O_CLOEXEC;
-        flags.set(OFlag::O_WRONLY, options.access == AccessMask::WRITE);
-        flags.set(OFlag::O_TRUNC, options.truncate);
-        self.run_in_directory(location, move |parent, name| Ok(openat(parent, name, flags, Mode::empty())?.into()))
-            .await
+        self.run_in_directory(location, move |parent, name| open_entry(parent, name, options)).await
+    }
+
+    pub async fn read_file(&self, location: Location, offset: u64, length: usize) -> Result<Bytes, Error> {
+        let read = move |parent: &OwnedFd, name: &str| {
+            read_once(&open_entry(parent, name, OpenOptions::READ)?, offset, length)
+        };
+        self.run_in_directory(location, read).await
+    }
+
+    /// One thread makes all calls, because a mount orders the writes of each thread.
+    pub async fn write_file(
+        &self,
+        location: Location,
+        options: OpenOptions,
+        offset: u64,
+        data: Vec<u8>,
+    ) -> Result<(), Error> {
+        let write = move |parent: &OwnedFd, name: &str| {
+            let file = open_entry(parent, name, options)?;
+            file.write_all_at(&data, offset)?;
+            Ok(close(file)?)
+        };
+        self.run_in_directory(location, write).await
     }
 
     pub async fn read_at(&self, file: Arc<File>, offset: u64, length: usize) -> Result<Bytes, Error> {
-        let read = move || {
-            let mut content = vec![0; length];
-            let read_length = file.read_at(&mut content, offset)?;
-            content.truncate(read_length);
-            Ok(content.into())
-        };
-        self.run_as_user(read).await.map_err(convert_error)
+        self.run_as_user(move || read_once(&file, offset, length)).await.map_err(convert_error)
     }
 
     pub async fn write_at(&self, file: Arc<File>, offset: u64, data: Vec<u8>) -> Result<(), Error> {
@@ -193,6 +206,20 @@ impl Mount {
 
 fn convert_mode(mode: u16) -> Mode {
     Mode::from_bits_truncate(mode.into())
+}
+
+fn open_entry(parent: &OwnedFd, name: &str, options: OpenOptions) -> io::Result<File> {
+    let mut flags = OFlag::O_CLOEXEC;
+    flags.set(OFlag::O_WRONLY, options.access == AccessMask::WRITE);
+    flags.set(OFlag::O_TRUNC, options.truncate);
+    Ok(openat(parent, name, flags, Mode::empty())?.into())
+}
+
+fn read_once(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
+    let mut content = vec![0; length];
+    let read_length = file.read_at(&mut content, offset)?;
+    content.truncate(read_length);
+    Ok(content.into())
 }
 
 fn stat_entry(parent: &OwnedFd, name: &str) -> io::Result<Attributes> {

@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
-use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
-use pandofs_protocol::{Call, CommitOutcome, Content, Create, Rename, Reply, is_directory_inode};
+use pandofs_protocol::limits::{MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT};
+use pandofs_protocol::{Call, Commit, CommitOutcome, Content, Create, GroupOutcome, Rename, Reply, is_directory_inode};
 use pandofs_transport::ShardId;
 use pandofs_types::{LeaseKey, LeaseWriter};
 
@@ -57,6 +57,12 @@ impl<'a> Mutation<'a> {
                 mutation.expect_inode_change(*inode);
             }
             Call::Commit(commit) => mutation.expect_inode_change(commit.inode),
+            Call::CommitGroup(commits) => {
+                commits
+                    .iter()
+                    .take(MAX_WRITER_KEY_COUNT)
+                    .for_each(|(_, commit)| mutation.expect_inode_change(commit.inode));
+            }
             Call::SetLocks(request) => mutation.expect_inode_change(request.inode),
             _ => {}
         }
@@ -145,16 +151,24 @@ impl<'a> Mutation<'a> {
                 self.set_attributes(*attributes, None);
                 self.set_access(attributes);
             }
-            (Call::Commit(commit), Reply::Commit(CommitOutcome::Committed(attributes)))
-                if attributes.inode == commit.inode =>
-            {
-                let content =
-                    Content { version: attributes.version?, manifest: commit.content.manifest.clone(), is_copy: false };
-                self.set_attributes(*attributes, Some(content));
+            (Call::Commit(commit), Reply::Commit(CommitOutcome::Committed(attributes))) => {
+                self.apply_commit(commit, attributes)?
             }
+            (Call::CommitGroup(commits), Reply::CommitGroup(GroupOutcome::Committed(files))) => {
+                for ((_, commit), attributes) in commits.iter().zip(files).take(MAX_WRITER_KEY_COUNT) {
+                    self.apply_commit(commit, attributes)?;
+                }
+            }
+            (Call::SetLocks(_), Reply::Locks(_)) => {}
             _ => return None,
         }
         Some(())
+    }
+
+    fn apply_commit(&self, commit: &Commit, attributes: &Attributes) -> Option<()> {
+        let content =
+            Content { version: attributes.version?, manifest: commit.content.manifest.clone(), is_copy: false };
+        (attributes.inode == commit.inode).then(|| self.set_attributes(*attributes, Some(content)))
     }
 
     fn move_entry(&self, Rename { source_parent, source_name, target_parent, target_name, .. }: &Rename) -> Option<()> {

@@ -96,6 +96,7 @@ impl Client {
             rebase_on_remote: false,
             opened_at: state.opened_at.get(),
             lock_holder: state.locks.get_registration(),
+            stale_count: state.stale_count.get(),
         };
         Ok((commit, Flush { manifest, mark, last_number }))
     }
@@ -135,6 +136,7 @@ impl Client {
                 }
                 Ok(CommitOutcome::Stale { attributes, content }) => {
                     probe!("client.commit_rebased");
+                    state.stale_count.update(|count| count.saturating_add(1));
                     self.rebase_state(state, attributes, content).await?;
                 }
                 Ok(CommitOutcome::Deleted(location)) if location.is_local_unlink => state.is_unlinked.set(true),

@@ -44,6 +44,8 @@ pub(crate) struct FileState {
     base_version: Cell<VersionId>,
     last_edit: Cell<EditMark>,
     committed_number: Cell<u64>,
+    /// See [`pandofs_protocol::Commit::stale_count`].
+    pub stale_count: Cell<u32>,
     pub origins: EditOrigins,
     /// The thread whose last append may be one part of a longer one, and the time at which it was made.
     pub unfinished_append: Cell<Option<(ThreadId, Duration)>>,
@@ -89,6 +91,7 @@ impl FileState {
             base_version: Cell::new(file.content.version),
             last_edit: Cell::default(),
             committed_number: Cell::new(0),
+            stale_count: Cell::new(0),
             origins: EditOrigins::default(),
             unfinished_append: Cell::new(None),
             version_lock: Mutex::new(None),
@@ -247,6 +250,7 @@ impl FileState {
         self.set_base(attributes, attributes.version.ok_or(Error::UnexpectedReply)?);
         self.editor.mark_committed(manifest);
         self.committed_number.set(mark.number);
+        self.stale_count.set(0);
         self.origins.mark_saved(last_number);
         self.pages.mark_saved(mark.number);
         if !self.is_dirty() {

@@ -161,7 +161,15 @@ impl Client {
                 self.send_attribute_changes(inode, changes).await?;
             }
         }
-        let commit = Commit { inode, base, content, rebase_on_remote: true, opened_at: u64::MAX, lock_holder: None };
+        let commit = Commit {
+            inode,
+            base,
+            content,
+            rebase_on_remote: true,
+            opened_at: u64::MAX,
+            lock_holder: None,
+            stale_count: 0,
+        };
         let result = self.send_call(Call::Commit(commit)).await;
         if let Err(Error::Namespace(NamespaceError::OutdatedChunks { required })) = result {
             // The next round protects the chunks in that epoch.

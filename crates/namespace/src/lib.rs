@@ -17,6 +17,7 @@
 mod application;
 mod attachment;
 mod collection;
+mod commit_reservations;
 mod content_collector;
 mod file;
 mod file_locks;

@@ -16,6 +16,7 @@ use pandofs_store::{Interrupt, Store, StoreError};
 use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_service_with_polls};
 
 use crate::application::NodeState;
+use crate::commit_reservations::Reservations;
 use crate::file_locks::{Leases, validate_locks};
 use crate::mapping_claims::MappingClaims;
 use crate::mutation::validate_group;
@@ -66,6 +67,7 @@ pub(crate) struct NamespaceService {
     pub token_secret: OnceCell<TokenSecret>,
     pub leases: RefCell<Leases>,
     pub mapping_claims: RefCell<MappingClaims>,
+    pub reservations: RefCell<Reservations>,
 }
 
 impl NamespaceService {
@@ -79,6 +81,7 @@ impl NamespaceService {
             token_secret: OnceCell::new(),
             leases: RefCell::default(),
             mapping_claims: RefCell::default(),
+            reservations: RefCell::default(),
         });
         router.runtime.spawn(service.clone().pin_stable_cycles());
         let is_poll = |request: &Request| matches!(request.call, Call::PollLease { .. } | Call::RenewLocks { .. });
@@ -110,7 +113,9 @@ impl NamespaceService {
             _ if !body.call.is_mutation() => Box::pin(self.serve_query(shard, &user, &body.call)).await,
             (Some(request_id), cache) => {
                 let writer = if let Some(CacheRequest::Write(writer)) = cache { Some(writer) } else { None };
-                self.serve_mutation(shard, &user, request_id, &body.call, writer).await
+                self.wait_for_reservations(request_id.client, &body.call).await;
+                let response = self.serve_mutation(shard, &user, request_id, &body.call, writer).await;
+                response.inspect(|response| self.update_reservations(request_id.client, &body.call, response))
             }
             (None, _) => Err(StoreError::InvalidRequest),
         };

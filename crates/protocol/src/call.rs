@@ -216,6 +216,8 @@ pub struct Commit {
     pub opened_at: u64,
     /// If set, the commit fails with [`Error::LocksLost`](crate::Error::LocksLost) unless this holder still has locks.
     pub lock_holder: Option<LockRegistration>,
+    /// The stale commits of the client to this file since its last successful one. They give it priority.
+    pub stale_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,10 @@
 //! Open files within one site.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, select};
 use pandofs_client::{AttributeChanges, Credentials, FileTime, Inode, OpenOptions, TimeUpdate};
 use pandofs_runtime_sim::LinkConditions;
 
@@ -210,4 +211,32 @@ fn a_slowly_written_file_is_committed_while_it_is_open() {
             assert_eq!(reader.read_file(b"log").await.unwrap(), "line\n".repeat(line_count));
         }
     });
+}
+
+/// A rebase makes a commit slower than those of the last winner.
+#[test]
+fn a_writer_that_syncs_in_a_loop_starves_no_other() {
+    for seed in 0..4 {
+        run_test(seed, async |fixture| {
+            fixture.create_client(AUSTIN).write_file(b"log", &generate_content(10_000)).await.unwrap();
+            let open_log = async || open_path(&fixture.create_client(AUSTIN), "log", OpenOptions::WRITE).await;
+            let (simulation, busy_file) = (&fixture.cluster.simulation, open_log().await);
+            let append_forever = async {
+                loop {
+                    busy_file.append(b"busy").await.and(busy_file.sync().await).unwrap();
+                }
+            };
+            let append_lines = async |_| {
+                let file = open_log().await;
+                for _ in 0..10 {
+                    let start = simulation.get_time();
+                    file.append(b"line").await.and(file.sync().await).unwrap();
+                    let elapsed = simulation.get_time() - start;
+                    assert!(elapsed < Duration::from_millis(500), "an append took {elapsed:?}");
+                    simulation.sleep(Duration::from_millis(20)).await;
+                }
+            };
+            select(pin!(append_forever), pin!(join_all((0..4).map(append_lines)))).await;
+        });
+    }
 }

@@ -213,7 +213,8 @@ impl Session {
                 content: create_content(text),
                 rebase_on_remote,
                 opened_at: 0,
-                lock_holder: None
+                lock_holder: None,
+                stale_count: 0
             })
         )
     }

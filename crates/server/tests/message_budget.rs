@@ -56,15 +56,7 @@ impl Workload {
         if percent < 82 {
             return self.client.remove_file(source_parent, name.as_bytes()).await.unwrap();
         }
-        let (source_name, target_name) = (name.clone().into(), name.clone().into());
-        let rename = Rename {
-            source_parent,
-            source_name,
-            target_parent: parent,
-            target_name,
-            no_replace: false,
-            expected_target: None,
-        };
+        let rename = Rename::new((source_parent, name.as_bytes()), (parent, name.as_bytes()));
         self.client.rename_entry(rename).await.unwrap();
         self.idle_files.borrow_mut().push((parent, name));
     }

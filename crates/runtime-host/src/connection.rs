@@ -28,6 +28,8 @@ const MINIMUM_READ_BYTES: usize = 1 << 10;
 const MAXIMUM_READ_BYTES: usize = 32 << 10;
 /// The input after which a connection lets other tasks run.
 const READ_BUDGET_BYTES: usize = 256 << 10;
+/// The sender's congestion window can be as small as four segments, and each frame can be one.
+const MAX_UNACKNOWLEDGED_FRAME_COUNT: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Side<'a> {
@@ -46,6 +48,8 @@ struct Connection<'a, F> {
     has_written_in_tick: bool,
     has_written_since_read: bool,
     silent_tick_count: u32,
+    /// The frames that have arrived since the last write, or since the kernel was last allowed to acknowledge input.
+    unacknowledged_frame_count: u32,
 }
 
 /// Writes the frames of `queue` and passes incoming frames to `handle_frame`, until the connection fails.
@@ -55,7 +59,7 @@ pub(crate) async fn run_connection(
     queue: &SendQueue,
     handle_frame: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Error {
-    stream.get_mut().0.enable_delegation();
+    stream.get_mut().0.complete_handshake();
     let mut connection = Connection {
         stream,
         side,
@@ -67,6 +71,7 @@ pub(crate) async fn run_connection(
         has_written_in_tick: false,
         has_written_since_read: false,
         silent_tick_count: 0,
+        unacknowledged_frame_count: 0,
     };
     let mut timer = pin!(sleep_until(get_next_tick_time()));
     poll_fn(|context| connection.make_progress(context, timer.as_mut()).err().map_or(Poll::Pending, Poll::Ready)).await
@@ -116,6 +121,7 @@ impl<F: FnMut(Frame) -> io::Result<()>> Connection<'_, F> {
             }
             (self.has_read_in_tick, self.has_written_since_read, self.silent_tick_count) = (true, false, 0);
             while let Some(frame) = Frame::decode(&mut self.input)? {
+                self.unacknowledged_frame_count += 1;
                 (self.handle_frame)(frame)?;
             }
         }
@@ -125,7 +131,11 @@ impl<F: FnMut(Frame) -> io::Result<()>> Connection<'_, F> {
 
     fn write_frames(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         while self.queue.poll_write(context, Pin::new(&mut self.stream))?.is_ready() {
-            (self.has_written_in_tick, self.has_written_since_read) = (true, true);
+            (self.has_written_in_tick, self.has_written_since_read, self.unacknowledged_frame_count) = (true, true, 0);
+        }
+        if self.unacknowledged_frame_count > MAX_UNACKNOWLEDGED_FRAME_COUNT {
+            self.unacknowledged_frame_count = 0;
+            self.stream.get_mut().0.consume_peeked_input();
         }
         let _ = Pin::new(&mut self.stream).poll_flush(context)?;
         Ok(())

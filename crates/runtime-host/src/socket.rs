@@ -1,17 +1,21 @@
-//! A TCP socket that makes few system calls on its event loop.
+//! A TCP socket that makes few system calls on its event loop, and causes few bare acknowledgements.
 //!
 //! TLS reads 4 KiB at a time, so input is buffered. Output is written at once while the event loop has time to spare,
 //! and is otherwise delegated to the [`socket_writer`](crate::socket_writer) thread. Bytes keep their order, because
 //! only one of the two writes at a time, as [`Output::is_delegated`] determines.
+//!
+//! Linux often acknowledges small segments when a read empties the receive buffer, just before the reply that could have
+//! carried the acknowledgement. So small input is read with `MSG_PEEK`, and removed later. See `journal/message-budget.md`.
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind, IoSlice};
-use std::mem;
+use std::mem::{self, MaybeUninit};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker, ready};
 
 use pandofs_runtime::count;
+use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -19,6 +23,8 @@ use crate::load::get_utilization;
 use crate::socket_writer::delegate_output;
 
 const INPUT_BYTES: usize = 64 << 10;
+/// Less input than this stays in the receive buffer.
+const PEEK_BYTES: usize = 4 << 10;
 /// Delegated output accepts further bytes while it holds fewer than this.
 const OUTPUT_BYTES: usize = 512 << 10;
 /// Output is delegated above this utilization of the event loop. Delegation unloads the loop, but costs CPU overall.
@@ -33,7 +39,11 @@ pub(crate) struct Socket {
     shared: Arc<SharedSocket>,
     input: Vec<u8>,
     input_offset: usize,
-    can_delegate: bool,
+    /// The bytes at the start of the receive buffer that have already been passed on.
+    peeked_bytes: usize,
+    /// False during the handshake and during a large transfer.
+    should_peek: bool,
+    is_established: bool,
 }
 
 pub(crate) struct SharedSocket {
@@ -54,12 +64,28 @@ impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let shared = Arc::new(SharedSocket { stream, output: Mutex::default() });
-        Ok(Self { shared, input: Vec::new(), input_offset: 0, can_delegate: false })
+        Ok(Self {
+            shared,
+            input: Vec::new(),
+            input_offset: 0,
+            peeked_bytes: 0,
+            should_peek: false,
+            is_established: false,
+        })
     }
 
-    /// From now on a flush can complete before the bytes are written, and the owner must flush whenever it is woken.
-    pub fn enable_delegation(&mut self) {
-        self.can_delegate = true;
+    /// From now on a flush can complete before the bytes are written, and the owner must flush whenever it is woken. It
+    /// must also call [`Self::consume_peeked_input`] after a few messages without a reply.
+    pub fn complete_handshake(&mut self) {
+        self.is_established = true;
+    }
+
+    /// Removes the input that was only peeked at, which lets the kernel acknowledge it.
+    pub fn consume_peeked_input(&mut self) {
+        if self.peeked_bytes > 0 {
+            let result = recv(&self.shared.stream, &mut [0; PEEK_BYTES][..self.peeked_bytes], RecvFlags::empty());
+            self.peeked_bytes -= result.map_or(0, |(byte_count, _)| byte_count);
+        }
     }
 
     /// Leaves `input` empty at the end of the stream.
@@ -67,22 +93,47 @@ impl Socket {
         let stream = &self.shared.stream;
         loop {
             ready!(stream.poll_read_ready(context))?;
-            let mut input = SPARE_INPUT.take();
+            let (mut input, known_bytes) = (SPARE_INPUT.take(), self.peeked_bytes);
             input.reserve(INPUT_BYTES);
             // A short read has drained the socket. Reporting `WouldBlock` saves the system call that would confirm it.
-            let result = stream.try_io(Interest::READABLE, || match stream.try_read_buf(&mut input)? {
-                1..INPUT_BYTES => Err(ErrorKind::WouldBlock.into()),
-                _ => Ok(()),
+            let result = stream.try_io(Interest::READABLE, || {
+                if self.should_peek {
+                    let mut buffer = [MaybeUninit::uninit(); PEEK_BYTES];
+                    let ((bytes, _), _) = recv(stream, &mut buffer, RecvFlags::PEEK)?;
+                    if (known_bytes + 1..PEEK_BYTES).contains(&bytes.len()) {
+                        self.peeked_bytes = bytes.len();
+                        input.extend_from_slice(bytes);
+                        return Err(ErrorKind::WouldBlock.into());
+                    }
+                }
+                let byte_count = stream.try_read_buf(&mut input)?;
+                self.peeked_bytes = known_bytes.saturating_sub(byte_count);
+                self.should_peek = self.is_established && byte_count < known_bytes + PEEK_BYTES;
+                // A signal can end a read within the known bytes.
+                if self.peeked_bytes > 0 && byte_count > 0 {
+                    return Ok(());
+                }
+                if (1..INPUT_BYTES).contains(&byte_count) { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
             });
             match result {
                 Err(error) if error.kind() != ErrorKind::WouldBlock => return Poll::Ready(Err(error)),
-                Err(_) if input.is_empty() => SPARE_INPUT.set(input),
+                _ if (1..=known_bytes).contains(&input.len()) || result.is_err() && input.is_empty() => {
+                    input.clear();
+                    SPARE_INPUT.set(input);
+                }
                 _ => {
-                    self.input = input;
+                    (self.input_offset, self.input) = (known_bytes.min(input.len()), input);
                     return Poll::Ready(Ok(()));
                 }
             }
         }
+    }
+}
+
+/// Closing a socket with unread input would reset the connection, and discard its unsent output.
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.consume_peeked_input();
     }
 }
 
@@ -162,7 +213,7 @@ impl AsyncWrite for Socket {
         let mut output = self.shared.lock_output();
         ready!(self.shared.poll_returned_bytes(context, &mut output))?;
         let was_delegated = output.is_delegated;
-        if !(was_delegated || self.can_delegate && get_utilization() > DELEGATION_UTILIZATION) {
+        if !(was_delegated || self.is_established && get_utilization() > DELEGATION_UTILIZATION) {
             return self.shared.poll_write(context, slices);
         }
         if !output.owner.as_ref().is_some_and(|owner| owner.will_wake(context.waker())) {
@@ -209,18 +260,46 @@ mod tests {
     use super::*;
     use crate::run_on_runtime;
 
+    async fn connect_sockets() -> (Socket, Socket) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dialer = Socket::new(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap()).unwrap();
+        (dialer, Socket::new(listener.accept().await.unwrap().0).unwrap())
+    }
+
+    #[test]
+    fn peeked_input_is_passed_on_once_and_hides_no_end_of_the_stream() {
+        run_on_runtime(async |_| {
+            for is_reader_closed in [false, true] {
+                let (mut writer, mut reader) = connect_sockets().await;
+                reader.complete_handshake();
+                let lengths = [1, 1, 100, PEEK_BYTES - 101, 7, PEEK_BYTES - 1, 1, 3 * INPUT_BYTES, 5, 5, 5];
+                for (index, length) in lengths.into_iter().cycle().take(5 * lengths.len()).enumerate() {
+                    let expected = Vec::from_iter((index..index + length).map(|value| value as u8));
+                    let mut received = vec![0; length];
+                    let (written, read) = join(writer.write_all(&expected), reader.read_exact(&mut received)).await;
+                    assert!(written.is_ok() && read.is_ok() && received == expected, "message {index}");
+                    if index % 7 == 0 {
+                        reader.consume_peeked_input();
+                    }
+                }
+                assert!(reader.peeked_bytes > 0);
+                let (closed, mut open) = if is_reader_closed { (reader, writer) } else { (writer, reader) };
+                drop(closed);
+                assert_eq!(open.read(&mut [0]).await.unwrap(), 0);
+            }
+        });
+    }
+
     /// The reader shares the writer's event loop and starts late, so the socket fills and the writing thread changes often.
     #[test]
     fn bytes_keep_their_order_when_output_changes_threads() {
         run_on_runtime(async |_| {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let mut writer = Socket::new(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap()).unwrap();
-            let mut reader = Socket::new(listener.accept().await.unwrap().0).unwrap();
+            let (mut writer, mut reader) = connect_sockets().await;
             let expected: Vec<u8> = (0..4u32 << 20).flat_map(u32::to_le_bytes).collect();
             let write_chunks = async {
                 for (index, chunk) in expected.chunks(10_007).enumerate() {
                     while index % 100 == 0 && get_utilization() < 0.9 {}
-                    writer.can_delegate = index % 50 < 40;
+                    writer.is_established = index % 50 < 40;
                     writer.write_all(chunk).await.unwrap();
                 }
                 while writer.shared.lock_output().is_delegated {

@@ -7,7 +7,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_protocol::cache::CacheRequest;
+use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
     Call, ClaimSession, ClaimTicket, Claimant, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
 };
@@ -40,6 +40,8 @@ pub(crate) struct PendingCall {
     slot: Option<Slot>,
     needs_topology: bool,
     may_have_executed: bool,
+    /// From the response to a mutation.
+    leased_values: Vec<LeasedValue>,
     /// Has the changes of a mutation recalled from this client too, because its caller does not know of them.
     pub recalls_own_cache: bool,
     /// The result of its ticket, if a node has decided on that.
@@ -54,6 +56,7 @@ impl PendingCall {
             slot: None,
             needs_topology: false,
             may_have_executed: false,
+            leased_values: Vec::new(),
             recalls_own_cache: false,
             claim: None,
         }
@@ -215,12 +218,12 @@ impl Connection {
         }
         // The reply to a repeated mutation can describe a state that has long been replaced.
         let updates_cache = body.is_mutation() && !call.may_have_executed && !call.recalls_own_cache;
-        let mutation = updates_cache.then(|| Mutation::start(cache, self, body));
-        call.request.cache = mutation.as_ref().map(|mutation| CacheRequest::Write(mutation.get_writer()));
+        let mutation = updates_cache.then(|| Mutation::start(cache, self, shard, body));
+        call.request.cache = mutation.as_ref().map(Mutation::get_request);
         let result = self.deliver_call(call).await;
         cache.wait_for_overtaken_leases().await;
         if let Some(mutation) = mutation {
-            mutation.finish(&call.request.call, &result);
+            mutation.finish(&call.request.call, &result, std::mem::take(&mut call.leased_values));
         }
         result
     }
@@ -240,15 +243,19 @@ impl Connection {
             call.request.tokens = self.tokens.list_tokens(&call.request.call);
             let read = self.cache.get().and_then(|cache| Some((cache, cache.start_read(shard, &call.request.call)?)));
             if !call.request.call.is_mutation() {
-                call.request.cache = read.map(|(_, read)| CacheRequest::Read(read.session));
+                call.request.cache = read.map(|(_, read)| read.get_request());
             }
             let target = Target::Shard { shard, kind: classify_call(&call.request.call) };
             let attempts = async { self.send_to_shard(call, shard, start + CALL_TIMEOUT).await.transpose() };
             match self.outage_detector.run_call(target, attempts, || self.wait_for_leader(shard)).await.transpose()? {
                 Some(Response::Leased(result, values)) => {
-                    let (cache, read) = read.ok_or(Error::UnexpectedReply)?;
-                    cache.wait_for_overtaken_leases().await;
-                    cache.finish_read(read, result.as_ref().ok(), values);
+                    match read {
+                        Some((cache, read)) => {
+                            cache.wait_for_overtaken_leases().await;
+                            cache.finish_read(read, result.as_ref().ok(), values);
+                        }
+                        None => call.leased_values = values,
+                    }
                     return Ok(result?);
                 }
                 Some(Response::Reply(reply)) => return Ok(reply),

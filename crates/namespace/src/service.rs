@@ -21,8 +21,8 @@ use crate::file_locks::{Leases, validate_locks};
 use crate::mapping_claims::MappingClaims;
 use crate::mutation::validate_group;
 use crate::permissions::User;
-use crate::query::Listings;
 use crate::query::tokens::{attach_tokens, find_missing_token};
+use crate::query::{Listings, PartitionReads};
 use crate::rows::TokenSecret;
 use crate::union::successors::redirect_removed_member;
 
@@ -64,6 +64,7 @@ pub(crate) struct NamespaceService {
     pub store: Rc<Store>,
     pub state: Rc<NodeState>,
     pub listings: RefCell<Listings>,
+    pub partition_reads: RefCell<PartitionReads>,
     pub token_secret: OnceCell<TokenSecret>,
     pub leases: RefCell<Leases>,
     pub mapping_claims: RefCell<MappingClaims>,
@@ -78,6 +79,7 @@ impl NamespaceService {
             store,
             state,
             listings,
+            partition_reads: RefCell::default(),
             token_secret: OnceCell::new(),
             leases: RefCell::default(),
             mapping_claims: RefCell::default(),
@@ -107,14 +109,13 @@ impl NamespaceService {
         let user = User::new(body.credentials, caller.role);
         let start_time = self.store.router.runtime.get_monotonic_time();
         let mut response = match (body.request_id, &body.cache) {
-            (_, Some(CacheRequest::Read(session))) if body.call.can_lease() => {
-                Box::pin(self.serve_leased_query(shard, &user, &body.call, *session)).await
+            (_, &Some(CacheRequest::Read { session, is_under_lease })) if body.call.can_lease() => {
+                Box::pin(self.serve_leased_query(shard, &user, &body.call, session, is_under_lease)).await
             }
             _ if !body.call.is_mutation() => Box::pin(self.serve_query(shard, &user, &body.call)).await,
             (Some(request_id), cache) => {
-                let writer = if let Some(CacheRequest::Write(writer)) = cache { Some(writer) } else { None };
                 self.wait_for_reservations(request_id.client, &body.call).await;
-                let response = self.serve_mutation(shard, &user, request_id, &body.call, writer).await;
+                let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
                 response.inspect(|response| self.update_reservations(request_id.client, &body.call, response))
             }
             (None, _) => Err(StoreError::InvalidRequest),
@@ -149,8 +150,7 @@ impl NamespaceService {
         if *protocol_version != PROTOCOL_VERSION {
             return Err(Error::UnsupportedVersion);
         }
-        let has_too_many_keys =
-            matches!(cache, Some(CacheRequest::Write(writer)) if writer.keys.len() > MAX_WRITER_KEY_COUNT);
+        let has_too_many_keys = matches!(cache, Some(CacheRequest::Write { writer, .. }) if writer.keys.len().max(writer.released_keys.len()) > MAX_WRITER_KEY_COUNT);
         let mapped_ids = credentials.capabilities.as_ref().and_then(|capabilities| capabilities.mapped_ids.as_ref());
         let has_too_many_ranges = mapped_ids.is_some_and(|ids| ids.uids.len().max(ids.gids.len()) > MAX_ID_RANGE_COUNT);
         if credentials.groups.len() > MAX_GROUP_COUNT || has_too_many_ranges || has_too_many_keys {

@@ -6,15 +6,24 @@ use bytes::Bytes;
 use pandofs_types::{LeaseKey, LeaseWriter, LockId, LockMode, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Content, FileKind, Inode, NameHash, Ownership, is_directory_inode};
+use crate::{Attributes, Content, DirectoryTimes, FileKind, Inode, NameHash, Ownership, is_directory_inode};
 
 /// The part of a request that only a caching client sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CacheRequest {
-    /// Asks for [`Response::Leased`](crate::Response::Leased), with keys in this session of the request's shard.
-    Read(SessionId),
+    /// Asks for [`Response::Leased`](crate::Response::Leased), with keys in `session` of the request's shard.
+    Read {
+        session: SessionId,
+        /// The client has sent the request within a lease of `session`, so the leadership needs no confirmation.
+        is_under_lease: bool,
+    },
     /// The node adds the keys of the inode that the mutation creates.
-    Write(LeaseWriter),
+    Write {
+        writer: LeaseWriter,
+        /// In this session of the request's shard, the response can lease the new attributes of the directories whose
+        /// entries have changed. It does so only if the mutation has changed no header on another shard.
+        session: Option<SessionId>,
+    },
 }
 
 /// A value that stays current until its key is recalled.
@@ -36,9 +45,10 @@ pub enum LeasedValue {
         attributes: Attributes,
         content: Option<Content>,
     },
-    /// The entries and the attributes of `directory` on this shard stay as they are.
+    /// The share of this shard in the times of the split `directory`.
     Partition {
         directory: Inode,
+        times: DirectoryTimes,
     },
     /// The page in the reply has all entries of `directory`.
     Listing {
@@ -52,7 +62,7 @@ impl LeasedValue {
             Self::Access { directory, .. } => get_access_key(*directory),
             Self::Name { parent, name, .. } => get_name_key(*parent, name),
             Self::Inode { attributes, .. } => get_inode_key(attributes.inode),
-            Self::Listing { directory } | Self::Partition { directory } => get_inode_key(*directory),
+            Self::Listing { directory } | Self::Partition { directory, .. } => get_inode_key(*directory),
         }
     }
 }

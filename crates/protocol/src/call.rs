@@ -259,6 +259,23 @@ impl Call {
         )
     }
 
+    /// The distinct directories whose entries the call changes.
+    pub fn list_parents(&self) -> Vec<Inode> {
+        match *self {
+            Self::Rename(Rename { source_parent, target_parent, .. }) if source_parent != target_parent => {
+                vec![source_parent, target_parent]
+            }
+            Self::Create(Create { parent, .. })
+            | Self::MakeDirectory { parent, .. }
+            | Self::Unlink { parent, .. }
+            | Self::UnlinkUnchanged { parent, .. }
+            | Self::RemoveDirectory { parent, .. }
+            | Self::Link { parent, .. }
+            | Self::Rename(Rename { source_parent: parent, .. }) => vec![parent],
+            _ => Vec::new(),
+        }
+    }
+
     /// Whether the call is a read that can return leased values.
     pub fn can_lease(&self) -> bool {
         matches!(

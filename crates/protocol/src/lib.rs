@@ -8,6 +8,7 @@ mod attributes;
 pub mod cache;
 mod call;
 mod credentials;
+mod directory_times;
 mod error;
 mod fallback;
 mod file_lock;
@@ -22,6 +23,7 @@ pub use attributes::{
 };
 pub use call::{Call, Commit, Create, DeletedFile, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
+pub use directory_times::DirectoryTimes;
 pub use error::Error;
 pub use fallback::{
     DisplacedVersion, Displacement, DisplacementFilter, DisplacementPage, PendingFile, PendingFilePage,

@@ -57,6 +57,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.merge_opposes_pending_move", 2000),
     ("namespace.move_opposes_pending_move", 2000),
     ("namespace.name_group_merged_twice", 200),
+    ("namespace.partition_read_shared", 2000),
     ("namespace.placements_pruned", 200),
     ("namespace.purge_deferred", 200),
     ("namespace.record_bytes_accessed", 200),

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LockId, LockMode};
 
-pub const LEASE_TIME: Duration = Duration::from_millis(250);
-/// A poll returns after this time if nothing is recalled.
-pub const POLL_TIME: Duration = Duration::from_millis(60);
+pub const LEASE_TIME: Duration = Duration::from_millis(500);
+/// The interval at which a lease is renewed. A poll returns earlier if something is recalled.
+pub const POLL_TIME: Duration = Duration::from_millis(150);
 
 /// Recalled by each transaction that holds `lock` in `least_mode` or a stronger one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,6 +27,10 @@ pub struct SessionId(pub u64);
 pub struct LeaseWriter {
     pub holder: u64,
     pub keys: Vec<LeaseKey>,
+    /// Those of `keys` that the client gives up, so that the next writer need not recall them.
+    pub released_keys: Vec<LeaseKey>,
+    /// The client's highest timestamp when it gave them up. A later grant stays, in case the transaction is delayed.
+    pub release_timestamp: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,12 +44,18 @@ pub enum LeasePoll {
     Release { session: SessionId, end_timestamp: u64 },
 }
 
-/// A lease for `wait_time` plus [`LEASE_TIME`] from the sending of the poll, and for the timestamps below `end_timestamp`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseRenewal {
     pub session: SessionId,
-    pub wait_time: Duration,
-    pub end_timestamp: u64,
+    /// `None` if only a recall has ended the poll's wait.
+    pub extension: Option<LeaseExtension>,
     /// All that are not acknowledged.
     pub recalled_keys: Vec<LeaseKey>,
+}
+
+/// A lease for `wait_time` plus [`LEASE_TIME`] from the sending of the poll, and for the timestamps below `end_timestamp`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseExtension {
+    pub wait_time: Duration,
+    pub end_timestamp: u64,
 }

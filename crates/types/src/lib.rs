@@ -7,7 +7,7 @@ mod request;
 mod version_vector;
 
 pub use identifiers::{NodeId, ShardId, SiteId};
-pub use lease::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
+pub use lease::{LEASE_TIME, LeaseExtension, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
 pub use lock::{LockId, LockMode};
 pub use request::RequestId;
 pub use version_vector::VersionVector;

@@ -18,8 +18,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_protocol::cache::{CacheKey, LeasedValue, get_access_key, get_inode_key, get_name_key, get_owner_key};
-use pandofs_protocol::{Call, Ownership, Reply, ShardMap};
+use pandofs_protocol::cache::{
+    CacheKey, CacheRequest, LeasedValue, get_access_key, get_inode_key, get_name_key, get_owner_key,
+};
+use pandofs_protocol::{AccessMask, Call, Ownership, Reply, ShardMap};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::{ShardId, ShardRouter, SiteId};
 use pandofs_types::{LeaseKey, SessionId};
@@ -31,7 +33,7 @@ use self::demand::BUSY_READ_COUNT;
 pub use self::demand::LeasePolicy;
 pub(crate) use self::mutation::Mutation;
 use self::session::Session;
-use self::split_attributes::{SPLIT_ATTRIBUTES_GENERATION_SIZE, SplitAttributes};
+use self::split_attributes::{BACKOFF_GENERATION_SIZE, Backoff};
 use self::values::{Target, Value, Values};
 use crate::hints::InodeCache;
 use crate::{Attributes, Client, Inode};
@@ -53,7 +55,7 @@ pub(crate) struct Cache {
     shards: Vec<RefCell<ShardCache>>,
     changes: RefCell<ChangeLog>,
     absent_counts: RefCell<InodeCache<u32>>,
-    split_attributes: RefCell<InodeCache<SplitAttributes>>,
+    partition_backoffs: RefCell<InodeCache<Backoff>>,
     policy: LeasePolicy,
     recall_handler: RecallHandler,
     lease_renewed: Notify,
@@ -68,9 +70,16 @@ struct ShardCache {
 /// A read that has asked for leases.
 #[derive(Clone, Copy)]
 pub(crate) struct LeasedRead {
-    pub session: SessionId,
+    session: SessionId,
+    is_under_lease: bool,
     shard: ShardId,
     start: Stamp,
+}
+
+impl LeasedRead {
+    pub fn get_request(&self) -> CacheRequest {
+        CacheRequest::Read { session: self.session, is_under_lease: self.is_under_lease }
+    }
 }
 
 impl Cache {
@@ -83,7 +92,7 @@ impl Cache {
             shards: router.layout.list_shards().map(|_| RefCell::default()).collect(),
             changes: RefCell::default(),
             absent_counts: RefCell::new(InodeCache::new(ABSENT_COUNT_GENERATION_SIZE)),
-            split_attributes: RefCell::new(InodeCache::new(SPLIT_ATTRIBUTES_GENERATION_SIZE)),
+            partition_backoffs: RefCell::new(InodeCache::new(BACKOFF_GENERATION_SIZE)),
             policy,
             recall_handler,
             lease_renewed: Notify::new(),
@@ -99,7 +108,10 @@ impl Cache {
     pub fn start_read(&self, shard: ShardId, call: &Call) -> Option<LeasedRead> {
         let session = &self.get_shard(shard).borrow().session;
         let session = session.id.filter(|_| session.is_polled && call.can_lease())?;
-        Some(LeasedRead { session, shard, start: self.get_stamp() })
+        // A site without a quorum must refuse a writer before it writes.
+        let is_writer = matches!(call, Call::Open { mask, .. } if mask.0 & AccessMask::WRITE.0 != 0);
+        let is_under_lease = !is_writer && !self.get_lease(shard).is_zero();
+        Some(LeasedRead { session, is_under_lease, shard, start: self.get_stamp() })
     }
 
     /// Keeps those of `values` that have been neither recalled nor changed by this client since `read` started.
@@ -163,7 +175,7 @@ impl Cache {
 impl Client {
     /// Makes this client and its clones answer reads from a cache, with unchanged results. It has no effect if they
     /// already do. `recall_handler` lets a further cache keep values for as long as [`Self::get_entry_lease`] and
-    /// [`Self::get_attribute_lease`] allow. It is not invoked for what this client's own calls change.
+    /// [`Self::get_attribute_lease`] allow. It need not be invoked for what this client's own calls change.
     pub fn enable_cache(&self, policy: LeasePolicy, recall_handler: RecallHandler) {
         let connection = &self.shared.connection;
         connection

@@ -3,9 +3,12 @@
 //! A mutation names the keys that it is expected to change. Nodes leave those with this client, which does not use their
 //! values meanwhile, and afterwards derives the new ones from the reply. Any key that it fails to name is recalled as
 //! usual, so a wrong expectation costs only time.
+//!
+//! The new attributes of a parent cannot be derived. So the mutation gives up that key, unless it also protects a listing,
+//! and the response leases the attributes again if no other client is changing the directory.
 
 use bytes::Bytes;
-use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key};
+use pandofs_protocol::cache::{CacheRequest, LeasedValue, get_access_key, get_inode_key, get_name_key};
 use pandofs_protocol::limits::{MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT};
 use pandofs_protocol::{Call, Commit, CommitOutcome, Content, Create, GroupOutcome, Rename, Reply, is_directory_inode};
 use pandofs_transport::ShardId;
@@ -13,7 +16,7 @@ use pandofs_types::{LeaseKey, LeaseWriter};
 
 use super::Cache;
 use super::changes::Stamp;
-use super::values::{InodeValue, Target, Values};
+use super::values::{InodeValue, Target, Value, Values};
 use crate::connection::Connection;
 use crate::{Attributes, Error, FileKind, Inode, NameHash};
 
@@ -22,6 +25,12 @@ pub(crate) struct Mutation<'a> {
     cache: &'a Cache,
     connection: &'a Connection,
     keys: Vec<LeaseKey>,
+    /// The directories whose entries it changes.
+    parents: Vec<Inode>,
+    released_keys: Vec<LeaseKey>,
+    release_timestamp: u64,
+    /// The shard that it is first sent to.
+    shard: ShardId,
     start: Stamp,
     /// The names that it changes, each with the shard that held it at the start, as far as this client knew.
     names: Vec<(Inode, Bytes, ShardId)>,
@@ -31,9 +40,21 @@ pub(crate) struct Mutation<'a> {
 }
 
 impl<'a> Mutation<'a> {
-    pub fn start(cache: &'a Cache, connection: &'a Connection, call: &Call) -> Self {
+    pub fn start(cache: &'a Cache, connection: &'a Connection, shard: ShardId, call: &Call) -> Self {
         let (keys, names, start) = (Vec::new(), Vec::new(), cache.get_stamp());
-        let mut mutation = Self { cache, connection, keys, start, names, moved: None, is_finished: false };
+        let mut mutation = Self {
+            cache,
+            connection,
+            keys,
+            parents: call.list_parents(),
+            released_keys: Vec::new(),
+            release_timestamp: cache.router.clock.get_highest_timestamp(),
+            shard,
+            start,
+            names,
+            moved: None,
+            is_finished: false,
+        };
         match call {
             Call::Create(Create { parent, name, .. }) | Call::MakeDirectory { parent, name, .. } => {
                 mutation.expect_entry_change(*parent, name);
@@ -42,7 +63,9 @@ impl<'a> Mutation<'a> {
                 mutation.expect_entry_change(*parent, name);
                 mutation.expect_inode_change(*inode);
             }
-            Call::Unlink { parent, name } | Call::RemoveDirectory { parent, name, .. } => {
+            Call::Unlink { parent, name }
+            | Call::UnlinkUnchanged { parent, name, .. }
+            | Call::RemoveDirectory { parent, name, .. } => {
                 let removed = mutation.expect_entry_change(*parent, name).flatten();
                 removed.into_iter().for_each(|(inode, _)| mutation.expect_inode_change(inode));
             }
@@ -66,14 +89,20 @@ impl<'a> Mutation<'a> {
             Call::SetLocks(request) => mutation.expect_inode_change(request.inode),
             _ => {}
         }
+        let released = mutation.parents.iter().filter(|&&parent| mutation.try_release_parent(parent));
+        mutation.released_keys = released.map(|&parent| get_inode_key(parent).lease).collect();
         mutation.keys.sort();
         mutation.keys.dedup();
         mutation.keys.iter().for_each(|&key| cache.changes.borrow_mut().start_mutation(key));
         mutation
     }
 
-    pub fn get_writer(&self) -> LeaseWriter {
-        LeaseWriter { holder: self.cache.holder.get(), keys: self.keys.clone() }
+    pub fn get_request(&self) -> CacheRequest {
+        let (keys, released_keys) = (self.keys.clone(), self.released_keys.clone());
+        let (holder, release_timestamp) = (self.cache.holder.get(), self.release_timestamp);
+        let session = &self.cache.get_shard(self.shard).borrow().session;
+        let session = session.id.filter(|_| session.is_polled && !self.parents.is_empty());
+        CacheRequest::Write { writer: LeaseWriter { holder, keys, released_keys, release_timestamp }, session }
     }
 
     /// Returns what `name` refers to, if that is known.
@@ -84,18 +113,48 @@ impl<'a> Mutation<'a> {
         self.cache.find_name(shard, parent, name).map(|(_, target)| target)
     }
 
+    /// Whether the key of `parent` protects no listing. A further cache then drops what it has under the key.
+    fn try_release_parent(&self, parent: Inode) -> bool {
+        let (key, home) = (get_inode_key(parent), self.cache.shard_map.get_home_shard(parent));
+        let has_entries = |value: &InodeValue| value.entries.is_some();
+        let has_listing = self
+            .cache
+            .get_shard(home)
+            .borrow()
+            .values
+            .get(key)
+            .and_then(Value::get_inode_value)
+            .is_some_and(has_entries);
+        !has_listing && (self.cache.recall_handler)(key.lease).is_none()
+    }
+
     fn expect_inode_change(&mut self, inode: Inode) {
         self.keys.push(get_inode_key(inode).lease);
         self.keys.extend(is_directory_inode(inode).then(|| get_access_key(inode).lease));
     }
 
-    /// `result` must be that of an attempt that was sent after the start.
-    pub fn finish(mut self, call: &Call, result: &Result<Reply, Error>) {
+    /// `result` must be that of an attempt that was sent after the start, and `values` those of its response.
+    pub fn finish(mut self, call: &Call, result: &Result<Reply, Error>, mut values: Vec<LeasedValue>) {
         if matches!(result, Err(Error::OutcomeUnknown { .. })) {
             return;
         }
         self.is_finished = true;
-        let is_applied = self.release_keys()
+        let changed_keys = self.finish_keys();
+        let is_parent = |key: &LeaseKey| self.parents.iter().any(|&parent| get_inode_key(parent).lease == *key);
+        values.retain(|value| is_parent(&value.get_key().lease) && !changed_keys.contains(&value.get_key().lease));
+        for &parent in &self.parents {
+            let key = get_inode_key(parent).lease;
+            let is_released = self.released_keys.contains(&key);
+            if is_released && values.iter().any(|value| value.get_key().lease == key) {
+                // The other partitions are unchanged.
+                self.cache.get_shard(self.shard).borrow_mut().values.remove(key);
+            } else if is_released || changed_keys.contains(&key) {
+                self.drop_value(key);
+            } else if result.is_ok() {
+                self.drop_attributes(parent);
+            }
+        }
+        let is_applied = changed_keys.iter().all(is_parent)
             && !self.has_moved_names()
             && match result {
                 Ok(reply) => self.apply_reply(call, reply).is_some(),
@@ -104,13 +163,16 @@ impl<'a> Mutation<'a> {
         if !is_applied {
             self.keys.iter().for_each(|&key| self.drop_value(key));
         }
+        for value in values {
+            self.update_values(self.shard, |cached| cached.insert_leased(value.get_key(), value, None));
+        }
         self.cache.limit_size();
     }
 
-    /// Returns whether nothing else has changed them meanwhile.
-    fn release_keys(&self) -> bool {
+    /// Returns those that something else has changed meanwhile, or is about to.
+    fn finish_keys(&self) -> Vec<LeaseKey> {
         let mut changes = self.cache.changes.borrow_mut();
-        self.keys.iter().filter(|&&key| !changes.finish_mutation(key, self.start)).count() == 0
+        self.keys.iter().copied().filter(|&key| !changes.finish_mutation(key, self.start)).collect()
     }
 
     /// Whether this client has learnt of a split since the start. The key of a name can then have been granted on the
@@ -180,7 +242,7 @@ impl<'a> Mutation<'a> {
         let moved = self.moved?;
         self.set_entry(*source_parent, source_name, None);
         self.set_entry(*target_parent, target_name, Some(moved));
-        self.update_inode(moved.0, |value| value.attributes = None);
+        self.drop_attributes(moved.0);
         // A listing also has the representative of a union, which the reply lacks.
         if moved.1 == FileKind::Directory {
             self.update_inode(*target_parent, |value| value.entries = None);
@@ -195,7 +257,6 @@ impl<'a> Mutation<'a> {
             self.update_values(shard, |values| values.insert_name(key, name, target));
         }
         self.update_inode(parent, |value| {
-            value.attributes = None;
             value.entries.take_if(|entries| {
                 let position = (NameHash::compute(name), name.clone());
                 match target {
@@ -257,6 +318,16 @@ impl<'a> Mutation<'a> {
         (shard.session.id.is_some() && shard.session.changed_at <= self.start).then(|| update(&mut shard.values))
     }
 
+    /// Keeps the content or the listing of `inode`.
+    fn drop_attributes(&self, inode: Inode) {
+        let (key, home) = (get_inode_key(inode), self.cache.shard_map.get_home_shard(inode));
+        self.update_inode(inode, |value| (value.attributes, value.times) = (None, None));
+        for shard in self.cache.router.layout.list_shards().filter(|&shard| is_directory_inode(inode) && shard != home)
+        {
+            self.cache.get_shard(shard).borrow_mut().values.remove(key.lease);
+        }
+    }
+
     fn drop_inode(&self, inode: Inode) {
         self.drop_value(get_inode_key(inode).lease);
         if is_directory_inode(inode) {
@@ -274,7 +345,7 @@ impl Drop for Mutation<'_> {
     /// The mutation can still commit, without a recall from its holder. So the client becomes another holder.
     fn drop(&mut self) {
         if !self.is_finished {
-            self.release_keys();
+            self.finish_keys();
             self.cache.holder.set(self.cache.router.runtime.generate_random());
             self.cache.router.layout.list_shards().for_each(|shard| self.cache.reset_shard(shard));
         }

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use pandofs_protocol::{Call, Reply, Request, Response};
 use pandofs_runtime::probe;
 use pandofs_transport::{Service, ShardId};
-use pandofs_types::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, SessionId};
+use pandofs_types::{LEASE_TIME, LeaseExtension, LeaseKey, LeasePoll, LeaseRenewal, SessionId};
 
 use super::Cache;
 use super::changes::Stamp;
@@ -16,10 +16,10 @@ use crate::Credentials;
 use crate::connection::ATTEMPT_TIMEOUT;
 
 /// Allows for a clock that runs 4% slower than the leader's.
-const DRIFT_MARGIN: Duration = Duration::from_millis(10);
+const DRIFT_MARGIN: Duration = Duration::from_millis(20);
 /// The lease of a shard is released this long after the shard was last busy. It exceeds twice [`LEASE_TIME`], so no further
 /// cache still relies on the lease.
-const IDLE_TIME: Duration = Duration::from_secs(1);
+const IDLE_TIME: Duration = Duration::from_millis(1100);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -145,10 +145,12 @@ impl Cache {
                 session.changed_at = self.changes.borrow_mut().advance_stamp();
             }
             session.acknowledged_count += renewal.recalled_keys.len() as u64;
-            session.end_time = start + renewal.wait_time + LEASE_TIME - DRIFT_MARGIN;
-            session.end_wall_time = start_wall_time + (session.end_time - start).as_nanos() as u64;
-            session.end_timestamp = renewal.end_timestamp;
-            self.lease_renewed.notify_waiters();
+            if let Some(LeaseExtension { wait_time, end_timestamp }) = renewal.extension {
+                session.end_time = start + wait_time + LEASE_TIME - DRIFT_MARGIN;
+                session.end_wall_time = start_wall_time + (session.end_time - start).as_nanos() as u64;
+                session.end_timestamp = end_timestamp;
+                self.lease_renewed.notify_waiters();
+            }
         }
     }
 

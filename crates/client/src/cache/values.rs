@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pandofs_protocol::cache::{CacheKey, LeasedValue, get_access_key};
-use pandofs_protocol::{Content, Ownership, Reply};
+use pandofs_protocol::{Content, DirectoryTimes, Ownership, Reply};
 use pandofs_runtime::HashMap;
 use pandofs_types::LeaseKey;
 
@@ -43,6 +43,8 @@ pub(super) struct InodeValue {
     pub attributes: Option<Attributes>,
     pub content: Option<Content>,
     pub entries: Option<Entries>,
+    /// Of this shard's partition of a split directory.
+    pub times: Option<Box<DirectoryTimes>>,
 }
 
 impl Value {
@@ -62,6 +64,7 @@ impl Value {
                 Self::Inode(value) => {
                     size_of::<InodeValue>()
                         + value.content.as_ref().map_or(0, |content| content.manifest.len())
+                        + value.times.as_ref().map_or(0, |_| size_of::<DirectoryTimes>())
                         + value.entries.as_ref().map_or(0, |entries| entries.len() * ENTRY_BYTES)
                 }
             }
@@ -155,7 +158,9 @@ impl Values {
                     .map(|entry| ((entry.hash, entry.name.clone()), ((entry.inode, entry.kind), entry.representative)));
                 self.update_inode(key, |value| value.entries = Some(entries.collect()));
             }
-            (LeasedValue::Partition { .. }, _) => self.update_inode(key, |_| {}),
+            (LeasedValue::Partition { times, .. }, _) => {
+                self.update_inode(key, |value| value.times = Some(times.into()))
+            }
             (LeasedValue::Listing { .. }, _) => {}
         }
     }

@@ -1,6 +1,8 @@
 //! Clients with the cache enabled.
 
+use std::cell::Cell;
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
@@ -130,12 +132,66 @@ fn repeated_reads_need_no_node() {
 }
 
 #[test]
+fn the_attributes_of_a_parent_arrive_with_the_reply_to_a_change() {
+    run_test(8, async |fixture| {
+        let (client, uncached) = (create_caching_client(&fixture), fixture.create_client(AUSTIN));
+        let directory = uncached.create_directories(b"d", 0o755).await.unwrap();
+        uncached.write_file(b"d/f", b"content").await.unwrap();
+        warm_cache(&client, "d/f").await;
+        let check_attributes = async || {
+            assert_eq!(
+                client.get_cached_attributes(directory),
+                Some(uncached.get_attributes(directory).await.unwrap())
+            );
+        };
+        client.create_file(directory, b"g", 0o644, b"").await.unwrap();
+        check_attributes().await;
+        rename_path(&client, "d/g", "d/h").await;
+        check_attributes().await;
+        client.remove_file(directory, b"f").await.unwrap();
+        check_attributes().await;
+    });
+}
+
+/// The kernel asks for the attributes of the parent before and after the lookup of a new name.
+#[test]
+fn clients_that_change_a_directory_in_turn_read_its_attributes_once_and_recall_nothing() {
+    run_test(9, async |fixture| {
+        let directory = fixture.create_client(AUSTIN).create_directories(b"d", 0o755).await.unwrap();
+        let recall_count = Rc::new(Cell::new(0));
+        let clients = [(); 2].map(|()| {
+            let (client, recall_count, is_calling) =
+                (fixture.create_client(AUSTIN), recall_count.clone(), Rc::new(Cell::new(false)));
+            let is_own_call = is_calling.clone();
+            let count_recall = move |_| {
+                recall_count.update(|count| count + u32::from(!is_own_call.get()));
+                None
+            };
+            client.enable_cache(LeasePolicy::Always, Box::new(count_recall));
+            (client, is_calling)
+        });
+        for step in 0..30 {
+            let (client, is_calling) = &clients[step % 2];
+            let attributes = client.get_attributes(directory).await.unwrap();
+            assert!(step < 10 || client.get_cached_attributes(directory) == Some(attributes), "step {step}");
+            is_calling.set(true);
+            client.create_file(directory, format!("f{step}").as_bytes(), 0o644, b"").await.unwrap();
+            is_calling.set(false);
+            if step == 10 {
+                recall_count.set(0);
+            }
+        }
+        assert_eq!(recall_count.get(), 0);
+    });
+}
+
+#[test]
 fn a_client_holds_a_lease_only_while_it_reads_more_often_than_it_would_poll() {
     run_test(5, async |fixture| {
         let (client, simulation) = (fixture.create_client(AUSTIN), &fixture.cluster.simulation);
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(|_| None));
         let file = client.create_file(Inode::ROOT, b"f", 0o644, b"").await.unwrap();
-        for (interval_ms, expects_lease) in [(200, false), (20, true), (200, false), (20, true)] {
+        for (interval_ms, expects_lease) in [(500, false), (50, true), (500, false), (50, true)] {
             for _ in 0..20 {
                 simulation.sleep(Duration::from_millis(interval_ms)).await;
                 assert_eq!(client.get_attributes(file.inode).await, Ok(file));

@@ -75,7 +75,9 @@ fn attributes_of_a_split_directory_are_cached_until_any_partition_changes() {
             assert_eq!(reader.get_runtime().get_monotonic_time(), start, "round {index} has sent a request");
             assert!(!reader.get_attribute_lease(&cached).is_zero());
             [&writer, &reader][index % 2].create_file(directory, name.as_bytes(), 0o644, b"").await.unwrap();
+            let start = reader.get_runtime().get_monotonic_time();
             let current = reader.get_attributes(directory).await.unwrap();
+            assert_eq!(reader.get_runtime().get_monotonic_time() == start, index % 2 == 1, "round {index}");
             assert_ne!(current.mtime, cached.mtime);
             assert_eq!(current, writer.get_attributes(directory).await.unwrap());
         }

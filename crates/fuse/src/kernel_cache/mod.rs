@@ -28,7 +28,7 @@ use crate::nodes::{Location, NodeId};
 use crate::notifications::Notifications;
 
 /// Below what remains of any lease that is being renewed, so that a renamed dentry is covered by the lease of its new name.
-const MAX_TIMEOUT: Duration = Duration::from_millis(140);
+const MAX_TIMEOUT: Duration = Duration::from_millis(280);
 /// The kernel rounds a timeout up to whole ticks, and starts it only when the calling thread runs again.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(30);
 /// A notification can wait for a read that needs a blocking thread too, so notifications get only half of those threads.

@@ -14,9 +14,11 @@ mod file_locks;
 mod revival;
 mod view;
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use pandofs_crdt::{CallContext, Entry, FileRecord, FileTime, Inode, Location, Plan, PlanError, plan_call};
-use pandofs_protocol::cache::{get_access_key, get_inode_key};
+use pandofs_protocol::cache::{CacheRequest, get_access_key, get_inode_key};
 use pandofs_protocol::{
     Call, Create, Credentials, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
     get_inode_origin,
@@ -65,13 +67,28 @@ impl NamespaceService {
         user: &User,
         request_id: RequestId,
         call: &Call,
-        writer: Option<&LeaseWriter>,
+        cache: Option<&CacheRequest>,
     ) -> Result<Response, StoreError> {
-        let run =
-            |mutation: &mut Mutation| mutation.run_call(call).inspect(|reply| mutation.name_writer(writer, reply));
+        let (writer, session) = match cache {
+            Some(CacheRequest::Write { writer, session }) => (Some(writer), *session),
+            _ => (None, None),
+        };
+        let has_only_local_headers = Cell::new(false);
+        let run = |mutation: &mut Mutation| {
+            let reply = mutation.run_call(call)?;
+            mutation.name_writer(writer, &reply);
+            has_only_local_headers.set(mutation.headers.iter().all(|header| header.shard == shard));
+            Ok(reply)
+        };
         match self.run_mutation(shard, user, request_id, run).await {
             Err(StoreError::SiteRefused) => Ok(Response::Error(Error::SiteRefused)),
             Err(StoreError::RequestExpired) => Ok(Response::Error(Error::RequestExpired)),
+            Ok(Response::Reply(reply)) => Ok(match session.filter(|_| has_only_local_headers.get()) {
+                Some(session) => {
+                    Response::Leased(Ok(reply), self.lease_parents(shard, user, &call.list_parents(), session))
+                }
+                None => Response::Reply(reply),
+            }),
             result => result,
         }
     }

@@ -4,9 +4,9 @@
 
 use bytes::Bytes;
 use pandofs_crdt::{FileKind, Location};
-use pandofs_protocol::cache::{LeasedValue, get_access_key, get_inode_key, get_name_key};
-use pandofs_protocol::{AccessMask, Call, Inode, NameHash, is_directory_inode};
-use pandofs_store::{Interrupt, SessionId};
+use pandofs_protocol::cache::{CacheKey, LeasedValue, get_access_key, get_inode_key, get_name_key};
+use pandofs_protocol::{AccessMask, Attributes, Call, Inode, NameHash, is_directory_inode};
+use pandofs_store::{GrantPolicy, Interrupt, SessionId};
 
 use super::point::PointReader;
 use crate::permissions::User;
@@ -27,18 +27,24 @@ impl LeaseReader<'_, '_> {
             Call::GetAttributes { inode, .. } | Call::CheckAccess { inode, .. } | Call::Open { inode, .. } => {
                 self.lease_inode(*inode, true)?
             }
-            &Call::LeasePartition { directory, .. }
-                if self.reader.view.grant_lease(self.session, get_inode_key(directory).lease) =>
-            {
-                self.values.push(LeasedValue::Partition { directory })
-            }
+            Call::LeasePartition { directory, .. } => self.lease_directory(*directory, GrantPolicy::UnlessContended)?,
             _ => {}
         }
         Ok(self.values)
     }
 
+    /// Leases the attributes of `directories`, whose entries the client has changed. It will probably change more.
+    pub fn lease_parents(mut self, directories: &[Inode]) -> Result<Vec<LeasedValue>, Interrupt> {
+        directories.iter().try_for_each(|&directory| self.lease_directory(directory, GrantPolicy::UnlessContended))?;
+        Ok(self.values)
+    }
+
+    fn grant_key(&mut self, key: CacheKey) -> bool {
+        self.reader.view.grant_lease(self.session, key.lease, GrantPolicy::UnlessContended)
+    }
+
     fn lease_names(&mut self, parent: Inode, names: &[Bytes], with_content: bool) -> Result<(), Interrupt> {
-        if !self.reader.view.grant_lease(self.session, get_access_key(parent).lease) {
+        if !self.grant_key(get_access_key(parent)) {
             return Ok(());
         }
         let (header, shards, shard) = (self.reader.read_header(parent)?, self.reader.state.shards, self.reader.shard);
@@ -51,7 +57,7 @@ impl LeaseReader<'_, '_> {
         for name in names {
             let hash = NameHash::compute(name);
             let owner = if is_split { shards.get_partition_shard(parent, hash) } else { shards.get_home_shard(parent) };
-            if owner == shard && self.reader.view.grant_lease(self.session, get_name_key(parent, name).lease) {
+            if owner == shard && self.grant_key(get_name_key(parent, name)) {
                 let claim = self.reader.read_claim(Location::new(parent, name.clone()), hash)?;
                 let target = claim.map(|claim| (claim.get_handle(), claim.kind));
                 self.values.push(LeasedValue::Name { parent, name: name.clone(), target });
@@ -63,21 +69,39 @@ impl LeaseReader<'_, '_> {
 
     /// Leases neither a deleted inode nor a conflict copy, which changes under the lock of its owner.
     fn lease_inode(&mut self, inode: Inode, with_content: bool) -> Result<(), Interrupt> {
-        let is_home = self.reader.state.shards.get_home_shard(inode) == self.reader.shard;
-        if !is_home || !self.reader.view.grant_lease(self.session, get_inode_key(inode).lease) {
+        let PointReader { state, shard, .. } = self.reader;
+        if state.shards.get_home_shard(inode) != shard {
+            return Ok(());
+        } else if is_directory_inode(inode) {
+            // The kernel checks a directory's attributes before and after each lookup in it.
+            let is_split = state.is_split(shard, inode);
+            let policy = if is_split { GrantPolicy::UnlessContended } else { GrantPolicy::EvenIfContended };
+            return self.lease_directory(inode, policy);
+        }
+        if self.grant_key(get_inode_key(inode))
+            && let Some(file) = self.reader.read_file(inode)?.filter(|file| !file.is_copy)
+            && let attributes @ Attributes { link_count: 1.., .. } = file.get_attributes()
+        {
+            let is_readable = self.user.check_access(file.get_ownership(), file.record.kind, AccessMask::READ).is_ok();
+            let content = (with_content && is_readable).then(|| file.get_content(file.get_version()));
+            self.values.push(LeasedValue::Inode { attributes, content });
+        }
+        Ok(())
+    }
+
+    /// Leases what the partition on this shard contributes to the attributes of `directory`.
+    fn lease_directory(&mut self, directory: Inode, policy: GrantPolicy) -> Result<(), Interrupt> {
+        if !self.reader.view.grant_lease(self.session, get_inode_key(directory).lease, policy) {
             return Ok(());
         }
-        let value = if is_directory_inode(inode) {
-            self.reader.read_attributes(inode)?.map(|attributes| (attributes, None))
-        } else {
-            self.reader.read_file(inode)?.filter(|file| !file.is_copy).map(|file| {
-                let is_readable =
-                    self.user.check_access(file.get_ownership(), file.record.kind, AccessMask::READ).is_ok();
-                (file.get_attributes(), (with_content && is_readable).then(|| file.get_content(file.get_version())))
-            })
-        };
-        let value = value.filter(|(attributes, _)| attributes.link_count > 0);
-        self.values.extend(value.map(|(attributes, content)| LeasedValue::Inode { attributes, content }));
+        let header = self.reader.read_current_header(directory)?;
+        if header.is_visible() && self.reader.state.shards.get_home_shard(directory) == self.reader.shard {
+            let attributes = header.to_attributes(directory, self.reader.get_union(directory).as_deref());
+            self.values.push(LeasedValue::Inode { attributes, content: None });
+        }
+        if header.is_visible() && header.is_split {
+            self.values.push(LeasedValue::Partition { directory, times: header.get_times() });
+        }
         Ok(())
     }
 }

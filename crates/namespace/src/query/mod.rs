@@ -7,25 +7,22 @@ mod fallbacks;
 mod file_locks;
 mod leased;
 mod listing;
+mod partitions;
 mod peer;
 mod point;
 pub(crate) mod tokens;
 mod union_conflicts;
 
-use futures_util::future::try_join_all;
 pub(crate) use listing::Listings;
 use pandofs_protocol::cache::{LeasedValue, get_inode_key};
-use pandofs_protocol::{
-    Call, DirectoryPage, Error, Inode, ListDirectory, NameHash, Reply, Response, is_directory_inode,
-};
-use pandofs_store::{SessionId, StoreError};
+use pandofs_protocol::{Call, DirectoryPage, Inode, ListDirectory, NameHash, Reply, Response, is_directory_inode};
+use pandofs_store::{ReadView, SessionId, StoreError};
 use pandofs_transport::ShardId;
+pub(crate) use partitions::PartitionReads;
 
 use self::leased::LeaseReader;
-use self::peer::PeerRequest;
 use self::point::PointReader;
 use crate::permissions::User;
-use crate::rows::Header;
 use crate::service::{Failure, NamespaceService, create_response};
 
 type QueryResult<T> = Result<T, Failure<StoreError>>;
@@ -35,7 +32,7 @@ impl NamespaceService {
         // The futures of the rare calls are boxed to keep that of a point read small.
         let result = match call {
             Call::GetAttributes { inode, combine_partitions: true } if is_directory_inode(*inode) => {
-                Box::pin(self.combine_partitions(shard, *inode)).await
+                return Box::pin(self.combine_partitions(shard, *inode)).await;
             }
             Call::ListDirectory(request) => Box::pin(self.list_directory(shard, user, request)).await.map(Reply::Page),
             Call::GetPath { directory } => Box::pin(self.get_path(user, *directory)).await.map(Reply::Path),
@@ -86,6 +83,7 @@ impl NamespaceService {
         user: &User,
         call: &Call,
         session: SessionId,
+        is_under_lease: bool,
     ) -> Result<Response, StoreError> {
         let (response, values) = match *call {
             Call::ListDirectory(ListDirectory { directory, cursor: NameHash::START, listing: None, .. }) => {
@@ -103,12 +101,16 @@ impl NamespaceService {
             }
             Call::ListDirectory(_) => return self.serve_query(shard, user, call).await,
             _ => {
-                let read = self.store.reads.read(shard, |view| {
+                let body = |view: &mut ReadView| {
                     let mut reader = PointReader { view, state: &self.state, shard };
                     let response = create_response(reader.serve_call(self.store.site, user, call))?;
                     Ok((response, LeaseReader { reader, session, user, values: Vec::new() }.lease_values(call)?))
-                });
-                match (call, read.await?) {
+                };
+                let result = match is_under_lease.then(|| self.store.reads.read_under_lease(shard, session, body)) {
+                    Some(Some(result)) => result,
+                    _ => self.store.reads.read(shard, body).await?,
+                };
+                match (call, result) {
                     // The read has waited for the split.
                     (
                         Call::GetAttributes { combine_partitions: true, .. },
@@ -125,27 +127,18 @@ impl NamespaceService {
         })
     }
 
-    async fn read_header(&self, shard: ShardId, directory: Inode) -> Result<Header, StoreError> {
-        self.store
-            .reads
-            .read(shard, |view| PointReader { view, state: &self.state, shard }.read_current_header(directory))
-            .await
-    }
-
-    async fn combine_partitions(&self, home: ShardId, directory: Inode) -> QueryResult<Reply> {
-        let read = self.store.reads.read(home, |view| {
-            let mut reader = PointReader { view, state: &self.state, shard: home };
-            Ok((reader.read_current_header(directory)?, reader.get_union(directory)))
+    /// The leases for the response to a mutation that has changed the entries of `directories` on `shard`.
+    pub fn lease_parents(
+        &self,
+        shard: ShardId,
+        user: &User,
+        directories: &[Inode],
+        session: SessionId,
+    ) -> Vec<LeasedValue> {
+        let values = self.store.reads.read_under_lease(shard, session, |view| {
+            let reader = PointReader { view, state: &self.state, shard };
+            LeaseReader { reader, session, user, values: Vec::new() }.lease_parents(directories)
         });
-        let (mut header, union) = read.await?;
-        if !header.is_known() {
-            return Err(Error::StaleInode.into());
-        }
-        let others = self.state.shards.list_partition_shards(directory, header.is_split).skip(1);
-        let request = PeerRequest::ReadHeader(directory);
-        for other in try_join_all(others.map(|shard| self.call_peer::<Header>(shard, &request))).await? {
-            header.attributes.merge(&other.attributes);
-        }
-        Ok(Reply::Attributes(header.to_attributes(directory, union.as_deref())))
+        values.unwrap_or_default()
     }
 }

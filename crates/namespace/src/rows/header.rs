@@ -4,15 +4,12 @@ use pandofs_crdt::{
     AccessRegister, Change, DirectoryAttributes, DirectoryMtime, DirectoryState, Inode, ListingChange, Operation,
     Ownership, Stamp, Union,
 };
-use pandofs_protocol::{Attributes, FileKind};
+use pandofs_protocol::{Attributes, DirectoryTimes, FileKind, FileTime};
 use serde::{Deserialize, Serialize};
 
 use super::decode_stored;
 
 const ROOT_OWNERSHIP: Ownership = Ownership { uid: 0, gid: 0, mode: 0o1777 };
-/// The size of a directory exceeds this by less than as much again, depending on its digest. So the size changes with the
-/// listing, which git needs because it compares times in whole seconds.
-const DIRECTORY_SIZE: u64 = 4096;
 const MAX_CTIME_LAG_NANOSECONDS: u64 = 1_000_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,9 +91,8 @@ impl Header {
     /// Requires the header of the home partition.
     pub(crate) fn to_attributes(&self, inode: Inode, union: Option<&Union>) -> Attributes {
         let Ownership { uid, gid, mode } = self.get_ownership();
-        let mtime = &self.attributes.mtime;
         let link_count = if self.is_visible() { 2 + self.subdirectory_count } else { 0 };
-        Attributes {
+        self.get_times().complete_attributes(Attributes {
             inode,
             representative: union.map(Union::get_representative),
             kind: FileKind::Directory,
@@ -104,15 +100,19 @@ impl Header {
             uid,
             gid,
             link_count: link_count.try_into().unwrap_or(u32::MAX),
-            size: DIRECTORY_SIZE + u64::from(mtime.get_digest()) % DIRECTORY_SIZE,
-            allocated_bytes: DIRECTORY_SIZE,
+            size: 0,
+            allocated_bytes: 0,
             device: 0,
             atime: self.attributes.common.atime.value,
-            mtime: mtime.get_value(),
-            ctime: mtime.add_offset(self.attributes.common.ctime.value),
+            mtime: FileTime::default(),
+            ctime: FileTime::default(),
             version: None,
             is_split: self.is_split,
-        }
+        })
+    }
+
+    pub(crate) fn get_times(&self) -> DirectoryTimes {
+        DirectoryTimes::new(&self.attributes)
     }
 }
 
@@ -234,7 +234,7 @@ fn copy_ownership(ownership: &AccessRegister) -> DirectoryAttributes {
 
 #[cfg(test)]
 mod tests {
-    use pandofs_crdt::{FileTime, Timestamp};
+    use pandofs_crdt::Timestamp;
     use pandofs_runtime::codec::encode;
 
     use super::*;
@@ -265,7 +265,7 @@ mod tests {
         let mut header = Header::default();
         header.apply_delta(&old);
         let attributes = header.to_attributes(Inode::ROOT, None);
-        assert_eq!((attributes.mtime, attributes.size), (FileTime { seconds: 7, nanoseconds: 0 }, DIRECTORY_SIZE));
+        assert_eq!((attributes.mtime, attributes.size), (FileTime { seconds: 7, nanoseconds: 0 }, 4096));
 
         let new =
             HeaderDelta::from_touch(stamp, Some(ListingChange { entry_digest: 0, anchor: 9, operation_count: 0 }));

@@ -154,7 +154,10 @@ impl Session {
         let Ok(Reply::Lease { renewal: Some(renewal), .. }) = self.call(Call::PollLease { shard, poll }).await else {
             panic!("{shard} has refused a lease session");
         };
-        let request = Request { cache: Some(CacheRequest::Read(renewal.session)), ..self.create_request(call) };
+        let request = Request {
+            cache: Some(CacheRequest::Read { session: renewal.session, is_under_lease: false }),
+            ..self.create_request(call)
+        };
         match self.send_request(shard, &request).await {
             Response::Leased(_, values) => values,
             response => panic!("{request:?} has leased nothing: {response:?}"),

@@ -10,15 +10,22 @@ use super::Reads;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
 use crate::transaction::body::scan_prefix;
-use crate::{Interrupt, LeaseKey, LockId, LockMode, Row, SessionId, StoreError};
+use crate::{GrantPolicy, Interrupt, LeaseKey, LockId, LockMode, Row, SessionId, StoreError};
 
 pub struct ReadView<'a> {
     leader: &'a Leader,
     blockers: Vec<TransactionId>,
     awaited_deltas: Vec<LockId>,
+    /// `Some` without a confirmation of the leadership: whether a row is being changed. A later leader can have committed
+    /// that change already.
+    needs_confirmation: Option<bool>,
 }
 
-impl ReadView<'_> {
+impl<'a> ReadView<'a> {
+    fn new(leader: &'a Leader, needs_confirmation: Option<bool>) -> Self {
+        Self { leader, blockers: Vec::new(), awaited_deltas: Vec::new(), needs_confirmation }
+    }
+
     /// Interrupts while a prepared transaction holds `lock` exclusively.
     pub fn check_lock(&mut self, lock: LockId) -> Result<(), Interrupt> {
         self.check_holders(lock, LockMode::Exclusive)
@@ -46,11 +53,15 @@ impl ReadView<'_> {
     }
 
     /// If this succeeds, the rows of `key` can be read without an interrupt, and change only after `key` is recalled.
-    pub fn grant_lease(&mut self, session: SessionId, key: LeaseKey) -> bool {
-        self.leader.grant_lease(session, key)
+    pub fn grant_lease(&mut self, session: SessionId, key: LeaseKey, policy: GrantPolicy) -> bool {
+        self.leader.grant_lease(session, key, policy)
     }
 
     fn check_holders(&mut self, lock: LockId, least_mode: LockMode) -> Result<(), Interrupt> {
+        if let Some(needs_confirmation) = &mut self.needs_confirmation {
+            *needs_confirmation |= self.leader.is_changing(LeaseKey { lock, least_mode });
+            return if *needs_confirmation { Err(Interrupt(())) } else { Ok(()) };
+        }
         let holders = self.leader.list_prepared_holders(lock, least_mode);
         self.blockers.extend(&holders);
         if holders.is_empty() { Ok(()) } else { Err(Interrupt(())) }
@@ -65,6 +76,19 @@ impl Reads {
         leader.wait_for_transactions(leader.list_prepared()).await
     }
 
+    /// Runs `body` once and at once. That is linearizable if the client has asked for it within a lease of `session`.
+    /// Returns `None` if this leader does not know `session`, or if `body` has read a row that is being changed.
+    pub fn read_under_lease<T>(
+        &self,
+        shard: ShardId,
+        session: SessionId,
+        body: impl FnOnce(&mut ReadView) -> Result<T, Interrupt>,
+    ) -> Option<T> {
+        let leader = self.shards.get_leader(shard).ok().filter(|leader| leader.has_session(session))?;
+        let mut view = ReadView::new(&leader, Some(false));
+        body(&mut view).ok().filter(|_| view.needs_confirmation == Some(false))
+    }
+
     /// Runs `body` on the current state of `shard`, which this node must lead, until a run is not interrupted.
     pub async fn read<T>(
         &self,
@@ -73,7 +97,7 @@ impl Reads {
     ) -> Result<T, StoreError> {
         let leader = self.shards.get_leader(shard)?;
         leader.confirm_leadership().await?;
-        let mut view = ReadView { leader: &leader, blockers: Vec::new(), awaited_deltas: Vec::new() };
+        let mut view = ReadView::new(&leader, None);
         loop {
             match body(&mut view) {
                 Ok(value) if view.blockers.is_empty() => return Ok(value),

@@ -33,6 +33,8 @@ pub(crate) struct Participant {
     /// The transaction's timestamp exceeds this value.
     pub hold: u64,
     pub locks: LockList,
+    /// Set when it starts to recall leases. From then on, its locks prevent new ones.
+    pub is_recalling: bool,
     pub last_activity: Duration,
     pub coordinator: Option<Coordinator>,
     pub job: Option<Box<JobState>>,
@@ -87,7 +89,17 @@ impl TransactionTable {
         let (locks, watchers) = (LockList::default(), Vec::new());
         self.participants.insert(
             id,
-            Participant { token, phase, hold, locks, last_activity: now, coordinator: None, job: None, watchers },
+            Participant {
+                token,
+                phase,
+                hold,
+                locks,
+                is_recalling: false,
+                last_activity: now,
+                coordinator: None,
+                job: None,
+                watchers,
+            },
         );
     }
 

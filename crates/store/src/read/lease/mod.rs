@@ -11,7 +11,8 @@
 //! that its lease is over, and causal order does not depend on clocks.
 //!
 //! Sessions are volatile. If the shard's state shows that an earlier leader has given leases, a new leader delays its
-//! first writes until those have ended.
+//! first writes until those have ended. So no later leader has written when a client starts a read within its lease,
+//! and that read needs no confirmation of the leadership.
 
 mod table;
 
@@ -21,18 +22,22 @@ use std::time::Duration;
 
 use pandofs_runtime::probe;
 use pandofs_transport::ShardId;
-use pandofs_types::{LEASE_TIME, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
+use pandofs_types::{LEASE_TIME, LeaseExtension, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
 
+pub use self::table::GrantPolicy;
 use self::table::{LeaseEnd, LeaseTable, Recall, Session};
 use crate::read::Reads;
 use crate::shard::command::{Command, Effects, TransactionId};
 use crate::shard::leader::Leader;
-use crate::{FIRST_RESERVED_TAG, LockId, LockMode, StoreError, Write};
+use crate::transaction::table::Phase;
+use crate::{FIRST_RESERVED_TAG, StoreError, Write};
 
 const LEASE_NANOSECONDS: u64 = LEASE_TIME.as_nanos() as u64;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// After this time without a lease, the shard's state records that there is none.
 const UNLEASED_TIME: Duration = Duration::from_secs(5);
+/// Holders renew their leases at this many instants of each [`POLL_TIME`].
+const RENEWAL_PHASE_COUNT: u64 = 16;
 
 /// The leases of one leader.
 pub(crate) struct Leases {
@@ -51,10 +56,23 @@ impl Leases {
 }
 
 impl Leader {
-    /// Adds `key` to `session`, unless a transaction is about to change its rows or others have changed them recently.
-    pub fn grant_lease(&self, session: SessionId, key: LeaseKey) -> bool {
-        let is_locked = self.get_lock_mode(key.lock).is_some_and(|mode| mode >= key.least_mode);
-        !is_locked && self.leases.table.borrow_mut().grant_key(session, key)
+    /// Adds `key` to `session`, unless a transaction is about to change its rows or `policy` refuses it.
+    pub fn grant_lease(&self, session: SessionId, key: LeaseKey, policy: GrantPolicy) -> bool {
+        !self.is_changing(key)
+            && self.leases.table.borrow_mut().grant_key(session, key, policy, self.clock.generate_timestamp())
+    }
+
+    pub fn has_session(&self, session: SessionId) -> bool {
+        self.leases.table.borrow().has_session(session)
+    }
+
+    /// Whether a transaction that holds the lock of `key` would no longer recall it.
+    pub fn is_changing(&self, key: LeaseKey) -> bool {
+        let transactions = self.transactions.borrow();
+        let holders = transactions.locks.get_holders(key.lock).filter(|&(mode, _)| mode >= key.least_mode);
+        holders.into_iter().flat_map(|(_, ids)| ids).any(|id| {
+            transactions.participants.get(id).is_none_or(|holder| holder.phase != Phase::Joined || holder.is_recalling)
+        })
     }
 
     /// Whether [`Self::recall_leases`] can have work to do.
@@ -65,13 +83,14 @@ impl Leader {
     /// Returns when no other client caches a row that the joined transaction `id` can change. It may be repeated.
     pub async fn recall_leases(&self, id: TransactionId, effects: &Effects) {
         let awaited_recalls = {
-            let transactions = self.transactions.borrow();
-            let Some(participant) = transactions.participants.get(&id) else { return };
+            let mut transactions = self.transactions.borrow_mut();
+            let Some(participant) = transactions.participants.get_mut(&id) else { return };
             let is_cacheable =
                 |write: Write<&[u8]>| write.get_key().first().is_some_and(|&tag| tag < FIRST_RESERVED_TAG);
             if participant.job.is_none() && !effects.writes.iter().any(is_cacheable) {
                 return;
             }
+            participant.is_recalling = true;
             let locks = participant.locks.iterate();
             let now = self.runtime.get_monotonic_time();
             let mut recalls = self.leases.table.borrow_mut().recall_keys(locks, effects.lease_writer.as_deref(), now);
@@ -99,23 +118,20 @@ impl Leader {
             }
         }
     }
-
-    fn get_lock_mode(&self, lock: LockId) -> Option<LockMode> {
-        self.transactions.borrow().locks.get_holders(lock).map(|(mode, _)| mode)
-    }
 }
 
 impl Reads {
     /// Grants `key` ahead of a read. If this succeeds, the rows of `key` change only after it is recalled.
     pub fn grant_lease(&self, shard: ShardId, session: SessionId, key: LeaseKey) -> bool {
-        self.shards.get_leader(shard).is_ok_and(|leader| leader.grant_lease(session, key))
+        self.shards.get_leader(shard).is_ok_and(|leader| leader.grant_lease(session, key, GrantPolicy::UnlessContended))
     }
 
     /// Returns when no client other than `holder` uses what it had cached under `key` at the call.
     pub async fn recall_key(&self, shard: ShardId, key: LeaseKey, holder: Option<u64>) -> Result<(), StoreError> {
         let leader = self.shards.get_leader(shard)?;
-        let (writer, now) =
-            (holder.map(|holder| LeaseWriter { holder, keys: vec![key] }), leader.runtime.get_monotonic_time());
+        let create_writer =
+            |holder| LeaseWriter { holder, keys: vec![key], released_keys: Vec::new(), release_timestamp: 0 };
+        let (writer, now) = (holder.map(create_writer), leader.runtime.get_monotonic_time());
         let locks = std::iter::once((key.lock, key.least_mode));
         let recalls = leader.leases.table.borrow_mut().recall_keys(locks, writer.as_ref(), now);
         leader.wait_for_recalls(recalls).await;
@@ -141,7 +157,11 @@ impl Reads {
         };
         let Some(session) = session else { return Ok(None) };
         if let LeasePoll::Renew { may_wait: true, .. } = poll {
-            let _ = runtime.run_with_timeout(POLL_TIME, session.wait_for_recall()).await;
+            let timeout = session.renewal_time.get().saturating_sub(start);
+            if !timeout.is_zero() && runtime.run_with_timeout(timeout, session.wait_for_recall()).await.is_ok() {
+                let create_reply = |recalled_keys| LeaseRenewal { session: session.id, extension: None, recalled_keys };
+                return Ok(session.list_recalled_keys().map(create_reply));
+            }
         }
         self.renew_session(&leader, &session, start).await
     }
@@ -153,19 +173,17 @@ impl Reads {
         start: Duration,
     ) -> Result<Option<LeaseRenewal>, StoreError> {
         // No later leader has started before this time if the confirmation succeeds.
-        let now = leader.runtime.get_monotonic_time();
+        let (now, wall_time) = (leader.runtime.get_monotonic_time(), leader.runtime.get_wall_time());
         let end = LeaseEnd { time: now + LEASE_TIME, timestamp: leader.clock.generate_timestamp() + LEASE_NANOSECONDS };
         leader.confirm_leadership().await?;
         while leader.leases.is_clearing_ceiling.get() || self.get_lease_ceiling(leader) < end.timestamp {
             leader.propose(Command::SetLeaseCeiling(end.timestamp + LEASE_NANOSECONDS)).await?;
             leader.check_active()?;
         }
-        Ok(leader.leases.table.borrow_mut().extend_lease(session, end).map(|recalled_keys| LeaseRenewal {
-            session: session.id,
-            wait_time: now - start,
-            end_timestamp: end.timestamp,
-            recalled_keys,
-        }))
+        session.renewal_time.set(now + compute_renewal_delay(session.holder, wall_time));
+        let extension = Some(LeaseExtension { wait_time: now - start, end_timestamp: end.timestamp });
+        let recalled_keys = leader.leases.table.borrow_mut().extend_lease(session, end);
+        Ok(recalled_keys.map(|recalled_keys| LeaseRenewal { session: session.id, extension, recalled_keys }))
     }
 
     /// Deletes unused sessions, and records when the last lease has ended.
@@ -186,4 +204,13 @@ impl Reads {
     fn get_lease_ceiling(&self, leader: &Leader) -> u64 {
         self.shards.get_replica(leader.shard).borrow().state.lease_ceiling
     }
+}
+
+/// All shards renew the leases of `holder` at the same wall time, so that they share messages and wake-ups.
+fn compute_renewal_delay(holder: u64, wall_time: u64) -> Duration {
+    let period = POLL_TIME.as_nanos() as u64;
+    let phase = holder % RENEWAL_PHASE_COUNT * (period / RENEWAL_PHASE_COUNT);
+    // A timer that fires slightly early must not cause a second renewal.
+    let tolerance = period / RENEWAL_PHASE_COUNT;
+    Duration::from_nanos(period + tolerance - wall_time.wrapping_add(phase + tolerance) % period)
 }

@@ -22,7 +22,17 @@ const MAX_KEY_COUNT: usize = 1 << 19;
 /// A session with more unacknowledged recalls is closed.
 const MAX_RECALL_COUNT: usize = 1 << 14;
 const MAX_CONTENDED_KEY_COUNT: usize = 1 << 16;
+/// Bounds the recalls that each writer of a contended key waits for.
+const MAX_CONTENDED_HOLDER_COUNT: usize = 4;
 const SESSION_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Whether to grant a key that is *contended*: it was recalled under a lease in the last one to two seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GrantPolicy {
+    UnlessContended,
+    /// To a few sessions. Use it if a client is likely to need the value again within the same system call.
+    EvenIfContended,
+}
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct LeaseEnd {
@@ -53,7 +63,9 @@ struct RecallQueue {
 
 pub(super) struct Session {
     pub id: SessionId,
-    holder: u64,
+    pub holder: u64,
+    /// In monotonic time.
+    pub renewal_time: Cell<Duration>,
     lease_end: Cell<LeaseEnd>,
     /// The leases that end up to this timestamp are released.
     released_timestamp: Cell<u64>,
@@ -79,6 +91,11 @@ impl Session {
         }
     }
 
+    /// Those that are not acknowledged, or `None` if the session is closed.
+    pub fn list_recalled_keys(&self) -> Option<Vec<LeaseKey>> {
+        (!self.is_closed.get()).then(|| self.recalls.borrow().keys.iter().map(|&(key, _)| key).collect())
+    }
+
     /// Returns the number of the recall.
     fn queue_recall(&self, key: LeaseKey) -> u64 {
         let mut recalls = self.recalls.borrow_mut();
@@ -98,6 +115,8 @@ struct Grant {
     session: Rc<Session>,
     /// 0 unless the key is being recalled.
     recall_number: u64,
+    /// Of the latest read that has leased the key.
+    timestamp: u64,
 }
 
 #[derive(Default)]
@@ -107,8 +126,8 @@ pub(super) struct LeaseTable {
     sessions_by_holder: HashMap<u64, Rc<Session>>,
     grants: HashMap<LeaseKey, Vec<Grant>>,
     grant_count: usize,
-    /// The keys that were recalled under a lease since the last sweep, and since the one before. They are not granted,
-    /// so that the writers of a shared object seldom wait for its readers.
+    /// The keys that were recalled under a lease since the last sweep, and since the one before. They are seldom
+    /// granted, so that the writers of a shared object seldom wait for its readers.
     contended_keys: [HashSet<LeaseKey>; 2],
     last_end: LeaseEnd,
 }
@@ -118,6 +137,10 @@ impl LeaseTable {
         self.sessions.is_empty()
     }
 
+    pub fn has_session(&self, id: SessionId) -> bool {
+        self.sessions.contains_key(&id)
+    }
+
     pub fn open_session(&mut self, id: SessionId, holder: u64, now: Duration) -> Option<Rc<Session>> {
         if self.sessions.len() >= MAX_SESSION_COUNT {
             return None;
@@ -125,6 +148,7 @@ impl LeaseTable {
         let session = Rc::new(Session {
             id,
             holder,
+            renewal_time: Cell::new(now),
             lease_end: Cell::new(LeaseEnd { time: now, timestamp: 0 }),
             released_timestamp: Cell::new(0),
             key_count: Cell::new(0),
@@ -149,18 +173,10 @@ impl LeaseTable {
             && let Some((key, _)) = recalls.keys.pop_front()
         {
             recalls.acknowledged_count += 1;
-            let Entry::Occupied(mut grants) = self.grants.entry(key) else { continue };
-            let is_recalled = |grant: &Grant| {
-                Rc::ptr_eq(&grant.session, &session) && grant.recall_number == recalls.acknowledged_count
-            };
-            if let Some(index) = grants.get().iter().position(is_recalled) {
-                grants.get_mut().swap_remove(index);
-                session.key_count.update(|count| count - 1);
-                self.grant_count -= 1;
-            }
-            if grants.get().is_empty() {
-                grants.remove();
-            }
+            let recall_number = recalls.acknowledged_count;
+            self.remove_grants(key, |grant| {
+                Rc::ptr_eq(&grant.session, &session) && grant.recall_number == recall_number
+            });
         }
         drop(recalls);
         session.changed.notify_waiters();
@@ -176,30 +192,30 @@ impl LeaseTable {
 
     /// Returns the unacknowledged recalls, or `None` if the session is closed.
     pub fn extend_lease(&mut self, session: &Session, end: LeaseEnd) -> Option<Vec<LeaseKey>> {
-        if session.is_closed.get() {
-            return None;
-        }
+        let recalled_keys = session.list_recalled_keys()?;
         session.lease_end.update(|previous| previous.merge(end));
         self.last_end = self.last_end.merge(end);
-        Some(session.recalls.borrow().keys.iter().map(|&(key, _)| key).collect())
+        Some(recalled_keys)
     }
 
-    pub fn grant_key(&mut self, id: SessionId, key: LeaseKey) -> bool {
+    pub fn grant_key(&mut self, id: SessionId, key: LeaseKey, policy: GrantPolicy, timestamp: u64) -> bool {
         let session = self.sessions.get(&id).filter(|session| !session.is_closed.get()).cloned();
-        !self.contended_keys.iter().any(|keys| keys.contains(&key))
-            && session.is_some_and(|session| self.insert_grant(&session, key))
+        let is_allowed = !self.contended_keys.iter().any(|keys| keys.contains(&key))
+            || policy == GrantPolicy::EvenIfContended
+                && self.grants.get(&key).is_none_or(|grants| grants.len() < MAX_CONTENDED_HOLDER_COUNT);
+        is_allowed && session.is_some_and(|session| self.insert_grant(&session, key, timestamp))
     }
 
-    fn insert_grant(&mut self, session: &Rc<Session>, key: LeaseKey) -> bool {
+    fn insert_grant(&mut self, session: &Rc<Session>, key: LeaseKey, timestamp: u64) -> bool {
         if self.grant_count >= MAX_KEY_COUNT {
             return false;
         }
         let grants = self.grants.entry(key).or_insert_with(|| Vec::with_capacity(1));
         if let Some(grant) = grants.iter_mut().find(|grant| Rc::ptr_eq(&grant.session, session)) {
-            grant.recall_number = 0;
+            (grant.recall_number, grant.timestamp) = (0, grant.timestamp.max(timestamp));
             return true;
         }
-        grants.push(Grant { session: session.clone(), recall_number: 0 });
+        grants.push(Grant { session: session.clone(), recall_number: 0, timestamp });
         self.grant_count += 1;
         session.key_count.update(|count| count + 1);
         session.is_closed.update(|is_closed| is_closed || session.key_count.get() >= MAX_SESSION_KEY_COUNT);
@@ -219,7 +235,8 @@ impl LeaseTable {
                 let key = LeaseKey { lock, least_mode };
                 let holder = writer.filter(|writer| writer.keys.contains(&key)).map(|writer| writer.holder);
                 let grants = self.grants.get_mut(&key).into_iter().flatten();
-                for Grant { session, recall_number } in grants.filter(|grant| Some(grant.session.holder) != holder) {
+                for Grant { session, recall_number, .. } in grants.filter(|grant| Some(grant.session.holder) != holder)
+                {
                     if *recall_number == 0 {
                         *recall_number = session.queue_recall(key);
                         if session.lease_end.get().time > now && self.contended_keys[0].len() < MAX_CONTENDED_KEY_COUNT
@@ -229,22 +246,28 @@ impl LeaseTable {
                     }
                     recalls.push((session.clone(), session.get_recall(*recall_number)));
                 }
-                self.remove_expired_grants(key, now);
-                if let Some(holder) = holder.filter(|_| mode == LockMode::Exclusive) {
-                    recalls.extend(self.grant_to_writer(holder, key));
+                // The recalls of these grants stay queued.
+                self.remove_grants(key, |Grant { session, recall_number, .. }| {
+                    *recall_number > 0 && session.get_recall(*recall_number).lease_end.time <= now
+                });
+                match writer.filter(|_| holder.is_some()) {
+                    Some(writer) if writer.released_keys.contains(&key) => self.remove_grants(key, |grant| {
+                        (grant.session.holder, grant.recall_number) == (writer.holder, 0)
+                            && grant.timestamp <= writer.release_timestamp
+                    }),
+                    Some(writer) if mode == LockMode::Exclusive => {
+                        recalls.extend(self.grant_to_writer(writer.holder, key))
+                    }
+                    _ => {}
                 }
             }
         }
         recalls
     }
 
-    /// Removes the grants of `key` that were recalled under a lease that has ended. Their recalls stay queued.
-    fn remove_expired_grants(&mut self, key: LeaseKey, now: Duration) {
+    fn remove_grants(&mut self, key: LeaseKey, is_removed: impl Fn(&Grant) -> bool) {
         let Entry::Occupied(mut grants) = self.grants.entry(key) else { return };
-        let is_expired = |Grant { session, recall_number }: &mut Grant| {
-            *recall_number > 0 && session.get_recall(*recall_number).lease_end.time <= now
-        };
-        for grant in grants.get_mut().extract_if(.., is_expired) {
+        for grant in grants.get_mut().extract_if(.., |grant| is_removed(grant)) {
             grant.session.key_count.update(|count| count - 1);
             self.grant_count -= 1;
         }
@@ -256,7 +279,7 @@ impl LeaseTable {
     /// The writer assumes that it has got `key`, so a refusal takes the form of a recall.
     fn grant_to_writer(&mut self, holder: u64, key: LeaseKey) -> Option<(Rc<Session>, Recall)> {
         let session = self.sessions_by_holder.get(&holder)?.clone();
-        if !session.is_closed.get() && self.insert_grant(&session, key) {
+        if !session.is_closed.get() && self.insert_grant(&session, key, u64::MAX) {
             return None;
         }
         let recall = session.get_recall(session.queue_recall(key));
@@ -309,7 +332,7 @@ mod tests {
         let key = LeaseKey { lock, least_mode: LockMode::Exclusive };
         let session = table.open_session(SessionId(1), 1, Duration::ZERO).unwrap();
         table.extend_lease(&session, LeaseEnd { time: Duration::from_secs(3), timestamp: 3 });
-        assert!(table.grant_key(session.id, key));
+        assert!(table.grant_key(session.id, key, GrantPolicy::UnlessContended, 0));
 
         let recall_counts = [1, 2, 3, 4].map(|seconds| {
             table.recall_keys([(lock, LockMode::Exclusive)].into_iter(), None, Duration::from_secs(seconds)).len()

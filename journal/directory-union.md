@@ -43,7 +43,14 @@ gave one user both directories if two ran `mkdir -m 775 d; chmod 700 d`.
 
 It travels in a pin just above the `mkdir`, so it loses to every rename and join. Only those two changes
 send it, because it takes the topology shard. A local call cannot unite directories, so the pin is omitted if the other one
-has already arrived; `docs/limits.md` has that race.
+has already arrived; `docs/limits.md` has that race. It stays open, because between its two calls git's directory equals one that
+its user means to keep unshared:
+
+| Option, by reasoning | Result |
+|---|---|
+| Unite 2755 with another user's 2775 at once, as the stricter | If no `chmod` follows, the other user has lost write access. With two such members, nobody may run the `chmod`. |
+| Let the `chmod` unite its empty directory | Helps only if that is the older one, which needs a pause of a WAN delay between the calls. The newer has lost its name, so the `chmod` misses it. |
+| Hold a merge back while a clashing `mkdir` is recent | A timer in every merge, which narrows the window and does not close it |
 
 ## Members with different owners or groups
 
@@ -81,4 +88,6 @@ convergence (seed 54235). The pin's newer timestamp did the same to the loser, i
 - Of 9,200 random histories run in both, one differed. A suffix pin raced a join of the same member. The model gives a
   transaction a later counter than its operations, which put the join's horizon above the `mkdir`; here the two are equal, and the
   newer pin won. Either order is a valid result.
+- Of 5,984 more, one differed: a write to a file in a revived directory makes that live in the model, and so decides a later clash.
+  Here a write reads no directory. Another 598 histories and the 50 scenarios without a one-way merge agree through real mounts.
 - A rename of a union against one of its oldest member is not improved. It is listed as a lost rename.

@@ -39,7 +39,7 @@ pub(crate) struct NodeState {
     pub shards: ShardMap,
     pub site_names: Arc<[String]>,
     /// The committed `Directory` rows, if this node has a replica of the topology shard.
-    pub topology: TopologyMirror,
+    pub topology: Rc<TopologyMirror>,
     pub leases: RefCell<Leases>,
     pub latencies: Rc<RefCell<CallLatencies>>,
     /// Weak, because the store owns the application.
@@ -79,7 +79,7 @@ impl NodeState {
         Self {
             shards: ShardMap::new(layout),
             site_names: layout.sites.iter().map(|site| site.name.clone()).collect(),
-            topology: TopologyMirror::new(options.topology_slice_row_count),
+            topology: TopologyMirror::new(store.router.runtime.clone(), &options),
             leases: RefCell::default(),
             latencies: Rc::default(),
             store: Rc::downgrade(store),
@@ -172,7 +172,7 @@ impl NodeState {
     /// On the topology leader, drops the stable placements that can never be effective again, so that a record that is
     /// moved without pause does not grow.
     pub fn prune_directory(&self, inode: Inode, record: &mut DirectoryRecord) {
-        if record.placements.len() > MAX_UNPRUNED_PLACEMENTS {
+        if record.placements.len() > MAX_UNPRUNED_PLACEMENTS && !self.topology.has_deferred_rows() {
             let horizon = self.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
             self.topology.borrow().prune_placements(inode, record, horizon);
         }
@@ -246,29 +246,6 @@ impl NodeState {
     fn mirror_range(&self, shard: ShardId, table: &Table, range: KeyRange) {
         scan_range(table, range).for_each(|(key, value)| self.mirror_row(shard, &key, Some(&value)));
     }
-
-    fn mirror_directory_writes(self: &Rc<Self>, writes: &WriteBatch) {
-        let rows =
-            writes.iter().filter_map(|write| Some((decode_directory_key(write.get_key())?, get_written_value(&write))));
-        if self.topology.commit_rows(rows)
-            && let Some(store) = self.store.upgrade()
-        {
-            let (state, runtime) = (self.clone(), store.router.runtime.clone());
-            store.router.runtime.spawn(async move {
-                let pause = state.options.topology_slice_pause;
-                while state.topology.has_deferred_rows() {
-                    if pause.is_zero() { runtime.yield_now() } else { runtime.sleep(pause) }.await;
-                    state.topology.apply_slice();
-                }
-            });
-        }
-    }
-
-    fn load_directories(&self, table: &Table) {
-        let decode_key = |key: Bytes| decode_directory_key(&key).expect("the range has only `Directory` rows");
-        self.topology
-            .load_rows(scan_range(table, ranges::get_directory_range()).map(|(key, value)| (decode_key(key), value)));
-    }
 }
 
 /// The rows of `range`, read one page at a time.
@@ -281,10 +258,6 @@ fn scan_range(table: &Table, range: KeyRange) -> impl Iterator<Item = Row> {
         Some(rows)
     };
     iter::from_fn(scan_page).flatten()
-}
-
-fn decode_directory_key(key: &[u8]) -> Option<Inode> {
-    if let RowKey::Directory(inode) = RowKey::decode(key)? { Some(inode) } else { None }
 }
 
 /// `None` for a deletion. Mirrored rows take no deltas.
@@ -318,7 +291,7 @@ impl Application for NamespaceApplication {
         self.state.mirror_range(shard, table, ranges::get_inactive_range());
         self.state.mirror_range(shard, table, ranges::get_all_conflicts_range());
         if shard == ShardId::TOPOLOGY {
-            self.state.load_directories(table);
+            self.state.topology.load_table(table);
         }
         self.state.mirror_range(shard, table, ranges::get_union_range());
         self.state.mirror_range(shard, table, ranges::get_union_scan_range());
@@ -330,7 +303,7 @@ impl Application for NamespaceApplication {
             self.state.mirror_row(shard, write.get_key(), get_written_value(&write));
         }
         if shard == ShardId::TOPOLOGY {
-            self.state.mirror_directory_writes(writes);
+            self.state.topology.commit_writes(writes);
         }
     }
 

@@ -108,6 +108,7 @@ pub(crate) async fn accept_partition(
 ) -> Result<(), JobAborted> {
     step.write(Write::Put { key: RowKey::Split(directory).encode(), value: Bytes::new() });
     if let Some(file_partitions) = file_partitions.filter(|_| shard == ShardId::TOPOLOGY) {
+        state.topology.catch_up(step).await?;
         step.lock(get_directory_lock(directory), LockMode::Exclusive).await?;
         let record = new_record.or_else(|| state.topology.borrow().get_record(directory));
         let record = DirectoryRecord { file_partitions, ..record.expect("a revived directory has a record") };

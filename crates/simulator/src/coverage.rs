@@ -48,6 +48,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.deferred_row_applied_for_excerpt", 200),
     ("namespace.deferred_rows_applied_at_once", 200),
     ("namespace.directory_purged", 200),
+    ("namespace.directory_row_loaded_for_excerpt", 5000),
     ("namespace.directory_split", 200),
     ("namespace.displacements_released", 200),
     ("namespace.excerpt_refused", 200),

@@ -25,7 +25,11 @@ impl NamespaceService {
             // This is 0 unless the node leads the topology shard.
             let through = store.shards.get_stable_timestamps(shard).get_unchanged_before(FILE_GRACE_GENERATIONS);
             let first_site = store.router.layout.list_sites().find(|&site| !store.shards.is_retired(shard, site));
-            if first_site != Some(store.site) || through == 0 || through == checked_through {
+            if first_site != Some(store.site)
+                || through == 0
+                || through == checked_through
+                || self.state.topology.has_deferred_rows()
+            {
                 continue;
             }
             checked_through = through;

@@ -34,6 +34,7 @@ impl Evaluation {
     /// Returns once no local call can invalidate the effects of the batch.
     pub async fn run(self, state: &NodeState, step: &mut JobStep) -> Result<MergeBatch, JobAborted> {
         let Self { mut batch, locks, moves } = self;
+        state.topology.catch_up(step).await?;
         for (inode, parent) in moves {
             step.yield_if_due().await?;
             set_pending_parent(step, inode, parent);

@@ -3,7 +3,7 @@
 //! | Step | Data shards | Topology shard |
 //! |---|---|---|
 //! | 0 | apply file operations; send claim changes and header deltas | the same for directories; announces token removals; purges |
-//! | 1 | update entries and headers; report whether announced and non-live directories have files | prunes placements |
+//! | 1 | update entries and headers; report whether announced and non-live directories have files | writes the records; prunes placements |
 //! | 2 | | adds the reports; sends corrections if they revive or hide a directory, and the unions that change |
 //! | 3 | apply any corrections and unions; split a member whose union is split | |
 //! | 4 | take their partitions of such a member | records the split |
@@ -86,17 +86,19 @@ impl JobWorker for MergeWorker {
             let state = &*self.state;
             match (self.shard, step.index) {
                 (ShardId::TOPOLOGY, ROUTING_STEP) => {
-                    self.collection = Collection::start(state, step, &self.cut.inodes).await?;
+                    let inodes = self.cut.inodes.clone();
                     self.draft = topology::apply_operations(state, step, mem::take(&mut self.cut)).await?;
+                    self.collection = Collection::start(state, step, &inodes).await?;
                     topology::purge_directories(state, step, &mut self.collection)?;
                 }
                 (ShardId::TOPOLOGY, REPORTING_STEP) => {
+                    self.draft = topology::write_records(state, step, mem::take(&mut self.draft)).await?;
                     mem::take(&mut self.collection).prune_records(state, step).await?;
                     topology::schedule_next_step(step);
                 }
                 (shard, SPLITTING_STEP) => unions::accept_splits(state, shard, step, &mut self.split_records).await?,
                 (ShardId::TOPOLOGY, _) => {
-                    self.split_records = topology::write_records(state, step, mem::take(&mut self.draft)).await?;
+                    self.split_records = topology::finish_draft(state, step, mem::take(&mut self.draft)).await?;
                 }
                 (shard, ROUTING_STEP) => files::apply_plans(state, shard, step, mem::take(&mut self.plans)).await?,
                 (shard, _) => {

@@ -1,8 +1,9 @@
-//! Steps 0 and 2 of a merge on the topology shard.
+//! The steps of a merge on the topology shard.
 //!
 //! The event loop only takes locks, copies the committed records and [checks](Evaluation) the new ones. Computations on other
 //! threads do the rest. The topology itself changes once, when the rows commit.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use pandofs_crdt::{
@@ -10,7 +11,7 @@ use pandofs_crdt::{
     PREFETCH_COUNT, RecordUpdate, UnionChange,
 };
 use pandofs_runtime::codec::encode;
-use pandofs_runtime::{HashMap, HashSet, probe};
+use pandofs_runtime::{HashMap, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
@@ -70,11 +71,18 @@ pub(super) struct Draft {
     /// Sorted by inode.
     updates: Vec<RecordUpdate>,
     effects: MergeEffects,
+    /// Until step 1.
+    displacements: DisplacementLog,
 }
 
 impl Draft {
     fn find_index(&self, inode: Inode) -> Option<usize> {
         self.updates.binary_search_by_key(&inode, |update| update.inode).ok()
+    }
+
+    fn get_record(&mut self, inode: Inode) -> &mut DirectoryRecord {
+        let index = self.find_index(inode).expect("the record is loaded");
+        &mut self.updates[index].record
     }
 }
 
@@ -89,17 +97,17 @@ struct EncodedRecords {
 impl EncodedRecords {
     /// Locks and copies the records of `inodes`.
     async fn load(state: &NodeState, step: &mut JobStep, inodes: &[Inode]) -> Result<Self, JobAborted> {
+        if !state.topology.is_loaded() {
+            state.topology.catch_up(step).await?;
+        }
         step.lock_all(inodes.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive))).await?;
         let mut records = Self::default();
         for inodes in inodes.chunks(PREFETCH_COUNT) {
             step.yield_if_slice_ended().await?;
-            let topology = state.topology.borrow();
-            topology.prefetch_records(inodes);
-            for &inode in inodes {
-                let record = topology.get_encoded_record(inode).unwrap_or_default();
+            state.topology.copy_records(inodes, |inode, record| {
                 records.bytes.extend_from_slice(record);
                 records.lengths.push((inode, record.len()));
-            }
+            });
         }
         Ok(records)
     }
@@ -117,7 +125,6 @@ impl EncodedRecords {
 pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan: Plan) -> Result<Draft, JobAborted> {
     let Plan { cut: DecodedCut { operations, headers }, inodes } = plan;
     let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
-    state.topology.catch_up(step).await?;
     let records = EncodedRecords::load(state, step, &inodes).await?;
     let apply = move || {
         let (updates, displacements) = apply_changes(&records, &operations, &mut outbox);
@@ -125,11 +132,10 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
     };
     let (evaluation, displacements, mut outbox) = step.run_computation(apply).await?;
     let batch = evaluation.run(state, step).await?;
-    displacements.write_rows(step);
     let route = move || {
         let (updates, effects) = batch.collect_effects();
         replace_changes(&MergeEffects::default(), &effects, &mut outbox);
-        (Draft { updates, effects }, outbox.encode_messages())
+        (Draft { updates, effects, displacements }, outbox.encode_messages())
     };
     let (draft, messages) = step.run_computation(route).await?;
     step.send_all(messages);
@@ -195,80 +201,100 @@ fn list_difference<'a, T: PartialEq>(
     })
 }
 
+/// Step 1, during which the other shards assign names. Step 2 writes a record again if a report changes it.
+pub(super) async fn write_records(
+    state: &NodeState,
+    step: &mut JobStep,
+    mut draft: Draft,
+) -> Result<Draft, JobAborted> {
+    mem::take(&mut draft.displacements).write_rows(step);
+    let timestamp = step.generate_timestamp();
+    for RecordUpdate { inode, record, .. } in &mut draft.updates {
+        step.yield_if_due().await?;
+        state.prepare_directory(*inode, record, timestamp);
+    }
+    let encode_records = move || {
+        let mut writes = WriteBatch::default();
+        for update in &draft.updates {
+            write_directory(update.inode, &update.record, &mut |write| writes.push(write));
+        }
+        (draft, writes)
+    };
+    let (draft, writes) = step.run_computation(encode_records).await?;
+    step.write_all(writes);
+    Ok(draft)
+}
+
 /// Records which partitions of the directories without a token have files, and corrects the effects that were sent.
 async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<(), JobAborted> {
     let messages: Vec<_> = decode_messages(mem::take(&mut step.messages)).collect();
     let reports =
         messages.iter().flat_map(|(sender, message)| message.reports.iter().map(move |each| (*sender, *each)));
     let reported = reports.clone().map(|(_, (inode, _))| inode);
-    let absent = Vec::from_iter(HashSet::from_iter(reported.filter(|&inode| draft.find_index(inode).is_none())));
-    if !absent.is_empty() {
+    let mut rewritten = BTreeSet::from_iter(reported.filter(|&inode| draft.find_index(inode).is_none()));
+    if !rewritten.is_empty() {
+        let absent = Vec::from_iter(rewritten.iter().copied());
         draft.updates.extend(EncodedRecords::load(state, step, &absent).await?.decode_records());
         draft.updates.sort_by_key(|update| update.inode);
     }
     let mut has_changed = false;
     for (sender, (directory, has_files)) in reports {
         step.yield_if_due().await?;
-        let index = draft.find_index(directory).expect("the record is loaded");
-        let record = &mut draft.updates[index].record;
+        let record = draft.get_record(directory);
         let index = state.shards.list_partition_shards(directory, true).position(|shard| shard == sender);
         let bit = 1 << index.expect("a report comes from a partition");
         if record.tokens.is_empty() && has_files != (record.file_partitions & bit != 0) {
             record.file_partitions ^= bit;
             has_changed = true;
+            rewritten.insert(directory);
         }
     }
     if has_changed {
-        probe!("namespace.topology_effects_corrected");
-        let (Draft { updates, effects: sent }, mut outbox) = (mem::take(draft), Outbox::new(state, ShardId::TOPOLOGY));
-        let batch = step.run_computation(|| Evaluation::new(updates)).await?.run(state, step).await?;
-        let route = move || {
-            let (updates, effects) = batch.collect_effects();
-            replace_changes(&sent, &effects, &mut outbox);
-            (Draft { updates, effects }, outbox.encode_messages())
-        };
-        let messages;
-        (*draft, messages) = step.run_computation(route).await?;
-        step.send_all(messages);
+        correct_effects(state, step, draft).await?;
+    }
+    for inode in rewritten {
+        step.yield_if_due().await?;
+        let record = draft.get_record(inode);
+        state.prepare_directory(inode, record, step.generate_timestamp());
+        write_directory(inode, record, &mut |write| step.write(write));
     }
     Ok(())
 }
 
-/// Returns the new records of the directories that the next step splits.
-pub(super) async fn write_records(
+async fn correct_effects(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<(), JobAborted> {
+    probe!("namespace.topology_effects_corrected");
+    let (Draft { updates, effects: sent, .. }, mut outbox) = (mem::take(draft), Outbox::new(state, ShardId::TOPOLOGY));
+    let batch = step.run_computation(|| Evaluation::new(updates)).await?.run(state, step).await?;
+    let route = move || {
+        let (updates, effects) = batch.collect_effects();
+        replace_changes(&sent, &effects, &mut outbox);
+        (updates, effects, outbox.encode_messages())
+    };
+    let messages;
+    (draft.updates, draft.effects, messages) = step.run_computation(route).await?;
+    step.send_all(messages);
+    Ok(())
+}
+
+/// Step 2. Returns the new records of the directories that the next step splits.
+pub(super) async fn finish_draft(
     state: &NodeState,
     step: &mut JobStep,
     mut draft: Draft,
 ) -> Result<HashMap<Inode, DirectoryRecord>, JobAborted> {
     apply_reports(state, step, &mut draft).await?;
     append_moves(step, mem::take(&mut draft.effects.discarded_moves)).await?;
-    let timestamp = step.generate_timestamp();
-    for RecordUpdate { inode, record, .. } in &mut draft.updates {
-        step.yield_if_due().await?;
-        state.prepare_directory(*inode, record, timestamp);
-    }
     let (mut outbox, mut split_records) = (Outbox::new(state, ShardId::TOPOLOGY), HashMap::default());
     for &UnionChange { inode, ref after, .. } in &draft.effects.unions {
         step.yield_if_due().await?;
+        write_union(ShardId::TOPOLOGY, inode, after.as_deref(), &mut |write| step.write(write));
         if outbox.add_union(inode, after.as_deref()) {
             split_records.extend(draft.find_index(inode).map(|index| (inode, draft.updates[index].record.clone())));
         }
     }
     step.send_all(outbox.encode_messages());
-    let writes = step.run_computation(move || encode_draft(draft)).await?;
-    step.write_all(writes);
+    let new_record_count = draft.updates.iter().filter(|update| update.is_new()).count();
+    write_counts(Counts::from_state_changes(new_record_count, &draft.effects.states), &mut |write| step.write(write));
+    step.drop_in_background(draft);
     Ok(split_records)
-}
-
-fn encode_draft(Draft { updates, effects }: Draft) -> WriteBatch {
-    let mut writes = WriteBatch::default();
-    for update in &updates {
-        write_directory(update.inode, &update.record, &mut |write| writes.push(write));
-    }
-    for UnionChange { inode, after, .. } in &effects.unions {
-        write_union(ShardId::TOPOLOGY, *inode, after.as_deref(), &mut |write| writes.push(write));
-    }
-    let new_record_count = updates.iter().filter(|update| update.is_new()).count();
-    write_counts(Counts::from_state_changes(new_record_count, &effects.states), &mut |write| writes.push(write));
-    writes
 }

@@ -103,9 +103,8 @@ pub(crate) fn serve_excerpt(state: &NodeState, store: &Store, request: &[u8], pe
         let find_committed = |start| topology.list_ancestors(start).find(|&each| is_match(each));
         request.list_parents().chain([directory]).find_map(find_committed).or_else(|| find(target_parent?).ok()?)
     });
-    let record =
-        (has_space && is_excerpt_sufficient(&topology, request, pending)).then(|| topology.get_record(directory));
-    drop(topology);
+    let topology = topology.filter(|topology| has_space && is_excerpt_sufficient(topology, request, pending));
+    let record = topology.map(|topology| topology.get_record(directory));
     let reply = record.map(|mut record| {
         pending.set_value(get_directory_lock(directory), target_parent.and_then(|parent| NonZeroU64::new(parent.0)));
         if let Some(record) = &mut record {

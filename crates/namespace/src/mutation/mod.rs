@@ -108,6 +108,9 @@ impl NamespaceService {
         request_id: RequestId,
         run: impl Fn(&mut Mutation) -> CallResult<Reply>,
     ) -> Result<Response, StoreError> {
+        if shard == ShardId::TOPOLOGY {
+            self.state.topology.wait_until_loaded().await?;
+        }
         let (mut allocated_inode, mut copy_inodes) = (None, Vec::new());
         let body = |transaction: &mut Transaction| {
             let now = FileTime::from_nanoseconds(self.store.router.runtime.get_wall_time());

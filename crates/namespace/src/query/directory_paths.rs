@@ -61,8 +61,14 @@ impl NamespaceService {
         Ok(components)
     }
 
+    /// Waits until the topology has every acknowledged change.
+    pub(super) async fn wait_for_topology(&self) -> Result<(), StoreError> {
+        self.state.topology.wait_until_loaded().await?;
+        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await
+    }
+
     pub(super) async fn get_parent(&self, directory: Inode) -> QueryResult<Inode> {
-        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        self.wait_for_topology().await?;
         let topology = self.state.topology.borrow();
         let parent = topology.get_parent(topology.find_named_member(directory)).map(|each| topology.get_handle(each));
         Ok(parent.or((directory == Inode::ROOT).then_some(directory)).ok_or(Error::StaleInode)?)
@@ -75,7 +81,7 @@ impl NamespaceService {
         let entries = try_join_all(sources.map(|(shard, range)| self.read_conflicts(shard, range))).await?;
         let renamed = entries.into_iter().flatten().filter(Entry::has_generated_name);
         let generated_names = renamed.map(|entry| (entry.claim.inode, entry.name)).collect();
-        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        self.wait_for_topology().await?;
         Ok(resolve(&PathResolver { topology: &self.state.topology.borrow(), generated_names }))
     }
 

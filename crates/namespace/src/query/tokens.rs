@@ -108,7 +108,7 @@ impl NamespaceService {
 
     /// From `directory` up to the root. This node must lead the topology shard.
     pub(super) async fn list_ancestors(&self, directory: Inode) -> Result<Option<Vec<Inode>>, StoreError> {
-        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        self.wait_for_topology().await?;
         let topology = self.state.topology.borrow();
         let get_parent = |&inode: &Inode| topology.get_parent(topology.find_named_member(inode));
         let ancestors = Vec::from_iter(std::iter::successors(Some(directory), get_parent));

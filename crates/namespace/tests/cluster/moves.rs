@@ -1,21 +1,24 @@
 //! Directories that are moved again and again.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{LocalBoxFuture, join, join_all};
 use futures_util::{FutureExt, TryFutureExt};
 use pandofs_crdt::DirectoryRecord;
+use pandofs_crdt::testing::SITE_NAMES;
 use pandofs_namespace::rows::RowKey;
 use pandofs_protocol::{Call, Error, Inode, Reply};
 use pandofs_runtime::codec::decode;
 use pandofs_runtime_sim::{LinkConditions, Simulation};
+use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_storage::KeyRange;
 use pandofs_store::SiteSnapshot;
-use pandofs_transport::ShardId;
+use pandofs_transport::{Layout, ShardId, SiteId};
 
 use crate::session::{Session, to_text};
 use crate::tree::read_common_tree;
-use crate::{isolate_sites, merge_sites, start_cluster};
+use crate::{DATA_SHARD_COUNT, isolate_sites, merge_sites, start_cluster};
 
 /// Inside a site, where a test counts round trips.
 const ROUND_TRIP: Duration = Duration::from_millis(20);
@@ -176,5 +179,68 @@ fn calls_race_with_every_step_of_an_opposed_merge() {
         cluster.wait_for_replication().await;
         simulation.set_lan_conditions(LinkConditions::LAN);
         read_common_tree(&cluster).await;
+    });
+}
+
+/// Its replicas apply one deferred directory row after each `pause`, or load eight.
+async fn start_slow_cluster(simulation: &Simulation, site_count: usize, pause: Duration) -> Rc<SimulatedCluster> {
+    let mut options = NodeOptions::default();
+    (options.namespace.topology_slice_row_count, options.namespace.topology_slice_pause) = (1, pause);
+    // After a restart, most rows are then in the table instead of the log.
+    options.consensus.checkpoint_log_bytes = 4 << 10;
+    let layout = Layout::create_uniform(&SITE_NAMES[..site_count], 3, DATA_SHARD_COUNT);
+    SimulatedCluster::start(simulation, layout, options).await
+}
+
+async fn create_chain(session: &Session, name: &str, depth: usize) -> Vec<Inode> {
+    let mut chain = vec![session.make_directory(Inode::ROOT, name).await.unwrap()];
+    for index in 1..depth {
+        chain.push(session.make_directory(chain[index - 1], name).await.unwrap());
+    }
+    chain
+}
+
+#[test]
+fn directory_calls_succeed_after_a_restart_before_the_topology_is_loaded() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_slow_cluster(simulation, 1, Duration::from_secs(1)).await;
+        let session = Session::open(&cluster, 0);
+        let [first, second] = [create_chain(&session, "a", 20).await, create_chain(&session, "b", 20).await];
+        for index in 0..200 {
+            session.make_directory(first[0], &index.to_string()).await.unwrap();
+        }
+        cluster.list_nodes().into_iter().for_each(|node| cluster.kill_node(node));
+        cluster.list_nodes().into_iter().for_each(|node| cluster.restart_node(node));
+        cluster.wait_for_leaders().await;
+
+        let start = simulation.get_time();
+        session.make_directory(second[19], "new").await.unwrap();
+        session.remove(first[0], "199", true).await.unwrap();
+        assert_eq!(session.remove(first[17], "a", true).await, Err(Error::NotEmpty));
+        session.rename((Inode::ROOT, "a"), (second[19], "a")).await.unwrap();
+        assert!(simulation.get_time() - start < Duration::from_secs(2));
+        // Only the topology leader can refuse this, once it has all records.
+        assert_eq!(session.rename((Inode::ROOT, "b"), (first[19], "b")).await, Err(Error::MoveIntoDescendant));
+        assert!(simulation.get_time() - start > Duration::from_secs(10));
+        assert_eq!(read_common_tree(&cluster).await.len(), 1 + 40 + 200);
+    });
+}
+
+#[test]
+fn calls_see_the_merged_rows_that_are_deferred() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_slow_cluster(simulation, 2, Duration::from_secs(60)).await;
+        let [local, remote] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+        let [first, second] = [create_chain(&remote, "a", 3).await, create_chain(&remote, "b", 3).await];
+        cluster.wait_for_replication().await;
+        isolate_sites(simulation);
+        remote.rename((Inode::ROOT, "a"), (second[2], "a")).await.unwrap();
+        let child = remote.make_directory(first[2], "child").await.unwrap();
+        cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+
+        assert_eq!(local.remove(first[1], "a", true).await, Err(Error::NotEmpty));
+        assert_eq!(local.rename((Inode::ROOT, "b"), (child, "b")).await, Err(Error::MoveIntoDescendant));
+        merge_sites(&cluster).await;
+        assert_eq!(read_common_tree(&cluster).await.len(), 1 + 6 + 1);
     });
 }

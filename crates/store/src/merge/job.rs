@@ -129,6 +129,13 @@ impl JobStep {
         Ok(outputs)
     }
 
+    /// Frees `value` on another thread, if computations run there.
+    pub fn drop_in_background(&self, value: impl Send + 'static) {
+        if self.pool.thread_count > 0 {
+            self.leader.runtime.spawn_blocking(Box::new(move || drop(value)));
+        }
+    }
+
     /// The number of computations between which this step should divide its work.
     pub fn get_part_count(&self) -> usize {
         self.pool.get_part_count()

@@ -59,7 +59,7 @@ impl HeldClaim {
         ShardMap::new(&self.client.get_router().layout).get_home_shard(self.request.inode)
     }
 
-    async fn restore_claim(&self) {
+    async fn restore_claim(self: Rc<Self>) {
         match self.client.send_claim(self.request, ClaimAction::Restore).await {
             Ok(session) => self.session.set(session),
             Err(error) if error.is_not_found() => self.session.set(None),
@@ -212,7 +212,7 @@ impl Client {
             states.extend(requests.inodes.binary_search(&claim.request.inode).map(|_| claim.state.clone()));
             outdated.extend(claim.session.get().is_some_and(|session| session != requests.session).then_some(claim));
         }
-        let restore_claims = join_all(outdated.into_iter().map(async |claim| claim.restore_claim().await));
+        let restore_claims = join_all(outdated.into_iter().map(HeldClaim::restore_claim));
         join(restore_claims, join_all(states.iter().map(|state| self.save_mapped_pages(state)))).await;
     }
 

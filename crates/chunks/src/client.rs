@@ -228,15 +228,18 @@ impl ChunkClient {
         pieces: &mut Vec<Piece>,
     ) -> Result<(), ChunkError> {
         let mut offset = range.start;
-        if let Some(content) = manifest.get_inline_content().filter(|_| offset < manifest.get_size()) {
-            offset = range.end.min(manifest.get_size());
-            pieces.push(Piece::Memory(content.slice(range.start as usize..offset as usize)));
-        }
         for extent in find_extents(self, manifest.get_root(), &range).await? {
             let extent = extent.clip_extent(&range);
             pieces.extend((offset < extent.start).then(|| Piece::Zeros { length: (extent.start - offset) as usize }));
             pieces.push(Piece::Stored { chunk: extent.chunk, range: extent.get_chunk_range() });
             offset = extent.end;
+        }
+        let (suffix_start, suffix) = manifest.get_suffix();
+        let (start, end) = (range.start.max(suffix_start), range.end.min(manifest.get_size()));
+        if start < end {
+            pieces.extend((offset < start).then(|| Piece::Zeros { length: (start - offset) as usize }));
+            pieces.push(Piece::Memory(suffix.slice((start - suffix_start) as usize..(end - suffix_start) as usize)));
+            offset = end;
         }
         pieces.extend((offset < range.end).then(|| Piece::Zeros { length: (range.end - offset) as usize }));
         Ok(())

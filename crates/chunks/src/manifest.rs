@@ -7,6 +7,7 @@
 //! | 0, inline manifest | the file's bytes |
 //! | 1, tree manifest | the file's size and the root's entries |
 //! | 2, page | its entries; a page is stored as a chunk |
+//! | 3, tree manifest with a suffix | as for kind 1, and then the last bytes of the file, which no entry covers |
 //!
 //! The entries of a root or page are sorted, disjoint and of one height, except that extents can follow the pages of a
 //! root. Ranges that no extent covers are holes.
@@ -28,7 +29,9 @@ pub const MAX_INLINE_BYTES: usize = 4096;
 /// The largest encoded manifest.
 pub const MAX_MANIFEST_BYTES: usize = HEADER_BYTES + MAX_INLINE_BYTES;
 
-/// An encoded entry has at most 64 bytes, so a root fits [`MAX_MANIFEST_BYTES`].
+/// The most bytes at the end of a larger file that its manifest holds itself.
+pub(crate) const MAX_SUFFIX_BYTES: usize = MAX_INLINE_BYTES / 4;
+/// An encoded entry has at most 64 bytes, so a root and a suffix fit [`MAX_MANIFEST_BYTES`].
 pub(crate) const MAX_ROOT_ENTRY_COUNT: usize = 32;
 pub(crate) const MAX_PAGE_ENTRY_COUNT: usize = 256;
 /// Bounds recursion on untrusted trees.
@@ -39,6 +42,7 @@ const HEADER_BYTES: usize = 2;
 const KIND_INLINE: u8 = 0;
 const KIND_TREE: u8 = 1;
 const KIND_PAGE: u8 = 2;
+const KIND_SUFFIXED_TREE: u8 = 3;
 
 /// Describes the file's bytes from `start` up to `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -165,6 +169,8 @@ pub struct Manifest {
     size: u64,
     /// `None` if the content is inline.
     root: Option<Arc<[Entry]>>,
+    /// The number of bytes at the end of the file that are also the end of `encoded`.
+    suffix_length: usize,
 }
 
 impl Manifest {
@@ -176,17 +182,23 @@ impl Manifest {
         match split_header(&encoded)? {
             _ if encoded.len() > MAX_MANIFEST_BYTES => Err(ChunkError::MalformedManifest),
             (KIND_INLINE, content) if !content.is_empty() => {
-                Ok(Self { size: content.len() as u64, encoded, root: None })
+                Ok(Self { size: content.len() as u64, suffix_length: content.len(), encoded, root: None })
             }
-            (KIND_TREE, body) => {
-                let is_valid = |(size, root): &(u64, Vec<Entry>)| {
+            (kind @ (KIND_TREE | KIND_SUFFIXED_TREE), body) => {
+                let tree = match kind {
+                    KIND_TREE => decode(body).ok().map(|(size, root)| (size, root, 0)),
+                    _ => decode(body).ok().and_then(|(size, root, suffix): (_, _, Vec<u8>)| {
+                        (1..=MAX_SUFFIX_BYTES).contains(&suffix.len()).then_some((size, root, suffix.len()))
+                    }),
+                };
+                let is_valid = |(size, root, suffix_length): &(u64, Vec<Entry>, usize)| {
                     (1..=MAX_FILE_BYTES).contains(size)
                         && root.len() <= MAX_ROOT_ENTRY_COUNT
                         && is_valid_root(root)
-                        && root.last().is_none_or(|entry| entry.end <= *size)
+                        && root.last().map_or(0, |entry| entry.end) + *suffix_length as u64 <= *size
                 };
-                let (size, root) = decode(body).ok().filter(is_valid).ok_or(ChunkError::MalformedManifest)?;
-                Ok(Self { encoded, size, root: Some(root.into()) })
+                let (size, root, suffix_length) = tree.filter(is_valid).ok_or(ChunkError::MalformedManifest)?;
+                Ok(Self { encoded, size, root: Some(root.into()), suffix_length })
             }
             _ => Err(ChunkError::MalformedManifest),
         }
@@ -196,15 +208,30 @@ impl Manifest {
     pub fn create_inline(content: &[u8]) -> Option<Self> {
         match content.len() {
             0 => Some(Self::default()),
-            size @ ..=MAX_INLINE_BYTES => {
-                Some(Self { encoded: add_header(KIND_INLINE, content), size: size as u64, root: None })
-            }
+            size @ ..=MAX_INLINE_BYTES => Some(Self {
+                encoded: add_header(KIND_INLINE, content),
+                size: size as u64,
+                root: None,
+                suffix_length: size,
+            }),
             _ => None,
         }
     }
 
     pub(crate) fn create_tree(size: u64, root: Vec<Entry>) -> Self {
-        Self { encoded: add_header(KIND_TREE, &encode(&(size, &root))), size, root: Some(root.into()) }
+        Self {
+            encoded: add_header(KIND_TREE, &encode(&(size, &root))),
+            size,
+            root: Some(root.into()),
+            suffix_length: 0,
+        }
+    }
+
+    /// This tree with another suffix, which is not empty and starts at the same offset.
+    pub(crate) fn replace_suffix(&self, suffix: &[u8]) -> Self {
+        let size = self.get_suffix().0 + suffix.len() as u64;
+        let encoded = add_header(KIND_SUFFIXED_TREE, &encode(&(size, self.get_root(), suffix)));
+        Self { encoded, size, root: self.root.clone(), suffix_length: suffix.len() }
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -217,7 +244,7 @@ impl Manifest {
 
     /// The size without holes.
     pub fn get_allocated_bytes(&self) -> u64 {
-        self.root.as_deref().map_or(self.size, sum_allocated_bytes)
+        sum_allocated_bytes(self.get_root()) + self.suffix_length as u64
     }
 
     pub fn has_chunks(&self) -> bool {
@@ -226,7 +253,12 @@ impl Manifest {
 
     /// The whole content, if the manifest holds it.
     pub fn get_inline_content(&self) -> Option<Bytes> {
-        self.root.is_none().then(|| self.encoded.slice(self.encoded.len() - self.size as usize..))
+        self.root.is_none().then(|| self.get_suffix().1)
+    }
+
+    /// The offset and the bytes of the end of the file that the manifest holds itself. Those of inline content are all.
+    pub(crate) fn get_suffix(&self) -> (u64, Bytes) {
+        (self.size - self.suffix_length as u64, self.encoded.slice(self.encoded.len() - self.suffix_length..))
     }
 
     /// Whether this version keeps bytes of `earlier`. `None` if only their pages could tell.
@@ -262,8 +294,19 @@ mod tests {
             kind: EntryKind::Page { height: MAX_HEIGHT, allocated_bytes: 1 << 56 },
         };
         let root = (0..MAX_ROOT_ENTRY_COUNT as u64).map(create_entry).collect();
-        let manifest = Manifest::create_tree(MAX_FILE_BYTES, root);
-        assert_eq!(Manifest::decode(manifest.to_bytes()), Ok(manifest));
+        let manifest = Manifest::create_tree(MAX_FILE_BYTES - MAX_SUFFIX_BYTES as u64, root);
+        for manifest in [manifest.replace_suffix(&[255; MAX_SUFFIX_BYTES]), manifest] {
+            assert_eq!(Manifest::decode(manifest.to_bytes()), Ok(manifest));
+        }
+    }
+
+    #[test]
+    fn a_suffix_keeps_its_encoding_and_overlaps_no_entry() {
+        let extent = Entry::create_extent(0, ChunkId { hash: [9; 32], length: 100 }, 0..10);
+        let encode_manifest = |size| [&[1, 3, size, 1, 0, 10][..], &[9; 32], &[100, 0, 0, 2, b'a', b'b']].concat();
+        assert_eq!(Manifest::create_tree(10, vec![extent]).replace_suffix(b"ab").to_bytes(), encode_manifest(12));
+        assert_eq!(Manifest::decode(encode_manifest(12).into()).unwrap().get_suffix(), (10, "ab".into()));
+        assert_eq!(Manifest::decode(encode_manifest(11).into()), Err(ChunkError::MalformedManifest));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use self::read_ahead::{ReadAhead, prefetch_range};
 use self::staging::{StagedChunk, Staging};
 use crate::client::{Piece, clip_read};
 use crate::lease::{LeaseGuard, LeaseHolder};
-use crate::manifest::Entry;
+use crate::manifest::{Entry, MAX_INLINE_BYTES, MAX_SUFFIX_BYTES};
 use crate::protocol::{Purpose, Subtree, list_subtrees};
 use crate::tree::{Change, TreeWriter, list_unchanged_ranges};
 use crate::{ChunkClient, ChunkError, MAX_FILE_BYTES, Manifest};
@@ -215,17 +215,27 @@ impl FileEditor {
             let manifest = Manifest::create_inline(&content).expect("inline_bytes is within the format's limit");
             return Ok(self.record_flush(manifest, epochs));
         }
+        // Short appends collect in the manifest, so that each costs neither a chunk nor the wait for its write.
+        let (suffix_start, suffix) = base.get_suffix();
+        let max_suffix_bytes = (self.client.options.inline_bytes * MAX_SUFFIX_BYTES / MAX_INLINE_BYTES) as u64;
+        if base.has_chunks()
+            && (suffix_start + 1..=suffix_start + max_suffix_bytes).contains(&size)
+            && spans.iter().all(|span| span.range.start >= suffix_start)
+        {
+            let spans = self.state.borrow().overlay.list_spans(&(suffix_start..size));
+            let manifest = base.replace_suffix(&self.read_overlay(&base, spans, suffix_start..size).await?);
+            return self.keep_base_chunks(manifest, base_epoch, epochs).await;
+        }
 
         let chunks = || spans.iter().filter_map(|span| Some(&span.source.as_ref()?.chunk));
         let earlier_uploads: Vec<_> = chunks().filter(|chunk| chunk.is_uploading()).collect();
         let changes: Vec<_> = spans.iter().map(|span| self.upload_span(span)).collect();
         let keeps_base = !list_unchanged_ranges(&changes, 0..base.get_size()).is_empty();
         let writer = TreeWriter::new(&self.client);
-        let root = match base.get_inline_content() {
-            _ if !keeps_base => Vec::new(),
-            Some(content) => vec![Entry::create_extent(0, writer.write_chunk(&content).await, 0..content.len())],
-            None => base.get_root().to_vec(),
-        };
+        let mut root = if keeps_base { base.get_root().to_vec() } else { Vec::new() };
+        if !list_unchanged_ranges(&changes, suffix_start..base.get_size()).is_empty() {
+            root.push(Entry::create_extent(suffix_start, writer.write_chunk(&suffix).await, 0..suffix.len()));
+        }
         let manifest = Manifest::create_tree(size, writer.update_root(&root, &changes).await?);
         // An upload that started before this flush can fail for a cause that has ended since.
         for chunk in &earlier_uploads {
@@ -239,12 +249,21 @@ impl FileEditor {
         let outdated: BTreeSet<_> =
             uploads.filter(|upload| upload.1.is_behind(epochs)).map(|upload| upload.0).collect();
         self.client.ensure_subtrees(outdated.into_iter().collect(), Purpose::Commit).await?;
-        let kept_epoch = match base_epoch {
-            _ if !keeps_base || !base.has_chunks() => epochs.all,
-            Some(base_epoch) => base_epoch,
-            None => self.client.retain_content(&manifest).await.map(|()| epochs.all)?,
-        };
-        Ok(self.record_flush(manifest, ChunkEpochs { all: kept_epoch, ..epochs }))
+        let kept_epoch = if keeps_base && base.has_chunks() { base_epoch } else { Some(epochs.all) };
+        self.keep_base_chunks(manifest, kept_epoch, epochs).await
+    }
+
+    /// Ends a flush that started at `epochs`. `kept_epoch` covers the chunks that `manifest` keeps, if they are known to be held.
+    async fn keep_base_chunks(
+        &self,
+        manifest: Manifest,
+        kept_epoch: Option<u64>,
+        epochs: ChunkEpochs,
+    ) -> Result<Manifest, ChunkError> {
+        if kept_epoch.is_none() {
+            self.client.retain_content(&manifest).await?;
+        }
+        Ok(self.record_flush(manifest, ChunkEpochs { all: kept_epoch.unwrap_or(epochs.all), ..epochs }))
     }
 
     /// The epochs to submit with the result of the last [`Self::flush`].

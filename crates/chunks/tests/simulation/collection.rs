@@ -188,7 +188,7 @@ fn a_writer_whose_lease_has_lapsed_cannot_commit() {
         files.run_round(&cluster).await.unwrap();
         process.resume();
 
-        appender.append(b"tail").await.unwrap();
+        appender.append(b"a new chunk").await.unwrap();
         for editor in [&appender, &creator] {
             assert_eq!(files.commit_file(0, editor, Vec::new()).await, Err(ChunkError::Unavailable));
             assert_eq!(editor.read_range(0, 100).await, Err(ChunkError::Unavailable));
@@ -212,14 +212,19 @@ fn the_chunks_of_a_durable_base_are_checked_only_after_it_was_replaced() {
             files.commit_file(0, &editor, Vec::new()).await
         };
         cluster.client_traffic.call_count.take();
-        assert_eq!(append_to_base(b"first").await, Ok(()));
+        assert_eq!(append_to_base(b"short").await, Ok(()));
+        assert_eq!(cluster.client_traffic.call_count.get(), 0);
+        files.versions.borrow_mut().insert(0, (base.clone(), Vec::new()));
+        assert_eq!(append_to_base(&[1; 2000]).await, Ok(()));
         assert_eq!(cluster.client_traffic.call_count.get(), 3);
 
         files.versions.take();
         for _ in 0..2 {
             files.run_round(&cluster).await.unwrap();
         }
-        assert_eq!(append_to_base(b"second").await, Err(ChunkError::Unavailable));
+        for data in [&b"short"[..], &[2; 2000]] {
+            assert_eq!(append_to_base(data).await, Err(ChunkError::Unavailable));
+        }
     });
 }
 

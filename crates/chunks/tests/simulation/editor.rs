@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join;
-use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor, MAX_FILE_BYTES, MAX_MANIFEST_BYTES};
+use pandofs_chunks::{ChunkError, ChunkOptions, FileEditor, MAX_FILE_BYTES, MAX_MANIFEST_BYTES, Manifest};
 use pandofs_runtime_sim::Simulation;
 
 use crate::cluster::{Cluster, HOME, MIB, create_tiny_options};
@@ -99,6 +99,39 @@ fn edits_commits_and_rebases_match_a_byte_vector() {
             }
         });
     }
+}
+
+#[test]
+fn short_appends_share_chunks_and_stay_editable() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let (manifest, mut content) = cluster.write_file(5000, ChunkOptions::default()).await;
+        let editor = FileEditor::new(cluster.start_client(HOME, ChunkOptions::default()), manifest);
+        editor.mark_base_durable();
+        let (mut append_count, mut upload_count) = (0, 0);
+        for _ in 0..1000 {
+            let offset = content.len() - simulation.generate_random_below(60) as usize;
+            let edit = match simulation.generate_random_below(30) {
+                0 => Edit::SetSize(offset + 20),
+                1 => Edit::PunchHole { offset, length: 9 },
+                2 => Edit::Write { offset, data: cluster.generate_bytes(30) },
+                _ => Edit::Append(cluster.generate_bytes(40)),
+            };
+            edit.apply_to_model(&mut content);
+            edit.apply_to_editor(&editor).await;
+            let start = simulation.get_time();
+            let manifest = Manifest::decode(editor.flush().await.unwrap().to_bytes()).unwrap();
+            if matches!(edit, Edit::Append(_)) {
+                append_count += 1;
+                upload_count += u32::from(simulation.get_time() > start);
+            }
+            editor.mark_committed(manifest);
+            let offset = content.len() - 1500;
+            assert_eq!(editor.read_range(offset as u64, 2000).await.unwrap(), content[offset..]);
+        }
+        cluster.assert_content(HOME, &editor.get_base(), &content).await;
+        assert!(upload_count < append_count / 20, "{upload_count} of {append_count} appends waited for a chunk");
+    });
 }
 
 #[test]

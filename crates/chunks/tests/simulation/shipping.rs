@@ -54,8 +54,8 @@ fn a_new_version_costs_only_its_new_pages() {
         receiver.ensure_content_local(&manifest, HOME, PRIORITY).await.unwrap();
 
         let editor = FileEditor::new(cluster.start_client(HOME, create_tiny_options()), manifest);
-        editor.append(b"more").await.unwrap();
-        content.extend(b"more");
+        editor.append(b"a new chunk").await.unwrap();
+        content.extend(b"a new chunk");
         let manifest = editor.flush().await.unwrap();
         simulation.sleep(Duration::from_secs(10)).await;
         cluster.server_traffic.call_count.take();

@@ -223,14 +223,14 @@ fn a_writer_that_syncs_in_a_loop_starves_no_other() {
             let (simulation, busy_file) = (&fixture.cluster.simulation, open_log().await);
             let append_forever = async {
                 loop {
-                    busy_file.append(b"busy").await.and(busy_file.sync().await).unwrap();
+                    busy_file.append(&[1; 2000]).await.and(busy_file.sync().await).unwrap();
                 }
             };
             let append_lines = async |_| {
                 let file = open_log().await;
                 for _ in 0..10 {
                     let start = simulation.get_time();
-                    file.append(b"line").await.and(file.sync().await).unwrap();
+                    file.append(&[2; 2000]).await.and(file.sync().await).unwrap();
                     let elapsed = simulation.get_time() - start;
                     assert!(elapsed < Duration::from_millis(500), "an append took {elapsed:?}");
                     simulation.sleep(Duration::from_millis(20)).await;

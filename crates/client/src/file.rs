@@ -282,6 +282,13 @@ impl File {
         Ok(self.state.editor.read_range(offset, length).await?)
     }
 
+    /// `SEEK_HOLE` if `is_hole` is set, or else `SEEK_DATA`. Returns the size if there is no such offset before it.
+    pub async fn find_offset(&self, offset: u64, is_hole: bool) -> Result<u64, Error> {
+        self.state.check_not_fenced()?;
+        self.refresh_if_outdated().await?;
+        Ok(self.state.editor.find_offset(offset, is_hole).await?)
+    }
+
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
         self.apply_edit(offset, async || {
             if offset >= self.get_size() {

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
+use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, Whence, WriteFlags};
 use pandofs_client::{File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
 
 use crate::context::Context;
@@ -139,6 +139,17 @@ impl Context {
         })?;
         file.node.has_pages.set(true);
         Ok(data)
+    }
+
+    pub async fn seek_file(&self, handle: FileHandle, offset: u64, whence: Whence) -> Result<u64, Failure> {
+        let (file, is_hole) = (self.mount.files.get(handle)?, whence == Whence::Hole);
+        // The kernel does not write back first, so the stores to a mapping can be in any hole.
+        let found = match file.node.find_handle(|file| file.is_mappable) {
+            Some(_) if is_hole => file.get_size(),
+            Some(_) => offset,
+            None => file.find_offset(offset, is_hole).await?,
+        };
+        if (if is_hole { offset } else { found }) < file.get_size() { Ok(found) } else { Err(Errno::ENXIO.into()) }
     }
 
     /// `flags` are the handle's current ones, which `fcntl` can have changed. The kernel syncs for `O_SYNC` itself only

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use fuser::{
     Errno, FallocateFlags, FileHandle, FileType, Filesystem, Forget, INodeNo, IoctlFlags, KernelConfig, LockOwner,
     LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
-    Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use futures_util::future::try_join;
 use pandofs_client::LockOwner::{Fcntl, Flock};
@@ -219,6 +219,12 @@ impl Filesystem for Adapter {
         let data = data.to_vec();
         self.serve_request(Caller::new(request), reply, async move |context| {
             context.write_file(handle, offset, data, write_flags, flags).await
+        });
+    }
+
+    fn lseek(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
+        self.serve_request(Caller::new(request), reply, async move |context| {
+            context.seek_file(handle, offset, whence).await
         });
     }
 

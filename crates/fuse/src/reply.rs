@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use fuser::{
     Errno, FileHandle, FopenFlags, Generation, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr,
 };
 use pandofs_client::limits::MAX_NAME_BYTES;
 use pandofs_client::{FileLock, Statistics};
@@ -63,6 +64,7 @@ implement_reply!(ReplyData, |reply, data: Bytes| match data.len() {
     _ => drop(tokio::task::spawn_blocking(move || reply.data(&data))),
 });
 implement_reply!(ReplyIoctl, |reply, output: Bytes| reply.ioctl(output.len() as i32, &output));
+implement_reply!(ReplyLseek, |reply, offset: u64| reply.offset(offset));
 implement_reply!(ReplyWrite, |reply, byte_count: u32| reply.written(byte_count));
 implement_reply!(ReplyAttr, |reply, timed: TimedAttributes| {
     reply.attr(&timed.attribute_timeout, &timed.attributes)

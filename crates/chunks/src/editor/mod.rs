@@ -178,6 +178,26 @@ impl FileEditor {
         self.read_overlay(&base, spans, range).await
     }
 
+    /// The first offset from `offset` on that is in a hole if `is_hole` is set, or else that has data. If there is none before
+    /// the end of the file, it returns the size. It reads the pages of the tree up to about twice that distance.
+    pub async fn find_offset(&self, mut offset: u64, is_hole: bool) -> Result<u64, ChunkError> {
+        let mut window_length = self.client.options.chunk_bytes as u64;
+        while offset < self.get_size() {
+            let range = offset..self.get_size().min(offset.saturating_add(window_length));
+            let spans = self.state.borrow().overlay.list_spans(&range);
+            for piece in self.list_pieces(&self.get_base(), spans, range).await? {
+                offset += match piece {
+                    _ if matches!(piece, Piece::Zeros { .. }) == is_hole => return Ok(offset),
+                    Piece::Zeros { length } => length,
+                    Piece::Memory(bytes) => bytes.len(),
+                    Piece::Stored { range, .. } => range.len(),
+                } as u64;
+            }
+            window_length = window_length.saturating_mul(2);
+        }
+        Ok(self.get_size())
+    }
+
     /// Waits while too many uploads are in flight, then copies all of `data`. A write that fails has no effect.
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), ChunkError> {
         self.write_bytes(Some(offset), data).await
@@ -339,6 +359,16 @@ impl FileEditor {
 
     /// Reads `range` from `spans`, which lie within it, and from `base` between them.
     async fn read_overlay(&self, base: &Manifest, spans: Vec<Span>, range: Range<u64>) -> Result<Bytes, ChunkError> {
+        let length = (range.end - range.start) as usize;
+        self.client.read_pieces(self.list_pieces(base, spans, range).await?, length).await
+    }
+
+    async fn list_pieces(
+        &self,
+        base: &Manifest,
+        spans: Vec<Span>,
+        range: Range<u64>,
+    ) -> Result<Vec<Piece>, ChunkError> {
         let (mut pieces, mut offset) = (Vec::new(), range.start);
         for span in spans {
             if offset < span.range.start {
@@ -353,7 +383,7 @@ impl FileEditor {
         if offset < range.end {
             self.client.find_pieces(base, offset..range.end, &mut pieces).await?;
         }
-        self.client.read_pieces(pieces, (range.end - range.start) as usize).await
+        Ok(pieces)
     }
 }
 

@@ -155,6 +155,16 @@ fn a_sparse_file_can_have_the_largest_size() {
         assert_eq!(client.read_range(&manifest, (5000 << 40) - 1, 6).await.unwrap(), &b"\0data\0"[..]);
         assert_eq!(client.read_range(&manifest, MAX_FILE_BYTES - 4, 100).await.unwrap(), &b"\0end"[..]);
         assert_eq!(editor.read_range(u64::MAX, 100).await.unwrap().len(), 0);
+        for editor in [editor, FileEditor::new(client, manifest)] {
+            let (mut offset, mut extents) = (0, Vec::new());
+            while offset < MAX_FILE_BYTES {
+                let start = editor.find_offset(offset, false).await.unwrap();
+                offset = editor.find_offset(start, true).await.unwrap();
+                extents.push(start..offset);
+            }
+            let expected = (0..1).chain(1000..10_000).map(|index| index << 40..(index << 40) + 4);
+            assert!(extents.into_iter().eq(expected.chain(std::iter::once(MAX_FILE_BYTES - 3..MAX_FILE_BYTES))));
+        }
     });
 }
 

@@ -10,7 +10,8 @@ use std::thread;
 use std::time::Duration;
 
 use nix::libc::ENODEV;
-use rustix::fs::{XattrFlags, setxattr};
+use rustix::fs::{SeekFrom, XattrFlags, seek, setxattr};
+use rustix::io::Errno;
 
 use crate::harness::{TestCluster, generate_bytes, run_script};
 use crate::mapping::{Mapping, read_through_pipe};
@@ -323,4 +324,25 @@ fn sqlite_in_wal_mode_loses_no_commit_on_two_mounts() {
         second.display()
     );
     assert_eq!(run_script(&cluster.get_directory(), &script), "61\n");
+}
+
+#[test]
+fn a_seek_finds_holes_and_skips_no_store_to_a_mapping() {
+    const MIB: u64 = 1 << 20;
+    let (_cluster, [first, second]) = start_two_mounts();
+    let writer = File::create(first.join("f")).unwrap();
+    writer.write_all_at(b"data", MIB).and(writer.set_len(2 * MIB)).and(writer.sync_all()).unwrap();
+    let reader = File::open(second.join("f")).unwrap();
+    for (position, expected) in [
+        (SeekFrom::Hole(0), Ok(0)),
+        (SeekFrom::Data(0), Ok(MIB)),
+        (SeekFrom::Hole(MIB), Ok(MIB + 4)),
+        (SeekFrom::Data(MIB + 4), Err(Errno::NXIO)),
+        (SeekFrom::Hole(2 * MIB), Err(Errno::NXIO)),
+    ] {
+        assert_eq!(seek(&reader, position), expected, "{position:?}");
+    }
+    let mapping = Mapping::new(&open_for_update(&second.join("f")), 4096, true).unwrap();
+    mapping.store_bytes(0, b"m");
+    assert_eq!(seek(&reader, SeekFrom::Data(0)), Ok(0));
 }

@@ -70,15 +70,17 @@ impl Client {
     pub async fn set_attributes(&self, inode: Inode, changes: AttributeChanges) -> Result<Attributes, Error> {
         if let Some(state) = self.shared.files.get_state(inode) {
             let is_owner = self.credentials.has_owner_rights(state.get_attributes().uid);
-            // `tar` sets the mtime between the last write and the close. One commit does all three.
-            if let AttributeChanges { mode: None, uid: None, gid: None, atime: None, mtime } = changes
+            // `tar` and `cp -p` set the times between the last write and the close. One commit does all three.
+            if let AttributeChanges { mode: None, uid: None, gid: None, atime, mtime } = changes
                 && let Some(TimeUpdate::At(mtime)) = mtime
                 && is_owner
                 && state.is_dirty()
                 && !state.is_unlinked.get()
             {
                 state.set_mtime(self.thread, mtime);
+                state.pending_atime.set(atime);
                 let result = self.commit_edits(&state, Trigger::Call).await;
+                state.pending_atime.take();
                 result.map_err(|error| self.mark_outcome_unknown(inode, error))?;
                 return Ok(Attributes { inode, ..state.get_attributes() });
             }

@@ -97,6 +97,7 @@ impl Client {
             opened_at: state.opened_at.get(),
             lock_holder: state.locks.get_registration(),
             stale_count: state.stale_count.get(),
+            atime: state.pending_atime.get(),
         };
         Ok((commit, Flush { manifest, mark, last_number }))
     }

@@ -46,6 +46,8 @@ pub(crate) struct FileState {
     committed_number: Cell<u64>,
     /// See [`pandofs_protocol::Commit::stale_count`].
     pub stale_count: Cell<u32>,
+    /// Set while a change of both times waits for the commit of the edits.
+    pub pending_atime: Cell<Option<TimeUpdate>>,
     pub origins: EditOrigins,
     /// The thread whose last append may be one part of a longer one, and the time at which it was made.
     pub unfinished_append: Cell<Option<(ThreadId, Duration)>>,
@@ -92,6 +94,7 @@ impl FileState {
             last_edit: Cell::default(),
             committed_number: Cell::new(0),
             stale_count: Cell::new(0),
+            pending_atime: Cell::new(None),
             origins: EditOrigins::default(),
             unfinished_append: Cell::new(None),
             version_lock: Mutex::new(None),

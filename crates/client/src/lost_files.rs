@@ -169,6 +169,7 @@ impl Client {
             opened_at: u64::MAX,
             lock_holder: None,
             stale_count: 0,
+            atime: None,
         };
         let result = self.send_call(Call::Commit(commit)).await;
         if let Err(Error::Namespace(NamespaceError::OutdatedChunks { required })) = result {

@@ -218,6 +218,8 @@ pub struct Commit {
     pub lock_holder: Option<LockRegistration>,
     /// The stale commits of the client to this file since its last successful one. They give it priority.
     pub stale_count: u32,
+    /// Set together with the content, which saves `cp -p` a call.
+    pub atime: Option<TimeUpdate>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -112,6 +112,7 @@ impl Mutation<'_, '_> {
         }
         let (content, mtime) =
             (validate_manifest(&commit.content.manifest)?, resolve_time(commit.content.mtime, self.now)?);
+        let atime = commit.atime.map(|update| resolve_time(update, self.now)).transpose()?;
         if let Some(registration) = commit.lock_holder {
             self.load_file_locks(registration.inode)?.check_holder(registration.holder)?;
         }
@@ -140,7 +141,11 @@ impl Mutation<'_, '_> {
         self.check_chunk_epochs(self.state.shards.get_home_shard(inode), &commit.content, epoch)?;
         let copy_inode = self.allocate_inode(self.state.shards.get_home_shard(inode), false)?;
         let ownership = user.get_ownership_after_write(file.get_ownership());
-        let attributes = ownership.map(|_| AttributeUpdate { ownership, ..AttributeUpdate::default() });
+        let attributes = (ownership.is_some() || atime.is_some()).then(|| AttributeUpdate {
+            ownership,
+            atime,
+            ..AttributeUpdate::default()
+        });
         Ok(ControlFlow::Continue((inode, Call::WriteFile { inode, base, content, mtime, copy_inode, attributes })))
     }
 }

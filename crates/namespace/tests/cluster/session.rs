@@ -217,7 +217,8 @@ impl Session {
                 rebase_on_remote,
                 opened_at: 0,
                 lock_holder: None,
-                stale_count: 0
+                stale_count: 0,
+                atime: None
             })
         )
     }

@@ -1,7 +1,9 @@
 //! The calls that nodes serve for a system call.
 
-use std::fs::File;
+use std::fs::{File, FileTimes};
+use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_runtime_host::{Identity, run_with_router};
@@ -69,4 +71,19 @@ fn an_open_makes_no_call_after_it_has_created_its_file() {
         read_count <= expected[0] + 1 && mutation_count == expected[1],
         "{read_count} reads, {mutation_count} mutations"
     );
+}
+
+#[test]
+fn a_copy_saves_its_bytes_and_both_times_in_one_commit() {
+    let (mount, times) = (UncachedMount::start(), [1, 2].map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds)));
+    let [_, mutation_count] = mount.count_calls("copy", |path| {
+        let mut file = File::create(path).unwrap();
+        file.write_all(b"text")
+            .and(file.set_times(FileTimes::new().set_accessed(times[0]).set_modified(times[1])))
+            .unwrap();
+        drop(file);
+        let metadata = path.metadata().unwrap();
+        assert_eq!([metadata.accessed().unwrap(), metadata.modified().unwrap()], times);
+    });
+    assert_eq!(mutation_count, 2);
 }

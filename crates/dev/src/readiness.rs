@@ -10,6 +10,7 @@ use pandofs_cluster_config::ClusterDirectory;
 use pandofs_progress::get_site_progress;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::{NodeStatus, get_node_status};
+use pandofs_store::wait_for_verification;
 use pandofs_transport::NodeId;
 
 use crate::process::Startup;
@@ -17,6 +18,8 @@ use crate::process::Startup;
 /// Of each step of a start. It covers the replay of a long log on a busy machine.
 pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A site that was restored from a backup is never verified, which `status` reports.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const CONCURRENT_QUERY_COUNT: usize = 16;
 
@@ -43,11 +46,14 @@ pub fn wait_for_nodes(
     })?
 }
 
-/// Waits until the leader of every shard of every site answers.
+/// Waits until the leader of every shard of every site answers, and until a partition would hold back no site's writes.
 pub fn wait_for_leaders(cluster: &ClusterDirectory) -> Result<()> {
     let layout = cluster.get_layout();
     let sites = run_with_router(cluster, Identity::Administrator, async |router| {
-        join_all(layout.list_sites().map(|site| get_site_progress(&router, site, STARTUP_TIMEOUT))).await
+        let sites = join_all(layout.list_sites().map(|site| get_site_progress(&router, site, STARTUP_TIMEOUT))).await;
+        let verification = wait_for_verification(&router, layout.list_sites());
+        let _ = router.runtime.run_with_timeout(VERIFICATION_TIMEOUT, verification).await;
+        sites
     })?;
     for (site, progress) in layout.sites.iter().zip(sites) {
         if let Some(shard) = progress.unavailable_shards.first() {

@@ -98,6 +98,12 @@ async fn destroy_site_under_load(simulation: &Simulation) -> Vec<LostFile> {
     for index in 0..FILE_COUNT {
         clients[index % 2].remove_file(Inode::ROOT, index.to_string().as_bytes()).await.unwrap();
     }
+    if let Ok(directory) = clients[0].resolve_path(b"lost+found-sydney").await {
+        for entry in clients[0].list_directory(directory).await.unwrap() {
+            clients[0].remove_file(directory, &entry.name).await.unwrap();
+        }
+        clients[0].remove_directory(Inode::ROOT, b"lost+found-sydney").await.unwrap();
+    }
     simulation.sleep(Duration::from_secs(20)).await;
     for client in &clients {
         assert_eq!(client.get_statistics().await.unwrap(), Default::default());

@@ -13,6 +13,7 @@ use pandofs_consensus::ConsensusError;
 use pandofs_progress::wait_for_replication;
 use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation, request_restart};
 use pandofs_storage::{LsmEngine, LsmOptions};
+use pandofs_store::wait_for_verification;
 use pandofs_transport::{Layout, LoopAddress, NodeId, NodeState, Plane, ShardId, ShardRouter, SiteId};
 
 use crate::planes::list_tables;
@@ -83,7 +84,7 @@ pub struct SimulatedCluster {
 }
 
 impl SimulatedCluster {
-    /// Starts all nodes with empty storage, and returns when every shard has three voters and a leader.
+    /// Starts all nodes with empty storage, and returns when every shard has three voters and a leader, and every site sends its writes.
     pub async fn start(simulation: &Simulation, layout: Layout, options: NodeOptions) -> Rc<Self> {
         let layout = Rc::new(layout);
         let administrator = simulation.start_administrator().create_router(layout.clone());
@@ -94,6 +95,8 @@ impl SimulatedCluster {
         nodes.for_each(|node| cluster.wipe_and_restart_node(node));
         cluster.wait_for_voters().await;
         cluster.wait_for_leaders().await;
+        let sites = cluster.layout.list_sites().filter(|&site| !cluster.layout.is_added_site(site));
+        wait_for_verification(&cluster.administrator, sites).await;
         cluster
     }
 

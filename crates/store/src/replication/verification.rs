@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryFutureExt;
-use futures_util::future::{join, join_all, select, select_ok, try_join};
+use futures_util::future::{join, join_all, select, select_all, select_ok, try_join};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{
     Envelope, REPLICA_COUNT, RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, register_shard_service,
@@ -92,6 +92,26 @@ pub async fn accept_history(router: &Rc<ShardRouter>, site: SiteId, timeout: Dur
     reply.await.map(|reply: Reply| reply.is_confirmed)
 }
 
+/// Returns when all topology replicas of `sites` know that their site has lost no history. Until then, a partition can hold its writes.
+pub async fn wait_for_verification(router: &ShardRouter, sites: impl Iterator<Item = SiteId>) {
+    join_all(sites.flat_map(|site| (0..REPLICA_COUNT).map(move |index| poll_replica(router, site, index)))).await;
+}
+
+/// Returns when the replica `index` of the topology shard of `site` has the result of the verification.
+async fn poll_replica(router: &ShardRouter, site: SiteId, index: usize) {
+    let shard = ShardId::TOPOLOGY;
+    let payload = encode(&Envelope { shard, timestamp: 0, body: Request::IsVerified });
+    loop {
+        let address = router.layout.get_shard_address(router.list_replicas(site, shard)[index], shard);
+        let reply = router.network.call(address, Service::History, payload.clone(), MAX_RETRY_DELAY).await.ok();
+        let reply = reply.and_then(|payload| decode::<Envelope<Result<Reply, RouteError>>>(&payload).ok());
+        if reply.is_some_and(|reply| reply.body.is_ok_and(|reply| reply.is_confirmed)) {
+            return;
+        }
+        router.runtime.sleep(RETRY_DELAY).await;
+    }
+}
+
 impl Replication {
     pub(crate) fn start_verification(self: &Rc<Self>) {
         let this = self.clone();
@@ -102,24 +122,11 @@ impl Replication {
     }
 
     async fn copy_verification(self: Rc<Self>) {
-        let (router, shard) = (&self.shards.router, ShardId::TOPOLOGY);
-        let ask_replica = async |node| {
-            let payload = encode(&Envelope { shard, timestamp: 0, body: Request::IsVerified });
-            let address = router.layout.get_shard_address(node, shard);
-            let reply = router.network.call(address, Service::History, payload, MAX_RETRY_DELAY).await.ok();
-            let reply = reply.and_then(|payload| decode::<Envelope<Result<Reply, RouteError>>>(&payload).ok());
-            if reply.is_some_and(|reply| reply.body.is_ok_and(|reply| reply.is_confirmed)) {
-                self.verification.set_verified();
-            }
-        };
         // Each replica is asked on its own, so that a silent one delays nothing.
-        let poll_replica = async |index: usize| {
-            while !self.verification.is_verified.get() {
-                ask_replica(router.list_replicas(self.shards.site, shard)[index]).await;
-                router.runtime.sleep(RETRY_DELAY).await;
-            }
-        };
-        join_all((0..REPLICA_COUNT).map(poll_replica)).await;
+        let polls =
+            (0..REPLICA_COUNT).map(|index| Box::pin(poll_replica(&self.shards.router, self.shards.site, index)));
+        select(select_all(polls), pin!(self.verification.wait_until_verified())).await;
+        self.verification.set_verified();
     }
 
     /// Runs on the topology leader.

@@ -34,7 +34,7 @@ impl Default for StoreOptions {
         Self {
             merge_interval: Duration::from_millis(50),
             merge_time_budget: Duration::from_millis(250),
-            cut_bytes: (32 << 10, 512 << 10),
+            cut_bytes: (32 << 10, 2 << 20),
             min_offloaded_bytes: 16 << 10,
             max_relayed_bytes: 16 << 10,
             min_call_rate: 1000,

@@ -45,18 +45,28 @@ impl FlowControl {
     /// Cuts are sized by the time that the shards work on them. Round trips and waits for locks do not count, because
     /// a smaller cut would not shorten them.
     pub fn record_merge(&mut self, now: Duration, cut: &Cut, totals: JobTotals) {
-        // A smaller cut says nothing about the limit.
-        if cut.is_partial() {
-            let factor = self.options.merge_time_budget.div_duration_f64(totals.work_time).clamp(0.5, 2.0);
-            let (minimum, maximum) = self.options.cut_bytes;
-            self.cut_bytes = ((cut.byte_limit as f64 * factor) as usize).clamp(minimum, maximum);
+        let factor = self.options.merge_time_budget.div_duration_f64(totals.work_time);
+        // A cut below the limit does not show that a larger one would be merged in time.
+        if cut.is_partial() || factor < 1.0 {
+            self.scale_limit(cut, factor);
         }
         self.backlog.record_merge(now, &cut.through, &cut.limits, cut.mergeable.clone(), totals.call_counts);
     }
 
+    /// The writes of `cut` may have exceeded the size of a log entry.
+    pub fn record_failed_merge(&mut self, cut: &Cut) {
+        self.scale_limit(cut, 0.0);
+        self.forget_backlog();
+    }
+
     /// Operations that wait for a shard without a leader limit no call.
-    pub fn record_failure(&mut self) {
+    pub fn forget_backlog(&mut self) {
         self.backlog = Backlog::default();
+    }
+
+    fn scale_limit(&mut self, cut: &Cut, factor: f64) {
+        let (minimum, maximum) = self.options.cut_bytes;
+        self.cut_bytes = ((cut.byte_limit as f64 * factor.clamp(0.5, 2.0)) as usize).clamp(minimum, maximum);
     }
 }
 
@@ -88,5 +98,12 @@ mod tests {
         assert_eq!(settle_cut_kib(flow_control, |_| 1), options.cut_bytes.0 >> 10);
         assert_eq!(settle_cut_kib(flow_control, |limit| 2 * limit), 100);
         assert_eq!(settle_cut_kib(flow_control, |_| 1), 100);
+    }
+
+    #[test]
+    fn failed_merge_halves_the_next_cut() {
+        let mut flow_control = FlowControl::new(&StoreOptions::default());
+        flow_control.record_failed_merge(&Cut { byte_limit: 1 << 20, ..Cut::default() });
+        assert_eq!(flow_control.get_cut_bytes(), 1 << 19);
     }
 }

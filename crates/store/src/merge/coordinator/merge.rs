@@ -35,7 +35,7 @@ impl Coordinator {
             self.record_job_result(result.is_ok());
             match result {
                 Ok(totals) => self.flow_control.record_merge(self.get_time(), &cut, totals),
-                Err(_) => self.flow_control.record_failure(),
+                Err(_) => self.flow_control.record_failed_merge(&cut),
             }
         }
         let MergeState { merged, import_source, .. } = self.merges.shards.load_merge_state();

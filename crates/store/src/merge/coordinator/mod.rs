@@ -76,7 +76,7 @@ impl Coordinator {
     async fn run_round(&mut self) {
         let poll = if self.next_poll.is_some() { self.next_poll.take() } else { self.poller.take_poll().await };
         let Some(poll) = poll else {
-            self.flow_control.record_failure();
+            self.flow_control.forget_backlog();
             return self.poller.directive.borrow_mut().call_rates.clear();
         };
         // A retirement lowers what the shards may report, and they can have reported on what follows an aborted merge.

@@ -33,6 +33,9 @@ pub trait JobWorker {
 
     /// After step 0, a step runs only on the shards to which the previous step sent a message. The job commits after
     /// the first step that sends none.
+    ///
+    /// Step 1 of a merge does not wait for a slow step 0 on the topology shard. It then runs twice on a data shard: with the
+    /// messages of the data shards, and with those of the topology shard.
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>>;
 }
 

@@ -15,6 +15,8 @@ pub struct StoreOptions {
     pub min_offloaded_bytes: usize,
     /// What a shard sends to others in one step through the topology leader. Larger messages take calls of their own.
     pub max_relayed_bytes: usize,
+    /// A shard logs a job's writes at the end of a step if it has more, so that they are replicated during later steps.
+    pub max_unstaged_bytes: usize,
     /// The local calls per second that a site admits however far its merges are behind.
     pub min_call_rate: u32,
     /// How long a cut waits for the attachments of its operations.
@@ -37,6 +39,7 @@ impl Default for StoreOptions {
             cut_bytes: (32 << 10, 2 << 20),
             min_offloaded_bytes: 16 << 10,
             max_relayed_bytes: 16 << 10,
+            max_unstaged_bytes: 32 << 10,
             min_call_rate: 1000,
             attachment_delay: Duration::from_millis(300),
             retention_time: Duration::from_secs(30),

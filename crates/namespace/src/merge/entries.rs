@@ -1,4 +1,6 @@
 //! Steps 1 and 3 of a merge on a data shard: names are assigned, and headers updated.
+//!
+//! Step 1 can run twice, for files and then for directories. Names depend only on the final claims, so the result is the same.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -55,6 +57,8 @@ struct Work {
     stored: Vec<StoredEntry>,
     overlay: Overlay,
     writes: WriteBatch,
+    /// As in [`Progress`].
+    file_counts: HashMap<Inode, i64>,
     /// The time of the merge at this site.
     stamp: Stamp,
     union_updates: Vec<UnionUpdate>,
@@ -63,6 +67,14 @@ struct Work {
     unions: HashMap<Inode, Arc<Union>>,
     /// The changes to the entries of those, by representative.
     member_changes: BTreeMap<Inode, (Arc<Union>, Vec<EntryChange>)>,
+}
+
+/// What a job has done to the entries and headers of one shard, which its later steps read on top of the committed rows.
+#[derive(Default)]
+pub(super) struct Progress {
+    writes: WriteBatch,
+    /// The changes of [`Header::file_count`].
+    file_counts: HashMap<Inode, i64>,
 }
 
 /// What the event loop must do for a [`Work`].
@@ -75,18 +87,16 @@ struct Accesses {
     removals: Vec<(usize, NameGroup)>,
 }
 
-/// `earlier_writes` are those that the job has made to the entries and headers of `shard`. Returns them with those
-/// of this step.
 pub(super) async fn apply_messages(
     state: &NodeState,
     shard: ShardId,
     step: &mut JobStep,
-    earlier_writes: WriteBatch,
-) -> Result<WriteBatch, JobAborted> {
+    Progress { writes: earlier_writes, file_counts }: Progress,
+) -> Result<Progress, JobAborted> {
     let (messages, site_names) = (mem::take(&mut step.messages), state.site_names.clone());
     let check_interval = (state.get_split_threshold() / SIZE_CHECK_COUNT).max(1);
     let plan = move || {
-        let work = Work::new(messages, &earlier_writes, check_interval);
+        let work = Work { file_counts, ..Work::new(messages, &earlier_writes, check_interval) };
         (work.list_accesses(), work, earlier_writes)
     };
     let (mut accesses, mut work, mut all_writes) = step.run_computation(plan).await?;
@@ -110,13 +120,13 @@ pub(super) async fn apply_messages(
         step.yield_if_due().await?;
         work.try_update_group(changes, stored, Some(step.get_table()), &state.site_names);
     }
-    write_headers(state, shard, step, work.partitions, &mut work.writes).await?;
+    write_headers(state, shard, step, work.partitions, &work.file_counts, &mut work.writes).await?;
     step.write_all(work.writes.clone());
     all_writes.append(work.writes);
     unions::write_collisions(step, work.member_changes, &all_writes).await?;
     unions::apply_updates(state, shard, step, work.union_updates, &all_writes).await?;
     delete_partitions(state, shard, step, &work.purged).await?;
-    Ok(all_writes)
+    Ok(Progress { writes: all_writes, file_counts: work.file_counts })
 }
 
 impl Work {
@@ -199,12 +209,16 @@ impl Work {
             return false;
         }
         let delta = &mut self.partitions.entry(group.parent).or_default().delta;
+        let file_count = delta.file_count;
         for change @ EntryChange { before, after, .. } in &entry_changes {
             delta.listing.mtime.apply_entry_change(change);
             if before.as_ref().map(|entry| entry.claim.inode) != after.as_ref().map(|entry| entry.claim.inode) {
                 delta.listing.record_merge(self.stamp);
             }
             delta.file_count += write_entry(before.as_ref(), after.as_ref(), &mut |write| self.writes.push(write));
+        }
+        if delta.file_count != file_count {
+            *self.file_counts.entry(group.parent).or_default() += delta.file_count - file_count;
         }
         if let Some(union) = self.unions.get(&group.parent) {
             let (_, changes) =
@@ -267,13 +281,15 @@ async fn write_headers(
     shard: ShardId,
     step: &mut JobStep,
     partitions: HashMap<Inode, PartitionWork>,
+    file_counts: &HashMap<Inode, i64>,
     writes: &mut WriteBatch,
 ) -> Result<(), JobAborted> {
     let mut outbox = Outbox::new(state, shard);
     for (directory, PartitionWork { mut delta, needs_report, needs_size_check, .. }) in partitions {
         step.yield_if_due().await?;
         if needs_report {
-            outbox.add_report(directory, read_header(step, directory).file_count as i64 + delta.file_count > 0);
+            let added_count = file_counts.get(&directory).copied().unwrap_or(0);
+            outbox.add_report(directory, read_header(step, directory).file_count as i64 + added_count > 0);
         }
         if delta.get_ownership().is_some() && shard == state.shards.get_home_shard(directory) {
             write_directory_access_race(directory, &read_header(step, directory), &delta, &mut |write| {

@@ -28,7 +28,7 @@ use std::rc::Rc;
 
 use pandofs_crdt::{DirectoryRecord, Inode};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
-use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations, WriteBatch};
+use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations};
 use pandofs_transport::ShardId;
 
 use crate::application::NodeState;
@@ -53,14 +53,13 @@ pub(crate) struct MergeWorker {
     collection: Collection,
     /// On the topology shard: the new records of the directories that step 3 splits.
     split_records: HashMap<Inode, DirectoryRecord>,
-    /// On a data shard: the writes to entries and headers, which later ones read on top of the committed rows.
-    entry_writes: WriteBatch,
+    entries: entries::Progress,
 }
 
 impl MergeWorker {
     pub fn new(state: Rc<NodeState>, shard: ShardId) -> Self {
-        let (cut, plans, draft, collection, split_records, entry_writes) = Default::default();
-        Self { state, shard, cut, plans, draft, collection, split_records, entry_writes }
+        let (cut, plans, draft, collection, split_records, entries) = Default::default();
+        Self { state, shard, cut, plans, draft, collection, split_records, entries }
     }
 }
 
@@ -102,8 +101,7 @@ impl JobWorker for MergeWorker {
                 }
                 (shard, ROUTING_STEP) => files::apply_plans(state, shard, step, mem::take(&mut self.plans)).await?,
                 (shard, _) => {
-                    let earlier_writes = mem::take(&mut self.entry_writes);
-                    self.entry_writes = entries::apply_messages(state, shard, step, earlier_writes).await?;
+                    self.entries = entries::apply_messages(state, shard, step, mem::take(&mut self.entries)).await?;
                 }
             }
             Ok(())

@@ -15,25 +15,27 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::Merges;
-use super::job::Epoch;
+use super::job::{Epoch, Round};
 use super::poll::{CoordinatorReply, CoordinatorRequest};
 
 /// After this time, the topology leader carries the message instead.
 const DELIVERY_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The epoch of a job and the index of one of its steps.
-pub(crate) type StepId = (Epoch, u32);
-
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Message(#[serde(deserialize_with = "share_bytes")] Bytes);
 
-/// What one shard sends to another in one step. `None` if it is in the receiver's [`Mailbox`].
-pub(crate) type Batch = Option<Vec<Message>>;
+/// What one shard sends to another in one step.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Batch {
+    Relayed(Vec<Message>),
+    /// It is in the receiver's [`Mailbox`], under the round that sent it.
+    Delivered(Round),
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Delivery {
-    /// The step that sent the messages.
-    step: StepId,
+    epoch: Epoch,
+    round: Round,
     sender: ShardId,
     messages: Vec<Message>,
 }
@@ -42,26 +44,30 @@ pub(crate) struct Delivery {
 #[derive(Default)]
 pub(crate) struct Mailbox {
     epoch: Epoch,
-    /// By the index of the step and the sender.
-    messages: BTreeMap<(u32, ShardId), Vec<Message>>,
+    /// By the round and the shard that sent them.
+    messages: BTreeMap<(Round, ShardId), Vec<Message>>,
 }
 
 impl Mailbox {
-    pub fn add_delivery(&mut self, Delivery { step: (epoch, index), sender, messages }: Delivery) {
+    pub fn add_delivery(&mut self, Delivery { epoch, round, sender, messages }: Delivery) {
         if epoch > self.epoch {
             *self = Self { epoch, ..Self::default() };
         }
         if epoch == self.epoch {
-            self.messages.insert((index, sender), messages);
+            self.messages.insert((round, sender), messages);
         }
     }
 
-    /// The input of `step`. `None` if a batch was delivered to another leader of the shard.
-    pub fn take_messages(&mut self, step: StepId, batches: Vec<(ShardId, Batch)>) -> Option<Vec<(ShardId, Bytes)>> {
-        let ((epoch, index), mut input) = (step, Vec::new());
+    /// The input of a step. `None` if a batch was delivered to another leader of the shard.
+    pub fn take_messages(&mut self, epoch: Epoch, batches: Vec<(ShardId, Batch)>) -> Option<Vec<(ShardId, Bytes)>> {
+        let mut input = Vec::new();
         for (sender, batch) in batches {
-            let take_delivery = || (epoch == self.epoch).then(|| self.messages.remove(&(index - 1, sender)))?;
-            input.extend(batch.or_else(take_delivery)?.into_iter().map(|Message(message)| (sender, message)));
+            let messages = match batch {
+                Batch::Relayed(messages) => messages,
+                Batch::Delivered(round) if epoch == self.epoch => self.messages.remove(&(round, sender))?,
+                Batch::Delivered(_) => return None,
+            };
+            input.extend(messages.into_iter().map(|Message(message)| (sender, message)));
         }
         Some(input)
     }
@@ -71,7 +77,8 @@ impl Merges {
     /// Returns what the topology leader must pass on, by destination.
     pub(super) async fn send_messages(
         &self,
-        step: StepId,
+        epoch: Epoch,
+        round: Round,
         sender: ShardId,
         outbound: Vec<(ShardId, Bytes)>,
     ) -> Vec<(ShardId, Batch)> {
@@ -92,9 +99,10 @@ impl Merges {
             }
             async move {
                 if is_large || shard == sender {
-                    let request = CoordinatorRequest::Deliver(Delivery { step, sender, messages: messages.clone() });
+                    let request =
+                        CoordinatorRequest::Deliver(Delivery { epoch, round, sender, messages: messages.clone() });
                     if let Ok(CoordinatorReply::Accepted) = self.call_shard(shard, request, DELIVERY_TIMEOUT).await {
-                        return (shard, None);
+                        return (shard, Batch::Delivered(round));
                     }
                 }
                 count!("merges.relayed_bytes", if is_relayed(shard) { count_bytes(&messages) } else { 0 });
@@ -102,7 +110,7 @@ impl Merges {
                     "merges.topology_sent_bytes",
                     if sender == ShardId::TOPOLOGY { count_bytes(&messages) } else { 0 }
                 );
-                (shard, Some(messages))
+                (shard, Batch::Relayed(messages))
             }
         };
         join_all(batches.into_iter().map(send_batch)).await

@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use super::Merges;
 use super::delivery::Batch;
 use super::plan::{ComputePool, Interval};
-use crate::shard::command::{Effects, TransactionId};
+use crate::shard::command::{Command, Effects, TransactionId};
 use crate::shard::leader::Leader;
 use crate::transaction::table::Token;
 
@@ -228,6 +228,14 @@ impl JobStep {
 /// Orders the jobs of a site: the topology leader's term, and a sequence within it.
 pub(crate) type Epoch = (u64, u64);
 
+/// One call of [`JobWorker::run_step`] on some shards. Rounds are ordered by their start.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Round {
+    pub step_index: u32,
+    /// False if the topology shard is still in the previous step, and its messages follow in a further round.
+    pub is_last_of_step: bool,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct JobDescription {
     pub id: TransactionId,
@@ -242,7 +250,7 @@ pub(crate) struct JobDescription {
 pub(crate) struct StepRequest {
     pub job: JobDescription,
     pub token: Option<Token>,
-    pub index: u32,
+    pub round: Round,
     /// In the order of their senders.
     pub batches: Vec<(ShardId, Batch)>,
 }
@@ -279,29 +287,31 @@ impl CallCounts {
 /// What a shard keeps between the steps of a job.
 #[derive(Default)]
 pub(crate) struct JobState {
-    /// Steps below this index have started, so a duplicated request is refused.
-    next_index: u32,
-    /// Whether the step before `next_index` has yet to reply.
+    /// The last that has started, so that a duplicated request is refused.
+    round: Option<Round>,
+    /// Whether `round` has yet to reply.
     is_step_running: bool,
     input_bytes: usize,
     worker: Option<Box<dyn JobWorker>>,
+    staged_part_count: u32,
+    /// Those that are not staged.
     pub writes: WriteBatch,
 }
 
 impl Merges {
     pub(crate) async fn run_step(&self, leader: Rc<Leader>, request: StepRequest) -> Result<StepReply, StoreError> {
-        let StepRequest { job, token, index, batches } = request;
+        let StepRequest { job, token, round, batches } = request;
         let token = leader.join_job(job.id, job.epoch, token)?;
         let is_new = leader.update_job(job.id, |state| {
-            let is_new = index >= state.next_index;
-            state.next_index = state.next_index.max(index + 1);
+            let is_new = Some(round) > state.round;
+            state.round = state.round.max(Some(round));
             state.is_step_running |= is_new;
             is_new
         })?;
         if !is_new {
             return Err(StoreError::Aborted);
         }
-        let result = self.execute_step(&leader, &job, index, batches).await;
+        let result = self.execute_step(&leader, &job, round, batches).await;
         leader.update_job(job.id, |state| state.is_step_running = false)?;
         result.map(|(batches, totals)| StepReply { token, batches, totals })
     }
@@ -310,11 +320,11 @@ impl Merges {
         &self,
         leader: &Rc<Leader>,
         job: &JobDescription,
-        index: u32,
+        round: Round,
         batches: Vec<(ShardId, Batch)>,
     ) -> Result<(Vec<(ShardId, Batch)>, JobTotals), StoreError> {
-        let start = leader.runtime.get_monotonic_time();
-        let messages = leader.mailbox.borrow_mut().take_messages((job.epoch, index), batches);
+        let (index, start) = (round.step_index, leader.runtime.get_monotonic_time());
+        let messages = leader.mailbox.borrow_mut().take_messages(job.epoch, batches);
         let (messages, mut totals) = (messages.ok_or(StoreError::Aborted)?, JobTotals::default());
         let mut input_bytes = messages.iter().map(|(_, message)| message.len()).sum();
         let mut worker = match leader.update_job(job.id, |state| state.worker.take())? {
@@ -361,15 +371,28 @@ impl Merges {
             count!("merges.data_work_us", time: totals.work_time);
             count!("merges.data_lock_wait_us", time: step.lock_wait_time);
         }
-        leader.update_job(job.id, |state| {
+        let stage = leader.update_job(job.id, |state| {
             state.worker = Some(worker);
             state.writes.append(step.writes);
+            (state.writes.get_byte_count() > self.shards.options.max_unstaged_bytes).then(|| {
+                state.staged_part_count += 1;
+                Command::Stage {
+                    id: job.id,
+                    part_index: state.staged_part_count - 1,
+                    writes: std::mem::take(&mut state.writes),
+                }
+            })
+        })?;
+        // Nothing waits for it: the `Prepare` follows it in the log.
+        stage.map(|stage| leader.try_propose(stage)).transpose().map_err(|_| {
+            leader.transactions.borrow_mut().abandon(job.id);
+            StoreError::Aborted
         })?;
         // This only starts the recalls. Most have ended when the `Prepare` waits for them.
         if index > 0 && leader.has_leases() {
             leader.recall_leases(job.id, &Effects::default()).now_or_never();
         }
-        Ok((self.send_messages((job.epoch, index), leader.shard, step.outbound).await, totals))
+        Ok((self.send_messages(job.epoch, round, leader.shard, step.outbound).await, totals))
     }
 }
 

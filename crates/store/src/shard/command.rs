@@ -76,4 +76,10 @@ pub(crate) enum Command {
     Import(ImportRequest),
     /// Raises the ceiling and the lease ceiling. 0 instead records that all leases have ended.
     SetLeaseCeiling(u64),
+    /// Writes of a job that precede those of its `Prepare` or `Commit`. The first part replaces those of any other job.
+    Stage {
+        id: TransactionId,
+        part_index: u32,
+        writes: WriteBatch,
+    },
 }

@@ -244,6 +244,7 @@ impl Leader {
             Command::RaiseCeiling(_)
             | Command::SetLeaseCeiling(_)
             | Command::Import(_)
+            | Command::Stage { .. }
             | Command::DeleteSessions(_)
             | Command::Trim { .. } => false,
         };

@@ -14,8 +14,8 @@ use serde::Serialize;
 use crate::replication::log::{decode_items, find_recent_row};
 use crate::shard::command::{Command, Effects, Intent, TransactionId};
 use crate::shard::rows::{
-    INTENT_PREFIX, MARKS_KEY, Marks, STATE_KEY, Series, ShardState, Volume, decode_stored, encode_intent_key,
-    get_volume_interval, load_or_default,
+    INTENT_PREFIX, MARKS_KEY, Marks, STAGED_PREFIX, STATE_KEY, Series, ShardState, Volume, decode_stored,
+    encode_intent_key, encode_staged_key, get_volume_interval, load_or_default,
 };
 use crate::transaction::body::scan_prefix;
 use crate::transaction::session::delete_sessions;
@@ -34,6 +34,13 @@ pub struct AppliedCommit {
     pub writes: Vec<Write>,
 }
 
+/// The writes that a job has logged ahead of its commit.
+pub(crate) struct StagedWrites {
+    pub id: TransactionId,
+    part_count: u32,
+    writes: WriteBatch,
+}
+
 pub(crate) struct Replica {
     site: SiteId,
     pub shard: ShardId,
@@ -41,6 +48,7 @@ pub(crate) struct Replica {
     pub state: ShardState,
     pub marks: Marks,
     pub intents: HashMap<TransactionId, Box<Intent>>,
+    pub staged: Option<StagedWrites>,
     /// The intents that have a decision row.
     committed_intents: HashSet<TransactionId>,
     /// The interval and the value of the volume row that was written last.
@@ -58,6 +66,7 @@ impl Replica {
             state: ShardState::default(),
             marks: Marks::default(),
             intents: HashMap::default(),
+            staged: None,
             committed_intents: HashSet::default(),
             last_volume: None,
             buffer: Vec::new(),
@@ -75,6 +84,28 @@ impl Replica {
         self.intents = scan_prefix(&self.table, INTENT_PREFIX).into_iter().map(decode_intent).collect();
         let committed = self.intents.iter().filter(|&(&id, intent)| self.has_committed(id, intent.proposal.timestamp));
         self.committed_intents = committed.map(|(&id, _)| id).collect();
+        self.staged = None;
+        for (_, value) in scan_prefix(&self.table, STAGED_PREFIX) {
+            probe!("store.staged_writes_loaded");
+            match decode_stored(&value) {
+                Command::Stage { id, writes, .. } => self.add_staged_part(id, writes),
+                command => panic!("a staged row of {} holds {command:?}", self.shard),
+            }
+        }
+    }
+
+    fn add_staged_part(&mut self, id: TransactionId, writes: WriteBatch) {
+        let staged = self.staged.get_or_insert(StagedWrites { id, part_count: 0, writes: WriteBatch::default() });
+        assert_eq!(staged.id, id, "the staged parts of {} belong to two jobs", self.shard);
+        staged.part_count += 1;
+        staged.writes.append(writes);
+    }
+
+    /// Deletes the staged writes if `predicate` holds for their job, and returns them.
+    fn take_staged_writes(&mut self, predicate: impl Fn(TransactionId) -> bool) -> Option<WriteBatch> {
+        let staged = self.staged.take_if(|staged| predicate(staged.id))?;
+        (0..staged.part_count).for_each(|part_index| self.table.delete(encode_staged_key(part_index)));
+        Some(staged.writes)
     }
 
     pub fn apply_entry(&mut self, application: &dyn Application, entry: &Bytes) {
@@ -102,11 +133,17 @@ impl Replica {
                 if is_committed {
                     self.commit_intent(application, id, observer);
                 }
+                self.take_staged_writes(|staged| staged == id);
                 if self.intents.remove(&id).is_some() {
                     self.committed_intents.remove(&id);
                     self.table.delete(encode_intent_key(id));
                 }
                 return;
+            }
+            Command::Stage { id, part_index, writes } => {
+                self.take_staged_writes(|_| part_index == 0);
+                self.table.insert(encode_staged_key(part_index), entry);
+                return self.add_staged_part(id, writes);
             }
             Command::Import(request) => self.apply_import(application, request),
             Command::RaiseCeiling(ceiling) => self.state.ceiling = self.state.ceiling.max(ceiling),
@@ -148,9 +185,14 @@ impl Replica {
         application: &dyn Application,
         id: TransactionId,
         timestamp: u64,
-        Effects { writes, items, clock_lead, .. }: Effects,
+        Effects { mut writes, items, clock_lead, .. }: Effects,
         observer: CommitObserver,
     ) {
+        if let Some(mut staged) = self.take_staged_writes(|staged| staged == id) {
+            probe!("store.staged_writes_committed");
+            staged.append(writes);
+            writes = staged;
+        }
         probe!("store.commit_applied" with AppliedCommit {
             site: self.site,
             shard: self.shard,

@@ -10,6 +10,7 @@
 //! | `F5` timestamp / 2^30 | [`Volume`] |
 //! | `F6` client, slot | the last request's sequence and reply |
 //! | `F7`, on the topology shard | [`MergeState`] |
+//! | `F8` part index | the encoded `Command::Stage` |
 //! | `FA` | the session bound (see `session`) |
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
@@ -38,6 +39,7 @@ const DECISION_TAG: u8 = 0xF4;
 const VOLUME_TAG: u8 = 0xF5;
 const SESSION_TAG: u8 = 0xF6;
 pub(crate) const MERGE_STATE_KEY: &[u8] = &[0xF7];
+pub(crate) const STAGED_PREFIX: &[u8] = &[0xF8];
 pub(crate) const SESSION_BOUND_KEY: &[u8] = &[0xFA];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 
@@ -191,6 +193,10 @@ pub(crate) fn get_volume_interval(timestamp: u64) -> u64 {
 
 pub(crate) fn encode_intent_key(id: TransactionId) -> StoreKey {
     StoreKey::default().append(INTENT_PREFIX).append_id(id)
+}
+
+pub(crate) fn encode_staged_key(part_index: u32) -> StoreKey {
+    StoreKey::default().append(STAGED_PREFIX).append(part_index.to_be_bytes())
 }
 
 pub(crate) fn encode_session_key(client: u64, slot: u32) -> StoreKey {

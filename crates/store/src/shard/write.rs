@@ -94,6 +94,10 @@ impl WriteBatch {
         self.0.clear();
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -126,6 +126,12 @@ impl TransactionManager {
         }
         probe!("store.locks_expired" if !expired.is_empty());
         expired.into_iter().for_each(|id| transactions.abandon(id));
+        if let Some(id) = replica.staged.as_ref().map(|staged| staged.id)
+            && !transactions.participants.contains_key(&id)
+        {
+            probe!("store.staged_writes_abandoned");
+            leader.record_outcome(id, false);
+        }
         stalled
     }
 }

@@ -6,19 +6,20 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{Either, join_all, select};
+use futures_util::FutureExt;
+use futures_util::future::{Either, join, join_all, select};
 use pandofs_runtime::codec::encode;
-use pandofs_runtime::count;
+use pandofs_runtime::{count, probe};
 use pandofs_transport::ShardId;
 
 use super::Coordinator;
 use super::poller::Poller;
 use crate::merge::Merges;
 use crate::merge::delivery::Batch;
-use crate::merge::job::{JobDescription, JobTotals, StepRequest};
+use crate::merge::job::{JobDescription, JobTotals, Round, StepReply, StepRequest};
 use crate::merge::poll::{CoordinatorReply, CoordinatorRequest};
 use crate::replication::log::Item;
-use crate::shard::command::Effects;
+use crate::shard::command::{Effects, TransactionId};
 use crate::shard::leader::Leader;
 use crate::shard::rows::{MERGE_STATE_KEY, MergeState};
 use crate::transaction::participant::ParticipantRequest;
@@ -31,6 +32,11 @@ const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often a shard that has not answered a step is asked whether it is running it.
 const STEP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The input of a round, by destination.
+type Mailboxes = BTreeMap<ShardId, Vec<(ShardId, Batch)>>;
+/// `None` if the shard has failed.
+type Replies = Vec<(ShardId, Option<StepReply>)>;
+
 pub(super) struct RunningJob {
     merges: Rc<Merges>,
     leader: Rc<Leader>,
@@ -39,9 +45,8 @@ pub(super) struct RunningJob {
     state: MergeState,
     step_timeout: Duration,
     tokens: BTreeMap<ShardId, Token>,
-    next_index: u32,
-    /// The messages for the next step, by destination.
-    mailboxes: BTreeMap<ShardId, Vec<(ShardId, Batch)>>,
+    /// For each step that has not started.
+    mailboxes: BTreeMap<u32, Mailboxes>,
     result: Result<JobTotals, StoreError>,
 }
 
@@ -75,8 +80,7 @@ impl Coordinator {
             state,
             step_timeout: self.step_timeout,
             tokens,
-            next_index: 0,
-            mailboxes: shards.into_iter().map(|shard| (shard, Vec::new())).collect(),
+            mailboxes: [(0, shards.into_iter().map(|shard| (shard, Vec::new())).collect())].into(),
             result: Ok(JobTotals::default()),
         })
     }
@@ -131,61 +135,87 @@ impl RunningJob {
 
     /// [`Self::finish`] reports a failure.
     pub async fn run_step(&mut self) {
-        let (index, start) = (self.next_index, self.leader.runtime.get_monotonic_time());
-        self.next_index += 1;
-        let mailboxes = std::mem::take(&mut self.mailboxes);
-        let call_shard = async |(shard, batches)| {
-            let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());
-            let request = CoordinatorRequest::Step(StepRequest { job, token, index, batches });
-            let call = pin!(self.merges.call_shard(shard, request, self.step_timeout));
-            match select(call, pin!(self.wait_for_step_loss(shard))).await {
-                Either::Left((reply, _)) => (shard, reply),
-                Either::Right(_) => (shard, Err(StoreError::Aborted)),
+        let Some((step_index, mailboxes)) = self.mailboxes.pop_first() else { return };
+        let start = self.leader.runtime.get_monotonic_time();
+        let work_time = match (self.description.kind, step_index) {
+            (JobKind::Merge, 0) => self.run_first_step(mailboxes).await,
+            _ => {
+                let replies = self.start_round(Round { step_index, is_last_of_step: true }, mailboxes).await;
+                self.record_replies(step_index, replies)
             }
         };
-        let replies = join_all(mailboxes.into_iter().map(call_shard)).await;
+        self.result.iter_mut().for_each(|totals| totals.work_time += work_time);
         let time = self.leader.runtime.get_monotonic_time() - start;
-        match index {
+        count!("merges.slowest_work_us", time: work_time);
+        match step_index {
             _ if self.description.kind == JobKind::Maintenance => {}
             0 => count!("merges.step_0_us", time: time),
             1 => count!("merges.step_1_us", time: time),
             _ => count!("merges.later_steps_us", time: time),
         }
+    }
+
+    /// Step 0 of a merge. If the topology shard is the last to finish it, the others use the time for most of step 1.
+    async fn run_first_step(&mut self, mut mailboxes: Mailboxes) -> Duration {
+        let round = Round { step_index: 0, is_last_of_step: true };
+        let own_mailbox = Mailboxes::from_iter(mailboxes.remove_entry(&ShardId::TOPOLOGY));
+        // In this order, so that the other requests leave before this event loop is busy.
+        let (data_round, own_round) =
+            (pin!(self.start_round(round, mailboxes)), pin!(self.start_round(round, own_mailbox)));
+        let (own_replies, data_time) = match select(data_round, own_round).await {
+            Either::Right((own_replies, data_round)) => (own_replies, self.record_replies(0, data_round.await)),
+            Either::Left((replies, mut own_round)) => {
+                let data_time = self.record_replies(0, replies);
+                match own_round.as_mut().now_or_never() {
+                    Some(own_replies) => (own_replies, data_time),
+                    None => {
+                        let (own_replies, time) = join(own_round, self.run_early_round()).await;
+                        (own_replies, data_time + time)
+                    }
+                }
+            }
+        };
+        data_time.max(self.record_replies(0, own_replies))
+    }
+
+    async fn run_early_round(&mut self) -> Duration {
+        let mailboxes = self.mailboxes.entry(1).or_default().split_off(&ShardId(1));
+        if mailboxes.is_empty() || self.result.is_err() {
+            return Duration::ZERO;
+        }
+        probe!("store.step_overlapped_topology");
+        count!("merges.early_rounds");
+        let replies = self.start_round(Round { step_index: 1, is_last_of_step: false }, mailboxes).await;
+        self.record_replies(1, replies)
+    }
+
+    fn start_round(&self, round: Round, mailboxes: Mailboxes) -> impl Future<Output = Replies> + use<> {
+        join_all(mailboxes.into_iter().map(|(shard, mut batches)| {
+            batches.sort_by_key(|&(sender, _)| sender);
+            let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());
+            self.merges.clone().call_step(shard, StepRequest { job, token, round, batches }, self.step_timeout)
+        }))
+    }
+
+    /// Returns the time for which the slowest shard has worked.
+    fn record_replies(&mut self, step_index: u32, replies: Replies) -> Duration {
         if let Err(error) = self.leader.touch(self.description.id) {
             self.result = Err(error);
         }
         let mut work_time = Duration::ZERO;
         for (shard, reply) in replies {
-            let Ok(CoordinatorReply::Step(Some(reply))) = reply else {
+            let Some(StepReply { token, batches, totals }) = reply else {
                 self.result = Err(StoreError::Aborted);
                 continue;
             };
-            self.tokens.insert(shard, reply.token);
-            if let Ok(totals) = &mut self.result {
-                totals.call_counts.add_all(&reply.totals.call_counts);
-            }
-            work_time = work_time.max(reply.totals.work_time);
-            for (destination, batch) in reply.batches {
-                self.mailboxes.entry(destination).or_default().push((shard, batch));
+            self.tokens.insert(shard, token);
+            self.result.iter_mut().for_each(|sum| sum.call_counts.add_all(&totals.call_counts));
+            work_time = work_time.max(totals.work_time);
+            for (destination, batch) in batches {
+                self.mailboxes.entry(step_index + 1).or_default().entry(destination).or_default().push((shard, batch));
             }
         }
-        count!("merges.slowest_work_us", time: work_time);
-        self.result.iter_mut().for_each(|totals| totals.work_time += work_time);
-    }
-
-    /// Returns if the request or the reply of the current step on `shard` was lost. `step_timeout` has to allow for the
-    /// slowest step, so waiting for it would stop all merges for up to [`MAX_STEP_TIMEOUT`] after the network has healed.
-    async fn wait_for_step_loss(&self, shard: ShardId) {
-        self.leader.runtime.sleep(STEP_CHECK_INTERVAL).await;
-        loop {
-            let request = CoordinatorRequest::IsStepRunning(self.description.id);
-            let reply = self.merges.call_shard(shard, request, STEP_CHECK_INTERVAL).await;
-            // The reply of a step that has just ended can still be in transit.
-            self.leader.runtime.sleep(STEP_CHECK_INTERVAL).await;
-            if matches!(reply, Ok(CoordinatorReply::IsStepRunning(false))) {
-                return;
-            }
-        }
+        work_time
     }
 
     async fn commit(&self) -> Result<(), StoreError> {
@@ -214,6 +244,36 @@ impl RunningJob {
             count!("merges.apply_us", time: runtime.get_monotonic_time() - prepared_at);
         }
         Ok(())
+    }
+}
+
+impl Merges {
+    async fn call_step(
+        self: Rc<Self>,
+        shard: ShardId,
+        request: StepRequest,
+        timeout: Duration,
+    ) -> (ShardId, Option<StepReply>) {
+        let loss = pin!(self.wait_for_step_loss(shard, request.job.id));
+        match select(pin!(self.call_shard(shard, CoordinatorRequest::Step(request), timeout)), loss).await {
+            Either::Left((Ok(CoordinatorReply::Step(reply)), _)) => (shard, reply),
+            _ => (shard, None),
+        }
+    }
+
+    /// Returns if the request or the reply of the current step on `shard` was lost. The step's timeout has to allow for the
+    /// slowest step, so waiting for it would stop all merges for up to [`MAX_STEP_TIMEOUT`] after the network has healed.
+    async fn wait_for_step_loss(&self, shard: ShardId, id: TransactionId) {
+        let runtime = &self.shards.router.runtime;
+        runtime.sleep(STEP_CHECK_INTERVAL).await;
+        loop {
+            let reply = self.call_shard(shard, CoordinatorRequest::IsStepRunning(id), STEP_CHECK_INTERVAL).await;
+            // The reply of a step that has just ended can still be in transit.
+            runtime.sleep(STEP_CHECK_INTERVAL).await;
+            if matches!(reply, Ok(CoordinatorReply::IsStepRunning(false))) {
+                return;
+            }
+        }
     }
 }
 

@@ -96,7 +96,10 @@ impl SimulatedCluster {
         cluster.wait_for_voters().await;
         cluster.wait_for_leaders().await;
         let sites = cluster.layout.list_sites().filter(|&site| !cluster.layout.is_added_site(site));
-        wait_for_verification(&cluster.administrator, sites).await;
+        // No peer answers a single site before an import.
+        if sites.clone().count() > 1 {
+            wait_for_verification(&cluster.administrator, sites).await;
+        }
         cluster
     }
 

@@ -13,7 +13,7 @@ use pandofs_runtime::probe::set_observer;
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::SimulatedCluster;
 use pandofs_store::AppliedCommit;
-use pandofs_transport::SiteId;
+use pandofs_transport::{Service, SiteId};
 
 use crate::collection::assert_collected;
 use crate::session::{Session, to_bytes, to_text};
@@ -360,6 +360,48 @@ fn large_union_separates_without_moving_an_entry() {
                     .all(|index| ["new", "renamed"].iter().all(|path| tree.contains_key(&format!("{path}/{index}"))))
             );
             assert_eq!(r.list_conflicts().await, []);
+        });
+    }
+}
+
+#[test]
+fn lookups_and_creates_in_a_union_take_as_many_messages_as_in_another_directory() {
+    const FILE_COUNT: usize = 200;
+    for split_threshold in [100, 4000] {
+        run_test(14, split_threshold, async |cluster, sessions| {
+            let ordinary = sessions[0].make_directory(ROOT, "ordinary").await.unwrap();
+            for site in [Q, R] {
+                cluster.pull_operations(site, &[P]).await;
+            }
+            for (site_index, session) in sessions.iter().enumerate() {
+                for directory in [ordinary, session.make_directory(ROOT, "united").await.unwrap()] {
+                    for index in 0..FILE_COUNT {
+                        session.create_file(directory, &format!("{site_index}-{index}"), "").await.unwrap();
+                    }
+                }
+            }
+            merge_sites(cluster).await;
+            isolate_sites(&cluster.simulation);
+            let (session, mut counts) = (&sessions[1], Vec::new());
+            for directory in [ordinary, session.look_up(ROOT, "united").await.unwrap()] {
+                for is_lookup in [true, false] {
+                    // The messages of the previous calls must have ended.
+                    cluster.simulation.sleep(Duration::from_secs(30)).await;
+                    cluster.simulation.take_message_counts();
+                    for index in 0..FILE_COUNT {
+                        match is_lookup {
+                            true => session.look_up(directory, &format!("{}-{index}", index % 3)).await.unwrap(),
+                            false => session.create_file(directory, &format!("new-{index}"), "").await.unwrap(),
+                        };
+                    }
+                    counts.push(cluster.simulation.take_message_counts());
+                }
+            }
+            let services = [Service::Namespace, Service::Transaction];
+            let totals = counts.iter().map(|each| services.iter().filter_map(|service| each.get(service)).sum::<u64>());
+            let totals = Vec::from_iter(totals);
+            let (ordinary, united) = totals.split_at(2);
+            assert!(united.iter().zip(ordinary).all(|(united, ordinary)| united * 10 <= ordinary * 12), "{counts:?}");
         });
     }
 }

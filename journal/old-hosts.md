@@ -13,8 +13,7 @@ With [`default_permissions`](permissions.md), most denials and outages end a cal
 | The site fails between the permission check and the lookup | `ENOMEM` | Deferring `EIO` likewise: `mkdir` sends no further request, and would report a name that may be gone. `EINTR`: programs repeat it without end. |
 
 A recall used to remove the dentry of a directory, with the same effects. Uniting a directory recalls its name and leaves it
-in place, so `getcwd` failed inside it. Such a name is now left to expire, which delays the writer or the merge by up to 170 ms.
-A recall that said whether the name changes would avoid that.
+in place, so `getcwd` failed inside it. Such a name is now [expired instead](mount-requests.md#recalls).
 
 ## Without `/proc/TID/syscall`
 
@@ -28,13 +27,22 @@ On Linux 4.18 the read waits for a lock that `execve` holds while it waits for t
 | Splice unless another thread is using one of the two locks that the splice needs | Built. The history checker then found a `rename` with `ESTALE`. |
 | And unless the thread has just walked through the directory | Built. It then found a `mkdir`, probably beside a thread that renames less often than every 50 ms. |
 | And a thread that has renamed counts for 5 s, while it exists | Built. Seven runs of 7 minutes found two more, below. |
-| And that thread counts for 60 s, and nothing is spliced after the mount's own `ESTALE` | Chosen. A race with a thread's first `rename` remains. |
+| And that thread counts for 60 s, and nothing is spliced after the mount's own `ESTALE` | Built. A race with a thread's first `rename` remained, and one of six history runs of 30 minutes found it. |
+| The mount's own thread splices, under a temporary name, while the user's lookup waits | Chosen, in place of all of those guesses |
 
 In one of those two, a `mkdir` followed an outage of 7 s, in which other threads had waited inside their renames. In the other, a
 `rename` used its one repetition because its target was replaced, and then had to splice the replacement.
 
 The first `rename` named the moved directory both by a descriptor and by its new name. The permission check of its second attempt
 looked like the request that confirms a splice.
+
+Each guess tried to predict a `trylock` in the kernel. The way out is that a splice within one parent takes no lock, and that a failure
+of the mount's own lookup harms nobody. If the user's call holds the new parent's lock, the mount's thread blocks, which
+`/proc/TID/status` shows, and the user gets an alias after 3 ms. That thread has its own descriptor table: otherwise a killed mount could
+not close `/dev/fuse` while the thread waits for one of its own requests.
+
+The second cause had nothing to do with splices: a `rename` whose target was replaced during both attempts. The second attempt now finds an
+alias, which the kernel may mark as deleted, and so needs no expected inode. Directed tests reproduce both within seconds on the earlier build.
 
 ## glibc 2.28
 

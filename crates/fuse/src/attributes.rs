@@ -20,9 +20,6 @@ impl Context {
             Some(attributes) => Attributes { inode, ..attributes },
             None => self.client.get_attributes(inode).await?,
         };
-        if attributes.kind == FileKind::Directory {
-            self.record_walk(inode);
-        }
         Ok(self.create_attribute_reply(node.0, attributes))
     }
 

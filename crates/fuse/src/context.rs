@@ -19,7 +19,7 @@ use crate::page_notifications::PageNotifications;
 use crate::page_versions::PageVersions;
 use crate::processes::Processes;
 use crate::revalidation::Denials;
-use crate::splices::{LockUses, Walks};
+use crate::splices::Splices;
 
 pub(crate) struct MountState {
     pub client: Client,
@@ -31,8 +31,7 @@ pub(crate) struct MountState {
     pub interrupts: Interrupts,
     pub last_lookups: LastLookups,
     pub denials: Denials,
-    pub lock_uses: LockUses,
-    pub walks: Walks,
+    pub splices: Splices,
     pub nodes: RefCell<NodeTable>,
     pub page_versions: RefCell<PageVersions>,
 }
@@ -48,7 +47,12 @@ pub(crate) struct Context {
 }
 
 impl MountState {
-    pub fn new(client: Client, page_notifications: PageNotifications, kernel_cache: Rc<KernelCache>) -> Rc<Self> {
+    pub fn new(
+        client: Client,
+        page_notifications: PageNotifications,
+        kernel_cache: Rc<KernelCache>,
+        splices: Splices,
+    ) -> Rc<Self> {
         let mount = Rc::new(Self {
             client,
             page_notifications: Arc::new(page_notifications),
@@ -59,8 +63,7 @@ impl MountState {
             interrupts: Interrupts::default(),
             last_lookups: LastLookups::default(),
             denials: Denials::default(),
-            lock_uses: LockUses::default(),
-            walks: Walks::default(),
+            splices,
             nodes: RefCell::default(),
             page_versions: RefCell::default(),
         });

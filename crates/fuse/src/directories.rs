@@ -67,7 +67,6 @@ impl OpenDirectory {
 impl Context {
     pub async fn open_directory(self, node: INodeNo) -> Result<Registration, Failure> {
         let inode = self.resolve_node(node);
-        self.end_walk();
         self.client.check_access(inode, AccessMask::READ).await?;
         let directory = OpenDirectory {
             inode,

@@ -19,8 +19,7 @@ impl Context {
         mode: u16,
         flags: OpenFlags,
     ) -> Result<(TimedAttributes, Registration), Failure> {
-        let file =
-            self.client.create_and_open(self.resolve_locked_node(parent), &name, mode, to_open_options(flags)).await?;
+        let file = self.client.create_and_open(self.resolve_node(parent), &name, mode, to_open_options(flags)).await?;
         let (inode, content_id) = (file.get_known_attributes().inode, file.get_content_id());
         let node = self.mount.file_nodes.select_node(inode, |other| other.get_content_id() == content_id);
         let file = self.attach_file(file, node, flags).await;
@@ -39,7 +38,7 @@ impl Context {
         mode: u16,
         device: u32,
     ) -> Result<TimedAttributes, Failure> {
-        let directory = self.resolve_locked_node(parent);
+        let directory = self.resolve_node(parent);
         let attributes = match kind {
             FileKind::Regular => self.client.create_file(directory, &name, mode, b"").await?,
             kind => self.client.create_special_file(directory, &name, mode, kind, device.into()).await?,
@@ -53,7 +52,6 @@ impl Context {
         name: Bytes,
         mode: u16,
     ) -> Result<DeferredValue<TimedAttributes>, Failure> {
-        self.resolve_locked_node(parent);
         let create_directory = async |context: &Self, parent, name: Bytes| {
             Ok(context.client.create_directory(parent, &name, mode).await?)
         };
@@ -66,18 +64,17 @@ impl Context {
         name: Bytes,
         target: &[u8],
     ) -> Result<TimedAttributes, Failure> {
-        let attributes = self.client.create_symlink(self.resolve_locked_node(parent), &name, target).await?;
+        let attributes = self.client.create_symlink(self.resolve_node(parent), &name, target).await?;
         Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes, self.thread_id))
     }
 
     pub async fn create_link(&self, node: INodeNo, parent: INodeNo, name: Bytes) -> Result<TimedAttributes, Failure> {
-        let attributes =
-            self.client.create_link(self.resolve_node(node), self.resolve_locked_node(parent), &name).await?;
+        let attributes = self.client.create_link(self.resolve_node(node), self.resolve_node(parent), &name).await?;
         Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes, self.thread_id))
     }
 
     pub async fn remove_file(&self, parent: INodeNo, name: &[u8]) -> Result<(), Failure> {
-        let parent = self.resolve_locked_node(parent);
+        let parent = self.resolve_node(parent);
         self.client.remove_file(parent, name).await?;
         self.mount.kernel_cache.forget_dentry(parent, name);
         Ok(())
@@ -86,7 +83,7 @@ impl Context {
     pub async fn remove_directory(&self, parent: INodeNo, name: Bytes) -> Result<(), Failure> {
         let location = (parent.0, name.clone());
         let (removed_nodes, expected) = (self.list_removed_nodes(&location), self.find_resolved_directory(&location));
-        let parent = self.resolve_locked_node(parent);
+        let parent = self.resolve_node(parent);
         self.check_resolution(&location, self.client.remove_expected_directory(parent, &name, expected).await)?;
         self.mount.kernel_cache.forget_dentry(parent, &name);
         self.mount.nodes.borrow_mut().mark_dead(&removed_nodes);
@@ -102,9 +99,7 @@ impl Context {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL.into());
         }
-        let [source_parent, target_parent] = [source.0, target.0].map(|node| self.resolve_locked_node(INodeNo(node)));
-        let record_mutex = || (source.0 != target.0).then(|| self.record_rename_mutex());
-        record_mutex();
+        let [source_parent, target_parent] = [source.0, target.0].map(|node| self.resolve_node(INodeNo(node)));
         let rename = Rename {
             source_parent,
             source_name: source.1.clone(),
@@ -119,7 +114,6 @@ impl Context {
         kernel_cache
             .move_dentry((source_parent, &source.1), (target_parent, target.clone()), &self.client, self.thread_id)
             .await;
-        record_mutex();
         Ok(Box::new(move || {
             let mut nodes = self.mount.nodes.borrow_mut();
             nodes.mark_dead(&replaced_nodes);
@@ -132,7 +126,7 @@ impl Context {
         if result == Err(NamespaceError::StaleInode.into()) {
             let mut nodes = self.mount.nodes.borrow_mut();
             nodes.clear_location(location);
-            nodes.suspend_splices(self.client.get_runtime().get_monotonic_time());
+            self.mount.last_lookups.record_stale_name(self.thread_id, nodes.get_inode(location.0), location.1.clone());
         }
         result
     }

@@ -35,6 +35,7 @@ mod reply;
 mod revalidation;
 mod splices;
 mod timeouts;
+mod walker;
 mod xattrs;
 
 pub use control::{IncompleteEntry, LastCompleteVersion, MountControl, ReplicationError, SubtreeConflicts};

@@ -5,11 +5,12 @@
 //! sends the `rename`, which fails. A mount cannot tell which system call a lookup belongs to, so the alias must be
 //! harmless for all others: see [`crate::nodes`].
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use fuser::INodeNo;
 use pandofs_client::{Attributes, FileKind, Inode};
+use pandofs_runtime::HashMap;
 
 use crate::context::Context;
 use crate::errno::Failure;
@@ -19,6 +20,8 @@ use crate::timeouts::TimedAttributes;
 
 /// A collision between two threads only hides a race.
 const SLOT_COUNT: usize = 1 << 14;
+/// Only a repetition that ends before the name leaves its entry behind.
+const MAX_STALE_NAME_COUNT: usize = 1024;
 
 #[derive(Clone)]
 pub(crate) struct Lookup {
@@ -31,45 +34,61 @@ pub(crate) struct Lookup {
     source: Option<(Inode, Bytes, Inode)>,
     /// Whether `source` had the same inode, and no longer has.
     has_moved: bool,
+    /// Whether the system call is being repeated because it has found another directory at this name.
+    is_repetition: bool,
 }
 
-/// The last request of each thread, if that was a lookup.
-pub(crate) struct LastLookups(Box<[Cell<Option<Lookup>>]>);
+pub(crate) struct LastLookups {
+    /// The last request of each thread, if that was a lookup.
+    slots: Box<[Cell<Option<Lookup>>]>,
+    /// By thread: the parent and the name for which its system call has failed with `ESTALE`.
+    stale_names: RefCell<HashMap<u32, (Inode, Bytes)>>,
+}
 
 impl Default for LastLookups {
     fn default() -> Self {
-        Self((0..SLOT_COUNT).map(|_| Cell::new(None)).collect())
+        Self { slots: (0..SLOT_COUNT).map(|_| Cell::new(None)).collect(), stale_names: RefCell::default() }
     }
 }
 
 impl LastLookups {
     pub fn take_lookup(&self, thread_id: u32) -> Option<Lookup> {
-        self.0[thread_id as usize % SLOT_COUNT].take().filter(|lookup| lookup.thread_id == thread_id)
+        self.slots[thread_id as usize % SLOT_COUNT].take().filter(|lookup| lookup.thread_id == thread_id)
     }
 
-    fn has_moved(&self, thread_id: u32) -> bool {
-        let lookup = self.take_lookup(thread_id);
-        let has_moved = lookup.as_ref().is_some_and(|lookup| lookup.has_moved);
-        lookup.into_iter().for_each(|lookup| self.record_lookup(lookup));
-        has_moved
+    pub fn record_stale_name(&self, thread_id: u32, parent: Inode, name: Bytes) {
+        let mut stale_names = self.stale_names.borrow_mut();
+        if stale_names.len() >= MAX_STALE_NAME_COUNT {
+            stale_names.clear();
+        }
+        stale_names.insert(thread_id, (parent, name));
+    }
+
+    fn take_stale_name(&self, thread_id: u32, parent: Inode, name: &Bytes) -> bool {
+        let mut stale_names = self.stale_names.borrow_mut();
+        stale_names.get(&thread_id).is_some_and(|stale| (stale.0, &stale.1) == (parent, name))
+            && stale_names.remove(&thread_id).is_some()
+    }
+
+    /// Whether the last lookup of `thread_id`, which has found a file of `kind`, must return an alias.
+    fn needs_alias(&self, thread_id: u32, kind: FileKind) -> bool {
+        let Some(lookup) = self.take_lookup(thread_id) else { return false };
+        let needs_alias = lookup.has_moved || lookup.is_repetition && kind == FileKind::Directory;
+        self.record_lookup(lookup);
+        needs_alias
     }
 
     fn record_lookup(&self, lookup: Lookup) {
-        self.0[lookup.thread_id as usize % SLOT_COUNT].set(Some(lookup));
+        self.slots[lookup.thread_id as usize % SLOT_COUNT].set(Some(lookup));
     }
 }
 
 impl Context {
     /// The inode of a node that this request names.
     pub fn resolve_node(&self, INodeNo(id): INodeNo) -> Inode {
-        let mut nodes = self.mount.nodes.borrow_mut();
-        let inode = self.mount.file_nodes.find_inode(id).unwrap_or_else(|| nodes.get_inode(id));
         self.request.mark_busy(id);
         self.request.record_caller(self.thread_id);
-        if self.previous_lookup.as_ref().is_some_and(|previous| previous.inode == Some(inode)) {
-            nodes.confirm_splice(id, self.thread_id);
-        }
-        inode
+        self.mount.file_nodes.find_inode(id).unwrap_or_else(|| self.mount.nodes.borrow().get_inode(id))
     }
 
     /// For a request that the kernel can send between the lookups of a system call and its main request.
@@ -83,9 +102,11 @@ impl Context {
         self.mount.nodes.borrow().list_resolved_nodes(location, looked_up)
     }
 
-    /// The directory that this system call has found at `location`, by a lookup or else in the kernel's cache.
+    /// The directory that this system call has found at `location`, by a lookup or else in the kernel's cache. `None` for
+    /// a repetition, which has found an alias.
     pub fn find_resolved_directory(&self, location: &Location) -> Option<Inode> {
         match self.find_own_lookup(location) {
+            Some(Lookup { is_repetition: true, .. }) => None,
             Some(lookup) => lookup.inode.filter(|&inode| self.mount.nodes.borrow().has_node(inode)),
             None => self.mount.nodes.borrow().find_live_node(location).map(|(_, inode)| inode),
         }
@@ -106,20 +127,16 @@ impl Context {
         let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
         let rename_count = mount.nodes.borrow().get_rename_count();
         let attributes = mount.follow_lookup(thread_id, find_entry(&self, parent_inode, name.clone()).await?).await?;
-        let old_parent = mount.nodes.borrow().find_parent(attributes.inode).filter(|&node| node != parent.0);
-        let needs_alias = mount.last_lookups.has_moved(thread_id)
-            || old_parent.is_some_and(|node| self.is_splice_unsafe(attributes.inode, node));
+        let needs_alias = mount.last_lookups.needs_alias(thread_id, attributes.kind);
+        if attributes.kind == FileKind::Directory && !needs_alias {
+            mount.splice_directory(attributes.inode, parent.0, rename_count).await;
+        }
         Ok(Box::new(move || {
             let (mut nodes, location) = (mount.nodes.borrow_mut(), (parent.0, name));
             let node = if attributes.kind == FileKind::Directory {
-                let found = FoundDirectory {
-                    inode: attributes.inode,
-                    location: location.clone(),
-                    thread_id,
-                    rename_count,
-                    needs_alias,
-                };
-                nodes.record_lookup(found, mount.client.get_runtime().get_monotonic_time())
+                let found =
+                    FoundDirectory { inode: attributes.inode, location: location.clone(), rename_count, needs_alias };
+                nodes.record_lookup(found)
             } else {
                 nodes.clear_location(&location);
                 if needs_alias {
@@ -137,6 +154,11 @@ impl Context {
         let (thread_id, result) = (self.thread_id, self.client.lookup_component(parent, &name).await);
         let inode = result.as_ref().ok().map(|attributes| attributes.inode);
         // After a revalidation that fails or finds another inode, the kernel looks the same name up again.
+        let is_repetition = self.mount.last_lookups.take_stale_name(thread_id, parent, &name)
+            || self
+                .previous_lookup
+                .as_ref()
+                .is_some_and(|previous| previous.is_repetition && (previous.parent, &previous.name) == (parent, &name));
         let source = match self.previous_lookup.clone() {
             Some(previous) if (previous.parent, &previous.name) == (parent, &name) => previous.source,
             previous => previous.and_then(|previous| Some((previous.parent, previous.name, previous.inode?))),
@@ -154,7 +176,15 @@ impl Context {
             }
             _ => false,
         };
-        self.mount.last_lookups.record_lookup(Lookup { thread_id, parent, name, inode, source, has_moved });
+        self.mount.last_lookups.record_lookup(Lookup {
+            thread_id,
+            parent,
+            name,
+            inode,
+            source,
+            has_moved,
+            is_repetition,
+        });
         Ok(result?)
     }
 }

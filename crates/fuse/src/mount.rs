@@ -20,6 +20,8 @@ use crate::kernel_cache::KernelCache;
 use crate::notifications::Notifications;
 use crate::page_notifications::PageNotifications;
 use crate::read_ahead::raise_read_ahead;
+use crate::splices::Splices;
+use crate::walker::Walker;
 
 /// How long a detached mount keeps serving the processes that still use it.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +54,8 @@ pub async fn serve_mount(
     on_mounted: impl FnOnce() -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let walker = Walker::start(std::path::absolute(mountpoint)?)
+        .inspect_err(|error| tracing::warn!("`getcwd` will not follow the moves of other mounts: {error}"));
     // The kernel bounds the queue: it has one request per blocked thread, and a limited number in the background.
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel::<Job>();
     let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client, flags))?;
@@ -64,7 +68,7 @@ pub async fn serve_mount(
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(move |key| kernel_cache.recall_key(key)));
     }
     let page_notifications = PageNotifications::new(session.notifier(), session.as_fd().try_clone_to_owned()?);
-    let state = MountState::new(client, page_notifications, kernel_cache);
+    let state = MountState::new(client, page_notifications, kernel_cache, Splices::new(walker.ok()));
 
     let (result_sender, mut session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse".into()).spawn(move || result_sender.send(session.run()))?;

@@ -47,6 +47,9 @@ impl Denials {
 impl Context {
     pub async fn serve_lookup(self, parent: INodeNo, name: Bytes) -> Result<DeferredValue<TimedAttributes>, Failure> {
         let (mount, thread_id, location) = (self.mount.clone(), self.thread_id, (parent.0, name.clone()));
+        if mount.splices.is_walker(thread_id) {
+            return Box::pin(self.serve_walker_lookup(location)).await;
+        }
         let result = self.create_entry_reply(parent, name, Context::look_up_name).await;
         let Some((node, inode)) = mount.nodes.borrow().find_live_node(&location) else { return result };
         let result = match result {

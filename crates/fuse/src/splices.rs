@@ -1,106 +1,136 @@
-//! Predicts whether the kernel can splice the dentry of a moved directory: see [`crate::nodes`].
+//! Moves the dentry of a directory that another mount has moved: see [`crate::nodes`].
 //!
-//! A splice only tries to take the mount's rename mutex and the lock of the old parent. If that fails, most system calls
-//! are repeated, but `mkdir`, `mknod`, `link`, `symlink` and `bind` return `ESTALE`. FUSE does not tell which call a lookup
-//! belongs to, so no splice is tried while another thread is using one of the two locks.
-//!
-//! A `rename` holds the mutex during its own lookups, so its splice always fails. The mount notices that because the next
-//! request is not on the directory. But it is if a path of the call starts there or leads through it. So no splice is tried
-//! either if the thread may just have walked through the directory.
+//! A splice into another parent only tries to take the mount's rename mutex and the lock of the old parent. If that fails,
+//! the lookup fails with `ESTALE`, which the kernel retries at most once, and never for `mkdir` or `link`. So no reply to a
+//! user may ask for such a splice. While the user's lookup waits, the mount's own [`Walker`] looks the directory up under a
+//! temporary name in the new parent. If that succeeds, the user's lookup only renames the dentry within its parent, which
+//! cannot fail. Otherwise it gets an alias.
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
-use std::path::Path;
+use std::cell::{Cell, RefCell};
+use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
-use fuser::INodeNo;
+use bytes::Bytes;
+use fuser::Errno;
 use pandofs_client::Inode;
-use pandofs_runtime::HashMap;
+use tokio::sync::Mutex;
 
-use crate::context::Context;
-use crate::nodes::NodeId;
+use crate::context::{Context, MountState};
+use crate::errno::Failure;
+use crate::nodes::{Location, NodeId};
+use crate::reply::DeferredValue;
+use crate::timeouts::TimedAttributes;
+use crate::walker::Walker;
 
-/// Stands for the rename mutex. No node has this id.
-const RENAME_MUTEX: NodeId = 0;
-/// The kernel takes a lock before it sends the request, so a thread that has just released one is expected to have it again.
-const REUSE_TIME: Duration = Duration::from_millis(50);
-/// The same for a thread that has released the rename mutex and still exists. In an outage, its next `rename` can hold the
-/// mutex for many seconds before that request arrives.
-const RENAME_REUSE_TIME: Duration = Duration::from_secs(60);
-const MAX_LOCK_USER_COUNT: usize = 8;
-/// The time from a permission check to a lookup of the same system call, on a busy machine.
-const WALK_TIME: Duration = Duration::from_millis(250);
-const MIN_PRUNED_COUNT: usize = 1024;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A walker that is blocked at this many polls in a row waits for a lock, which the user's own call probably holds.
+const BLOCKED_POLL_COUNT: u32 = 3;
+/// For a site that does not answer.
+const WALK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A walk costs a few milliseconds, so a mount makes one in this time, after a burst of [`MAX_BURST_COUNT`].
+const WALK_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_BURST_COUNT: u32 = 32;
 
-/// The threads that have last held each of the kernel's directory locks for writing, and when, from the oldest.
-#[derive(Default)]
-pub(crate) struct LockUses(RefCell<HashMap<NodeId, VecDeque<(u32, Duration)>>>);
+struct Splice {
+    node: NodeId,
+    /// With the temporary name.
+    location: Location,
+    /// Whether the walker has been sent `node`.
+    is_answered: bool,
+}
 
-impl LockUses {
-    fn record_use(&self, lock: NodeId, thread_id: u32, now: Duration) {
-        let mut uses = self.0.borrow_mut();
-        if uses.len() >= uses.capacity().max(MIN_PRUNED_COUNT) {
-            uses.retain(|&lock, users| users.back().is_some_and(|(_, time)| *time + get_reuse_time(lock) > now));
+pub(crate) struct Splices {
+    /// `None` if the thread could not be started.
+    walker: Option<Walker>,
+    /// Held during a splice. It has the result of a walk that was given up, until that has ended.
+    abandoned_walk: Mutex<Option<Receiver<bool>>>,
+    current: RefCell<Option<Splice>>,
+    /// When a leaky bucket of walks is empty.
+    idle_time: Cell<Duration>,
+}
+
+impl Splices {
+    pub fn new(walker: Option<Walker>) -> Self {
+        Self { walker, abandoned_walk: Mutex::default(), current: RefCell::default(), idle_time: Cell::default() }
+    }
+
+    pub fn is_walker(&self, thread_id: u32) -> bool {
+        self.walker.as_ref().is_some_and(|walker| walker.thread_id == thread_id)
+    }
+
+    fn admit_walk(&self, now: Duration) -> bool {
+        let idle_time = self.idle_time.get().max(now) + WALK_INTERVAL;
+        let is_admitted = idle_time <= now + WALK_INTERVAL * MAX_BURST_COUNT;
+        self.idle_time.update(|previous| if is_admitted { idle_time } else { previous });
+        is_admitted
+    }
+}
+
+impl MountState {
+    /// Tries to move the dentry of `directory` into `parent`, if the kernel has it in another one. `rename_count` is that
+    /// of the node table before `directory` was found there.
+    pub async fn splice_directory(&self, directory: Inode, parent: NodeId, rename_count: u64) {
+        let (splices, runtime) = (&self.splices, self.client.get_runtime());
+        let find_node = || self.nodes.borrow().find_moved_node(directory, parent, rename_count);
+        let Some(walker) = splices.walker.as_ref().filter(|_| find_node().is_some()) else { return };
+        if !splices.admit_walk(runtime.get_monotonic_time()) {
+            return;
         }
-        let users = uses.entry(lock).or_default();
-        users.retain(|(user, _)| *user != thread_id);
-        users.drain(..users.len().saturating_sub(MAX_LOCK_USER_COUNT - 1));
-        users.push_back((thread_id, now));
-    }
+        let deadline = runtime.get_monotonic_time() + WALK_TIMEOUT;
+        let Ok(mut abandoned_walk) = runtime.run_with_timeout(WALK_TIMEOUT, splices.abandoned_walk.lock()).await else {
+            return;
+        };
+        abandoned_walk.take_if(|result| result.try_recv() != Err(TryRecvError::Empty));
+        let (None, Some(node)) = (&*abandoned_walk, find_node()) else { return };
+        let Some(mut names) = self.nodes.borrow().list_path_names(parent, node) else { return };
 
-    fn is_contended(&self, lock: NodeId, thread_id: u32, now: Duration) -> bool {
-        let uses = self.0.borrow();
-        uses.get(&lock).into_iter().flatten().filter(|(user, _)| *user != thread_id).any(|&(user, time)| {
-            time + REUSE_TIME > now || time + get_reuse_time(lock) > now && Path::new(&format!("/proc/{user}")).exists()
-        })
+        let location = (parent, Bytes::from(format!(".pandofs-moving-{:x}", runtime.generate_random())));
+        names.push(location.1.clone());
+        splices.current.replace(Some(Splice { node, location: location.clone(), is_answered: false }));
+        let (result, mut blocked_count) = (walker.start_walk(names), 0);
+        let is_spliced = loop {
+            runtime.sleep(POLL_INTERVAL).await;
+            if let Ok(is_spliced) = result.try_recv() {
+                break is_spliced;
+            }
+            blocked_count = if walker.is_blocked() { blocked_count + 1 } else { 0 };
+            if blocked_count == BLOCKED_POLL_COUNT || runtime.get_monotonic_time() > deadline {
+                *abandoned_walk = Some(result);
+                break false;
+            }
+        };
+        if splices.current.take().is_some_and(|splice| splice.is_answered) && is_spliced {
+            self.nodes.borrow_mut().finish_splice(node, location);
+        }
     }
 }
-
-fn get_reuse_time(lock: NodeId) -> Duration {
-    if lock == RENAME_MUTEX { RENAME_REUSE_TIME } else { WALK_TIME }
-}
-
-/// The directories whose attributes each thread has asked for since it last changed or opened one, and when.
-#[derive(Default)]
-pub(crate) struct Walks(RefCell<HashMap<u32, VecDeque<(Inode, Duration)>>>);
 
 impl Context {
-    pub fn record_walk(&self, directory: Inode) {
-        let (mut walks, now) = (self.mount.walks.0.borrow_mut(), self.client.get_runtime().get_monotonic_time());
-        if walks.len() >= walks.capacity().max(MIN_PRUNED_COUNT) {
-            walks.retain(|_, walk| walk.back().is_some_and(|(_, time)| *time + WALK_TIME > now));
+    /// Answers the walker from the node table. So it changes no other dentry, and needs no permission of the nodes.
+    pub async fn serve_walker_lookup(self, location: Location) -> Result<DeferredValue<TimedAttributes>, Failure> {
+        // Any other error would invalidate the dentry.
+        const FAILURE: Failure = Failure(Errno::ENOMEM);
+        self.request.mark_busy(location.0);
+        let find_node = || {
+            let (current, nodes) = (self.mount.splices.current.borrow(), self.mount.nodes.borrow());
+            match current.as_ref().ok_or(FAILURE)? {
+                splice if splice.location == location => nodes.find_newest_node(splice.node).ok_or(FAILURE),
+                _ => nodes.find_live_node(&location).ok_or(FAILURE),
+            }
+        };
+        let (node, inode) = find_node()?;
+        let attributes = self.client.get_attributes(inode).await.map_err(|_| FAILURE)?;
+        if find_node()? != (node, inode) {
+            return Err(FAILURE);
         }
-        let walk = walks.entry(self.thread_id).or_default();
-        while walk.pop_front_if(|(_, time)| *time + WALK_TIME <= now).is_some() {}
-        walk.push_back((directory, now));
-    }
-
-    pub fn end_walk(&self) {
-        self.mount.walks.0.borrow_mut().remove(&self.thread_id);
-    }
-
-    /// Like [`Self::resolve_node`], for a directory whose entries this request changes.
-    pub fn resolve_locked_node(&self, node: INodeNo) -> Inode {
-        self.mount.lock_uses.record_use(node.0, self.thread_id, self.client.get_runtime().get_monotonic_time());
-        self.end_walk();
-        self.resolve_node(node)
-    }
-
-    /// Call at the start and at the end of a `rename` between two directories.
-    pub fn record_rename_mutex(&self) {
-        self.request.mark_busy(RENAME_MUTEX);
-        self.mount.lock_uses.record_use(RENAME_MUTEX, self.thread_id, self.client.get_runtime().get_monotonic_time());
-    }
-
-    /// Whether a splice of `directory` from `old_parent` is likely to fail, or could fail unnoticed.
-    pub fn is_splice_unsafe(&self, directory: Inode, old_parent: NodeId) -> bool {
-        let (mount, now) = (&self.mount, self.client.get_runtime().get_monotonic_time());
-        let is_contended =
-            |lock| mount.kernel_cache.is_busy(lock) || mount.lock_uses.is_contended(lock, self.thread_id, now);
-        let walks = mount.walks.0.borrow();
-        let mut walk = walks.get(&self.thread_id).into_iter().flatten();
-        [RENAME_MUTEX, old_parent].into_iter().any(is_contended)
-            || mount.kernel_cache.has_attributes(directory)
-            || walk.any(|&(inode, time)| inode == directory && time + WALK_TIME > now)
+        Ok(Box::new(move || {
+            if let Some(splice) = self.mount.splices.current.borrow_mut().as_mut().filter(|splice| splice.node == node)
+            {
+                splice.is_answered = true;
+                self.mount.nodes.borrow_mut().start_splice(node);
+            }
+            self.mount.nodes.borrow_mut().count_lookup(node);
+            self.mount.lease_entry(location, node, attributes, self.thread_id)
+        }))
     }
 }

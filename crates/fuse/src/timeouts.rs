@@ -50,8 +50,7 @@ impl MountState {
 
     /// Whether the kernel must not use the directory `node` without a request on it.
     fn needs_request(&self, node: NodeId) -> bool {
-        self.nodes.borrow().is_splicing(node)
-            || self.denials.has_denial(node, self.client.get_runtime().get_monotonic_time())
+        self.denials.has_denial(node, self.client.get_runtime().get_monotonic_time())
     }
 
     /// For a reply to `thread_id` that has found or created `node` at `location`.

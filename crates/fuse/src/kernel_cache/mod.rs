@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_client::{Client, Inode, LeaseKey, get_inode_key, get_name_key, get_owner_key};
+use pandofs_client::{Client, Inode, LeaseKey, get_name_key, get_owner_key};
 use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -186,14 +186,8 @@ impl KernelCache {
         grants.mark_source(inode, thread_id).then_some(source)
     }
 
-    /// Whether the kernel may be using attributes of `inode` without a request.
-    pub fn has_attributes(&self, inode: Inode) -> bool {
-        let now = self.get_time();
-        self.grants.borrow().find_grant(get_inode_key(inode).lease, now).is_some_and(|grant| grant.end_time > now)
-    }
-
     /// Whether a request is on the directory `node`.
-    pub fn is_busy(&self, node: NodeId) -> bool {
+    fn is_busy(&self, node: NodeId) -> bool {
         self.request_counts.borrow().contains_key(&node)
     }
 

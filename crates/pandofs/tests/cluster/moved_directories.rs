@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
-use rustix::fs::renameat;
+use rustix::fs::{Mode, mkdirat, renameat};
 use rustix::io::Errno;
 
 use crate::mount::start_two_mounts;
@@ -130,6 +130,47 @@ fn mkdir_finds_a_moved_directory_while_another_thread_renames() {
     let (_, results) = access_during_renames(|path| Ok((fs::create_dir(&path), File::open(&path)?)));
     for result in results {
         assert_eq!(result.unwrap().0.unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+    }
+}
+
+/// The renames hold the rename mutex, but the mount sees only their lookups.
+#[test]
+fn mkdir_finds_a_moved_directory_while_renames_of_absent_names_fail() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    for round in 0..60 {
+        let [first, second] = [&first, &second].map(|root| root.join(round.to_string()));
+        create_directories(&second, &["p/d", "q", "x/busy", "y"]);
+        let [_moved, parent, source, target] = ["p/d", "q", "x", "y"].map(|path| File::open(first.join(path)).unwrap());
+        move_entry(&second, "p/d", "q/d");
+        let barrier = Barrier::new(2);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                barrier.wait();
+                thread::sleep(Duration::from_micros(20 * (round % 20)));
+                (0..20).for_each(|_| assert_eq!(renameat(&source, "absent", &target, "new"), Err(Errno::NOENT)));
+            });
+            barrier.wait();
+            assert_eq!(mkdirat(&parent, "d", Mode::RWXU), Err(Errno::EXIST), "round {round}");
+        });
+    }
+}
+
+#[test]
+fn rename_replaces_a_directory_that_another_mount_keeps_replacing() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    create_directories(&first, &["target"]);
+    thread::scope(|scope| {
+        for (root, source) in [(&first, "first"), (&second, "second")] {
+            scope.spawn(move || {
+                for _ in 0..200 {
+                    create_directories(root, &[source]);
+                    move_entry(root, source, "target");
+                }
+            });
+        }
+    });
+    for (root, name) in [(&first, "first"), (&second, "second")] {
+        fs::write(root.join("target").join(name), "").unwrap();
     }
 }
 

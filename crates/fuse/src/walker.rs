@@ -1,0 +1,69 @@
+//! A thread that looks paths up on the mount itself: see [`crate::splices`].
+//!
+//! A thread that waits for a request cannot be killed. So this one has a descriptor table of its own, and the end of the
+//! other threads closes the FUSE device, which ends that wait. It can therefore wake no event loop, and is polled.
+
+use std::io;
+use std::os::fd::RawFd;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use bytes::Bytes;
+use nix::fcntl::{OFlag, open, openat};
+use nix::sched::{CloneFlags, unshare};
+use nix::sys::stat::Mode;
+
+use crate::credentials::{list_fields, read_process_file};
+
+const DIRECTORY_FLAGS: OFlag = OFlag::O_PATH.union(OFlag::O_DIRECTORY).union(OFlag::O_CLOEXEC);
+
+/// The names of a path from the root of the mount, and the sender of whether the walk has succeeded.
+type Walk = (Vec<Bytes>, Sender<bool>);
+
+pub(crate) struct Walker {
+    pub thread_id: u32,
+    walks: Sender<Walk>,
+}
+
+impl Walker {
+    pub fn start(mountpoint: PathBuf) -> io::Result<Self> {
+        let ((walks, receiver), (id_sender, id_receiver)) = (mpsc::channel::<Walk>(), mpsc::channel());
+        std::thread::Builder::new().name("walker".into()).spawn(move || {
+            let _ = id_sender.send(leave_descriptor_table().map(|()| nix::unistd::gettid().as_raw() as u32));
+            for (names, result_sender) in receiver {
+                let _ = result_sender.send(walk_path(&mountpoint, &names).is_ok());
+            }
+        })?;
+        Ok(Self { thread_id: id_receiver.recv().map_err(io::Error::other)??, walks })
+    }
+
+    /// The result receives whether the kernel has found a directory at `names`.
+    pub fn start_walk(&self, names: Vec<Bytes>) -> Receiver<bool> {
+        let (sender, receiver) = mpsc::channel();
+        let _ = self.walks.send((names, sender));
+        receiver
+    }
+
+    /// Whether it is in an uninterruptible sleep, as for the lock of a directory.
+    pub fn is_blocked(&self) -> bool {
+        list_fields(&read_process_file(&self.thread_id.to_string(), "status"), "State:").next() == Some("D")
+    }
+}
+
+/// Gives the calling thread an empty descriptor table.
+fn leave_descriptor_table() -> io::Result<()> {
+    unshare(CloneFlags::CLONE_FILES)?;
+    let entries = std::fs::read_dir("/proc/thread-self/fd")?;
+    let descriptors =
+        Vec::from_iter(entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse::<RawFd>().ok()));
+    // That of the listing is already closed.
+    descriptors.into_iter().for_each(|descriptor| nix::unistd::close(descriptor).unwrap_or_default());
+    Ok(())
+}
+
+/// Opens one component at a time, because the path can exceed `PATH_MAX`.
+fn walk_path(mountpoint: &Path, names: &[Bytes]) -> nix::Result<()> {
+    let open_child =
+        |parent, name: &Bytes| openat(parent, &name[..], DIRECTORY_FLAGS | OFlag::O_NOFOLLOW, Mode::empty());
+    names.iter().try_fold(open(mountpoint, DIRECTORY_FLAGS, Mode::empty())?, open_child).map(drop)
+}

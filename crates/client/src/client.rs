@@ -68,6 +68,10 @@ impl Client {
         }
     }
 
+    pub fn get_credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
     pub fn get_site(&self) -> SiteId {
         self.shared.connection.site
     }

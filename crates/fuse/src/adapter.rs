@@ -36,13 +36,8 @@ impl Caller {
         }
     }
 
-    /// Root may search every directory, so its credentials are not read.
-    pub fn for_lookup(request: &Request) -> Self {
-        if request.uid() == Some(0) { Self::new(request) } else { Self::with_groups(request) }
-    }
-
     pub fn with_groups(request: &Request) -> Self {
-        Self { credentials: read_credentials(request), ..Self::new(request) }
+        Self { credentials: read_credentials(get_primary_credentials(request), request.pid()), ..Self::new(request) }
     }
 }
 

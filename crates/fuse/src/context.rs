@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use pandofs_client::{Client, Error};
 
+use crate::credentials::RecentCredentials;
 use crate::directories::OpenDirectory;
 use crate::file_nodes::FileNodes;
 use crate::files::OpenFile;
@@ -32,6 +33,7 @@ pub(crate) struct MountState {
     pub last_lookups: LastLookups,
     pub denials: Denials,
     pub splices: Splices,
+    pub recent_credentials: RecentCredentials,
     pub nodes: RefCell<NodeTable>,
     pub page_versions: RefCell<PageVersions>,
 }
@@ -64,6 +66,7 @@ impl MountState {
             last_lookups: LastLookups::default(),
             denials: Denials::default(),
             splices,
+            recent_credentials: RecentCredentials::default(),
             nodes: RefCell::default(),
             page_versions: RefCell::default(),
         });

@@ -78,6 +78,11 @@ pub(crate) fn to_attribute_changes(changes: &SetAttr) -> AttributeChanges {
     }
 }
 
+/// Whether an open with `flags` changes nothing, and neither can its handle.
+pub(crate) fn is_plain_read(flags: OpenFlags) -> bool {
+    flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDONLY
+}
+
 pub(crate) fn to_open_options(flags: OpenFlags) -> OpenOptions {
     let access = match flags.acc_mode() {
         OpenAccMode::O_RDONLY if flags.0 & EXECUTE_FLAG != 0 => AccessMask::EXECUTE,

@@ -1,16 +1,24 @@
 //! The credentials of the process behind a request.
 //!
-//! FUSE carries only a uid and a gid. The rest is read from `/proc`, for each request because a thread can change it at any
+//! FUSE carries only a uid and a gid. The rest is read from `/proc`, for each change because a thread can alter it at any
 //! time. These files take no lock that `execve` holds while it waits for the mount, unlike `/proc/TID/syscall`.
+//!
+//! That costs as much as the rest of a cached lookup. The kernel has already checked the permissions of a lookup or an open
+//! for reading, so those first try the credentials that the same user has last needed.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use fuser::Request;
-use pandofs_client::{Capabilities, Credentials, MappedIds};
+use pandofs_client::{Capabilities, Client, Credentials, Error, MappedIds, NamespaceError};
+use pandofs_runtime::HashMap;
+
+use crate::context::Context;
 
 /// The id of `nobody`. The kernel withholds ids only from idmapped mounts, which are not negotiated.
 const OVERFLOW_ID: u32 = 65_534;
+const MAX_USER_COUNT: usize = 4096;
 
 static OWN_UID_MAP: LazyLock<String> = LazyLock::new(|| read_process_file("self", "uid_map"));
 
@@ -19,9 +27,34 @@ pub(crate) fn get_primary_credentials(request: &Request) -> Credentials {
     Credentials::new(request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID), Vec::new())
 }
 
-/// A thread that cannot be found in `/proc`, as in another PID namespace, has only its primary credentials.
-pub(crate) fn read_credentials(request: &Request) -> Credentials {
-    let (mut credentials, thread) = (get_primary_credentials(request), request.pid().to_string());
+/// By uid and gid, the credentials that were last read after a refusal.
+#[derive(Default)]
+pub(crate) struct RecentCredentials(RefCell<HashMap<(u32, u32), Credentials>>);
+
+impl Context {
+    /// Makes a read that the kernel has permitted, for a request with primary credentials. `read` can run twice.
+    pub async fn read_as_caller<T>(&self, read: impl AsyncFn(&Client) -> Result<T, Error>) -> Result<T, Error> {
+        let (primary, recent) = (self.client.get_credentials(), &self.mount.recent_credentials.0);
+        let guess = recent.borrow().get(&(primary.uid, primary.gid)).unwrap_or(primary).clone();
+        let client = self.client.with_credentials(guess);
+        match read(&client).await {
+            Err(Error::Namespace(NamespaceError::AccessDenied)) => {}
+            result => return result,
+        }
+        let credentials = read_credentials(primary.clone(), self.thread_id);
+        if credentials == *client.get_credentials() {
+            return Err(NamespaceError::AccessDenied.into());
+        } else if recent.borrow().len() >= MAX_USER_COUNT {
+            recent.take();
+        }
+        recent.borrow_mut().insert((primary.uid, primary.gid), credentials.clone());
+        read(&self.client.with_credentials(credentials)).await
+    }
+}
+
+/// Completes the primary `credentials` of a thread. One that cannot be found in `/proc`, as in another PID namespace, has no others.
+pub(crate) fn read_credentials(mut credentials: Credentials, thread_id: u32) -> Credentials {
+    let thread = thread_id.to_string();
     let status = read_process_file(&thread, "status");
     credentials.groups = list_fields(&status, "Groups:").filter_map(|group| group.parse().ok()).collect();
     let bits = list_fields(&status, "CapEff:").find_map(|digits| u64::from_str_radix(digits, 16).ok()).unwrap_or(0);

@@ -10,7 +10,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
-use pandofs_client::{AccessMask, DirectoryEntry, EarlierVersion, Error, FileKind, Inode, Listing, NameHash};
+use pandofs_client::{AccessMask, Client, DirectoryEntry, EarlierVersion, Error, FileKind, Inode, Listing, NameHash};
 use pandofs_runtime::HashMap;
 use tokio::sync::Mutex;
 
@@ -67,13 +67,16 @@ impl OpenDirectory {
 impl Context {
     pub async fn open_directory(self, node: INodeNo) -> Result<Registration, Failure> {
         let inode = self.resolve_node(node);
-        self.client.check_access(inode, AccessMask::READ).await?;
+        let open_listing = async |client: &Client| {
+            client.check_access(inode, AccessMask::READ).await.map(|()| client.open_listing(inode))
+        };
+        let listing = self.read_as_caller(open_listing).await?;
         let directory = OpenDirectory {
             inode,
             node: node.0,
             thread_id: self.thread_id,
             offsets: self.mount.kernel_cache.inode_numbers.is_narrow.then(RefCell::default),
-            listing: Mutex::new(self.client.open_listing(inode)),
+            listing: Mutex::new(listing),
             unread_reply: RefCell::default(),
             opened_version: RefCell::default(),
         };

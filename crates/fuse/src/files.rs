@@ -15,7 +15,7 @@ use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, W
 use pandofs_client::{File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
 
 use crate::context::Context;
-use crate::convert::to_open_options;
+use crate::convert::{is_plain_read, to_open_options};
 use crate::errno::Failure;
 use crate::nodes::NodeId;
 use crate::open_node::OpenNode;
@@ -65,7 +65,11 @@ impl Context {
     pub async fn open_file(self, node: INodeNo, flags: OpenFlags) -> Result<Registration, Failure> {
         let options = to_open_options(flags);
         let access = OpenOptions { access: options.get_required_access(), truncate: false, ..options };
-        let mut file = self.client.open_file(self.resolve_node(node), access).await?;
+        let inode = self.resolve_node(node);
+        let mut file = match is_plain_read(flags) {
+            true => self.read_as_caller(async |client| client.open_file(inode, access).await).await?,
+            false => self.client.open_file(inode, access).await?,
+        };
         if let Some(other) = self.mount.file_nodes.find_handle(node.0)
             && other.get_content_id() != file.get_content_id()
         {

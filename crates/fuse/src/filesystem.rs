@@ -18,7 +18,7 @@ use pandofs_client::LockOwner::{Fcntl, Flock};
 use pandofs_client::LockRange;
 
 use crate::adapter::{Adapter, Caller};
-use crate::convert::{copy_name, to_file_kind, to_file_lock};
+use crate::convert::{copy_name, is_plain_read, to_file_kind, to_file_lock};
 use crate::negotiation::configure_kernel;
 use crate::reply::Deferred;
 use crate::xattrs::{copy_supported_name, join_names, to_xattr_mode};
@@ -36,7 +36,7 @@ impl Filesystem for Adapter {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
-        self.serve_request(Caller::for_lookup(request), Deferred(reply), async move |context| {
+        self.serve_request(Caller::new(request), Deferred(reply), async move |context| {
             context.serve_lookup(parent, name).await
         });
     }
@@ -183,9 +183,8 @@ impl Filesystem for Adapter {
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _kill_suid_gid: bool, reply: ReplyOpen) {
-        self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            context.open_file(inode, flags).await
-        });
+        let caller = if is_plain_read(flags) { Caller::new(request) } else { Caller::with_groups(request) };
+        self.serve_request(caller, reply, async move |context| context.open_file(inode, flags).await);
     }
 
     fn read(
@@ -316,9 +315,7 @@ impl Filesystem for Adapter {
     }
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            context.open_directory(inode).await
-        });
+        self.serve_request(Caller::new(request), reply, async move |context| context.open_directory(inode).await);
     }
 
     fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory) {

@@ -151,7 +151,10 @@ impl Context {
     }
 
     pub async fn look_up_name(&self, parent: Inode, name: Bytes) -> Result<Attributes, Failure> {
-        let (thread_id, result) = (self.thread_id, self.client.lookup_component(parent, &name).await);
+        let look_up = async |parent, name: &[u8]| {
+            self.read_as_caller(async |client| client.lookup_component(parent, name).await).await
+        };
+        let (thread_id, result) = (self.thread_id, look_up(parent, &name).await);
         let inode = result.as_ref().ok().map(|attributes| attributes.inode);
         // After a revalidation that fails or finds another inode, the kernel looks the same name up again.
         let is_repetition = self.mount.last_lookups.take_stale_name(thread_id, parent, &name)
@@ -172,7 +175,7 @@ impl Context {
             if source.as_ref().map(|source| source.2) == inode { source } else { find_cached_source().or(source) };
         let has_moved = match &source {
             Some((source_parent, source_name, source_inode)) if Some(*source_inode) == inode => {
-                self.client.lookup_component(*source_parent, source_name).await.ok().map(|now| now.inode) != inode
+                look_up(*source_parent, source_name).await.ok().map(|now| now.inode) != inode
             }
             _ => false,
         };

@@ -163,8 +163,11 @@ impl Adapter {
             Box::pin(async move {
                 let previous_lookup = mount.last_lookups.take_lookup(thread_id);
                 let request = mount.kernel_cache.start_request();
+                mount.polling.record_request(thread_id, request.start_time);
+                mount.polling.expect_event();
                 task(Context { client, mount: mount.clone(), thread_id, request, previous_lookup }, signals).await;
                 mount.interrupts.remove_request(request_id);
+                mount.polling.expect_event();
             })
         })));
     }

@@ -18,6 +18,7 @@ use crate::lookup::{LastLookups, Lookup};
 use crate::nodes::{NodeId, NodeTable};
 use crate::page_notifications::PageNotifications;
 use crate::page_versions::PageVersions;
+use crate::polling::Polling;
 use crate::processes::Processes;
 use crate::revalidation::Denials;
 use crate::splices::Splices;
@@ -32,6 +33,7 @@ pub(crate) struct MountState {
     pub interrupts: Interrupts,
     pub last_lookups: LastLookups,
     pub denials: Denials,
+    pub polling: Polling,
     pub splices: Splices,
     pub recent_credentials: RecentCredentials,
     pub nodes: RefCell<NodeTable>,
@@ -65,6 +67,7 @@ impl MountState {
             interrupts: Interrupts::default(),
             last_lookups: LastLookups::default(),
             denials: Denials::default(),
+            polling: Polling::default(),
             splices,
             recent_credentials: RecentCredentials::default(),
             nodes: RefCell::default(),

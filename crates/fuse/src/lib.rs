@@ -29,6 +29,7 @@ mod notifications;
 mod open_node;
 mod page_notifications;
 mod page_versions;
+mod polling;
 mod processes;
 mod read_ahead;
 mod reply;

@@ -9,7 +9,6 @@ use std::time::Duration;
 use fuser::{Config, MountOption, Session, SessionACL};
 use futures_util::future::{Either, select};
 use pandofs_client::{Client, LeasePolicy};
-use pandofs_runtime_host::BusyPoller;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
@@ -73,16 +72,10 @@ pub async fn serve_mount(
     let (result_sender, mut session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse".into()).spawn(move || result_sender.send(session.run()))?;
     runtime.spawn({
-        let (runtime, state, poller) = (runtime.clone(), state.clone(), BusyPoller::new());
+        let (runtime, state) = (runtime.clone(), state.clone());
         async move {
             while let Some(job) = job_receiver.recv().await {
-                let (task, poller) = (job(state.clone()), poller.clone());
-                // A node's reply follows the start of a request, and the caller's next request follows its end.
-                runtime.spawn(async move {
-                    poller.expect_event();
-                    task.await;
-                    poller.expect_event();
-                });
+                runtime.spawn_boxed(job(state.clone()));
             }
         }
     });

@@ -55,7 +55,7 @@ pub(crate) struct KernelCache {
 pub(crate) struct RequestGuard {
     cache: Rc<KernelCache>,
     nodes: RefCell<SmallVec<[NodeId; 4]>>,
-    start_time: Duration,
+    pub start_time: Duration,
     _generation: Rc<()>,
 }
 

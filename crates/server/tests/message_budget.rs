@@ -132,6 +132,27 @@ fn a_busy_site_stays_within_its_budget() {
     assert!(costs.latencies[2] < 30 * MILLISECOND, "{costs:.2?}");
 }
 
+/// Probes of the other replicas would add to an overload.
+#[test]
+fn late_replies_cause_no_search_for_another_leader() {
+    Simulation::run(0, async |simulation| {
+        let cluster =
+            SimulatedCluster::start(simulation, Layout::create_uniform(&["austin"], 3, 1), NodeOptions::default())
+                .await;
+        let client = Client::new(cluster.create_client_router(SiteId(0), true), SiteId(0), Credentials::ROOT);
+        simulation.set_lan_conditions(LinkConditions::with_delay(60 * MILLISECOND, Duration::ZERO));
+        let make_call = async |index: u32| {
+            simulation.sleep(20 * index * MILLISECOND).await;
+            if index == 100 {
+                simulation.take_message_counts();
+            }
+            client.create_file(Inode::ROOT, index.to_string().as_bytes(), 0o644, b"").await.unwrap();
+        };
+        join_all((0..200).map(make_call)).await;
+        assert_eq!(simulation.take_message_counts().get(&Service::Leadership), None);
+    });
+}
+
 #[test]
 #[ignore = "a measurement, which takes minutes"]
 fn print_costs_of_a_large_site() {

@@ -14,11 +14,15 @@ use crate::{Envelope, NodeId, RouteError, Service, ShardId, ShardRouter, SiteId}
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// When a call from a node to another site is overdue. It exceeds the round-trip time between continents.
 const REMOTE_PROBE_DELAY: Duration = Duration::from_millis(600);
+/// A leader that has answered another call within this time is merely slow, and probes would add to its site's load.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 struct Probe {
     sent_at: Duration,
+    /// The last node that has served a call, and when its reply arrived.
+    last_reply: Option<(NodeId, Duration)>,
     /// The last node that answered as the leader, and when it was asked.
     leader: Option<(NodeId, Duration)>,
 }
@@ -49,7 +53,9 @@ impl ShardRouter {
             if self.forwarding.find_forwarder(node, service).is_some_and(|current| Some(current) != used_forwarder) {
                 return node;
             }
-            if now >= probe.sent_at + PROBE_INTERVAL {
+            let is_silent =
+                probe.last_reply.is_none_or(|(sender, time)| sender != node || now >= time + SILENCE_TIMEOUT);
+            if is_silent && now >= probe.sent_at + PROBE_INTERVAL {
                 self.check_route(shard, node);
                 self.update_probe(node.site, shard, |probe| probe.sent_at = now);
                 let others = self.list_replicas(node.site, shard).into_iter().filter(|&replica| replica != node);
@@ -57,6 +63,10 @@ impl ShardRouter {
             }
             self.runtime.sleep(PROBE_INTERVAL / 2).await;
         }
+    }
+
+    pub(crate) fn record_reply(&self, shard: ShardId, node: NodeId) {
+        self.update_probe(node.site, shard, |probe| probe.last_reply = Some((node, self.runtime.get_monotonic_time())));
     }
 
     async fn probe_replica(self: Rc<Self>, shard: ShardId, replica: NodeId, now: Duration) {

@@ -137,7 +137,7 @@ impl ShardRouter {
                 // Every caller that repeats the request thereby backs off.
                 Err(RouteError::Overloaded) => router.runtime.sleep_with_jitter(OVERLOAD_DELAY).await,
                 Err(error) => router.replace_leader(shard, node, error),
-                Ok(_) => {}
+                Ok(_) => router.record_reply(shard, node),
             }
             result
         }

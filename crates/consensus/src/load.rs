@@ -10,7 +10,7 @@ use std::time::Duration;
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-const WINDOW: Duration = Duration::from_secs(10);
+const WINDOW: Duration = Duration::from_secs(30);
 /// The work of a read, in bytes.
 pub const READ_WORK: u64 = 128;
 /// A leader spends about this many times as long on the work of a shard as a follower.

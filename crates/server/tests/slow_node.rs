@@ -35,22 +35,22 @@ fn count_leaderships(request_cost: Duration) -> [usize; 3] {
             }
         };
         let observe_map = async {
-            simulation.sleep(90 * SECOND).await;
+            simulation.sleep(200 * SECOND).await;
             let version = cluster.get_map(SITE).version;
-            simulation.sleep(30 * SECOND).await;
+            simulation.sleep(70 * SECOND).await;
             assert_eq!(cluster.get_map(SITE).version, version, "leaders keep moving");
             is_stopped.set(true);
             count_led_shards()
         };
-        let (_, loaded_count) = join(join_all((0..100).map(create_files)), observe_map).await;
-        simulation.sleep(30 * SECOND).await;
+        let (_, loaded_count) = join(join_all((0..50).map(create_files)), observe_map).await;
+        simulation.sleep(100 * SECOND).await;
         [initial_count, loaded_count, count_led_shards()]
     })
 }
 
 #[test]
 fn a_slow_node_leads_fewer_shards_while_it_is_busy() {
-    let [initial_count, loaded_count, final_count] = count_leaderships(Duration::from_micros(1500));
+    let [initial_count, loaded_count, final_count] = count_leaderships(Duration::from_micros(2500));
     assert!(loaded_count <= initial_count / 2, "{loaded_count} of {initial_count} leaders are left");
     assert!(final_count > initial_count / 2, "{final_count} of {initial_count} leaders have returned");
 }

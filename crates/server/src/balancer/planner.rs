@@ -217,8 +217,13 @@ impl Planner<'_> {
         }
     }
 
-    /// Moves one leadership, off the event loop with the highest utilization that a move can lower.
+    /// Moves one leadership, off the event loop with the highest utilization that a move can lower. After any change of
+    /// a leader the site waits for a new measurement, which bounds the rate of these moves.
     fn relieve_busiest_leader(&mut self) {
+        let statuses = self.observations.iter().filter_map(|observation| observation.status.as_ref());
+        if !statuses.flat_map(|status| &status.groups).all(|group| group.load.is_current) {
+            return;
+        }
         let mut candidates = Vec::new();
         for (shard, placement) in self.layout.list_shards().zip(&self.map.placements) {
             let leader = self.find_group(placement.list_voters()[0], shard);

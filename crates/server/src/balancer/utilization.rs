@@ -5,13 +5,13 @@
 use pandofs_consensus::ReplicaLoad;
 
 /// An event loop is relieved of leaderships from here on. On two cores, the kernel then uses most of the remaining time.
-const BUSY_PERMILLE: u64 = 400;
+const BUSY_PERMILLE: u64 = 500;
 /// A target that stays below this can take any leadership.
 const LIGHT_PERMILLE: u64 = 300;
 /// From here on, a target whose capacity is unknown is tried, as if it were one and a half times as fast.
 const SATURATED_PERMILLE: u64 = 800;
-/// A move must leave its target this far below the present utilization of its source.
-const MARGIN_PERCENT: u64 = 10;
+/// A move must leave its target this far below the present utilization of its source. Predictions err by up to 15%.
+const MARGIN_PERCENT: u64 = 25;
 /// A leadership that costs less stays where it is.
 const MIN_RELIEF_PERMILLE: u64 = 30;
 
@@ -35,7 +35,7 @@ fn subtract_margin(load: ReplicaLoad) -> u64 {
 pub fn predict_relief(source: ReplicaLoad, target: ReplicaLoad) -> Option<u64> {
     let (source_permille, target_permille) = predict_utilizations(source, target);
     let is_significant = source.utilization_permille - source_permille >= MIN_RELIEF_PERMILLE;
-    let is_busy = source.is_current && target.is_current && source.utilization_permille >= BUSY_PERMILLE;
+    let is_busy = source.utilization_permille >= BUSY_PERMILLE;
     (is_busy && is_significant && target_permille <= subtract_margin(source))
         .then_some(source_permille.max(target_permille))
 }

@@ -294,6 +294,10 @@ impl Network for HostNetwork {
         let _ = self.send_request(destination, service, payload, None);
     }
 
+    fn prepare_connection(&self, destination: LoopAddress) {
+        self.find_peer(destination, Channel::Metadata, Plane::Metadata).inspect(|peer| peer.request_connection());
+    }
+
     fn register_handler(&self, service: Service, handler: Handler) {
         self.dispatcher.register_handler(service, handler);
     }

@@ -112,6 +112,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.step_messages_delivered_directly", 200),
     ("store.step_overlapped_topology", 200),
     ("store.stream_gap_found", 200),
+    ("store.stream_redirected", 200),
     ("transport.call_refused_at_once", 2000),
     ("transport.calls_forwarded", 200),
 ];

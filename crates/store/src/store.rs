@@ -85,6 +85,7 @@ impl Store {
         });
         self.register_service(Service::Leadership, |_, _, ()| std::future::ready(Ok(())));
         self.replication.start_verification();
+        self.router.runtime.spawn(self.replication.clone().maintain_standby_connections());
         self.shards.consensus.start(self.clone());
     }
 
@@ -129,9 +130,16 @@ impl Store {
             } else {
                 store.shards.get_leader(shard)
             };
-            // The leader is the right node even if it fails the request, so the router must not try another.
-            let failed =
-                |error| if error == StoreError::InvalidRequest { RouteError::Rejected } else { RouteError::NoReply };
+            let shards = store.shards.clone();
+            let failed = move |error| match error {
+                StoreError::InvalidRequest => RouteError::Rejected,
+                // A stream tolerates repetitions, and a wrong guess of the next leader costs it a long round trip.
+                _ if service == Service::Stream => {
+                    RouteError::NotLeader { leader_index: shards.consensus.get_leader_index(shard) }
+                }
+                // The leader is the right node even if it fails the request, so the router must not try another.
+                _ => RouteError::NoReply,
+            };
             match leader {
                 Ok(leader) => serve(store.clone(), leader, body).map_err(failed).left_future(),
                 Err(error) => std::future::ready(Err(error.to_route_error())).right_future(),

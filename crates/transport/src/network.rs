@@ -149,6 +149,9 @@ pub trait Network {
     /// Queues a message that has no reply. It is dropped if the node is unreachable or the send queue is full.
     fn send_message(&self, destination: LoopAddress, service: Service, payload: Bytes);
 
+    /// Opens the connection for the metadata services of `destination`, or keeps it open.
+    fn prepare_connection(&self, _destination: LoopAddress) {}
+
     /// Requests for a service without a handler fail with [`CallError::NotSent`].
     fn register_handler(&self, service: Service, handler: Handler);
 

@@ -9,6 +9,7 @@ mod progress;
 mod retirement;
 mod round_trip;
 pub(crate) mod stability;
+mod standby;
 pub(crate) mod stream;
 pub(crate) mod verification;
 

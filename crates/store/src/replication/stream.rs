@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use pandofs_runtime::probe;
-use pandofs_transport::{MAX_MESSAGE_BYTES, Service, SiteId};
+use pandofs_transport::{MAX_MESSAGE_BYTES, RouteError, Service, SiteId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use zstd::bulk::{Compressor, Decompressor};
@@ -31,7 +31,10 @@ use crate::shard::leader::Leader;
 use crate::shard::rows::ShardState;
 use crate::{Shards, StoreError};
 
+const FIRST_WINDOW: usize = 4;
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
+/// Enough to try both other replicas of the receiver.
+const MAX_REDIRECT_COUNT: usize = 2;
 const RECENT_BATCH_COUNT: usize = 16;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -56,6 +59,12 @@ pub(crate) struct Batch {
     through: u64,
     /// The items in `(after, through]` as one zstd frame, or empty.
     items: Bytes,
+}
+
+struct SentBatch {
+    through: u64,
+    has_items: bool,
+    sent_at: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -174,7 +183,7 @@ impl Replication {
         peer: SiteId,
         timeout: Duration,
     ) -> Result<u64, StoreError> {
-        let get_last_trimmed = || self.shards.get_replica(leader.shard).borrow().state.last_trimmed_items.get(origin);
+        let get_last_trimmed = || self.get_last_trimmed(leader, origin);
         let (last_trimmed, probe) = (get_last_trimmed(), PeerRequest::Probe(origin));
         let position: StreamPosition =
             self.shards.router.call_leader(peer, leader.shard, Service::Stream, &probe, timeout).await?;
@@ -207,32 +216,52 @@ impl Replication {
     ) -> Result<(), StoreError> {
         let mut sent = self.probe_receiver(leader, origin, peer, probe_timeout).await?;
         let (log, mut in_flight) = (leader.streams.get_log(origin), VecDeque::new());
+        // A new leader of the receiver has the log up to here. It can lack what only batches without items have added.
+        let (mut durable_position, mut redirect_count) = (sent, 0);
         // The window opens with each acknowledgement, so that a slow link is not given more than it can carry in time.
-        let mut window = 4;
+        let mut window = FIRST_WINDOW;
         loop {
             while in_flight.len() < window && sent < log.available.get() && leader.streams.is_due(origin, peer) {
                 let batch = self.create_batch(leader, origin, sent);
                 sent = batch.through;
-                let request = PeerRequest::Batch(batch);
-                let timeout = self.extend_timeout(peer, BATCH_TIMEOUT);
+                let (has_items, sent_at) = (!batch.items.is_empty(), leader.runtime.get_monotonic_time());
+                let (request, timeout) = (PeerRequest::Batch(batch), self.extend_timeout(peer, BATCH_TIMEOUT));
                 let reply = self.shards.router.call_once(peer, leader.shard, Service::Stream, &request, timeout);
-                in_flight.push_back((sent, Box::pin(reply)));
+                in_flight.push_back((SentBatch { through: sent, has_items, sent_at }, Box::pin(reply)));
             }
-            let Some((through, reply)) = in_flight.front_mut() else {
+            let Some((batch, reply)) = in_flight.front_mut() else {
                 match leader.runtime.run_with_timeout(PROBE_INTERVAL, log.changed.notified()).await {
                     Ok(()) => continue,
                     Err(_) => return Ok(()),
                 }
             };
-            if let Either::Left((position, _)) = select(reply, pin!(log.changed.notified())).await {
-                let StreamPosition { through: position, .. } = position?;
-                if position < *through {
-                    return Ok(());
+            match select(reply, pin!(log.changed.notified())).await {
+                Either::Left((Ok(StreamPosition { through: position, .. }), _)) => {
+                    if position < batch.through {
+                        return Ok(());
+                    }
+                    durable_position = if batch.has_items { batch.through } else { durable_position };
+                    in_flight.pop_front();
+                    (sent, window, redirect_count) = (sent.max(position), MAX_BATCHES_IN_FLIGHT.min(window + 1), 0);
                 }
-                in_flight.pop_front();
-                (sent, window) = (sent.max(position), MAX_BATCHES_IN_FLIGHT.min(window + 1));
+                // A prompt failure shows a change of the leader, not of the link. A probe would cost another round trip.
+                Either::Left((Err(RouteError::NotLeader { .. } | RouteError::NoReply), _))
+                    if redirect_count < MAX_REDIRECT_COUNT
+                        && leader.runtime.get_monotonic_time() < batch.sent_at + PROBE_TIMEOUT
+                        && durable_position >= self.get_last_trimmed(leader, origin) =>
+                {
+                    probe!("store.stream_redirected");
+                    in_flight.clear();
+                    (sent, window, redirect_count) = (durable_position, FIRST_WINDOW, redirect_count + 1);
+                }
+                Either::Left((Err(error), _)) => return Err(error.into()),
+                Either::Right(_) => {}
             }
         }
+    }
+
+    fn get_last_trimmed(&self, leader: &Leader, origin: SiteId) -> u64 {
+        self.shards.get_replica(leader.shard).borrow().state.last_trimmed_items.get(origin)
     }
 
     fn create_batch(&self, leader: &Leader, origin: SiteId, after: u64) -> Batch {

@@ -198,14 +198,13 @@ impl Consensus {
     /// Reads entries from the disk for followers that lag behind the entries in memory.
     fn start_fetches(self: &Rc<Self>, node: &mut Node) {
         for group in node.groups.iter_mut().filter(|group| !group.is_fetching) {
-            let Some((first_index, segment)) = group.get_log().take_missing_entry() else { continue };
+            let Some((first_index, segments)) = group.get_log().take_missing_entry() else { continue };
             group.is_fetching = true;
             let shard = group.shard;
-            let read = self.router.runtime.run_blocking(node.wal.prepare_read(segment, shard));
+            let read = self.router.runtime.run_blocking(node.wal.prepare_read(segments, shard));
             self.spawn_task(read, move |node, records| {
-                let records = records.inspect_err(|error| tracing::warn!("cannot read log segment {segment}: {error}"));
                 if let Some(group) = node.find_group(shard) {
-                    group.complete_fetch(first_index, records.unwrap_or_default());
+                    group.complete_fetch(first_index, records);
                 }
             });
         }

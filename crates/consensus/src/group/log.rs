@@ -1,10 +1,11 @@
 //! The entries of one group, as Raft sees them.
 //!
 //! The terms and segments of all retained entries are in memory, run-length encoded. Entry data is in memory for a
-//! suffix of the log that includes every entry not yet applied. Older data is read back one segment at a time.
+//! suffix of the log that includes every entry not yet applied. Older data is read back in portions.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, ConfState, Snapshot};
@@ -173,10 +174,10 @@ impl GroupLog {
         }
     }
 
-    /// The index and segment of an entry that Raft is waiting for.
-    pub fn take_missing_entry(&self) -> Option<(u64, u64)> {
+    /// The index of an entry that Raft is waiting for, and the segments from there to the entries in memory.
+    pub fn take_missing_entry(&self) -> Option<(u64, RangeInclusive<u64>)> {
         let index = self.missing_index.take()?;
-        Some((index, self.get_segment(index)?))
+        Some((index, self.get_segment(index)?..=self.get_segment(index.max(self.get_first_cached_index() - 1))?))
     }
 
     /// Keeps the data of the entries from `first_index` on that `records` contain.

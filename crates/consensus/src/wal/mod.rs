@@ -13,6 +13,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use frame::{Batch, FrameReader, encode_frame};
@@ -23,6 +24,9 @@ use pandofs_transport::{ShardId, SiteMap};
 
 const FILE_PREFIX: &str = "log-";
 const EXTENSIONS_PER_SEGMENT: u64 = 32;
+/// A read for a follower that lags yields about one full append, unless it has passed [`MAX_SCANNED_BYTES`] of the log before.
+const READ_ENTRY_BYTES: u64 = 1 << 20;
+const MAX_SCANNED_BYTES: u64 = 32 << 20;
 
 fn format_file_name(file_number: u64) -> String {
     format!("{FILE_PREFIX}{file_number}")
@@ -90,9 +94,7 @@ pub struct Wal {
 impl Wal {
     /// Returns the position that must be durable for `record` to be durable.
     pub fn append_record(&mut self, record: Record) -> u64 {
-        if let LogChange::Append { entries, .. } = &record.change {
-            self.buffered_bytes += entries.iter().map(|entry| entry.data.len() as u64).sum::<u64>();
-        }
+        self.buffered_bytes += get_entry_bytes(&record);
         self.states.insert(record.shard, record.state);
         self.batch.records.push(record);
         self.batch.position += 1;
@@ -235,17 +237,42 @@ impl Wal {
         self.is_writing = false;
     }
 
-    /// A blocking job that reads the records of `shard` in `segment`. It returns fewer records if the segment is
-    /// damaged, or is trimmed in the meantime.
-    pub fn prepare_read(&self, segment: u64, shard: ShardId) -> impl FnOnce() -> io::Result<Vec<Record>> + use<> {
-        let file_number = self.segments.iter().find(|live| live.number == segment).map(|live| live.file_number);
-        let disk = self.disk.clone();
+    /// A blocking job that reads the records of `shard` in the first of `segments`, and in further ones until it has
+    /// [`READ_ENTRY_BYTES`]. It returns fewer records if a segment is damaged, or is trimmed in the meantime.
+    pub fn prepare_read(&self, segments: RangeInclusive<u64>, shard: ShardId) -> impl FnOnce() -> Vec<Record> + use<> {
+        let (disk, mut scanned_bytes) = (self.disk.clone(), 0);
+        let live_segments = self.segments.iter().filter(|live| segments.contains(&live.number));
+        let is_within_limit = |live: &&Segment| {
+            let has_room = scanned_bytes < MAX_SCANNED_BYTES;
+            scanned_bytes += live.byte_count;
+            has_room
+        };
+        let files =
+            Vec::from_iter(live_segments.take_while(is_within_limit).map(|live| (live.number, live.file_number)));
         move || {
-            let file = disk.open_file(&format_file_name(file_number.ok_or(io::ErrorKind::NotFound)?))?;
-            let records = FrameReader::read_segment(&*file, segment)?.flat_map(|batch| batch.records);
-            Ok(records.filter(|record| record.shard == shard).collect())
+            let (mut records, mut entry_bytes) = (Vec::new(), 0);
+            for (segment, file_number) in files {
+                let result = disk.open_file(&format_file_name(file_number)).and_then(|file| {
+                    let batches = FrameReader::read_segment(&*file, segment)?;
+                    let found = batches.flat_map(|batch| batch.records).filter(|record| record.shard == shard);
+                    records.extend(found.inspect(|record| entry_bytes += get_entry_bytes(record)));
+                    Ok(())
+                });
+                if let Err(error) = &result {
+                    tracing::warn!("cannot read log segment {segment}: {error}");
+                }
+                if result.is_err() || entry_bytes >= READ_ENTRY_BYTES {
+                    break;
+                }
+            }
+            records
         }
     }
+}
+
+fn get_entry_bytes(record: &Record) -> u64 {
+    let LogChange::Append { entries, .. } = &record.change else { return 0 };
+    entries.iter().map(|entry| entry.data.len() as u64).sum()
 }
 
 /// The result of a durable write.

@@ -21,6 +21,21 @@ fn a_lagging_follower_catches_up_from_the_log_on_disk() {
     });
 }
 
+/// The shard has no leader until the only running follower has the whole log.
+#[test]
+fn a_new_leader_reads_a_short_log_in_many_segments_at_once() {
+    Simulation::run(1, async |simulation| {
+        let options = ConsensusOptions { retained_log_bytes: 64 << 20, ..create_tiny_options() };
+        let mut cluster = Cluster::start(simulation, options).await;
+        cluster.get_process(2).pause();
+        cluster.run_load(200, from_millis(5000)).await;
+        cluster.kill_node(0);
+        cluster.get_process(1).set_blocking_delay(from_millis(500));
+        cluster.get_process(2).resume();
+        simulation.wait_until(from_millis(4000), || cluster.get_group_status(1).is_leading).await;
+    });
+}
+
 #[test]
 fn a_damaged_retained_log_is_replaced_by_a_snapshot() {
     Simulation::run(1, async |simulation| {

@@ -14,7 +14,7 @@ use super::Consensus;
 const PACED_UTILIZATION: Range<f32> = 0.5..0.8;
 const MAXIMUM_INTERVAL: Duration = Duration::from_millis(1);
 /// The kernel's share of a message can be twice that of the event loop, so a machine with two cores is busy from here on.
-const SINGLE_APPEND_UTILIZATION: f32 = 0.3;
+const BUSY_UTILIZATION: f32 = 0.3;
 
 #[derive(Default)]
 pub(super) struct Pacing {
@@ -24,9 +24,8 @@ pub(super) struct Pacing {
 }
 
 impl Consensus {
-    /// The small appends that a shard may have in flight. With two, a call on a quiet shard does not wait for a periodic entry.
-    pub(super) fn get_append_window(&self) -> u64 {
-        if self.router.runtime.get_utilization() < SINGLE_APPEND_UTILIZATION { 2 } else { 1 }
+    pub(super) fn is_busy(&self) -> bool {
+        self.router.runtime.get_utilization() >= BUSY_UTILIZATION
     }
 
     /// Returns whether a batch may follow the one that started at `last_time`, and then updates that. Otherwise it

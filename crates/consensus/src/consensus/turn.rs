@@ -69,11 +69,11 @@ impl Consensus {
             let led_shards = node.groups.iter().filter(|group| group.is_leading()).map(|group| group.shard).collect();
             node.load_meter.handle_tick(now, self.router.runtime.get_busy_time(), led_shards);
         }
-        let window = self.get_append_window();
-        if node.groups.iter().any(|group| group.has_due_proposals(window))
+        let is_busy = self.is_busy();
+        if node.groups.iter().any(|group| group.has_due_proposals(is_busy))
             && self.admit_batch(&self.pacing.last_append_time)
         {
-            node.groups.iter_mut().for_each(|group| group.append_queued_proposals(window));
+            node.groups.iter_mut().for_each(|group| group.append_queued_proposals(is_busy));
         }
         let mut transfers = Vec::new();
         for group in &mut node.groups {

@@ -22,6 +22,9 @@ const HANDOVER_TICKS: usize = 2;
 const LATENCY_RATIO: usize = 4;
 /// With a recent write that was longer, the preferred replica takes over only from a leader that is being replaced.
 const SLOW_WRITE_TICKS: usize = 10;
+/// Further small proposals wait for a commit, which bounds a shard's appends per round trip at any load. With only one, a call
+/// on a quiet shard would often wait for a periodic entry.
+const MAX_UNCOMMITTED_ENTRIES: u64 = 2;
 /// This many proposed bytes are worth their messages, and do not wait for a commit.
 const FULL_BATCH_BYTES: usize = 32 << 10;
 
@@ -36,6 +39,9 @@ struct Handover {
 pub struct Leadership {
     term: u64,
     proposals: CommandQueue,
+    /// Whether `proposals` has outlasted a turn, and whether those of the last append had.
+    is_queueing: bool,
+    was_queueing: bool,
     pub unapplied_bytes: u64,
     barrier: Barrier,
     handover: Option<Handover>,
@@ -104,17 +110,22 @@ impl Group {
         self.raft.bcast_append();
     }
 
-    /// Whether there are proposals for [`Self::append_queued_proposals`]. Small ones wait while `window` entries are uncommitted.
-    pub fn has_due_proposals(&self, window: u64) -> bool {
+    /// Whether there are proposals for [`Self::append_queued_proposals`]. A busy shard of a busy node has one append in flight.
+    pub fn has_due_proposals(&self, is_node_busy: bool) -> bool {
+        let Some(Leadership { proposals, was_queueing, .. }) = self.leadership.as_ref().filter(|_| self.is_leading())
+        else {
+            return false;
+        };
+        let window = if is_node_busy && *was_queueing { 1 } else { MAX_UNCOMMITTED_ENTRIES };
         let has_room = self.raft.raft_log.last_index() - self.raft.raft_log.committed < window;
-        let is_due = |queue: &CommandQueue| !queue.is_empty() && has_room || queue.get_byte_count() >= FULL_BATCH_BYTES;
-        self.is_leading() && self.leadership.as_ref().is_some_and(|leadership| is_due(&leadership.proposals))
+        !proposals.is_empty() && has_room || proposals.get_byte_count() >= FULL_BATCH_BYTES
     }
 
-    pub fn append_queued_proposals(&mut self, window: u64) {
-        if self.has_due_proposals(window)
+    pub fn append_queued_proposals(&mut self, is_node_busy: bool) {
+        if self.has_due_proposals(is_node_busy)
             && let Some(leadership) = &mut self.leadership
         {
+            leadership.was_queueing = std::mem::take(&mut leadership.is_queueing);
             let data = leadership.proposals.pack_entries();
             self.append_proposals(data);
         }
@@ -163,6 +174,7 @@ impl Group {
     pub(super) fn flush_leadership(&mut self) {
         let (applied_index, commit_index) = (self.applied.index, self.raft.raft_log.committed);
         let Some(leadership) = self.get_leadership() else { return };
+        leadership.is_queueing = !leadership.proposals.is_empty();
         let round = leadership.barrier.advance_round(applied_index, commit_index);
         if let Some(round) = round {
             self.request_confirmation(round);

@@ -179,7 +179,7 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
                     group.handle_snapshot_request(node_index, request, true, &mut wal);
                 }
                 3..12 => {
-                    group.append_queued_proposals(2);
+                    group.append_queued_proposals(false);
                     group.flush_output(Default::default(), &mut wal, &mut Peers::new(0), &mut Vec::new());
                     while let Some(event) = group.take_event(true) {
                         leadership_count += u32::from(matches!(event, Event::StartLeading(_)));

@@ -61,4 +61,4 @@ alone limits the rate. A step of 20 s at 30,000 offered completed 16,900.
 
 1. Take `mkdir` and `rmdir` off the topology shard, and log moves as inputs. Only then does a record have to be applied once.
 2. Pipeline step 1 and the commit with the next step 0. The topology thread is idle for about half of a merge.
-3. Batch streams and watermarks per pair of nodes. At 2,000/s nearly all messages are theirs.
+3. Give messages [a budget](message-budget.md).

@@ -77,7 +77,8 @@ before and 3.8, 3.3 and 3.9 ms after, for one lookup and one commit each. The me
 
 - Reading and decrypting on another thread. It would take about a tenth more off the metadata thread, and add two
   wake-ups to each hop. Fifteen nodes on 32 cores have no cores to spare for it.
-- Lazy batches for the third replica. With three nodes each is the fast follower of some shard, and has one log for all.
+- Lazy batches for the third replica. With three nodes each is the fast follower of some shard, and has one log for all. They were
+  [built later](message-budget.md), for large sites.
 
 ## Failover
 

@@ -10,7 +10,7 @@ const BUSY_PERMILLE: u64 = 500;
 const LIGHT_PERMILLE: u64 = 300;
 /// From here on, a target whose capacity is unknown is tried, as if it were one and a half times as fast.
 const SATURATED_PERMILLE: u64 = 800;
-/// A move must leave its target this far below the present utilization of its source. Predictions err by up to 15%.
+/// A move must leave its target this far below the present utilization of its source. A smaller margin lets noise move leaders.
 const MARGIN_PERCENT: u64 = 25;
 /// A leadership that costs less stays where it is.
 const MIN_RELIEF_PERMILLE: u64 = 30;

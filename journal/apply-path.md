@@ -22,7 +22,7 @@ transaction now writes that request as an ordinary row.
 **Sorted runs replace RocksDB.** We already bypassed its log and its memory table. What we still needed is about 1,200
 lines: immutable files of 2 KiB blocks, a manifest, and a merge. Being specific to this product, it can:
 
-- filter on the first 15 key bytes, so that a scan of an absent name group reads no block;
+- filter on the first 15 key bytes, so that a scan of an absent name group reads no block. So can RocksDB: see [below](#a-fair-comparison-with-rocksdb);
 - record that a row was new, so that its deletion cancels it in any merge, and not only in the last level;
 - keep the runs of each shard apart, so that clearing a shard deletes files, and a merge needs space for one shard;
 - estimate garbage from the mean row size of each key tag, and rewrite a table when half of it is garbage.
@@ -44,7 +44,7 @@ figures include generating the workload. The first row is commit `7390ede`, with
 | Version | Follower: event loop | Background | Leader: event loop | Background | Bytes written, leader |
 |---|---|---|---|---|---|
 | Hash table and B-trees, RocksDB | 6.6-7.9 | 4.8-5.1 | 30.7-32.1 | 5.2-5.4 | 205-217 |
-| Lazy layer, RocksDB | 0.8-1.2 | 2.7-3.1 | 19.5-20.3 | 3.8-4.0 | 197 |
+| Lazy layer, RocksDB without a prefix extractor | 0.8-1.2 | 2.7-3.1 | 19.5-20.3 | 3.8-4.0 | 197 |
 | Lazy layer, sorted runs | 0.7-1.1 | 1.3-1.7 | 6.0-7.7 | 1.5-1.6 | 230 |
 
 A follower's whole checkpoint of 64 MiB, with indexing and writing, took 0.3 to 0.4 s. That bounds the indexing that a
@@ -65,6 +65,32 @@ signals; keeping the previous layer as a cache; and issuing the searches of one 
 
 In a profile of two real sites at 8,900 operations/s each (load 100, before the last row of that table), applying
 entries was 15% of the servers' CPU, point reads 14%, and checkpoints 5%.
+
+## A fair comparison with RocksDB
+
+The table above overstated the gain of the sorted runs. They filter on a key prefix, while RocksDB had only filters of whole keys,
+which no scan can use, and a leader scans a name group for every operation. So the comparison was repeated with RocksDB 11.8.1 from
+conda-forge. Each row adds one setting to the row above it. The first column is the `DESIGN` of the command above.
+
+Cells are CPU time per operation in µs, over three rounds in which the designs ran one after another on three cores. The machine's
+load was 27 to 117. Every read was checked, and all data was in the page cache. A follower's event loop took 0.6 to 0.8 µs with any design.
+
+| Design | Setting | Leader: event loop | Background | Follower: background | Bytes written, leader | Disk, leader, MiB |
+|---|---|---|---|---|---|---|
+| `ingest` | As before | 16.8-21.9 | 3.9-4.7 | 2.3-2.8 | 184 | 41 |
+| `prefix` | A prefix extractor of the same 15 bytes | 12.9-17.3 | 3.5-5.0 | 2.0-3.0 | 187 | 41 |
+| `resident` | Unpartitioned filters and indexes in memory | 12.3-15.6 | 3.6-4.9 | 1.8-2.8 | 187 | 41 |
+| `reuse` | One iterator for all scans between two checkpoints | 11.3-11.7 | 3.6-4.6 | 2.0-2.8 | 187 | 41 |
+| `fast` | No compression, a hash index in each block, the HyperClock cache | 9.9-10.9 | 2.8-4.2 | 2.1-2.5 | 343 | 74 |
+| `lsm` | The sorted runs | 6.2-6.9 | 1.3-1.6 | 0.9-1.2 | 240 | 57 |
+
+The prefix extractor alone saves 15 to 23% of a leader's event loop. With all settings, RocksDB needs **1.4 to 1.8 times** the event loop
+time of the sorted runs, not the 2.5 to 3.3 times of the first comparison, and 1.5 to 1.9 times their CPU in total. With compression it also writes
+22% less and takes 28% less space.
+
+The sorted runs stay: they are still cheaper, and the simulator can run them on its disks. But the case for owning a format was
+weaker than this page claimed. Not tried: one column family for each shard, `SingleDelete` for rows that are known to be new, and a data set
+that exceeds memory, where RocksDB's block cache and leveled compaction could change the order.
 
 ## Listing an emptied directory
 

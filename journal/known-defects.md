@@ -37,6 +37,9 @@ The check covers all shards before any sends. A shard without lost items would o
 half of a lost transaction that had reached it on another shard. What the site sent before its restart is relayed meanwhile,
 so that other sites do not stall on it. A dead site still holds the writes of a restarted one, until `site retire` or `site resume`.
 
+The first version broke five tests that partition a cluster within a second of its start, before the check has finished. `dev up` had the same
+race, so it and the simulated cluster now return only after the check.
+
 One history is undecidable: the restored disks predate any contact with the holders, and no reachable site has ever heard from them either.
 That is a new cluster, as far as anything reachable can tell.
 

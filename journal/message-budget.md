@@ -51,7 +51,8 @@ Each call that took 100 ms made its router probe both followers, and ping the le
 
 With one shard per node, a move gives its target two leaderships. So it helps only if the target is over twice as fast, or the shards are
 uneven. **A node at half speed therefore still limits such a site**; only more shards than nodes, or spare nodes, give the balancer room.
-In a simulated site of three nodes and 12 shards, the first version took the highest utilization from 150% to 72%, as modelled from requests.
+In a simulated site of three nodes and 12 shards, one of them at half speed, the first version took the highest utilization, as modelled from requests, from 150% to 72%.
+The present one takes it from 178% to 85%, in six moves.
 
 That version used windows of 10 s and a margin of 10%. On 200 machines it made 84 moves in 100 s, ten of them of a topology leader. With
 equal machines it predicted a gain, because followers cost less than the assumed fifth. It now uses 30 s and 25%, one move per site at a time.

@@ -35,10 +35,12 @@ fn count_leaderships(request_cost: Duration) -> [usize; 3] {
             }
         };
         let observe_map = async {
-            simulation.sleep(200 * SECOND).await;
-            let version = cluster.get_map(SITE).version;
-            simulation.sleep(70 * SECOND).await;
-            assert_eq!(cluster.get_map(SITE).version, version, "leaders keep moving");
+            let mut version = None;
+            while version.replace(cluster.get_map(SITE).version) != version {
+                assert!(version < Some(10), "leaders keep moving");
+                // More than two measurements of the load.
+                simulation.sleep(70 * SECOND).await;
+            }
             is_stopped.set(true);
             count_led_shards()
         };

@@ -47,5 +47,5 @@ so no times are given. A small file is a create, a write of 500 bytes and a clos
 | 200 SQLite commits, WAL | 1,462 | 1,869 | 31 | 68 |
 
 A log is committed for others until one of its writes falls into such a commit. The additional reads are mostly
-[claims](page-coherence.md#mappings); sending the claim with the create or the open would remove half of them.
-SQLite in WAL mode pays most: each unlock now writes back and commits its index.
+[claims](page-coherence.md#mappings).
+SQLite in WAL mode pays most: each unlock writes back and commits its index. Both were [reduced later](small-files.md).

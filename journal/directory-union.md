@@ -26,7 +26,8 @@ The last row is from `measure_topology` with 4 million directories, three altern
 
 `scripts/test-scale DIRECTORY union 100000` (500,000 entries from five sites, 15 nodes on 4 shared cores, one run): the longest
 create during the merge took 1.29 s, against 1.30 s in an ordinary directory. Median lookups took 633 against 623 µs, and creates
-1,757 against 1,695 µs. An earlier run, at a load average of 110, failed the limit of 2 s with 3.4 s against 3.6 s.
+1,757 against 1,695 µs. An earlier run, at a load average of 110, failed the limit of 2 s with 3.4 s against 3.6 s, and so did one
+at `bad5582` on 3 cores at a load of 105, with 4.9 s against 4.8 s. A lookup or create takes two messages in either directory.
 
 ## `chmod` after `mkdir`
 

@@ -28,3 +28,5 @@ cannot know who has seen the old number.
 | Keep it for every process that existed before | A process that compares sites after `sync` never sees them agree |
 | Keep it for a thread in its first second | A test that starts a cluster and unites two directories is that young |
 | Keep it for a process in its first 250 ms, and through a traversal that it starts then | Chosen. The age is read from `/proc` only while a directory has two numbers |
+
+Six loops of `du`, `chmod -R` and `/bin/pwd` through 25 unions of their trees failed 13 times before, and in neither of two runs after.

@@ -21,7 +21,7 @@ pub enum CacheRequest {
     Write {
         writer: LeaseWriter,
         /// In this session of the request's shard, the response can lease the new attributes of the directories whose
-        /// entries have changed. It does so only if the mutation has changed no header on another shard.
+        /// entries have changed, and of a file whose names have. It does so only if the mutation has changed no header on another shard.
         session: Option<SessionId>,
     },
 }

@@ -4,8 +4,8 @@
 //! values meanwhile, and afterwards derives the new ones from the reply. Any key that it fails to name is recalled as
 //! usual, so a wrong expectation costs only time.
 //!
-//! The new attributes of a parent cannot be derived. So the mutation gives up that key, unless it also protects a listing,
-//! and the response leases the attributes again if no other client is changing the directory.
+//! The new attributes of a parent cannot be derived. The response leases them if no other client is changing the directory.
+//! Until one has, a mutation gives up that key unless it also protects a listing, so that the next writer need not recall it.
 
 use bytes::Bytes;
 use pandofs_protocol::cache::{CacheRequest, LeasedValue, get_access_key, get_inode_key, get_name_key};
@@ -113,19 +113,17 @@ impl<'a> Mutation<'a> {
         self.cache.find_name(shard, parent, name).map(|(_, target)| target)
     }
 
-    /// Whether the key of `parent` protects no listing. A further cache then drops what it has under the key.
+    /// Whether the key of `parent` is worth nothing after this mutation. A further cache then drops what it has under it.
     fn try_release_parent(&self, parent: Inode) -> bool {
-        let (key, home) = (get_inode_key(parent), self.cache.shard_map.get_home_shard(parent));
-        let has_entries = |value: &InodeValue| value.entries.is_some();
-        let has_listing = self
-            .cache
-            .get_shard(home)
-            .borrow()
-            .values
-            .get(key)
-            .and_then(Value::get_inode_value)
-            .is_some_and(has_entries);
-        !has_listing && (self.cache.recall_handler)(key.lease).is_none()
+        let key = get_inode_key(parent);
+        let is_kept = [self.cache.shard_map.get_home_shard(parent), self.shard].into_iter().any(|shard| {
+            let values = &self.cache.get_shard(shard).borrow().values;
+            values
+                .get(key)
+                .and_then(Value::get_inode_value)
+                .is_some_and(|value| value.entries.is_some() || value.is_uncontended)
+        });
+        !is_kept && (self.cache.recall_handler)(key.lease).is_none()
     }
 
     fn expect_inode_change(&mut self, inode: Inode) {
@@ -141,14 +139,15 @@ impl<'a> Mutation<'a> {
         self.is_finished = true;
         let changed_keys = self.finish_keys();
         let is_parent = |key: &LeaseKey| self.parents.iter().any(|&parent| get_inode_key(parent).lease == *key);
-        values.retain(|value| is_parent(&value.get_key().lease) && !changed_keys.contains(&value.get_key().lease));
+        values.retain(|value| {
+            self.keys.contains(&value.get_key().lease) && !changed_keys.contains(&value.get_key().lease)
+        });
         for &parent in &self.parents {
             let key = get_inode_key(parent).lease;
-            let is_released = self.released_keys.contains(&key);
-            if is_released && values.iter().any(|value| value.get_key().lease == key) {
-                // The other partitions are unchanged.
-                self.cache.get_shard(self.shard).borrow_mut().values.remove(key);
-            } else if is_released || changed_keys.contains(&key) {
+            if values.iter().any(|value| value.get_key().lease == key) {
+                // They replace those of this shard, and the other partitions are unchanged.
+                continue;
+            } else if self.released_keys.contains(&key) || changed_keys.contains(&key) {
                 self.drop_value(key);
             } else if result.is_ok() {
                 self.drop_attributes(parent);
@@ -164,7 +163,12 @@ impl<'a> Mutation<'a> {
             self.keys.iter().for_each(|&key| self.drop_value(key));
         }
         for value in values {
-            self.update_values(self.shard, |cached| cached.insert_leased(value.get_key(), value, None));
+            let key = value.get_key();
+            let is_inserted = self.update_values(self.shard, |cached| {
+                cached.insert_leased(key, value, None);
+                cached.update_inode(key, |value| value.is_uncontended = true);
+            });
+            is_inserted.unwrap_or_else(|| self.drop_value(key.lease));
         }
         self.cache.limit_size();
     }

@@ -45,6 +45,8 @@ pub(super) struct InodeValue {
     pub entries: Option<Entries>,
     /// Of this shard's partition of a split directory.
     pub times: Option<Box<DirectoryTimes>>,
+    /// Set if the response to a mutation has leased it, which shows that no other client was changing the inode.
+    pub is_uncontended: bool,
 }
 
 impl Value {

@@ -132,24 +132,26 @@ fn repeated_reads_need_no_node() {
 }
 
 #[test]
-fn the_attributes_of_a_parent_arrive_with_the_reply_to_a_change() {
+fn the_attributes_of_a_parent_and_a_file_arrive_with_the_reply_to_a_change() {
     run_test(8, async |fixture| {
         let (client, uncached) = (create_caching_client(&fixture), fixture.create_client(AUSTIN));
         let directory = uncached.create_directories(b"d", 0o755).await.unwrap();
         uncached.write_file(b"d/f", b"content").await.unwrap();
         warm_cache(&client, "d/f").await;
-        let check_attributes = async || {
-            assert_eq!(
-                client.get_cached_attributes(directory),
-                Some(uncached.get_attributes(directory).await.unwrap())
-            );
+        let check_attributes = async |file| {
+            for inode in [directory, file] {
+                assert_eq!(client.get_cached_attributes(inode), Some(uncached.get_attributes(inode).await.unwrap()));
+            }
         };
-        client.create_file(directory, b"g", 0o644, b"").await.unwrap();
-        check_attributes().await;
+        let file = client.create_file(directory, b"g", 0o644, b"").await.unwrap().inode;
+        check_attributes(file).await;
+        client.lookup(directory, b"h").await.unwrap_err();
         rename_path(&client, "d/g", "d/h").await;
-        check_attributes().await;
-        client.remove_file(directory, b"f").await.unwrap();
-        check_attributes().await;
+        check_attributes(file).await;
+        client.create_link(file, directory, b"i").await.unwrap();
+        check_attributes(file).await;
+        client.remove_file(directory, b"h").await.unwrap();
+        check_attributes(file).await;
     });
 }
 

@@ -85,7 +85,8 @@ impl NamespaceService {
             Err(StoreError::RequestExpired) => Ok(Response::Error(Error::RequestExpired)),
             Ok(Response::Reply(reply)) => Ok(match session.filter(|_| has_only_local_headers.get()) {
                 Some(session) => {
-                    Response::Leased(Ok(reply), self.lease_parents(shard, user, &call.list_parents(), session))
+                    let values = self.lease_changes(shard, user, call, &reply, session);
+                    Response::Leased(Ok(reply), values)
                 }
                 None => Response::Reply(reply),
             }),

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use pandofs_crdt::{FileKind, Location};
 use pandofs_protocol::cache::{CacheKey, LeasedValue, get_access_key, get_inode_key, get_name_key};
-use pandofs_protocol::{AccessMask, Attributes, Call, Inode, NameHash, is_directory_inode};
+use pandofs_protocol::{AccessMask, Attributes, Call, Inode, NameHash, RemovedLink, Rename, Reply, is_directory_inode};
 use pandofs_store::{GrantPolicy, Interrupt, SessionId};
 
 use super::point::PointReader;
@@ -33,9 +33,21 @@ impl LeaseReader<'_, '_> {
         Ok(self.values)
     }
 
-    /// Leases the attributes of `directories`, whose entries the client has changed. It will probably change more.
-    pub fn lease_parents(mut self, directories: &[Inode]) -> Result<Vec<LeasedValue>, Interrupt> {
-        directories.iter().try_for_each(|&directory| self.lease_directory(directory, GrantPolicy::UnlessContended))?;
+    /// Leases the attributes that the mutation `call` has changed and `reply` lacks. Its client will probably use them.
+    pub fn lease_changes(mut self, call: &Call, reply: &Reply) -> Result<Vec<LeasedValue>, Interrupt> {
+        for parent in call.list_parents() {
+            self.lease_directory(parent, GrantPolicy::UnlessContended)?;
+        }
+        let inode = match (call, reply) {
+            (Call::Rename(Rename { target_parent, target_name, .. }), _) => {
+                self.reader.read_header(*target_parent)?;
+                let location = Location::new(*target_parent, target_name.clone());
+                self.reader.read_claim(location, NameHash::compute(target_name))?.map(|claim| claim.inode)
+            }
+            (_, Reply::Removed(Some(RemovedLink { inode, remaining_link_count: 1.. }))) => Some(*inode),
+            _ => None,
+        };
+        inode.filter(|&inode| !is_directory_inode(inode)).map_or(Ok(()), |file| self.lease_inode(file, false))?;
         Ok(self.values)
     }
 

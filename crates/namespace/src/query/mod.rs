@@ -15,7 +15,7 @@ mod union_conflicts;
 
 pub(crate) use listing::Listings;
 use pandofs_protocol::cache::{LeasedValue, get_inode_key};
-use pandofs_protocol::{Call, DirectoryPage, Inode, ListDirectory, NameHash, Reply, Response, is_directory_inode};
+use pandofs_protocol::{Call, DirectoryPage, ListDirectory, NameHash, Reply, Response, is_directory_inode};
 use pandofs_store::{ReadView, SessionId, StoreError};
 use pandofs_transport::ShardId;
 pub(crate) use partitions::PartitionReads;
@@ -127,17 +127,18 @@ impl NamespaceService {
         })
     }
 
-    /// The leases for the response to a mutation that has changed the entries of `directories` on `shard`.
-    pub fn lease_parents(
+    /// The leases for the response to the mutation `call`, which has changed headers only on `shard`.
+    pub fn lease_changes(
         &self,
         shard: ShardId,
         user: &User,
-        directories: &[Inode],
+        call: &Call,
+        reply: &Reply,
         session: SessionId,
     ) -> Vec<LeasedValue> {
         let values = self.store.reads.read_under_lease(shard, session, |view| {
             let reader = PointReader { view, state: &self.state, shard };
-            LeaseReader { reader, session, user, values: Vec::new() }.lease_parents(directories)
+            LeaseReader { reader, session, user, values: Vec::new() }.lease_changes(call, reply)
         });
         values.unwrap_or_default()
     }

@@ -73,10 +73,10 @@ impl Context {
         Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes, self.thread_id))
     }
 
-    pub async fn remove_file(&self, parent: INodeNo, name: &[u8]) -> Result<(), Failure> {
-        let parent = self.resolve_node(parent);
-        self.client.remove_file(parent, name).await?;
-        self.mount.kernel_cache.forget_dentry(parent, name);
+    pub async fn remove_file(&self, node: INodeNo, name: Bytes) -> Result<(), Failure> {
+        let parent = self.resolve_node(node);
+        self.client.remove_file(parent, &name).await?;
+        self.mount.kernel_cache.forget_dentry(parent, &(node.0, name));
         Ok(())
     }
 
@@ -85,7 +85,7 @@ impl Context {
         let (removed_nodes, expected) = (self.list_removed_nodes(&location), self.find_resolved_directory(&location));
         let parent = self.resolve_node(parent);
         self.check_resolution(&location, self.client.remove_expected_directory(parent, &name, expected).await)?;
-        self.mount.kernel_cache.forget_dentry(parent, &name);
+        self.mount.kernel_cache.forget_dentry(parent, &location);
         self.mount.nodes.borrow_mut().mark_dead(&removed_nodes);
         Ok(())
     }
@@ -112,7 +112,7 @@ impl Context {
         self.check_resolution(&target, self.client.rename_entry(rename).await)?;
         let kernel_cache = &self.mount.kernel_cache;
         kernel_cache
-            .move_dentry((source_parent, &source.1), (target_parent, target.clone()), &self.client, self.thread_id)
+            .move_dentry((source_parent, &source), (target_parent, target.clone()), &self.client, self.thread_id)
             .await;
         Ok(Box::new(move || {
             let mut nodes = self.mount.nodes.borrow_mut();

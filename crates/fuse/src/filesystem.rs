@@ -135,7 +135,7 @@ impl Filesystem for Adapter {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            context.remove_file(parent, &name).await
+            context.remove_file(parent, name).await
         });
     }
 

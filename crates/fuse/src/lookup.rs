@@ -9,7 +9,7 @@ use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use pandofs_client::{Attributes, FileKind, Inode};
+use pandofs_client::{Attributes, FileKind, Inode, get_inode_key};
 use pandofs_runtime::HashMap;
 
 use crate::context::Context;
@@ -146,6 +146,10 @@ impl Context {
                 }
             };
             drop(nodes);
+            // A change through an alias does not expire the attributes of the first node.
+            if attributes.kind == FileKind::Directory && node != attributes.inode.0 {
+                drop(mount.kernel_cache.recall_key(get_inode_key(attributes.inode).lease));
+            }
             mount.lease_entry(location, node, attributes, thread_id)
         }))
     }

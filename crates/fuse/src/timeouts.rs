@@ -62,11 +62,7 @@ impl MountState {
         thread_id: u32,
     ) -> TimedAttributes {
         let (parent, inode) = (self.nodes.borrow().get_inode(location.0), attributes.inode);
-        // A change through one node of a directory would leave the dentries of its other nodes in place.
-        let is_aliased = location.0 != parent.0
-            || self.nodes.borrow().has_alias(parent)
-            || self.file_nodes.has_writer(node)
-            || attributes.version.is_some() && node != inode.0;
+        let is_aliased = self.file_nodes.has_writer(node) || attributes.version.is_some() && node != inode.0;
         // The kernel decides `chmod`, `chown` and the sticky bit by the owner that it has, even if the attributes have expired.
         let lease = match is_aliased || self.needs_request(node) {
             true => Duration::ZERO,

@@ -7,7 +7,7 @@ use pandofs_client::{Inode, LeaseKey, get_access_key, get_inode_key, get_name_ke
 use pandofs_runtime::HashMap;
 use smallvec::SmallVec;
 
-use crate::nodes::Location;
+use crate::nodes::{Location, NodeId};
 
 /// A thread can be delayed by more than the margin, so a grant is still recalled for this long after its timeout.
 pub(super) const RECALL_TIME: Duration = Duration::from_millis(500);
@@ -49,11 +49,12 @@ pub(super) struct Grant {
 }
 
 /// The granted names of one directory.
+#[derive(Clone, Default)]
 pub(super) struct Names {
-    pub directory: Inode,
     /// The key of each, and the end of its grant.
     pub listed: SmallVec<[(LeaseKey, Duration); 2]>,
-    pub unlisted_end_time: Duration,
+    /// For each node of the directory that has further names, the end of their grants.
+    pub unlisted: SmallVec<[(NodeId, Duration); 1]>,
 }
 
 #[derive(Default)]
@@ -144,19 +145,23 @@ impl Grants {
 
     /// Returns the key of `dentry`.
     pub fn insert_dentry(&mut self, dentry: Dentry, end_time: Duration, recipient: Recipient) -> LeaseKey {
-        let (key, directory) = (get_name_key(dentry.parent, &dentry.location.1).lease, dentry.parent);
+        let (key, directory, node) =
+            (get_name_key(dentry.parent, &dentry.location.1).lease, dentry.parent, dentry.location.0);
         self.generations[0].dentry_keys.insert(get_owner_key(dentry.inode).lease, (key, Vec::new()));
         let end_time = self.insert_grant(key, Subject::Dentry(dentry), end_time, recipient);
 
         let (access_key, [current, older @ ..]) = (get_access_key(directory).lease, &mut self.generations);
         let names = current.names.entry(access_key).or_insert_with(|| {
-            let previous = older.iter_mut().find_map(|generation| generation.names.remove(&access_key));
-            previous.unwrap_or(Names { directory, listed: SmallVec::new(), unlisted_end_time: Duration::ZERO })
+            older.iter_mut().find_map(|generation| generation.names.remove(&access_key)).unwrap_or_default()
         });
         names.listed.retain(|&mut (other, end_time)| other != key && end_time > recipient.reply_time);
-        match names.listed.len() {
-            ..MAX_LISTED_NAME_COUNT => names.listed.push((key, end_time)),
-            _ => names.unlisted_end_time = names.unlisted_end_time.max(end_time),
+        if names.listed.len() < MAX_LISTED_NAME_COUNT {
+            names.listed.push((key, end_time));
+        } else if let Some((_, last)) = names.unlisted.iter_mut().find(|(other, _)| *other == node) {
+            *last = end_time.max(*last);
+        } else {
+            names.unlisted.retain(|&mut (_, end_time)| end_time > recipient.reply_time);
+            names.unlisted.push((node, end_time));
         }
         key
     }

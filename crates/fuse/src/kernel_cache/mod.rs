@@ -150,12 +150,13 @@ impl KernelCache {
     /// its new name. That name is recalled unless a lease of `client` on it covers the timeout.
     pub async fn move_dentry(
         self: &Rc<Self>,
-        (source_parent, source_name): (Inode, &[u8]),
+        (source_parent, source): (Inode, &Location),
         (parent, location): (Inode, Location),
         client: &Client,
         thread_id: u32,
     ) {
-        let Some((source_key, inode, end_time)) = self.find_name(source_parent, source_name) else { return };
+        self.forget_dentry(parent, &location);
+        let Some((source_key, inode, end_time)) = self.find_changed_dentry(source_parent, source) else { return };
         let (get_lease, now) = (|| client.get_entry_lease(parent, &location.1, inode), self.get_time());
         if now < end_time && get_lease().is_zero() {
             let _ = self.runtime.run_with_timeout(end_time - now, client.lease_entry(parent, location.1.clone())).await;
@@ -164,8 +165,7 @@ impl KernelCache {
         let dentry = Dentry { location, parent, inode };
         self.grants.borrow_mut().remove_owner(inode);
         let is_recalled = self.grants.borrow().is_recalled(source_key, now);
-        // The recalls of a directory do not find its names under an alias.
-        if dentry.location.0 != parent.0 || self.has_rival(&dentry, now) {
+        if self.has_rival(&dentry, now) {
             self.raise_barrier(dentry.location.0, self.sleep_until(end_time));
         } else {
             let recipient = Recipient { thread_id, reply_time: now };
@@ -177,11 +177,17 @@ impl KernelCache {
         self.grants.borrow_mut().remove_grant(source_key, end_time);
     }
 
-    /// The key and the inode of the dentry of `name`, and the end of its grant.
-    fn find_name(&self, parent: Inode, name: &[u8]) -> Option<(LeaseKey, Inode, Duration)> {
-        let (grants, key) = (self.grants.borrow(), get_name_key(parent, name).lease);
+    /// The key and the inode of the dentry at `location`, which this mount has changed, and the end of its grant. Any other
+    /// dentry with that key is recalled: the same name under another node of `parent`, or a conflict name that can have changed too.
+    fn find_changed_dentry(self: &Rc<Self>, parent: Inode, location: &Location) -> Option<(LeaseKey, Inode, Duration)> {
+        let (grants, key) = (self.grants.borrow(), get_name_key(parent, &location.1).lease);
         let (dentry, end_time) = grants.find_dentry(key, self.get_time())?;
-        (dentry.location.1 == name).then_some((key, dentry.inode, end_time))
+        if dentry.location == *location {
+            return Some((key, dentry.inode, end_time));
+        }
+        drop(grants);
+        self.revalidate_dentry(key);
+        None
     }
 
     /// A name by which the system call of `request` may have just found `inode` without a lookup. Each thread gets it once.
@@ -202,9 +208,9 @@ impl KernelCache {
         let _ = self.notifications.expire_attributes(node);
     }
 
-    /// Call when the kernel is about to drop its dentry of `name` by itself.
-    pub fn forget_dentry(&self, parent: Inode, name: &[u8]) {
-        if let Some((key, _, end_time)) = self.find_name(parent, name) {
+    /// Call when the kernel is about to drop its dentry at `location` by itself.
+    pub fn forget_dentry(self: &Rc<Self>, parent: Inode, location: &Location) {
+        if let Some((key, _, end_time)) = self.find_changed_dentry(parent, location) {
             self.grants.borrow_mut().remove_grant(key, end_time);
         }
     }

@@ -22,7 +22,7 @@ use pandofs_client::{Inode, LeaseKey, get_inode_key, is_directory_inode};
 use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::watch;
 
-use super::grants::{Dentry, RECALL_TIME, Subject};
+use super::grants::{Dentry, Names, RECALL_TIME, Subject};
 use super::{KernelCache, TIMEOUT_MARGIN, decrement_count};
 use crate::credentials::{list_fields, read_process_file};
 use crate::kernel_version::KERNEL_VERSION;
@@ -81,12 +81,10 @@ impl KernelCache {
 
     /// Makes the kernel look up all names of the directory with `access_key` again before it uses them.
     pub fn recall_names(self: &Rc<Self>, access_key: LeaseKey) {
-        let (grants, now) = (self.grants.borrow(), self.get_time());
-        let Some(names) = grants.find_names(access_key) else { return };
-        let (directory, listed, unlisted_end_time) = (names.directory, names.listed.clone(), names.unlisted_end_time);
-        drop(grants);
-        if unlisted_end_time > now {
-            self.raise_barrier(directory.0, self.sleep_until(unlisted_end_time));
+        let Some(Names { listed, unlisted }) = self.grants.borrow().find_names(access_key).cloned() else { return };
+        let now = self.get_time();
+        for (node, end_time) in unlisted.into_iter().filter(|&(_, end_time)| end_time > now) {
+            self.raise_barrier(node, self.sleep_until(end_time));
         }
         listed.into_iter().filter(|&(_, end_time)| end_time > now).for_each(|(key, _)| self.revalidate_dentry(key));
     }

@@ -80,6 +80,30 @@ fn open_directory_follows_moves_and_can_reach_its_former_parent() {
     assert_eq!(get_inode(first.join("c/a")), inode);
 }
 
+/// `mkdir` holds the lock of the new parent, so its lookup gives the moved directory a second node.
+#[test]
+fn a_change_through_one_node_of_a_moved_directory_is_visible_through_the_other() {
+    let (_cluster, mounts) = start_two_mounts();
+    for round in 0..12 {
+        let [first, second] = mounts.each_ref().map(|mount| mount.join(round.to_string()));
+        create_directories(&second, &["p/d/child", "q"]);
+        fs::write(second.join("p/d/file"), "").unwrap();
+        let directory = File::open(first.join("p/d")).unwrap();
+        let mut paths = [get_descriptor_path(&directory), first.join("q/d")];
+        let names = ["file", "child"];
+        assert!((0..20).all(|_| names.iter().all(|name| paths[0].join(name).exists())));
+        move_entry(&second, "p/d", "q/d");
+        assert_eq!(fs::create_dir(&paths[1]).unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+        paths.rotate_left(round % 2);
+        assert!((0..20).all(|_| names.iter().all(|name| paths[0].join(name).exists())));
+        match round % 3 {
+            0 => fs::remove_file(paths[1].join("file")).and(fs::remove_dir(paths[1].join("child"))).unwrap(),
+            _ => names.iter().for_each(|name| move_entry(&paths[1], name, &format!("new-{name}"))),
+        }
+        assert_eq!(names.map(|name| paths[0].join(name).exists()), [false; 2], "round {round}");
+    }
+}
+
 /// The kernel checks the permissions of the directory between the two attempts of the call.
 #[test]
 fn rename_can_name_a_moved_directory_by_a_descriptor_and_by_its_new_name() {

@@ -40,3 +40,18 @@ about 200,000 operations/s while it takes 3,000 calls/s, and 60,000 while it tak
 Three runs of `metadata --rate 30000 --duration 80 --shared-entries 10000 --directories 30000`, with five sites on an idle 32-core
 machine and its disk: the slowest site completed 16,000 to 17,200 operations/s, within 4% of the mean of all sites. Visibility p99
 was 3.9 to 4.4 s, and no call failed. The rate swings by about a quarter with a period of 10 to 20 s. No longer run was made.
+
+## The site without a backlog
+
+The rule that kept a limit "while rounds are long" did little, and at the firm's peak, where all rounds are long, one failover would have
+left the limit on for ever. The test above, with the time to drain the lag after the load, for seeds 0 to 3:
+
+| Limit once the backlog is gone | Load, s | Drain, s | Calls/s of the three sites, seed 0 |
+|---|---|---|---|
+| None | 60 | 28, 30, 20 | 198, 509, 198 |
+| As with a backlog of age 0, while rounds are long (before) | 60 | 25, 27, 17 | 201, 481, 202 |
+| The busiest peer's rate, divided by the utilization of merges | 100 | 13, 31, 24, 28 | 206, 278, 264 |
+| The mean peer's rate, divided by it | 100 | 15, 2.7, 1.7, 1.8 | 187, 277, 272 |
+| **85% of that, while the utilization is above a half** | 100 | 0.2, 0.2, 0.2, 5.8 | 220, 232, 229 |
+
+The capacity is 250 calls/s per site, so stability costs a tenth of it. One seed still drifts. This was not measured on real machines.

@@ -38,7 +38,7 @@ impl FlowControl {
 
     /// The most local transactions per second of each shard. Empty if there is no limit.
     pub fn compute_call_rates(&self, demands: &[Demand]) -> Vec<u32> {
-        let call_rate = self.backlog.compute_call_rate().map(|rate| rate.max(self.options.min_call_rate.into()));
+        let call_rate = self.backlog.call_rate.map(|rate| rate.max(self.options.min_call_rate.into()));
         call_rate.map(|rate| divide_call_rate(rate, demands)).unwrap_or_default()
     }
 
@@ -50,7 +50,7 @@ impl FlowControl {
         if cut.is_partial() || factor < 1.0 {
             self.scale_limit(cut, factor);
         }
-        self.backlog.record_merge(now, &cut.through, &cut.limits, cut.mergeable.clone(), totals.call_counts);
+        self.backlog.record_merge(now, cut, totals);
     }
 
     /// The writes of `cut` may have exceeded the size of a log entry.
@@ -66,7 +66,7 @@ impl FlowControl {
 
     fn scale_limit(&mut self, cut: &Cut, factor: f64) {
         let (minimum, maximum) = self.options.cut_bytes;
-        self.cut_bytes = ((cut.byte_limit as f64 * factor.clamp(0.5, 2.0)) as usize).clamp(minimum, maximum);
+        self.cut_bytes = ((cut.byte_limit as f64 * factor.clamp(0.5, 4.0)) as usize).clamp(minimum, maximum);
     }
 }
 

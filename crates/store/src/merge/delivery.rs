@@ -116,3 +116,21 @@ impl Merges {
         join_all(batches.into_iter().map(send_batch)).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_gets_only_the_deliveries_of_its_own_job() {
+        let (round, sender, mut mailbox) =
+            (Round { step_index: 0, is_last_of_step: true }, ShardId(2), Mailbox::default());
+        // The delivery of the aborted job 1 arrives late, and that of job 2 twice.
+        for job in [2, 2, 1] {
+            let messages = vec![Message(Bytes::from(vec![job]))];
+            mailbox.add_delivery(Delivery { epoch: (1, job.into()), round, sender, messages });
+        }
+        let mut take_messages = |job| mailbox.take_messages((1, job), vec![(sender, Batch::Delivered(round))]);
+        assert_eq!([1, 3, 2, 2].map(&mut take_messages), [None, None, Some(vec![(sender, vec![2].into())]), None]);
+    }
+}

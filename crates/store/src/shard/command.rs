@@ -83,3 +83,20 @@ pub(crate) enum Command {
         writes: WriteBatch,
     },
 }
+
+#[cfg(test)]
+mod tests {
+    use pandofs_runtime::codec::encode;
+
+    use super::*;
+    use crate::Write;
+    use crate::shard::rows::encode_staged_key;
+
+    #[test]
+    fn staged_part_keeps_its_encoding() {
+        let (id, writes) = (TransactionId { process: 5, sequence: 6 }, [Write::Put { key: [7], value: [8] }]);
+        let command = Command::Stage { id, part_index: 2, writes: writes.into_iter().collect() };
+        assert_eq!(encode(&command)[..], [10, 5, 6, 2, 5, 1, 1, 1, 7, 8]);
+        assert_eq!(encode_staged_key(2)[..], [0xF8, 0, 0, 0, 2]);
+    }
+}

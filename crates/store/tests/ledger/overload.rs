@@ -60,6 +60,15 @@ fn sustained_overload_costs_latency_instead_of_lag() {
 }
 
 #[test]
+fn a_site_that_loses_its_backlog_does_not_keep_the_others_behind() {
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        run_load(simulation, &create_clients(&cluster, &SITES, FLOOD), 60 * SECOND).await;
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 12 * SECOND).await.unwrap();
+    });
+}
+
+#[test]
 fn a_light_load_keeps_its_latency_during_a_catch_up() {
     Simulation::run(0, async |simulation| {
         let cluster = Cluster::start(simulation, 3);

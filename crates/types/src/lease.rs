@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LockId, LockMode};
 
-pub const LEASE_TIME: Duration = Duration::from_millis(500);
+/// Writers wait this long for a stopped client, and after a failover. See `journal/mount-requests.md`.
+pub const LEASE_TIME: Duration = Duration::from_millis(250);
 /// The interval at which a lease is renewed. A poll returns earlier if something is recalled.
-pub const POLL_TIME: Duration = Duration::from_millis(150);
+pub const POLL_TIME: Duration = Duration::from_millis(60);
 
 /// Recalled by each transaction that holds `lock` in `least_mode` or a stronger one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ pub(super) const BUSY_READ_COUNT: u32 = 8;
 pub enum LeasePolicy {
     /// While it reads the shard more often than it would poll it. A site can serve thousands of such clients.
     WhenBusy,
-    /// After any read. That saves the round trips of the first reads after a pause, but one read can cost eight polls. Use it
+    /// After any read. That saves the round trips of the first reads after a pause, but one read can cost 19 polls. Use it
     /// only for a few clients. See `journal/cache-coherence.md`.
     Always,
 }

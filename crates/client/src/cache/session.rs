@@ -16,10 +16,10 @@ use crate::Credentials;
 use crate::connection::ATTEMPT_TIMEOUT;
 
 /// Allows for a clock that runs 4% slower than the leader's.
-const DRIFT_MARGIN: Duration = Duration::from_millis(20);
+const DRIFT_MARGIN: Duration = Duration::from_millis(10);
 /// The lease of a shard is released this long after the shard was last busy. It exceeds twice [`LEASE_TIME`], so no further
 /// cache still relies on the lease.
-const IDLE_TIME: Duration = Duration::from_millis(1100);
+const IDLE_TIME: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]

@@ -193,7 +193,7 @@ fn a_client_holds_a_lease_only_while_it_reads_more_often_than_it_would_poll() {
         let (client, simulation) = (fixture.create_client(AUSTIN), &fixture.cluster.simulation);
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(|_| None));
         let file = client.create_file(Inode::ROOT, b"f", 0o644, b"").await.unwrap();
-        for (interval_ms, expects_lease) in [(500, false), (50, true), (500, false), (50, true)] {
+        for (interval_ms, expects_lease) in [(200, false), (20, true), (200, false), (20, true)] {
             for _ in 0..20 {
                 simulation.sleep(Duration::from_millis(interval_ms)).await;
                 assert_eq!(client.get_attributes(file.inode).await, Ok(file));

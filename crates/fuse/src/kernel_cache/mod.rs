@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_client::{Client, Inode, LeaseKey, get_name_key, get_owner_key, is_directory_inode};
+use pandofs_client::{Client, Inode, LeaseKey, get_name_key, get_owner_key};
 use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -24,14 +24,11 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 pub(crate) use self::grants::Dentry;
 use self::grants::{Grants, Recipient};
 use crate::inode_numbers::InodeNumbers;
-use crate::kernel_version::KERNEL_VERSION;
 use crate::nodes::{Location, NodeId};
-use crate::notifications::{FIRST_EXPIRING_VERSION, Notifications};
+use crate::notifications::Notifications;
 
 /// Below what remains of any lease that is being renewed, so that a renamed dentry is covered by the lease of its new name.
-const MAX_TIMEOUT: Duration = Duration::from_millis(280);
-/// For the name of a directory on a kernel that cannot expire it, so that a barrier lasts until its timeout.
-const MAX_UNRECALLABLE_TIMEOUT: Duration = Duration::from_millis(140);
+const MAX_TIMEOUT: Duration = Duration::from_millis(140);
 /// The kernel rounds a timeout up to whole ticks, and starts it only when the calling thread runs again.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(30);
 /// A notification can wait for a read that needs a blocking thread too, so notifications get only half of those threads.
@@ -106,10 +103,7 @@ impl KernelCache {
 
     /// Returns the timeout for `dentry`, on which the client has `lease`, in a reply to `thread_id`.
     pub fn grant_dentry(&self, dentry: Dentry, lease: Duration, thread_id: u32) -> Duration {
-        let (mut timeout, now) = (compute_timeout(lease), self.get_time());
-        if is_directory_inode(dentry.inode) && *KERNEL_VERSION < FIRST_EXPIRING_VERSION {
-            timeout = timeout.min(MAX_UNRECALLABLE_TIMEOUT);
-        }
+        let (timeout, now) = (compute_timeout(lease), self.get_time());
         if timeout.is_zero() || self.is_contended(dentry.location.0, now) || self.has_rival(&dentry, now) {
             return Duration::ZERO;
         }

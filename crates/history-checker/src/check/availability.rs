@@ -9,7 +9,7 @@ const REFUSAL_LIMIT: Microseconds = 15 * SECOND;
 const FAILOVER_LIMIT: Microseconds = 2 * SECOND;
 /// Half of the shortest network fault, so a call that waits for the heal exceeds it.
 const PARTITION_LATENCY_LIMIT: Microseconds = 2 * SECOND;
-/// A lease lasts 500 ms. The rest is for the call itself, and a call that waits for the end of the pause exceeds it.
+/// A lease lasts 250 ms. The rest is for the call itself, and a call that waits for the end of the pause exceeds it.
 const LEASE_DELAY_LIMIT: Microseconds = SECOND;
 
 pub fn check_availability(history: &History, report: &mut Report) {

@@ -1,7 +1,7 @@
 # The firm's peak
 
 **Problem.** Five sites of 40 two-core machines must carry 30,000 operations/s each, and complete at most about 19,000. This entry
-has the instruments, what they show, and the changes so far. The redesign of the topology shard is not built.
+has the instruments, what they show, and the changes so far. The redesign of the topology shard has [its own entry](topology-shard.md).
 
 ## What the counters show
 

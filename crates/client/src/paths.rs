@@ -31,9 +31,15 @@ impl Client {
     }
 
     /// From a child of the root down to `directory`. For a deleted directory, its last path. A name is empty
-    /// unless the user may search every directory above it.
+    /// unless the user may search every directory above it. The node reads every shard.
     pub async fn get_path(&self, directory: Inode) -> Result<Vec<PathComponent>, Error> {
         expect_reply!(self.send_call(Call::GetPath { directory }).await?, Path)
+    }
+
+    /// Like [`Self::get_path`], at the cost of a lookup. The result has no conflict names, and can lack the latest moves.
+    /// Only root may call it.
+    pub async fn guess_path(&self, directory: Inode) -> Result<Vec<PathComponent>, Error> {
+        expect_reply!(self.send_call(Call::GuessPath { directory }).await?, Path)
     }
 
     /// Like `mkdir -p`. Returns the last directory.

@@ -172,6 +172,7 @@ impl NamespaceService {
             }
             Call::ListDirectory(ListDirectory { directory, .. })
             | Call::GetPath { directory }
+            | Call::GuessPath { directory }
             | Call::LeasePartition { directory, .. }
             | Call::GetParent { directory }
             | Call::ListConflicts { directory, .. } => {

@@ -127,6 +127,8 @@ pub enum Call {
     RequestToken { inode: Inode },
     /// `Peer`. One partition's share of a call that another node serves. Needs a node certificate.
     Peer { shard: ShardId, payload: Bytes },
+    /// `Path`, from the topology leader's memory alone: without conflict names, and possibly outdated. Needs root.
+    GuessPath { directory: Inode },
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -314,6 +316,7 @@ impl Call {
             | Self::ListDirectory(ListDirectory { directory, .. })
             | Self::LeasePartition { directory, .. }
             | Self::GetPath { directory }
+            | Self::GuessPath { directory }
             | Self::GetParent { directory }
             | Self::ListConflicts { directory, .. } => vec![directory],
             Self::Rename(Rename { source_parent, target_parent, .. }) => vec![source_parent, target_parent],
@@ -329,7 +332,9 @@ impl Call {
             false => shards.get_home_shard(parent),
         };
         match self {
-            Self::GetPath { .. } | Self::GetParent { .. } | Self::ListConflicts { .. } => ShardId::TOPOLOGY,
+            Self::GetPath { .. } | Self::GuessPath { .. } | Self::GetParent { .. } | Self::ListConflicts { .. } => {
+                ShardId::TOPOLOGY
+            }
             Self::Lookup { parent, name, .. }
             | Self::Create(Create { parent, name, .. })
             | Self::Unlink { parent, name }

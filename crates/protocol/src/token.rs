@@ -40,6 +40,7 @@ impl Call {
             | Self::ListDirectory(ListDirectory { directory: inode, .. })
             | Self::LeasePartition { directory: inode, .. }
             | Self::GetPath { directory: inode }
+            | Self::GuessPath { directory: inode }
             | Self::GetParent { directory: inode }
             | Self::ListConflicts { directory: inode, .. } => vec![*inode],
             Self::Create(Create { parent, revives, .. }) => {

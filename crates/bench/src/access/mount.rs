@@ -19,7 +19,9 @@ use nix::fcntl::{AtFlags, OFlag, open, openat, renameat};
 use nix::sys::resource::{Resource, getrlimit};
 use nix::sys::stat::{FchmodatFlags, FileStat, Mode, SFlag, fchmodat, fstat, fstatat, mkdirat, umask};
 use nix::unistd::{AccessFlags, UnlinkatFlags, close, faccessat, linkat, setfsgid, setfsuid, unlinkat};
-use pandofs_client::{AccessMask, Attributes, Client, Error, FileKind, FileTime, Inode, NamespaceError, OpenOptions};
+use pandofs_client::{
+    AccessMask, Attributes, Client, Credentials, Error, FileKind, FileTime, Inode, NamespaceError, OpenOptions,
+};
 use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
 
@@ -28,6 +30,8 @@ use crate::outcome::{DIRECTORY_MODE, FILE_MODE, USER};
 
 /// How often a walk is repeated because a directory on the path has moved.
 const MAX_WALK_COUNT: usize = 16;
+/// A real program knows its paths. The exact one costs the nodes about 35 requests, so the first walks use a guess.
+const MAX_GUESS_COUNT: usize = 4;
 const DIRECTORY_FLAGS: OFlag = OFlag::O_PATH.union(OFlag::O_DIRECTORY).union(OFlag::O_CLOEXEC);
 
 type Descriptor = Arc<OwnedFd>;
@@ -35,20 +39,25 @@ type Descriptor = Arc<OwnedFd>;
 pub struct Mount {
     client: Client,
     root: Descriptor,
-    /// Emptied when it is full.
-    directories: RefCell<HashMap<Inode, Descriptor>>,
-    cache_capacity: usize,
+    /// Two generations, from the newest. A directory that is not used for a whole one is closed.
+    directories: RefCell<[HashMap<Inode, Descriptor>; 2]>,
+    generation_size: usize,
 }
 
 impl Mount {
-    /// `client` is at the mount's site. The caches of `worker_count` workers share a quarter of the descriptor limit.
+    /// `client` is at the mount's site. The caches of `worker_count` workers share half of the descriptor limit.
     pub fn open(mount_point: &Path, client: Client, worker_count: usize) -> anyhow::Result<Rc<Self>> {
         let root = open(mount_point, DIRECTORY_FLAGS, Mode::empty())
             .with_context(|| format!("cannot open {mount_point:?}"))?;
         anyhow::ensure!(fstat(&root)?.st_ino == Inode::ROOT.0, "{mount_point:?} is not mounted");
         umask(Mode::empty());
-        let cache_capacity = getrlimit(Resource::RLIMIT_NOFILE)?.0 as usize / 4 / worker_count;
-        Ok(Rc::new(Self { client, root: root.into(), directories: RefCell::default(), cache_capacity }))
+        let generation_size = getrlimit(Resource::RLIMIT_NOFILE)?.0 as usize / 4 / worker_count;
+        Ok(Rc::new(Self {
+            client: client.with_credentials(Credentials::ROOT),
+            root: root.into(),
+            directories: RefCell::default(),
+            generation_size,
+        }))
     }
 
     pub async fn lookup(&self, location: Location) -> Result<Attributes, Error> {
@@ -175,27 +184,35 @@ impl Mount {
     }
 
     async fn open_directory(&self, directory: Inode) -> Result<Descriptor, Error> {
-        let cached = self.directories.borrow().get(&directory).cloned();
+        let cached = self.directories.borrow().iter().find_map(|generation| generation.get(&directory)).cloned();
         match cached {
-            Some(descriptor) => Ok(descriptor),
+            Some(descriptor) => Ok(self.keep_descriptor(directory, descriptor)),
             None => self.walk_to_directory(directory).await,
         }
     }
 
+    fn keep_descriptor(&self, directory: Inode, descriptor: Descriptor) -> Descriptor {
+        let [current, previous] = &mut *self.directories.borrow_mut();
+        if current.len() >= self.generation_size {
+            *previous = std::mem::take(current);
+        }
+        current.insert(directory, descriptor.clone());
+        descriptor
+    }
+
     async fn walk_to_directory(&self, directory: Inode) -> Result<Descriptor, Error> {
-        for _ in 0..MAX_WALK_COUNT {
-            let names =
-                Vec::from_iter(self.client.get_path(directory).await?.into_iter().map(|component| component.name));
+        for walk_index in 0..MAX_WALK_COUNT {
+            let guess = if walk_index < MAX_GUESS_COUNT { Some(self.client.guess_path(directory).await) } else { None };
+            let components = match guess {
+                Some(Err(error)) if !error.is_not_found() => return Err(error),
+                Some(Ok(components)) => components,
+                _ => self.client.get_path(directory).await?,
+            };
+            let names = Vec::from_iter(components.into_iter().map(|component| component.name));
             let (root, path) = (self.root.clone(), names.join(&b'/'));
             // Names are unique in a run, so a walk that succeeds ends at `directory`.
             match self.run_as_user(move || Ok(openat(&root, &path[..], DIRECTORY_FLAGS, Mode::empty())?)).await {
-                Ok(descriptor) => {
-                    let mut directories = self.directories.borrow_mut();
-                    if directories.len() >= self.cache_capacity {
-                        directories.clear();
-                    }
-                    return Ok(directories.entry(directory).insert_entry(descriptor.into()).get().clone());
-                }
+                Ok(descriptor) => return Ok(self.keep_descriptor(directory, descriptor.into())),
                 Err(error) if get_errno(&error) == Errno::ENOENT => {}
                 Err(error) => return Err(convert_error(error)),
             }

@@ -148,5 +148,9 @@ fn a_path_has_no_names_below_a_directory_that_the_user_may_not_search() {
         };
         assert_eq!(get_names(Credentials::ROOT).await, ["public", "private", "secret", "project"]);
         assert_eq!(get_names(Credentials::new(7, 7, Vec::new())).await, ["public", "private", "", ""]);
+
+        assert_eq!(root.guess_path(directory).await, root.get_path(directory).await);
+        let user = root.with_credentials(Credentials::new(7, 7, Vec::new()));
+        assert_eq!(user.guess_path(directory).await, Err(NamespaceError::NotPermitted.into()));
     });
 }

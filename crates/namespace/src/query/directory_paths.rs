@@ -61,6 +61,16 @@ impl NamespaceService {
         Ok(components)
     }
 
+    pub(super) async fn guess_path(&self, user: &User, directory: Inode) -> QueryResult<Vec<PathComponent>> {
+        if !user.is_root() {
+            return Err(Error::NotPermitted.into());
+        }
+        self.store.reads.read(ShardId::TOPOLOGY, |_| Ok(())).await?;
+        self.state.topology.wait_until_loaded().await?;
+        let resolver = PathResolver { topology: &self.state.topology.borrow(), generated_names: HashMap::default() };
+        Ok(resolver.list_components(directory).ok_or(Error::StaleInode)?)
+    }
+
     /// Waits until the topology has every acknowledged change.
     pub(super) async fn wait_for_topology(&self) -> Result<(), StoreError> {
         self.state.topology.wait_until_loaded().await?;

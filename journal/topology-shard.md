@@ -44,6 +44,13 @@ one cache miss takes several hundred nanoseconds. Later builds include other cha
 On five sites of 40, steps 1 to 3 together with the changes to merges and messages raised the peak from 16,500 to 26,500 calls/s (one run). The shard's
 elapsed time was still 20 to 24 µs per operation, maintenance jobs included, on a machine that had under 20% idle time, mostly because of packets.
 
+A second run, with step 4 and caching clients, completed 27,800 calls/s of 30,000. The shard's steps took 82 µs of elapsed time per operation at
+8,000/s, 48 at 16,000 and 28 to 45 at 30,000. They now include the previous merge's deferred rows and the collection, which the first run counted
+elsewhere. **So the target of 5 µs is missed on those machines, and the cause of most of the difference is not established.** Timers around each phase on
+one loaded machine found no sleep. For cuts of 156 operations, the steps took 5.3 ms: 1.2 for pruning, 1.0 for routing, 0.6 each for decoding,
+applying and checking, 0.5 for encoding and 0.3 for deferred rows. Yields were 1.5 ms of that. Small cuts thus cost several times more per operation than
+the large ones above, probably because they start with cold caches. On real machines, each yield also admits the coordinator's messages to 37 shards.
+
 ## Checks
 
 A randomized test compares each merge's effects with those of evaluating all records together, and the sliced topology with the whole. It passed
@@ -62,5 +69,6 @@ which only the model's histories generate.
 
 - A local call costs the leader as much as before: five messages, two log entries and a walk. Local calls are a fifth of the operations, and now
   about 40% of the loop's time without counting sockets.
+- Step 0 waits for the deferred rows of the previous merge. It could check against them as an overlay.
 - A directory whose parent is in a union is dependent, so it costs what it did before. Dependent records are evaluated without a yield,
   and up to five times if each evaluation reaches further records.

@@ -88,8 +88,8 @@ pub(crate) struct OriginLog {
     pub unmerged: RefCell<UnmergedItems>,
     /// Notified when `available` rises or the relay duties change.
     pub changed: Notify,
-    /// Peers that keep up, or that catch up together, ask for the same batches.
-    recent_batches: RefCell<VecDeque<Batch>>,
+    /// Peers that keep up, or that catch up together, ask for the same batches. Each has whether it is full.
+    recent_batches: RefCell<VecDeque<(Batch, bool)>>,
 }
 
 pub(crate) struct Streams {
@@ -267,7 +267,11 @@ impl Replication {
     fn create_batch(&self, leader: &Leader, origin: SiteId, after: u64) -> Batch {
         let log = leader.streams.get_log(origin);
         let mut recent_batches = log.recent_batches.borrow_mut();
-        if let Some(batch) = recent_batches.iter().rfind(|batch| batch.after == after) {
+        // Old small batches would fill the first window after an outage, and hide the backlog from the receiver.
+        let is_reusable = |(batch, is_full): &&(Batch, bool)| {
+            batch.after == after && (*is_full || batch.through == log.available.get())
+        };
+        if let Some((batch, _)) = recent_batches.iter().rfind(is_reusable) {
             return batch.clone();
         }
         let segment =
@@ -284,7 +288,7 @@ impl Replication {
         if recent_batches.len() == RECENT_BATCH_COUNT {
             recent_batches.pop_front();
         }
-        recent_batches.push_back(batch.clone());
+        recent_batches.push_back((batch.clone(), batch.through < log.available.get()));
         batch
     }
 

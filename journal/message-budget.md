@@ -45,7 +45,7 @@ all segments. Over loopback it saves no measurable CPU, and it was not measured 
 ## Overload
 
 Each call that took 100 ms made its router probe both followers, and ping the leader through them. Past saturation, such requests rose from
-0.05 to 0.7 per call. A router now probes only a leader that has answered nothing for 200 ms.
+0.05 to 0.7 per call. A router now probes only a leader that has answered nothing for 200 ms. In the next run they stayed below 0.05.
 
 ## Leaders follow speed
 
@@ -56,6 +56,7 @@ The present one takes it from 178% to 85%, in six moves.
 
 That version used windows of 10 s and a margin of 10%. On 200 machines it made 84 moves in 100 s, ten of them of a topology leader. With
 equal machines it predicted a gain, because followers cost less than the assumed fifth. It now uses 30 s and 25%, one move per site at a time.
+The same ramp then had ten moves, and visibility at 2,000/s fell from 1.7 s to 0.46 s; other changes came in between.
 
 Each move also stalled the streams, and so every merge. The worst visibility during a handover, simulated with a round trip of 250 ms:
 
@@ -64,6 +65,9 @@ Each move also stalled the streams, and so every merge. The worst visibility dur
 | Before | 0.46 s | 0.85 to 1.23 s |
 | Batches are sent again without a pause and a probe | 0.46 s | 0.54 to 0.84 s |
 | A deposed leader also names its successor | 0.46 s | 0.54 to 0.58 s |
+
+Sending again exposed an older fault in every seed instead of 10 in 16. After a partition, the cache of batches supplied the small ones that had
+been lost, so the receiver took old versions for current and fetched 25 instead of 3. A cached batch is now used only if it is full or up to date.
 
 Real nodes also had to connect first, which takes three round trips and is not simulated. Replicas now keep those connections.
 

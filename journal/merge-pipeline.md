@@ -26,12 +26,21 @@ My guess from the simulator, that round trips dominate, was wrong at the peak: e
 |---|---|
 | A long merge polls for the next cut during its commit. In a backlog, shards decode the next cut during the merge. Messages over 16 KiB per shard go directly. Recalls start after each step. The outcome leaves before the topology leader applies it. Cuts are sized by work time. | Simulated visibility p50 / p99 from 578 / 712 to 528 / 661 ms, for 37% more polls. On the machines, the peak rose from 16,300 to 26,500/s, together with the changes of the topology shard and of Raft. |
 | Directories are collected inside merges | 536 / 643 ms, and no maintenance job in 12 s instead of 45. On the machines those jobs had taken 17 to 48 ms per merge. |
-| Data shards update the entries of files during the topology shard's step 0 | Not measured alone; virtual time cannot show it. At most 58 of the 72 ms above can go. |
-| Shards stage their writes in the log at the end of each step | Likewise, at most 55 of 80 ms. |
+| Data shards update the entries of files during the topology shard's step 0 | Not measured alone, and virtual time cannot show it. See below. |
+| Shards stage their writes in the log at the end of each step | The same |
+
+**The last three rows show no clear gain on the machines.** A second run, with caching clients and on other machines, completed 27,800/s.
+A cut of 51,000 to 57,000 operations took 228 to 242 ms for step 0, 102 to 109 for step 1, 2 for step 2, 83 to 106 to prepare and 6 to 12
+to apply. That is 8.0 µs per operation, against 8.6 before. Visibility p99 was 1.4 s at 16,000/s, and 6.8 s at 30,000 offered. The topology shard
+works for 28 to 48 µs per operation of its own, which now includes pruning and the previous merge's rows. Its step 1 encodes and prunes, and may
+therefore be what step 1 waits for; the counters do not separate that. Longer time slices on the topology leader, and pruning outside the
+steps, are the next things to try.
 
 **Flow control.** A cut's limit used to follow the whole duration of a merge. That needed an estimate of the round trip, a rule for when merges
 have priority, and a decay, which made cuts partial again and again at a steady load. Shards now report the time that they work, without
-waits for locks, and all three are gone. So are the two ratios for maintenance. [Overload](overload.md) has the limit on calls.
+waits for locks, and all three are gone. So are the two ratios for maintenance. [Overload](overload.md) has the limit on calls. One budget of
+250 ms replaces 60 ms for a light load and 350 for a heavy one. Its cost is larger cuts in the catch-up of a small site: three nodes on a loaded
+machine had a local p99 of 460 ms with a budget of 150, and 850 ms with 250 (single runs, at different loads).
 
 ## Not built
 

@@ -39,8 +39,7 @@ each create; it was not built.
 
 The kernel drops a directory's attributes after each change in it, and the request by which it checks a permission equals
 that of `stat`. So the reply needs exact times. For a split directory that reads every partition, unless the client holds
-leases on all of them, which it now takes while it is busy. Open: the reply to a mutation could carry its parent's
-attributes, and a split directory that many mounts keep changing is still read whole for each check.
+leases on all of them, which it now takes while it is busy. [Later changes](mount-requests.md#changing-directories) cut these requests.
 
 ## Inode tokens
 

@@ -1,6 +1,7 @@
 use std::iter;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::SimulatedDisk;
@@ -96,4 +97,19 @@ fn scrub_finds_every_corrupt_block_of_an_open_engine() {
         assert_eq!(list_failures(), [DAMAGED], "offset {offset}");
         disk.corrupt_byte("0.run", offset).unwrap();
     }
+}
+
+#[test]
+fn damage_restarts_the_process_even_if_the_disk_refuses_its_marker() {
+    static RESTART_COUNT: AtomicU32 = AtomicU32::new(0);
+    let disk = create_disk(10);
+    let restart_process = || _ = RESTART_COUNT.fetch_add(1, Ordering::Relaxed);
+    let options = LsmOptions { shards: vec![DAMAGED, INTACT], uses_compaction_threads: false, restart_process };
+    let engine = LsmEngine::open(disk.to_shared(), &options).unwrap();
+    disk.corrupt_byte("0.run", 10).unwrap();
+    disk.fail_writes();
+
+    assert!(engine.get(DAMAGED, &0_u32.to_be_bytes()).is_err());
+
+    assert_eq!(RESTART_COUNT.load(Ordering::Relaxed), 1);
 }

@@ -179,10 +179,14 @@ impl Directory {
         self.disk.sync_directory()
     }
 
-    /// If `error` is damage to the table of `shard`, records that durably and restarts the process. Otherwise, or if either
-    /// fails, it returns `error`.
+    /// If `error` is damage to the table of `shard`, records that durably and restarts the process. Otherwise, or if the
+    /// restart fails, it returns `error`.
     pub fn handle_read_error(&self, shard: ShardId, error: io::Error) -> io::Error {
-        if is_damage(&error) && self.mark_damaged(shard, &error).is_ok() {
+        if is_damage(&error) {
+            // Without the marker, the next process finds the damage again.
+            if let Err(cause) = self.mark_damaged(shard, &error) {
+                tracing::error!("cannot record the damage of table {}: {cause}", shard.0);
+            }
             (self.restart_process)();
         }
         error

@@ -57,8 +57,50 @@ A third of the messages went at low load, and none at the peak, where appends we
 360 ms, of which the topology shard had 230 to 245 for about 4,000 operations: 60 µs each, with 10 to 15 of waits for locks. That shard
 alone limits the rate. A step of 20 s at 30,000 offered completed 16,900.
 
+## After the redesign
+
+Three changes were built side by side: [the topology shard](topology-shard.md), [overlapped merges](merge-pipeline.md) and
+[a message budget](message-budget.md). Each entry has its gains alone, from counts or on one machine. On five sites of 40 they were
+measured only together, in single runs on different machines.
+
+| Commit | Clients | Peak per site | Local p99 / visibility p99 at 8,000/s | At 16,000/s |
+|---|---|---|---|---|
+| Before | Library | 16,300 | 52 ms / 0.64 s | 123 ms / 2.4 s |
+| `bad5582` | Library | 26,500 | 56 ms / 1.5 s | 87 ms / 2.3 s |
+| `01baa4c` | Caching, with leases of 500 ms | 27,800 | 68 ms / 0.66 s | 368 ms / 1.4 s |
+| `d668659`, two minutes on the default tree | Caching | 25,500 at the slowest site, 28,900 on average | | |
+
+**The target is missed.** One site carried the whole 30,000/s, with merges of 290 to 640 ms, but no rate meets the latency limit, and
+visibility stays within a second only up to a rate between 8,000 and 16,000.
+
+**Roofline.** At 30,000/s a sampled data node had 15% to 24% of its two cores idle, and the tunnel used more CPU than the server. So
+these machines allow roughly 36,000/s at 4.5 socket writes per call, however fast merges become.
+
+**Bottleneck.** The topology leader needs 28 to 48 µs of elapsed time per merged directory operation, although its event loop computes
+for about 6 on the large machine. Timers around each phase, on two-core machines with 2,000 directory calls a second and no WAN delay,
+gave these milliseconds per merge of 400 operations. Each column is one site, and so another machine.
+
+| Phase | Default | Default | Slices of 2 ms | Fewer hand-offs to workers | Both |
+|---|---|---|---|---|---|
+| Decode | 1.5 | 1.3 | 1.5 | 0.8 | 0.6 |
+| Apply to records | 1.5 | 1.3 | 1.7 | 0.9 | 0.6 |
+| Previous merge's rows | 0.4 | 1.0 | 0.3 | 2.0 | 0.2 |
+| Evaluate | 2.0 | 1.4 | 1.5 | 2.6 | 1.5 |
+| Route | 1.6 | 1.4 | 2.1 | 1.2 | 0.7 |
+| Encode | 0.9 | 0.7 | 0.9 | 0.5 | 0.4 |
+| Prune | 2.9 | 2.2 | 2.1 | 3.3 | 1.9 |
+| All work | 11.6 | 9.8 | 10.6 | 12.3 | 6.6 |
+
+No phase sleeps. Work that moved to worker threads is still in series, and pruning is a quarter. The last column suggests a gain from
+both switches, but machines differ by as much, so neither was changed.
+
+**Under faults**, at 20,000/s beside the history checker, the slowest site fell to about 14,500/s from the second in which a topology replica
+elsewhere was paused, and did not recover in the remaining minute. The cause is not established. The limit that `d22eac3` puts on a site
+without a backlog is the first suspect, and the checker's directory races, which take the slow path, the second.
+
 ## Next
 
-1. Take `mkdir` and `rmdir` off the topology shard, and log moves as inputs. Only then does a record have to be applied once.
-2. Pipeline step 1 and the commit with the next step 0. The topology thread is idle for about half of a merge.
-3. Give messages [a budget](message-budget.md).
+1. Trace that loss of capacity. Compare `catch-up` with the previous version on an idle machine: the larger cuts may have raised its local p99.
+2. Take pruning off the critical path, and decode and route on several threads or ahead of the merge.
+3. Continue a call on its second shard, which needs three messages instead of five.
+4. Two merges in flight, and coalescing across cuts. A backlog of 30 million and 1,000 nodes have not been run on this design.

@@ -41,6 +41,12 @@ A handle still does not follow a new version until some `open`, `stat` or lock o
 other news is shown needs a running lease on the shard of every open file, including each mapped library, and a call before
 each reply for every open file that changes often. That was not built.
 
+The store runs on another thread, so a truncation could overtake it, and the kernel's size returned to the old one. `fstat` was
+right and `SEEK_END` wrong. The write-back of a mapping for another thread's commit was enough: beside a metadata load, 50 of 114
+runs of `fsx` failed. A truncation now lowers the size of a queued store, and waits for a running one before its reply. It cannot
+wait for the whole invalidation, whose write-back it blocks. The store can wait for such a page too, but only after it has set
+the size, so the wait ends after 1 s.
+
 ## Mappings
 
 FUSE reports neither `mmap` nor a store.

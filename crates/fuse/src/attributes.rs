@@ -30,17 +30,20 @@ impl Context {
         handle: Option<FileHandle>,
     ) -> Result<TimedAttributes, Failure> {
         let inode = self.resolve_node(node);
-        let file = self.mount.file_nodes.find_handle(node.0);
-        let _guard = file.as_ref().filter(|_| request.size.is_some()).map(|file| file.node.truncation_lock.try_read());
+        let (file, is_truncation) = (self.mount.file_nodes.find_handle(node.0), request.size.is_some());
+        let _guard = file.as_ref().filter(|_| is_truncation).map(|file| file.node.truncation_lock.try_read());
         // The kernel sends an empty request for `chown(-1, -1)`, and before a write to a file with set-id bits, which any
         // writer may make. The commit of that write clears the bits.
-        let may_precede_write = request.size.is_none()
+        let may_precede_write = !is_truncation
             && to_attribute_changes(&request) == AttributeChanges::default()
             && self.mount.file_nodes.has_writer(node.0);
         let mut attributes = match self.apply_changes(inode, request, handle).await {
             Err(Failure(Errno::EPERM)) if may_precede_write => self.client.get_attributes(inode).await?,
             result => result?,
         };
+        if let Some(open_node) = self.mount.file_nodes.find_open_node(node.0).filter(|_| is_truncation) {
+            open_node.finish_truncation(file.as_ref().map_or(attributes.size, |file| file.get_size())).await;
+        }
         attributes.size = file.as_ref().map_or(attributes.size, |file| file.get_size());
         if attributes.kind == FileKind::Directory && !self.client.can_share_names(attributes.get_ownership()) {
             self.mount.kernel_cache.recall_names(get_access_key(inode).lease);

@@ -130,7 +130,7 @@ impl FileNodes {
         std::iter::once(inode.0).chain(self.alias_ids.borrow().get(&inode).cloned().unwrap_or_default())
     }
 
-    fn find_open_node(&self, id: NodeId) -> Option<Rc<OpenNode>> {
+    pub fn find_open_node(&self, id: NodeId) -> Option<Rc<OpenNode>> {
         self.open_nodes.borrow().get(&id)?.upgrade()
     }
 }

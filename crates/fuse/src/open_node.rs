@@ -7,6 +7,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pandofs_client::{Error, PageCache};
@@ -16,6 +17,7 @@ use tokio::sync::{RwLock, watch};
 use crate::context::MountState;
 use crate::files::OpenFile;
 use crate::nodes::NodeId;
+use crate::page_notifications::TargetSize;
 
 /// Far longer than it takes a request from the device to the event loop.
 const DISPATCH_TIME: Duration = Duration::from_millis(3);
@@ -24,6 +26,9 @@ const MAX_DISPATCH_WAIT_COUNT: usize = 300;
 
 /// The time that a thread is given to apply the reply to its request.
 const REPLY_TIME: Duration = Duration::from_millis(30);
+
+/// A notification can wait for a page whose write-back the truncation blocks. It has raised the size before that wait.
+const SIZE_NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The requests on a node that change the kernel's size of it.
 #[derive(Clone, Copy, Default)]
@@ -41,8 +46,9 @@ pub(crate) struct OpenNode {
     pub id: NodeId,
     mount: Rc<MountState>,
     handles: RefCell<Vec<Weak<OpenFile>>>,
-    /// The offset and the size of the invalidation that has not started yet.
-    queued_invalidation: Cell<Option<(u64, u64)>>,
+    /// The offset of the invalidation that has not started yet.
+    queued_invalidation: Cell<Option<u64>>,
+    target_size: Arc<TargetSize>,
     /// The time until which it leaves the pages to the kernel.
     deferred_until: Cell<Option<Duration>>,
     size_requests: Cell<SizeRequests>,
@@ -69,6 +75,7 @@ impl OpenNode {
             mount,
             handles: RefCell::default(),
             queued_invalidation: Cell::new(None),
+            target_size: Arc::default(),
             deferred_until: Cell::new(None),
             size_requests: Cell::default(),
             requested_count: Cell::new(0),
@@ -132,17 +139,24 @@ impl OpenNode {
         self.size_requests.set(SizeRequests { last_thread: thread, last_time: now, other_time, sole_size, ..requests });
     }
 
+    /// Call before the reply to a truncation to `size`, so that no earlier invalidation restores the old size after it.
+    pub async fn finish_truncation(&self, size: u64) {
+        let runtime = self.mount.client.get_runtime();
+        let _ = runtime.run_with_timeout(SIZE_NOTIFICATION_TIMEOUT, self.target_size.limit_size(size)).await;
+    }
+
     async fn send_invalidations(self: Rc<Self>) {
         if let Some(time) = self.deferred_until.get() {
             let runtime = self.mount.client.get_runtime();
             runtime.sleep(time.saturating_sub(runtime.get_monotonic_time())).await;
             self.deferred_until.set(None);
         }
-        while let Some((offset, size)) = self.queued_invalidation.take() {
+        while let Some(offset) = self.queued_invalidation.take() {
             let (count, id, notifications) =
                 (self.requested_count.get(), self.id, self.mount.page_notifications.clone());
             self.has_pages.update(|has_pages| has_pages && offset > 0);
-            let notify = move || notifications.invalidate_pages(id, offset, size);
+            let size = self.target_size.clone();
+            let notify = move || notifications.invalidate_pages(id, offset, &size);
             if let Err(error) = self.mount.kernel_cache.send_blocking_notification(notify).await {
                 tracing::debug!(id, %error, "cannot invalidate the page cache");
             }
@@ -160,7 +174,8 @@ impl PageCache for OpenNode {
         }
         let is_running = self.is_being_invalidated();
         self.requested_count.update(|count| count + 1);
-        self.queued_invalidation.update(|queued| Some((queued.map_or(offset, |queued| queued.0.min(offset)), size)));
+        self.queued_invalidation.update(|queued| Some(queued.map_or(offset, |queued| queued.min(offset))));
+        self.target_size.set_size(size);
         if !is_running {
             let (requests, now) = (self.size_requests.get(), self.mount.client.get_runtime().get_monotonic_time());
             let is_alone = requests.last_time > requests.other_time + REPLY_TIME;

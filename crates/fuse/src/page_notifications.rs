@@ -2,10 +2,12 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::BufMut;
 use fuser::{INodeNo, Notifier};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use tokio::sync::Mutex;
 
 use crate::nodes::NodeId;
 
@@ -13,6 +15,32 @@ use crate::nodes::NodeId;
 const STORE: i32 = 4;
 /// The sizes of `fuse_out_header` and `fuse_notify_store_out`.
 const STORE_HEADER_BYTES: usize = 16 + 24;
+
+/// The size to which the invalidations of a node raise the kernel's. They run on another thread, and must not undo a
+/// truncation that has overtaken them.
+#[derive(Default)]
+pub(crate) struct TargetSize {
+    size: AtomicU64,
+    /// Held from the load of `size` to the end of the notification that sends it.
+    notification_lock: Mutex<()>,
+}
+
+impl TargetSize {
+    pub fn set_size(&self, size: u64) {
+        self.size.store(size, Ordering::SeqCst);
+    }
+
+    /// Completes once no notification can raise the kernel's size above `size`.
+    pub async fn limit_size(&self, size: u64) {
+        self.size.fetch_min(size, Ordering::SeqCst);
+        drop(self.notification_lock.lock().await);
+    }
+
+    fn send_size(&self, notify: impl FnOnce(u64)) {
+        let _guard = self.notification_lock.blocking_lock();
+        notify(self.size.load(Ordering::SeqCst));
+    }
+}
 
 pub(crate) struct PageNotifications {
     notifier: Notifier,
@@ -30,10 +58,12 @@ impl PageNotifications {
 
     /// Raises the kernel's size of `node` to `size`, and writes back and drops its pages from `offset` on. The kernel
     /// waits for requests on those pages, so this must not run on the event loop that answers them.
-    pub fn invalidate_pages(&self, node: NodeId, offset: u64, size: u64) -> io::Result<()> {
-        if let Some(last_offset) = size.checked_sub(1) {
-            self.raise_size(node, last_offset);
-        }
+    pub fn invalidate_pages(&self, node: NodeId, offset: u64, size: &TargetSize) -> io::Result<()> {
+        size.send_size(|size| {
+            if let Some(last_offset) = size.checked_sub(1) {
+                self.raise_size(node, last_offset);
+            }
+        });
         self.notifier.inval_inode(INodeNo(node), offset as i64, 0)
     }
 
@@ -61,5 +91,31 @@ impl PageNotifications {
         // SAFETY: `writev` only reads the buffers, and reports an unmapped one as an error.
         #[allow(unsafe_code)]
         let _ = unsafe { libc::writev(self.device.as_raw_fd(), buffers.as_ptr(), buffers.len() as i32) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_truncation_limits_a_queued_notification() {
+        let target = TargetSize::default();
+        target.set_size(8192);
+        assert!(target.limit_size(100).now_or_never().is_some());
+        target.send_size(|size| assert_eq!(size, 100));
+    }
+
+    #[test]
+    fn a_truncation_waits_for_a_running_notification() {
+        let target = TargetSize::default();
+        target.set_size(8192);
+        let mut truncation = pin!(target.limit_size(100));
+        target.send_size(|_| assert!(truncation.as_mut().now_or_never().is_none()));
+        assert!(truncation.now_or_never().is_some());
     }
 }

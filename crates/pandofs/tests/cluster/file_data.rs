@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use nix::libc::ENODEV;
-use rustix::fs::{SeekFrom, XattrFlags, seek, setxattr};
+use rustix::fs::{AtFlags, SeekFrom, StatxFlags, XattrFlags, seek, setxattr, statx};
 use rustix::io::Errno;
 
 use crate::harness::{TestCluster, generate_bytes, run_script};
@@ -215,6 +215,30 @@ fn the_stores_to_a_mapping_are_visible_once_it_is_removed() {
 }
 
 /// As SQLite's read-only readers do: the locked file is a mapped index of a log.
+/// Each change of another thread writes the mapping back, by an invalidation that carries the size of the file.
+#[test]
+fn the_write_back_of_a_mapping_does_not_undo_a_truncation() {
+    let (_cluster, [mount, _]) = start_two_mounts();
+    fs::write(mount.join("f"), "data").unwrap();
+    let file = open_for_update(&mount.join("f"));
+    let mapping = Mapping::new(&file, 4096, true).unwrap();
+    let create_symlinks = |thread_index| {
+        (0..100).for_each(|index| symlink("f", mount.join(format!("{thread_index}-{index}"))).unwrap());
+    };
+    let get_kernel_size = || statx(&file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
+    thread::scope(|scope| {
+        let changers = Vec::from_iter((0..8).map(|index| scope.spawn(move || create_symlinks(index))));
+        while !changers.iter().all(|changer| changer.is_finished()) {
+            file.write_all_at(b"data", 8192).unwrap();
+            mapping.store_bytes(0, b"m");
+            thread::sleep(Duration::from_micros(200));
+            file.set_len(100).unwrap();
+            thread::sleep(Duration::from_micros(200));
+            assert_eq!((get_kernel_size().unwrap().stx_size, seek(&file, SeekFrom::End(0))), (100, Ok(100)));
+        }
+    });
+}
+
 #[test]
 fn a_lock_brings_the_other_open_files_of_its_process_up_to_date() {
     let (_cluster, [first, second]) = start_two_mounts();

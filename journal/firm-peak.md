@@ -78,7 +78,7 @@ these machines allow roughly 36,000/s at 4.5 socket writes per call, however fas
 
 **Bottleneck.** The topology leader needs 28 to 48 µs of elapsed time per merged directory operation, although its event loop computes
 for about 6 on the large machine. Timers around each phase, on two-core machines with 2,000 directory calls a second and no WAN delay,
-gave these milliseconds per merge of 400 operations. Each column is one site, and so another machine.
+gave these milliseconds per merge, scaled to 400 operations. Each column is one site, and so another machine.
 
 | Phase | Default | Default | Slices of 2 ms | Fewer hand-offs to workers | Both |
 |---|---|---|---|---|---|
@@ -94,8 +94,8 @@ gave these milliseconds per merge of 400 operations. Each column is one site, an
 No phase sleeps. Work that moved to worker threads is still in series, and pruning is a quarter. The last column suggests a gain from
 both switches, but machines differ by as much, so neither was changed.
 
-**Under faults**, at 20,000/s beside the history checker, the slowest site fell to about 14,500/s from the second in which a topology replica
-elsewhere was paused, and did not recover in the remaining minute. The cause is not established. The limit that `d22eac3` puts on a site
+**Under faults**, at 20,000/s beside the history checker, the slowest site fell to about 14,500/s after the second of five
+faults, and did not recover in the remaining minute. The cause is not established. The limit that `d22eac3` puts on a site
 without a backlog is the first suspect, and the checker's directory races, which take the slow path, the second.
 
 ## Next

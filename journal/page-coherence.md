@@ -85,3 +85,10 @@ a chunk, and another thread's `open` moved the file in between. FUSE reports nei
 
 What remains is a read from cached pages during the invalidation. That is the window of a `write` on a local disk: on ext4, a loop of
 such reads beside an overwrite every 20 ms returned two versions in 80 of 336,962 calls.
+
+## Appends that the kernel splits
+
+The kernel can split a cached append at a page boundary, so a commit waits up to 100 ms for the second part, unless the appending
+thread itself asks for the commit. A handle stores the thread of its latest call, and `get_attributes` read it after a round trip.
+Another thread's `stat` then committed as the appender, without the wait, and a second mount's records were stored between the parts.
+The call now reads its thread before it first suspends.

@@ -203,6 +203,7 @@ impl File {
         self.thread.set(thread);
     }
 
+    /// Call before the first suspension, during which another thread can call [`Self::set_thread`].
     pub(crate) fn get_caller(&self) -> Client {
         self.client.with_thread(self.thread.get())
     }
@@ -257,14 +258,18 @@ impl File {
             Err(error) if error.is_not_found() => Attributes { link_count: 0, ..self.get_known_attributes() },
             result => result?,
         };
-        self.follow_attributes(current).await
+        self.follow_attributes_as(&caller, current).await
     }
 
     /// Moves to the version of `current`, which a call has just returned, or to a later one, unless that is a concurrent
     /// version. Returns `current` with the size and the mtime of what this handle reads.
     pub async fn follow_attributes(&self, current: Attributes) -> Result<Attributes, Error> {
+        self.follow_attributes_as(&self.get_caller(), current).await
+    }
+
+    async fn follow_attributes_as(&self, caller: &Client, current: Attributes) -> Result<Attributes, Error> {
         if current.version != Some(self.state.get_base_version()) && self.state.check_not_fenced().is_ok() {
-            self.refresh_base().await?;
+            self.refresh_base(caller).await?;
         }
         let Attributes { inode, size, allocated_bytes, mtime, version, .. } = self.get_known_attributes();
         Ok(Attributes { inode, size, allocated_bytes, mtime, version, ..current })
@@ -354,11 +359,12 @@ impl File {
 
     /// A cache would mix the pages that it has with those of the new version.
     async fn refresh_if_outdated(&self) -> Result<(), Error> {
-        if self.state.is_outdated.get() && !self.state.pages.has_cache() { self.refresh_base().await } else { Ok(()) }
+        let needs_refresh = self.state.is_outdated.get() && !self.state.pages.has_cache();
+        if needs_refresh { self.refresh_base(&self.get_caller()).await } else { Ok(()) }
     }
 
-    async fn refresh_base(&self) -> Result<(), Error> {
-        match self.get_caller().refresh_state(&self.state, self.access).await {
+    async fn refresh_base(&self, caller: &Client) -> Result<(), Error> {
+        match caller.refresh_state(&self.state, self.access).await {
             Err(error) if !error.is_not_found() => Err(error),
             _ => Ok(()),
         }

@@ -222,6 +222,27 @@ fn a_commit_does_not_separate_the_parts_of_an_append() {
     });
 }
 
+#[test]
+fn a_refresh_through_the_same_handle_does_not_separate_the_parts_of_an_append() {
+    run_test(5, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        let file = create_log(&client, "a").await;
+        let foreign = open_path(&other, "a/log", OpenOptions::WRITE).await;
+        foreign.append(b"+").await.and(foreign.sync().await).unwrap();
+        let append_parts = async {
+            file.set_thread(WRITER);
+            file.append_part(b"(", true).await.unwrap();
+            fixture.cluster.simulation.sleep(Duration::from_millis(20)).await;
+            foreign.append(b"-").await.and(foreign.sync().await).unwrap();
+            file.append_part(b")", false).await.unwrap();
+        };
+        file.set_thread(UNRELATED);
+        join(file.get_attributes(), append_parts).await.0.unwrap();
+        file.close().await.unwrap();
+        assert_eq!(other.read_file(b"a/log").await.unwrap(), "+-()");
+    });
+}
+
 /// A writer that waits in `sync` has not told anyone that it is done. One that has removed its mapping can have.
 #[test]
 fn a_running_commit_delays_other_threads_only_if_its_writer_has_gone_on() {

@@ -169,7 +169,7 @@ Reading found four more steps that could fail after an effect: a second read of 
 `truncate`, `utimens` and `O_TRUNC` whose edit another handle kept. The first now succeeds, and the others report `ETIMEDOUT`.
 
 A second check, again written from the docs alone, tried further inputs of each kind of fault that this version fixes. It found two leaks and
-a loss in `site retire`, four faults of unions and one of SQLite readers, which are fixed. At `d72b440`, 45 of its 49 checks pass. These fail:
+a loss in `site retire`, four faults of unions and one of SQLite readers, which are fixed. At `d72b440`, 45 of its 49 checks passed. These failed, and are fixed since:
 
 | Input | Result |
 |---|---|
@@ -181,3 +181,22 @@ a loss in `site retire`, four faults of unions and one of SQLite readers, which 
 **`mmap` calls of 34 s.** A page fault waits for its read without the address space lock, but the kernel repeats it with the lock if the
 read has failed or the page has been dropped since. Behind a partition, another thread's `mmap` waited 15 s for such a fault. The mount now fails the repeated read at once, and that wait is 8 ms. A
 repeated fault that waits for a newer version is the kernel's, so the checker runs the workload that maps remote files in its own process.
+
+### After the redesign of merges
+
+| Commit | Run | Result |
+|---|---|---|
+| `ee562eb`, before it | 4 runs of 30 minutes | No violation |
+| `63128b1` | 4 runs of 9 minutes | With leases of 500 ms, one `mkdir` missed `lease-delay`, and failovers took up to 1.8 s. Leases are 250 ms again. |
+| `d668659` | Simulator seeds 0 to 99,999 | Seed 74644 failed: a node read a corrupt block while its disk lost power, and panicked instead of restarting. Fixed. |
+| `d668659` | 4 runs of 30 minutes | No safety violation. One passes. **Three miss `partition-latency`**, in 5 of 1.1 million cases. One of those, on the slowest machine, also misses `failover-time` in 8 of 314, with up to 2.4 s. |
+| `d668659` | 2 minutes on five sites of 40, beside 20,000 calls a second, with five faults of one node | No safety violation. **One write took 3.5 s** while a node was paused. |
+| `91501e8` | 340 s on 25 machines, 1% loss between sites: 7 power losses of one node, one of a site, 2 of all nodes, 3 partitions | No violation. The five checks that need a fault log had no case. |
+| `e2412a0` | The 49 checks from the docs | 48 pass. In the other, a mount still showed the size from a `truncate` whose `close` had failed, seconds later. Its log in three passing repetitions shows a second commit of that edit, after whose failure it is discarded. |
+
+**Open: an `open` of a mapped file takes 1.6 or 3.2 s.** All five misses of `partition-latency` were reads of a file that the other mount
+of the same site maps for writing, and each took 3.2 s. The regular time suggests a timeout in the recall of the claim, not a wait for
+another site. The runs at `ee562eb` had none, so the suspects are `7c9b95f`, `7d06956` and `0f0edc8`. It is not reproduced.
+
+The test suite found two more faults, each in one run of a few: [a truncation that an invalidation undid, and an append that another
+thread's `stat` split](page-coherence.md). Neither had shown in any history.

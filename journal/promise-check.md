@@ -192,6 +192,7 @@ repeated fault that waits for a newer version is the kernel's, so the checker ru
 | `d668659` | 4 runs of 30 minutes | No safety violation. One passes. **Three miss `partition-latency`**, in 5 of 1.1 million cases. One of those, on the slowest machine, also misses `failover-time` in 8 of 314, with up to 2.4 s. |
 | `d668659` | 2 minutes on five sites of 40, beside 20,000 calls a second, with five faults of one node | No safety violation. **One write took 3.5 s** while a node was paused. |
 | `91501e8` | 340 s on 25 machines, 1% loss between sites: 7 power losses of one node, one of a site, 2 of all nodes, 3 partitions | No violation. The five checks that need a fault log had no case. |
+| `e2412a0` | 20 minutes | No violation. The slowest call during a network fault took 1.6 s. |
 | `e2412a0` | The 49 checks from the docs | 48 pass. In the other, a mount still showed the size from a `truncate` whose `close` had failed, seconds later. Its log in three passing repetitions shows a second commit of that edit, after whose failure it is discarded. |
 
 **Open: an `open` of a mapped file takes 1.6 or 3.2 s.** All five misses of `partition-latency` were reads of a file that the other mount

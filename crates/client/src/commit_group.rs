@@ -71,6 +71,7 @@ impl Client {
         if !state.is_dirty() {
             return Ok(());
         }
+        self.confirm_unlink(state).await?;
         self.wait_for_barrier(trigger, Some(state)).await?;
         state.check_not_fenced()?;
         if state.is_unlinked.get() && state.editor.needs_commit() {

@@ -204,6 +204,8 @@ impl FileState {
     /// Adds the uncommitted edits to `attributes` from a node. If they can predate the base, `is_superseded` is set,
     /// and the result is `None` unless they are still usable.
     pub fn observe_attributes(&self, attributes: Attributes, is_superseded: bool) -> Option<Attributes> {
+        // A concurrent rename, link or write at another site can undo the unlink.
+        self.is_unlinked.update(|is_unlinked| is_unlinked && attributes.link_count == 0);
         if attributes.version == Some(self.get_base_version()) {
             self.base.set(attributes);
             self.is_diverged.set(false);

@@ -81,6 +81,18 @@ impl Client {
         Ok(())
     }
 
+    /// Clears `is_unlinked` if a merge has given the file a name again.
+    pub(crate) async fn confirm_unlink(&self, state: &FileState) -> Result<(), Error> {
+        if state.is_unlinked.get() {
+            match self.locate_file(state.get_inode()).await {
+                Ok(location) => state.is_unlinked.set(location.is_local_unlink),
+                Err(error) if error.is_not_found() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) async fn locate_file(&self, inode: Inode) -> Result<FileLocation, Error> {
         expect_reply!(self.send_call(Call::LocateFile { inode }).await?, Location)
     }

@@ -4,7 +4,7 @@
 //! clients after a commit: at `sync`, at `close`, before a change that [depends](crate::dependencies) on them, a few
 //! seconds after an edit, and whenever [`COMMIT_INTERVAL_BYTES`] have been written.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -16,10 +16,7 @@ use crate::file_state::FileState;
 use crate::file_table::Epoch;
 use crate::mapping_claim::HeldClaim;
 use crate::page_cache::PageCache;
-use crate::{
-    AccessMask, Attributes, Capability, ChunkError, Client, Error, FileKind, FileTime, Inode, LockOwner, LockRange,
-    NamespaceError,
-};
+use crate::{AccessMask, Attributes, Capability, ChunkError, Client, Error, FileKind, FileTime, Inode, NamespaceError};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
 const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
@@ -51,8 +48,8 @@ pub struct File {
     pub(crate) client: Client,
     pub(crate) state: Rc<FileState>,
     pub(crate) access: AccessMask,
-    /// The owners that have asked for a lock through this handle.
-    pub(crate) lock_owners: RefCell<Vec<LockOwner>>,
+    /// From the sequence that numbers the client's edits.
+    pub(crate) id: u64,
     pub(crate) write_through_cache: Option<Rc<dyn PageCache>>,
     pub(crate) claim: Option<Rc<HeldClaim>>,
     /// The result of [`OpenOptions::claims_mapping`], until it is used.
@@ -172,10 +169,10 @@ impl File {
     fn new(client: Client, state: Rc<FileState>, access: AccessMask, truncate: bool) -> Result<Self, Error> {
         let thread = Cell::new(client.thread);
         let file = Self {
+            id: client.shared.files.allocate_number(),
             client,
             state,
             access,
-            lock_owners: RefCell::default(),
             write_through_cache: None,
             claim: None,
             early_claim: None,
@@ -327,6 +324,15 @@ impl File {
         self.apply_edit(size, async || Ok(self.state.editor.set_size(size)?)).await
     }
 
+    /// Raises the size to at least `size`. It never removes bytes, whatever other clients save meanwhile.
+    pub async fn extend_size(&self, size: u64) -> Result<(), Error> {
+        // Another client can have shortened the file. An edit without effect would still create a version.
+        if size <= self.get_size() && size <= self.get_attributes().await?.size {
+            return Ok(());
+        }
+        self.apply_edit(u64::MAX, async || Ok(self.state.editor.extend_size(size)?)).await
+    }
+
     /// Makes a range read as zeros and frees its space. The size does not change.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
         self.apply_edit(offset, async || {
@@ -430,9 +436,7 @@ impl Drop for File {
         self.state.handle_count.update(|count| count - 1);
         self.state.reader_count.update(|count| count - usize::from(self.is_readable()));
         self.state.writer_count.update(|count| count - usize::from(self.is_writable()));
-        for owner in self.lock_owners.take() {
-            self.start_unlock(owner, LockRange::WHOLE_FILE);
-        }
+        self.start_handle_unlock();
         self.start_delegation_return();
         if self.is_writable() && !self.is_closed && self.state.is_dirty() {
             self.start_commit(Trigger::Call);

@@ -8,6 +8,7 @@
 //! has stopped waiting by then, the task gives back a lock that it took.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -35,6 +36,9 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub(crate) struct LockState {
     held: RefCell<LockSet>,
+    /// The ranges of `held`, by the id of the handle that locked each last. The kernel reuses the owner of a closed
+    /// handle before it releases that handle.
+    handle_locks: RefCell<BTreeMap<u64, LockSet>>,
     /// Set while `held` is not empty, and during a delegation.
     registration: Cell<Option<LockRegistration>>,
     /// Held during a change.
@@ -52,12 +56,20 @@ impl LockState {
     pub fn list_held_locks(&self) -> Vec<FileLock> {
         self.held.borrow().0.clone()
     }
+
+    fn remove_from_handles(&self, owner: LockOwner, range: LockRange) {
+        self.handle_locks.borrow_mut().retain(|_, locks| {
+            locks.remove_range(owner, range);
+            !locks.0.is_empty()
+        });
+    }
 }
 
 impl FileState {
     /// For a holder that the node has evicted, or will evict because its lease is no longer renewed.
     pub(crate) fn forget_locks(&self) {
         self.locks.held.take();
+        self.locks.handle_locks.take();
         self.locks.registration.take();
         self.locks.delegation.forget_tenure();
         self.locks.changed.notify_waiters();
@@ -77,7 +89,8 @@ impl File {
     }
 
     /// Takes `lock` in place of what its owner holds in its range, or fails with [`Error::Locked`]. If the future is
-    /// dropped, the lock is not taken. The owner's locks are released, at the latest, with this handle.
+    /// dropped, the lock is not taken. It is released, at the latest, with this handle, unless its owner has
+    /// locked the range again through another one.
     pub async fn try_lock(&self, lock: FileLock) -> Result<(), Error> {
         if !lock.range.is_valid() {
             return Err(NamespaceError::InvalidArgument.into());
@@ -91,30 +104,43 @@ impl File {
             }
             let previous = state.locks.held.borrow().clone();
             let result = client.take_lock(&state, lock, access).await;
-            if result.is_err() || sender.is_closed() {
+            let restore_locks = async || {
                 let _guard = state.locks.delegation.store_lock.lock().await;
                 // This fails only if `lock` was a downgrade, and another client has taken the range since.
                 let _ = client.store_locks(&state, previous).await;
+            };
+            if let Err(error) = result {
+                restore_locks().await;
+                return drop(sender.send(Err(error)));
             }
-            let _ = sender.send(result);
+            let (acknowledgement, acknowledged) = oneshot::channel();
+            drop(sender.send(Ok(acknowledgement)));
+            if acknowledged.await.is_err() {
+                restore_locks().await;
+            }
         });
-        if !self.lock_owners.borrow().contains(&lock.owner) {
-            self.lock_owners.borrow_mut().push(lock.owner);
-        }
-        self.wait_for_change(receiver).await.unwrap_or(Err(Error::Unavailable { shard: self.get_home_shard() }))
+        let result = self.wait_for_change(receiver).await;
+        let acknowledgement = result.unwrap_or(Err(Error::Unavailable { shard: self.get_home_shard() }))?;
+        self.state.locks.remove_from_handles(lock.owner, lock.range);
+        self.state.locks.handle_locks.borrow_mut().entry(self.id).or_default().insert_lock(lock);
+        let _ = acknowledgement.send(());
+        Ok(())
     }
 
     /// Like [`Self::try_lock`], but waits for other owners and for a quorum. Waiters are served in no particular order,
     /// and deadlocks are not detected.
     pub async fn wait_for_lock(&self, lock: FileLock) -> Result<(), Error> {
         let (runtime, mut delay) = (self.client.get_runtime(), MIN_POLL_DELAY);
+        let thread = self.get_caller().thread;
         loop {
+            self.set_thread(thread);
             match self.try_lock(lock).await {
                 Err(Error::Locked | Error::Unavailable { .. }) => {}
                 result => return result,
             }
             // `flock` converts a lock by releasing it first, so that two upgrades do not deadlock.
             if matches!(lock.owner, LockOwner::Flock(_)) {
+                self.set_thread(thread);
                 self.unlock_range(lock.owner, lock.range).await?;
             }
             loop {
@@ -130,27 +156,32 @@ impl File {
 
     /// Commits the edits, and then releases what `owner` holds in `range`. If they cannot be saved, the file is fenced.
     pub async fn unlock_range(&self, owner: LockOwner, range: LockRange) -> Result<(), Error> {
-        let Some(receiver) = self.start_unlock(owner, range) else { return Ok(()) };
-        self.wait_for_change(receiver).await.unwrap_or(Err(Error::OutcomeUnknown { shard: self.get_home_shard() }))
+        let is_held = self.state.locks.held.borrow().has_owner(owner);
+        self.wait_for_release(is_held.then(|| self.start_unlock(move |_| vec![(owner, range)]))).await
     }
 
     /// Releases all locks of `owner`, whichever handle took them, as closing any descriptor of a file does.
     pub async fn release_owner(&self, owner: LockOwner) -> Result<(), Error> {
-        self.lock_owners.borrow_mut().retain(|each| *each != owner);
         self.unlock_range(owner, LockRange::WHOLE_FILE).await
     }
 
-    /// Releases the owners that took a lock through this handle.
+    /// Releases the ranges that were last locked through this handle.
     pub async fn release_locks(&self) -> Result<(), Error> {
-        let mut result = Ok(());
-        for owner in self.lock_owners.take() {
-            result = result.and(self.unlock_range(owner, LockRange::WHOLE_FILE).await);
+        let result = self.wait_for_release(self.start_handle_unlock()).await;
+        // A delegation would keep the claim.
+        result.and(self.wait_for_release(self.start_delegation_return()).await)
+    }
+
+    /// Like [`Self::release_locks`], for locks on which their owners still rely. It fences the file if there are any.
+    pub async fn revoke_locks(&self) -> Result<(), Error> {
+        if self.has_locks() {
+            self.state.fence_handles();
         }
-        // It would keep the claim.
-        let Some(receiver) = self.start_delegation_return() else { return result };
-        result.and(
-            self.wait_for_change(receiver).await.unwrap_or(Err(Error::OutcomeUnknown { shard: self.get_home_shard() })),
-        )
+        self.release_locks().await
+    }
+
+    fn has_locks(&self) -> bool {
+        self.state.locks.handle_locks.borrow().contains_key(&self.id)
     }
 
     /// Returns `None` unless there is a delegation, and this handle shares its claim.
@@ -165,29 +196,43 @@ impl File {
         Some(receiver)
     }
 
-    /// Returns `None` if `owner` holds nothing.
-    pub(crate) fn start_unlock(
+    /// Returns `None` if no range was last locked through this handle.
+    pub(crate) fn start_handle_unlock(&self) -> Option<oneshot::Receiver<Result<(), Error>>> {
+        let id = self.id;
+        let list_ranges = move |state: &LockState| {
+            let locks = state.handle_locks.borrow_mut().remove(&id).unwrap_or_default();
+            locks.0.iter().map(|lock| (lock.owner, lock.range)).collect()
+        };
+        self.has_locks().then(|| self.start_unlock(list_ranges))
+    }
+
+    /// `list_ranges` runs after all earlier changes.
+    fn start_unlock(
         &self,
-        owner: LockOwner,
-        range: LockRange,
-    ) -> Option<oneshot::Receiver<Result<(), Error>>> {
-        if !self.state.locks.held.borrow().has_owner(owner) {
-            return None;
-        }
+        list_ranges: impl FnOnce(&LockState) -> Vec<(LockOwner, LockRange)> + 'static,
+    ) -> oneshot::Receiver<Result<(), Error>> {
         let (client, state, (sender, receiver)) = (self.get_caller(), self.state.clone(), oneshot::channel());
         self.client.get_runtime().spawn(async move {
             let _guard = state.locks.change_lock.lock().await;
             let _store_guard = state.locks.delegation.store_lock.lock().await;
             let saved = client.commit_or_fence(&state).await;
             let mut locks = state.locks.held.borrow().clone();
-            locks.remove_range(owner, range);
+            for (owner, range) in list_ranges(&state.locks) {
+                locks.remove_range(owner, range);
+                state.locks.remove_from_handles(owner, range);
+            }
             let _ = sender.send(saved.and(client.store_locks(&state, locks).await.map(drop)));
         });
-        Some(receiver)
+        receiver
+    }
+
+    async fn wait_for_release(&self, receiver: Option<oneshot::Receiver<Result<(), Error>>>) -> Result<(), Error> {
+        let Some(receiver) = receiver else { return Ok(()) };
+        self.wait_for_change(receiver).await.unwrap_or(Err(Error::OutcomeUnknown { shard: self.get_home_shard() }))
     }
 
     /// Returns `None` after the timeout of a call.
-    async fn wait_for_change(&self, receiver: oneshot::Receiver<Result<(), Error>>) -> Option<Result<(), Error>> {
+    async fn wait_for_change<T>(&self, receiver: oneshot::Receiver<Result<T, Error>>) -> Option<Result<T, Error>> {
         self.client.get_runtime().run_with_timeout(CALL_TIMEOUT, receiver).await.ok()?.ok()
     }
 
@@ -210,16 +255,14 @@ impl Client {
         }
         state.check_not_fenced()?;
         locks.insert_lock(lock);
-        let (mut version, is_delegated) = (self.store_locks(state, locks).await?, state.locks.delegation.is_held());
+        let granted_version = self.store_locks(state, locks).await?;
         drop(guard);
-        if is_delegated {
-            // Another client can have written without a lock.
-            version = match self.fetch_attributes(state.get_inode(), false).await {
-                Err(error) if error.is_not_found() => None,
-                result => result?.version,
-            };
-        }
-        if version.is_some_and(|version| version != state.get_base_version()) {
+        // Another client can have written without a lock, also to a mapping, for whose stores this call waits.
+        let version = match self.fetch_attributes(state.get_inode(), false).await {
+            Err(error) if error.is_not_found() => None,
+            result => result?.version,
+        };
+        if [granted_version, version].into_iter().flatten().any(|version| version != state.get_base_version()) {
             self.refresh_state(state, access).await?;
         }
         state.pages.wait_for_invalidation().await;

@@ -60,7 +60,7 @@ impl Client {
 
     pub async fn read_file(&self, path: &[u8]) -> Result<Bytes, Error> {
         let file = self.open_file(self.resolve_path(path).await?, OpenOptions::READ).await?;
-        file.read_at(0, usize::try_from(file.get_size()).unwrap_or(usize::MAX)).await
+        file.read_at(0, usize::MAX).await
     }
 
     /// Replaces the content of the file at `path`, or creates it with mode 0644.

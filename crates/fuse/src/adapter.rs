@@ -12,7 +12,7 @@ use crate::context::{Context, MountState};
 use crate::credentials::{get_primary_credentials, read_credentials};
 use crate::directories::ListingReply;
 use crate::errno::Failure;
-use crate::interrupt::{run_until, wait_for_termination_signal};
+use crate::interrupt::{SignalFilter, run_until, wait_for_termination_signal};
 use crate::nodes::NodeId;
 use crate::reply::Reply;
 
@@ -49,11 +49,10 @@ struct Signals {
 }
 
 impl Signals {
-    /// Completes for any signal if `is_blocking_lock`, and otherwise for one that asks the process to stop.
-    async fn wait_for_signal(self, is_blocking_lock: bool) {
+    async fn wait_for_signal(self, filter: SignalFilter) {
         let _ = self.interrupt.await;
-        if !is_blocking_lock {
-            wait_for_termination_signal(&self.runtime, self.thread_id).await;
+        if filter != SignalFilter::Any {
+            wait_for_termination_signal(&self.runtime, self.thread_id, filter).await;
         }
     }
 }
@@ -76,7 +75,7 @@ impl Adapter {
     ) {
         self.queue_task(caller, async move |context, signals| {
             let mut work = pin!(serve(context));
-            match run_until(&mut work, signals.wait_for_signal(false)).await {
+            match run_until(&mut work, signals.wait_for_signal(SignalFilter::Fatal)).await {
                 Some(result) => reply.send_result(result),
                 None => {
                     reply.send_result(Err(INTERRUPTED));
@@ -95,7 +94,9 @@ impl Adapter {
     ) {
         self.queue_task(caller, async move |context, signals| {
             reply.send_result(
-                run_until(serve(context), signals.wait_for_signal(false)).await.unwrap_or(Err(INTERRUPTED)),
+                run_until(serve(context), signals.wait_for_signal(SignalFilter::Termination))
+                    .await
+                    .unwrap_or(Err(INTERRUPTED)),
             );
         });
     }
@@ -103,7 +104,8 @@ impl Adapter {
     pub fn serve_listing(&self, caller: Caller, mut reply: impl ListingReply, handle: FileHandle, offset: u64) {
         self.queue_task(caller, async move |context, signals| {
             let work = context.read_directory(handle, offset, &mut reply);
-            let result = run_until(work, signals.wait_for_signal(false)).await.unwrap_or(Err(INTERRUPTED));
+            let result =
+                run_until(work, signals.wait_for_signal(SignalFilter::Fatal)).await.unwrap_or(Err(INTERRUPTED));
             reply.send_result(result);
         });
     }
@@ -119,6 +121,7 @@ impl Adapter {
         is_blocking: bool,
     ) {
         let is_blocking = is_blocking && lock_type != LockType::Unlock;
+        let filter = if is_blocking { SignalFilter::Any } else { SignalFilter::Fatal };
         self.queue_task(caller, async move |context, signals| {
             let work = async {
                 let file = context.mount.files.get(handle)?;
@@ -130,7 +133,7 @@ impl Adapter {
                 };
                 Ok(result?)
             };
-            reply.send_result(run_until(work, signals.wait_for_signal(is_blocking)).await.unwrap_or(Err(INTERRUPTED)));
+            reply.send_result(run_until(work, signals.wait_for_signal(filter)).await.unwrap_or(Err(INTERRUPTED)));
         });
     }
 

@@ -92,9 +92,11 @@ impl MountState {
         }
     }
 
-    /// Saves the edits of the open files, and releases their locks.
+    /// Saves the edits of the open files, and releases their locks. Requests are still served meanwhile.
     pub async fn sync_open_files(&self) -> Result<(), Error> {
-        let finish_file = async |file: Rc<OpenFile>| file.sync().await.and(file.release_locks().await);
-        join_all(self.files.list_values().into_iter().map(finish_file)).await.into_iter().collect()
+        let files = self.files.list_values();
+        let saved = join_all(files.iter().map(|file| file.commit_edits())).await;
+        let released = join_all(files.iter().map(|file| file.revoke_locks())).await;
+        saved.into_iter().chain(released).collect()
     }
 }

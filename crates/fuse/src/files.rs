@@ -219,8 +219,11 @@ impl Context {
         if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
             self.use_file(&file).punch_hole(offset, length).await?;
         }
-        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > file.get_size() {
-            self.use_file(&file).set_size(end).await?;
+        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            self.use_file(&file).extend_size(end).await?;
+        }
+        if file.is_direct {
+            file.node.wait_for_invalidation().await;
         }
         Ok(())
     }

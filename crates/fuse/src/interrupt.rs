@@ -1,8 +1,8 @@
 //! Ends a blocked request when its caller receives a signal.
 //!
 //! The kernel reports every signal, but programs do not expect `EINTR` from `stat` or `mkdir`: a `SIGCHLD` during an
-//! election must not fail a build. So any signal ends only a wait for a lock. Other requests end for a signal that asks
-//! the process to stop, and their work continues, as after a timeout.
+//! election must not fail a build. They also repeat a call after `EINTR`, although its work continues here, as after a
+//! timeout. So a signal with a handler ends only requests that can wait for any time, and whose work is dropped.
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -17,6 +17,15 @@ use tokio::sync::oneshot;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The kernel adds `SIGKILL` to the pending signals of a thread for any signal that is fatal to it.
 const TERMINATION_SIGNALS: [i32; 5] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGKILL, libc::SIGTERM];
+
+/// The signals that end a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SignalFilter {
+    Any,
+    /// One that asks the process to stop, even if it has a handler.
+    Termination,
+    Fatal,
+}
 
 /// The requests that have not been answered.
 #[derive(Default)]
@@ -45,22 +54,23 @@ pub(crate) async fn run_until<T>(work: impl Future<Output = T>, interruption: im
 }
 
 /// Never completes for a thread that cannot be found in `/proc`.
-pub(crate) async fn wait_for_termination_signal(runtime: &SharedRuntime, thread_id: u32) {
+pub(crate) async fn wait_for_termination_signal(runtime: &SharedRuntime, thread_id: u32, filter: SignalFilter) {
     loop {
         runtime.sleep(POLL_INTERVAL).await;
         let status = std::fs::read(format!("/proc/{thread_id}/status")).unwrap_or_default();
-        if has_termination_signal(&String::from_utf8_lossy(&status)) {
+        if has_termination_signal(&String::from_utf8_lossy(&status), filter) {
             return;
         }
     }
 }
 
-fn has_termination_signal(status: &str) -> bool {
+fn has_termination_signal(status: &str, filter: SignalFilter) -> bool {
     let parse_mask = |label| {
         let digits = status.lines().find_map(|line| line.strip_prefix(label)).unwrap_or_default();
         u64::from_str_radix(digits.trim(), 16).unwrap_or(0)
     };
-    let pending = (parse_mask("SigPnd:") | parse_mask("ShdPnd:")) & !parse_mask("SigBlk:");
+    let handled = if filter == SignalFilter::Fatal { parse_mask("SigCgt:") } else { 0 };
+    let pending = (parse_mask("SigPnd:") | parse_mask("ShdPnd:")) & !parse_mask("SigBlk:") & !handled;
     TERMINATION_SIGNALS.iter().any(|signal| pending & 1 << (signal - 1) != 0)
 }
 
@@ -70,9 +80,17 @@ mod tests {
 
     #[test]
     fn only_unblocked_termination_signals_count() {
+        let has_termination_signal = |status| has_termination_signal(status, SignalFilter::Termination);
         assert!(has_termination_signal("SigPnd:\t0000000000000100\nShdPnd:\t0\nSigBlk:\t0\n"));
         assert!(has_termination_signal("SigPnd:\t0\nShdPnd:\t0000000000010002\nSigBlk:\t0\n"));
         assert!(!has_termination_signal("SigPnd:\t0\nShdPnd:\t0000000000010002\nSigBlk:\t2\n"));
         assert!(!has_termination_signal(""));
+    }
+
+    #[test]
+    fn a_signal_with_a_handler_is_not_fatal() {
+        let status = "SigPnd:\t0\nShdPnd:\t1\nSigBlk:\t0\nSigCgt:\t1\n";
+        assert!(has_termination_signal(status, SignalFilter::Termination));
+        assert!(!has_termination_signal(status, SignalFilter::Fatal));
     }
 }

@@ -16,6 +16,7 @@ use tokio::sync::{RwLock, watch};
 
 use crate::context::MountState;
 use crate::files::OpenFile;
+use crate::kernel_cache::NotificationKind;
 use crate::nodes::NodeId;
 use crate::page_notifications::TargetSize;
 
@@ -157,7 +158,9 @@ impl OpenNode {
             self.has_pages.update(|has_pages| has_pages && offset > 0);
             let size = self.target_size.clone();
             let notify = move || notifications.invalidate_pages(id, offset, &size);
-            if let Err(error) = self.mount.kernel_cache.send_blocking_notification(notify).await {
+            if let Err(error) =
+                self.mount.kernel_cache.send_blocking_notification(NotificationKind::Pages, notify).await
+            {
                 tracing::debug!(id, %error, "cannot invalidate the page cache");
             }
             self.completed_count.send_replace(count);
@@ -168,8 +171,9 @@ impl OpenNode {
 impl PageCache for OpenNode {
     fn start_invalidation(self: Rc<Self>, offset: u64, size: u64) {
         self.failed_page.take();
-        // The kernel drops the pages at the open of the next reader.
-        if self.find_handle(|file| file.is_readable()).is_none() {
+        self.mount.page_versions.borrow_mut().remove(self.id);
+        // The kernel drops the pages at the open of the next reader. After a rebase, appenders need the new size.
+        if offset > 0 && self.find_handle(|file| file.is_readable()).is_none() {
             return;
         }
         let is_running = self.is_being_invalidated();

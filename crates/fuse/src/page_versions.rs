@@ -22,10 +22,14 @@ impl PageVersions {
     pub fn open_file(&mut self, node: NodeId, version: Option<VersionId>) -> bool {
         let is_kept = version.is_some() && self.current.get(&node).or(self.previous.get(&node)) == version.as_ref();
         if !is_kept {
-            self.current.remove(&node);
-            self.previous.remove(&node);
+            self.remove(node);
         }
         is_kept
+    }
+
+    pub fn remove(&mut self, node: NodeId) {
+        self.current.remove(&node);
+        self.previous.remove(&node);
     }
 
     pub fn insert(&mut self, node: NodeId, version: VersionId) {

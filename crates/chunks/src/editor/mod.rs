@@ -214,6 +214,13 @@ impl FileEditor {
         Ok(())
     }
 
+    /// Raises the size to at least `size`, also after a [`Self::rebase`].
+    pub fn extend_size(&self, size: u64) -> Result<(), ChunkError> {
+        check_size(size)?;
+        self.state.borrow_mut().add_edit(Edit::Extend(size));
+        Ok(())
+    }
+
     /// Deallocates a range. The size does not change.
     pub fn punch_hole(&self, offset: u64, length: u64) {
         self.state.borrow_mut().add_edit(Edit::PunchHole(offset..offset.saturating_add(length)));

@@ -13,6 +13,8 @@ pub enum Edit {
         source: StagedBytes,
     },
     SetSize(u64),
+    /// Raises the size to at least this value.
+    Extend(u64),
     PunchHole(Range<u64>),
 }
 
@@ -80,6 +82,7 @@ impl Overlay {
                 self.insert_span(Span { range: *size..self.size, source: None });
                 self.size = *size;
             }
+            Edit::Extend(size) => self.size = self.size.max(*size),
             Edit::PunchHole(range) => {
                 self.insert_span(Span { range: range.start..range.end.min(self.size), source: None });
             }

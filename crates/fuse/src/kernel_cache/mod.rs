@@ -31,8 +31,17 @@ use crate::notifications::Notifications;
 const MAX_TIMEOUT: Duration = Duration::from_millis(140);
 /// The kernel rounds a timeout up to whole ticks, and starts it only when the calling thread runs again.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(30);
-/// A notification can wait for a read that needs a blocking thread too, so notifications get only half of those threads.
-const MAX_BLOCKING_NOTIFICATIONS: usize = 8;
+/// A notification can wait for a read that needs a blocking thread too, so notifications get only 12 of those 16 threads.
+const MAX_PAGE_NOTIFICATIONS: usize = 8;
+const MAX_DENTRY_NOTIFICATIONS: usize = 4;
+
+/// Each kind has its own threads: a dentry's notification waits for the lock of its directory, whose holder can be waiting
+/// for a notification on pages.
+#[derive(Clone, Copy)]
+pub(crate) enum NotificationKind {
+    Pages,
+    Dentry,
+}
 
 type NodeCounts = RefCell<HashMap<NodeId, usize>>;
 
@@ -41,7 +50,8 @@ pub(crate) struct KernelCache {
     client: Client,
     runtime: SharedRuntime,
     notifications: Arc<Notifications>,
-    notification_permits: Rc<Semaphore>,
+    page_permits: Rc<Semaphore>,
+    dentry_permits: Rc<Semaphore>,
     grants: RefCell<Grants>,
     /// The number of requests on each directory node.
     request_counts: NodeCounts,
@@ -85,7 +95,8 @@ impl KernelCache {
             runtime: client.get_runtime().clone(),
             client,
             notifications: Arc::new(notifications),
-            notification_permits: Rc::new(Semaphore::new(MAX_BLOCKING_NOTIFICATIONS)),
+            page_permits: Rc::new(Semaphore::new(MAX_PAGE_NOTIFICATIONS)),
+            dentry_permits: Rc::new(Semaphore::new(MAX_DENTRY_NOTIFICATIONS)),
             grants: RefCell::default(),
             request_counts: RefCell::default(),
             directory_released: Notify::new(),
@@ -210,13 +221,20 @@ impl KernelCache {
     }
 
     /// Starts `notify`, which can wait for the replies to other requests, outside the event loop.
-    pub fn send_blocking_notification<T, F>(&self, notify: F) -> impl Future<Output = T> + use<T, F>
+    pub fn send_blocking_notification<T, F>(
+        &self,
+        kind: NotificationKind,
+        notify: F,
+    ) -> impl Future<Output = T> + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        let (runtime, permits, (sender, receiver)) =
-            (self.runtime.clone(), self.notification_permits.clone(), oneshot::channel());
+        let permits = match kind {
+            NotificationKind::Pages => self.page_permits.clone(),
+            NotificationKind::Dentry => self.dentry_permits.clone(),
+        };
+        let (runtime, (sender, receiver)) = (self.runtime.clone(), oneshot::channel());
         self.runtime.spawn(async move {
             let _permit = permits.acquire().await;
             drop(sender.send(runtime.run_blocking(notify).await));

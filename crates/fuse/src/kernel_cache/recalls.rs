@@ -23,7 +23,7 @@ use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::watch;
 
 use super::grants::{Dentry, Names, RECALL_TIME, Subject};
-use super::{KernelCache, TIMEOUT_MARGIN, decrement_count};
+use super::{KernelCache, NotificationKind, TIMEOUT_MARGIN, decrement_count};
 use crate::credentials::{list_fields, read_process_file};
 use crate::kernel_version::KERNEL_VERSION;
 use crate::nodes::NodeId;
@@ -188,7 +188,8 @@ impl KernelCache {
             if !must_stay || can_expire && (is_applied || self.get_time() >= end_time - TIMEOUT_MARGIN) {
                 let (notifications, location) = (self.notifications.clone(), dentry.location.clone());
                 let invalidate = if must_stay { Notifications::expire_dentry } else { Notifications::remove_dentry };
-                let result = self.send_blocking_notification(move || invalidate(&notifications, &location)).await;
+                let notify = move || invalidate(&notifications, &location);
+                let result = self.send_blocking_notification(NotificationKind::Dentry, notify).await;
                 // The kernel reports a dentry that it does not have yet like one that it has dropped.
                 if result.is_ok() || is_applied && result.is_err_and(|error| error.kind() == ErrorKind::NotFound) {
                     return self.grants.borrow_mut().remove_grant(key, end_time);

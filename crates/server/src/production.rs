@@ -103,7 +103,9 @@ impl NodeHost<'_> {
     ) -> Result<LoopResources, ServerError> {
         let [disk_path, engine_path] = self.directory.get_loop_paths(plane, queues.loop_index);
         let shards = list_tables(self.cluster.get_layout(), plane, queues.loop_index);
-        let options = LsmOptions { shards, uses_compaction_threads: true, restart_process };
+        // A process writes less than one run in each microsecond.
+        let min_run_id = runtime.get_wall_time() / 1000;
+        let options = LsmOptions { shards, uses_compaction_threads: true, restart_process, min_run_id };
         let [disk_role, engine_role] = match plane {
             Plane::Metadata => [DiskRole::Log, DiskRole::Tables],
             Plane::Data => [DiskRole::Chunks, DiskRole::ChunkIndex],

@@ -154,7 +154,7 @@ fn deleted_rows_are_removed_in_spite_of_a_much_larger_family() {
 }
 
 #[test]
-fn file_of_a_replaced_run_is_reused_only_after_its_last_snapshot() {
+fn a_replaced_run_is_deleted_and_stays_readable_for_its_snapshots() {
     let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
     let engine = Arc::new(open_engine(directory.path()).unwrap());
     let (database, mut snapshots) = (Database::new(runtime.clone(), engine.clone()), Vec::new());
@@ -164,7 +164,7 @@ fn file_of_a_replaced_run_is_reused_only_after_its_last_snapshot() {
         runtime.run_to_completion(database.write_checkpoint()).unwrap();
         snapshots.extend((round % 10 == 0).then(|| (round, engine.clone().create_snapshot())));
     }
-    assert_eq!(list_run_files(directory.path()).len(), snapshots.len() + 2);
+    assert_eq!(list_run_files(directory.path()).len(), 1);
     for (round, snapshot) in snapshots {
         assert_eq!(*snapshot.get(ShardId(1), b"key").unwrap().unwrap(), [round]);
     }

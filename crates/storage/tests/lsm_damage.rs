@@ -3,7 +3,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use pandofs_runtime::disk::Disk;
+use pandofs_runtime::disk::{Disk, File};
 use pandofs_runtime_sim::SimulatedDisk;
 use pandofs_storage::testing::TestRuntime;
 use pandofs_storage::{Database, Engine, EngineReader, KeyRange, LsmEngine, LsmOptions, ScrubCursor};
@@ -104,7 +104,8 @@ fn damage_restarts_the_process_even_if_the_disk_refuses_its_marker() {
     static RESTART_COUNT: AtomicU32 = AtomicU32::new(0);
     let disk = create_disk(10);
     let restart_process = || _ = RESTART_COUNT.fetch_add(1, Ordering::Relaxed);
-    let options = LsmOptions { shards: vec![DAMAGED, INTACT], uses_compaction_threads: false, restart_process };
+    let options =
+        LsmOptions { shards: vec![DAMAGED, INTACT], uses_compaction_threads: false, restart_process, min_run_id: 0 };
     let engine = LsmEngine::open(disk.to_shared(), &options).unwrap();
     disk.corrupt_byte("0.run", 10).unwrap();
     disk.fail_writes();
@@ -112,4 +113,50 @@ fn damage_restarts_the_process_even_if_the_disk_refuses_its_marker() {
     assert!(engine.get(DAMAGED, &0_u32.to_be_bytes()).is_err());
 
     assert_eq!(RESTART_COUNT.load(Ordering::Relaxed), 1);
+}
+
+/// Opens the files of `disk`, as a program that copies them does.
+fn open_files(disk: &SimulatedDisk) -> Vec<(String, Arc<dyn File>)> {
+    Vec::from_iter(disk.list_files().unwrap().into_iter().map(|name| (name.clone(), disk.open_file(&name).unwrap())))
+}
+
+fn read_file(file: &dyn File) -> Vec<u8> {
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(&mut bytes, 0).unwrap();
+    bytes
+}
+
+#[test]
+fn a_copy_whose_manifest_and_runs_are_of_different_times_is_right_or_damaged() {
+    let disk = SimulatedDisk::new(0);
+    let engine = open_engine(&disk);
+    let states = Vec::from_iter((1..8).map(|row_count| {
+        write_rows(engine.clone(), DAMAGED, row_count);
+        (row_count, disk.create_copy(), open_files(&disk))
+    }));
+    for (row_count, manifest_source, _) in &states {
+        // The files are read at once, or after all checkpoints.
+        for files in states.iter().flat_map(|(_, copy, late_files)| [open_files(copy), late_files.clone()]) {
+            let copy = manifest_source.create_copy();
+            for (name, file) in files.iter().filter(|(name, _)| name.ends_with(".run")) {
+                let target = copy.open_file(name).unwrap();
+                target.set_length(0).unwrap();
+                target.write_at(&read_file(&**file), 0).unwrap();
+            }
+            let engine = open_engine(&copy);
+            let has_row = |index: &u32| engine.get(DAMAGED, &index.to_be_bytes()).unwrap().is_some();
+            assert!(engine.is_damaged(DAMAGED) || (0..8).filter(has_row).eq(0..*row_count), "{row_count} rows");
+        }
+    }
+}
+
+#[test]
+fn the_name_of_a_missing_run_is_not_reused() {
+    let disk = SimulatedDisk::new(0);
+    [INTACT, DAMAGED].into_iter().for_each(|shard| write_rows(open_engine(&disk), shard, 3));
+    disk.remove_file("1.run").unwrap();
+    let engine = open_engine(&disk);
+    assert!(engine.is_damaged(DAMAGED));
+    [INTACT, DAMAGED].into_iter().for_each(|shard| write_rows(engine.clone(), shard, 3));
+    assert!(open_engine(&disk).get(INTACT, &[0; 4]).unwrap().is_some());
 }

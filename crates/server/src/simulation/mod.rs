@@ -160,7 +160,8 @@ impl SimulatedCluster {
         let (layout, own_process) = (self.layout.clone(), process.clone());
         let open_resources = move |plane, loop_index, storage: &LoopStorage| {
             let shards = list_tables(&layout, plane, loop_index);
-            let options = LsmOptions { shards, uses_compaction_threads: false, restart_process: request_restart };
+            let options =
+                LsmOptions { shards, uses_compaction_threads: false, restart_process: request_restart, min_run_id: 0 };
             let engine = LsmEngine::open(storage.engine_disk.to_shared(), &options);
             Ok::<_, ServerError>(LoopResources {
                 address: LoopAddress { node, loop_index },

@@ -3,10 +3,12 @@
 //! | File | Content |
 //! |---|---|
 //! | `manifest` | the format version as a little-endian `u32`, the encoded [`Manifest`], checksum |
-//! | `N.run` | see `run`; or empty, as a spare |
+//! | `N.run` | see `run` |
 //! | `N.damaged` | empty; the table of shard `N` could not be read |
 //!
-//! A run file is durable before a manifest refers to it, and is emptied only after a durable manifest has ceased to.
+//! A run file is durable before a manifest refers to it, and is deleted only after a durable manifest has ceased to.
+//! Neither its name nor its inode is reused, so a file-by-file copy of an open database has each run of its manifest either
+//! unchanged, or incomplete and therefore damaged.
 //!
 //! A damaged table reads as empty. Its runs stay on the disk until a checkpoint clears it, which its owner does only once
 //! it has a source for the rows.
@@ -14,7 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::{fmt, io, mem};
+use std::{fmt, io};
 
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::{Disk, File};
@@ -77,21 +79,6 @@ impl Drop for FileGuard {
     }
 }
 
-/// The emptied files of replaced runs. New runs reuse them, because ext4 without a journal searches past all recently
-/// deleted inodes when it creates a file, which can take milliseconds.
-#[derive(Clone, Default)]
-pub(crate) struct SpareFiles(Arc<Mutex<Vec<RunId>>>);
-
-impl SpareFiles {
-    /// A failure only wastes space until the next start.
-    pub fn add_file(&self, id: RunId, file: &dyn File) {
-        match file.set_length(0) {
-            Ok(()) => lock(&self.0).push(id),
-            Err(error) => tracing::warn!("cannot truncate {id}: {error}"),
-        }
-    }
-}
-
 /// A failure only causes waste at the next start.
 fn remove_file(disk: &dyn Disk, name: &str) {
     if let Err(error) = disk.remove_file(name) {
@@ -107,7 +94,6 @@ pub(crate) struct Directory {
     disk: Arc<dyn Disk>,
     restart_process: fn(),
     next_run_id: AtomicU64,
-    spare_files: SpareFiles,
     tables: Mutex<Arc<Tables>>,
     /// Held during a commit, so that reads do not wait for the disk.
     commit_lock: Mutex<()>,
@@ -121,8 +107,7 @@ impl Directory {
         let directory = Self {
             disk,
             restart_process: options.restart_process,
-            next_run_id: AtomicU64::new(run_ids.last().map_or(0, |id| id.0 + 1)),
-            spare_files: SpareFiles::default(),
+            next_run_id: AtomicU64::new(options.min_run_id),
             tables: Mutex::default(),
             commit_lock: Mutex::default(),
         };
@@ -137,6 +122,8 @@ impl Directory {
             }
             result => result?,
         };
+        let last_id = manifest.run_ids.values().flatten().chain(&run_ids).max();
+        directory.next_run_id.fetch_max(last_id.map_or(0, |id| id.0 + 1), Ordering::Relaxed);
         manifest.run_ids.values().flatten().for_each(|id| _ = run_ids.remove(id));
         let tables = directory.load_tables(manifest, &options.shards)?;
         // The previous process may have been killed between renaming the manifest and making that durable.
@@ -197,8 +184,7 @@ impl Directory {
     }
 
     pub fn create_run_file(&self) -> io::Result<(Arc<dyn File>, FileGuard)> {
-        let spare_id = lock(&self.spare_files.0).pop();
-        let id = spare_id.unwrap_or_else(|| RunId(self.next_run_id.fetch_add(1, Ordering::Relaxed)));
+        let id = RunId(self.next_run_id.fetch_add(1, Ordering::Relaxed));
         Ok((self.disk.open_file(&id.to_string())?, FileGuard { id, disk: Some(self.disk.clone()) }))
     }
 
@@ -220,20 +206,24 @@ impl Directory {
         let live_ids: BTreeSet<_> = tables.iter_runs().map(|run| run.id).collect();
         guards.iter_mut().flatten().filter(|guard| live_ids.contains(&guard.id)).for_each(|guard| guard.disk = None);
         self.disk.sync_directory()?;
-        let tables = Arc::new(tables);
-        let previous = mem::replace(&mut *lock(&self.tables), tables.clone());
+        let previous = self.get_tables();
+        let repaired = Vec::from_iter(previous.damaged.iter().filter(|(shard, _)| !tables.damaged.contains_key(shard)));
+        repaired.iter().try_for_each(|&(&shard, _)| self.remove_marker(shard))?;
+        *lock(&self.tables) = Arc::new(tables);
         drop(commit_guard);
-        previous
-            .iter_runs()
-            .filter(|run| !live_ids.contains(&run.id))
-            .for_each(|run| _ = run.recycler.set(self.spare_files.clone()));
-        for (&shard, families) in previous.damaged.iter().filter(|(shard, _)| !tables.damaged.contains_key(shard)) {
-            families.values().flatten().for_each(|id| remove_file(&*self.disk, &id.to_string()));
-            // If this is lost, the table is rebuilt once more.
-            remove_file(&*self.disk, &get_marker_name(shard));
-            let _ = self.disk.sync_directory();
-        }
+        // A snapshot keeps reading a deleted run through its open file.
+        let replaced_ids = previous.iter_runs().map(|run| &run.id).filter(|id| !live_ids.contains(id));
+        let repaired_ids = repaired.iter().flat_map(|(_, families)| families.values().flatten());
+        replaced_ids.chain(repaired_ids).for_each(|id| remove_file(&*self.disk, &id.to_string()));
         Ok(())
+    }
+
+    /// A marker that outlived its checkpoint would make the next process discard the rebuilt table.
+    fn remove_marker(&self, shard: ShardId) -> io::Result<()> {
+        match self.disk.remove_file(&get_marker_name(shard)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.disk.sync_directory(),
+        }
     }
 
     fn replace_manifest(&self, tables: &Tables) -> io::Result<()> {

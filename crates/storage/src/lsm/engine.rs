@@ -23,11 +23,13 @@ pub struct LsmOptions {
     /// Called from a read that has found a table damaged, once that is recorded. The readers of a table cannot handle
     /// errors, so it should not return. The next process finds the table [damaged](Engine::is_damaged).
     pub restart_process: fn(),
+    /// The least number of a new run. It should exceed those of all earlier processes, whose files can be in a copy.
+    pub min_run_id: u64,
 }
 
 impl Default for LsmOptions {
     fn default() -> Self {
-        Self { shards: Vec::new(), uses_compaction_threads: true, restart_process: || {} }
+        Self { shards: Vec::new(), uses_compaction_threads: true, restart_process: || {}, min_run_id: 0 }
     }
 }
 

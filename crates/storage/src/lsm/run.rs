@@ -9,7 +9,7 @@
 use std::cmp::Ordering;
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use pandofs_runtime::codec::decode;
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::lsm::block::{EncodedRow, count_shared_bytes};
 use crate::lsm::checksum::{create_corruption_error, verify_checksum};
 use crate::lsm::compression::unpack_block;
-use crate::lsm::directory::{RunId, SpareFiles};
+use crate::lsm::directory::RunId;
 use crate::lsm::filter::Filter;
 use crate::{KeyHead, KeyRange};
 
@@ -105,23 +105,13 @@ pub(crate) struct Run {
     pub id: RunId,
     pub file: Arc<dyn File>,
     pub summary: Summary,
-    /// Set once no durable manifest refers to this run.
-    pub recycler: OnceLock<SpareFiles>,
     /// Batches and checkpoints read keys in ascending order, so consecutive point reads often share a block.
     last_block: Mutex<Option<(usize, Vec<u8>)>>,
 }
 
-impl Drop for Run {
-    fn drop(&mut self) {
-        if let Some(recycler) = self.recycler.get() {
-            recycler.add_file(self.id, &*self.file);
-        }
-    }
-}
-
 impl Run {
     pub fn new(id: RunId, file: Arc<dyn File>, summary: Summary) -> Self {
-        Self { id, file, summary, recycler: OnceLock::new(), last_block: Mutex::default() }
+        Self { id, file, summary, last_block: Mutex::default() }
     }
 
     pub fn load(id: RunId, file: Arc<dyn File>) -> io::Result<Self> {

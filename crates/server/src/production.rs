@@ -156,8 +156,11 @@ impl NodeHost<'_> {
 /// Runs the program again under the same process id, so no supervisor is needed. Returns only if that fails.
 fn restart_process() {
     tracing::error!("the node restarts to rebuild a damaged table");
-    let error = env::current_exe().map(|program| Command::new(program).args(env::args_os().skip(1)).exec());
-    tracing::error!("cannot restart the node: {}", error.unwrap_or_else(|error| error));
+    // After a package upgrade, the running program has no path. The link would change the name of the process.
+    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into());
+    let mut arguments = env::args_os();
+    let error = Command::new(program).arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    tracing::error!("cannot restart the node: {error}");
 }
 
 /// The event loops divide the node's limits on memory and log size between them.

@@ -131,6 +131,7 @@ impl SiteAnswers {
             silent_sites: list_names(|position| &position.silent_sites),
             blocking_sites: list_names(|position| &position.blocking_sites),
             awaited_sites: list_names(|position| &position.awaited_sites),
+            job_failure: self.progress.position.as_ref().and_then(|position| position.job_failure.clone()),
             restored_sites: list_names(|position| &position.restored_sites),
             nodes,
         }

@@ -199,6 +199,10 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         problems.push(create_problem(severity, description, "Stop no other node of the site."));
     }
     problems.extend(describe_failing_disks(site));
+    if let Some(description) = site.job_failure.clone() {
+        let action = "Check the logs, disks and network of the site's nodes. The job is repeated until it succeeds.";
+        problems.push(Problem { effect: Effect::Lag, ..create_problem(Degraded, description, action) });
+    }
     for rule in &NODE_RULES {
         let names = format_names(site.nodes.iter().filter(|node| (rule.is_affected)(node, now)).map(|node| &node.name));
         if !names.is_empty() {
@@ -350,6 +354,13 @@ mod tests {
         assert_eq!(list_lines(&sites), ["Degraded austin: no direct link with munich"]);
         stop_site(&mut sites[2]);
         assert_eq!(list_lines(&sites)[1..], ["Degraded munich: cut off from austin, and no site can relay"]);
+    }
+
+    #[test]
+    fn a_failing_merge_is_named_with_its_cause() {
+        let mut sites = create_sites(2, 3);
+        sites[1].job_failure = Some("merges keep failing: shard 2: cause".into());
+        assert_eq!(list_lines(&sites), ["Degraded munich: merges keep failing: shard 2: cause"]);
     }
 
     #[test]

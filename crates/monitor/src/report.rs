@@ -59,6 +59,8 @@ pub struct SiteReport {
     pub restored_sites: Option<Vec<String>>,
     /// The site has restarted, and sends no write until these sites have answered.
     pub awaited_sites: Option<Vec<String>>,
+    /// Set, with the cause, if all merges or all maintenance jobs have failed for some seconds.
+    pub job_failure: Option<String>,
     pub nodes: Vec<NodeReport>,
 }
 

@@ -38,6 +38,7 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
             degraded_shards: Vec::new(),
             silent_sites: Some(Vec::new()),
             blocking_sites: Some(Vec::new()),
+            job_failure: None,
             awaited_sites: Some(Vec::new()),
             restored_sites: Some(Vec::new()),
             nodes: (0..node_count).map(|index| create_node(format!("{name}-{index}"))).collect(),

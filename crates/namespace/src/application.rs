@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join;
-use pandofs_crdt::{DirectoryRecord, DirectoryState, FileRecord, FileTime, Inode, NameGroup, Stamp, Timestamp, Union};
+use pandofs_crdt::{DirectoryRecord, FileRecord, FileTime, Inode, NameGroup, Stamp, Timestamp, Union};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 use pandofs_storage::{DeltaCombiner, KeyRange, ScanLimit, Table};
@@ -140,9 +140,8 @@ impl NodeState {
         }
     }
 
-    /// A revived directory is split only with its union, because that changes its record.
     pub fn needs_split(&self, header: &Header) -> bool {
-        header.state == DirectoryState::Live && self.is_too_large(header, 0)
+        header.is_visible() && self.is_too_large(header, 0)
     }
 
     fn is_too_large(&self, header: &Header, added_count: i64) -> bool {
@@ -157,10 +156,9 @@ impl NodeState {
 
     /// The write that asks for a split of `directory`, if `delta` makes that necessary.
     pub fn request_split(&self, directory: Inode, header: &Header, delta: &HeaderDelta) -> Option<Write> {
-        // The merge that creates a directory can also fill it, while `header` is not live yet.
-        (header.state != DirectoryState::Revived
-            && self.is_too_large(header, delta.file_count + delta.subdirectory_count))
-        .then(|| Write::Put { key: RowKey::SplitRequest(directory).encode(), value: Bytes::new() })
+        // The merge that creates a directory can also fill it, while `header` is not visible yet.
+        self.is_too_large(header, delta.file_count + delta.subdirectory_count)
+            .then(|| Write::Put { key: RowKey::SplitRequest(directory).encode(), value: Bytes::new() })
     }
 
     /// Readies `record` for a transaction with `timestamp`.

@@ -30,6 +30,8 @@ pub struct SitePosition {
     pub restored_sites: Vec<SiteId>,
     /// The site has restarted, and sends no write until these sites have confirmed that it has lost no history.
     pub awaited_sites: Vec<SiteId>,
+    /// Set, with the cause, if all merges or all maintenance jobs have failed for some seconds.
+    pub job_failure: Option<String>,
     pub retirements: Retirements,
     /// The number of sites that this one knows, retired ones included.
     pub site_count: u16,

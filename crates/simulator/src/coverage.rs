@@ -110,9 +110,11 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.staged_writes_committed", 200),
     ("store.staged_writes_loaded", 1000),
     ("store.step_messages_delivered_directly", 200),
+    ("store.step_messages_fragmented", 200),
     ("store.step_overlapped_topology", 200),
     ("store.stream_gap_found", 200),
     ("store.stream_redirected", 200),
+    ("store.writes_staged_in_parts", 200),
     ("transport.call_refused_at_once", 2000),
     ("transport.calls_forwarded", 200),
 ];

@@ -9,7 +9,10 @@ pub struct StoreOptions {
     pub merge_interval: Duration,
     /// In a backlog, cuts are sized so that the slowest shards of its steps work for about this long in all.
     pub merge_time_budget: Duration,
-    /// The least and the greatest limit on what one shard contributes to a cut from one origin's log.
+    /// Cuts are also sized so that no shard writes much more than this in one merge.
+    pub merge_write_budget: usize,
+    /// The least and the greatest limit on what one shard contributes to a cut from one origin's log. Failed merges and
+    /// `merge_write_budget` can lower it further, to one transaction.
     pub cut_bytes: (usize, usize),
     /// A shard's part of a job with less input stays on the event loop, which is faster than hops to another thread.
     pub min_offloaded_bytes: usize,
@@ -17,6 +20,8 @@ pub struct StoreOptions {
     pub max_relayed_bytes: usize,
     /// A shard logs a job's writes at the end of a step if it has more, so that they are replicated during later steps.
     pub max_unstaged_bytes: usize,
+    /// A job's writes are logged, and its messages sent, in parts of about this size.
+    pub job_part_bytes: usize,
     /// The local calls per second that a site admits however far its merges are behind.
     pub min_call_rate: u32,
     /// How long a cut waits for the attachments of its operations.
@@ -36,10 +41,12 @@ impl Default for StoreOptions {
         Self {
             merge_interval: Duration::from_millis(50),
             merge_time_budget: Duration::from_millis(250),
+            merge_write_budget: 4 << 20,
             cut_bytes: (32 << 10, 2 << 20),
             min_offloaded_bytes: 16 << 10,
             max_relayed_bytes: 16 << 10,
             max_unstaged_bytes: 32 << 10,
+            job_part_bytes: 1 << 20,
             min_call_rate: 1000,
             attachment_delay: Duration::from_millis(300),
             retention_time: Duration::from_secs(30),

@@ -140,6 +140,19 @@ impl Consensus {
         }
     }
 
+    /// Whether the next checkpoint is due before the previous one has ended. Work that no client awaits should pause, so
+    /// that [`Self::wait_for_capacity`] delays no call.
+    pub fn is_checkpoint_overdue(&self) -> bool {
+        self.node.borrow().database.get_dirty_bytes() as u64 >= self.options.checkpoint_dirty_bytes
+    }
+
+    /// Waits until no checkpoint is overdue.
+    pub async fn wait_for_checkpoint(&self) {
+        while self.is_checkpoint_overdue() {
+            self.capacity_available.notified().await;
+        }
+    }
+
     /// A node that has failed refuses all work at once, so nothing needs to wait for it.
     fn has_capacity(&self) -> bool {
         let node = self.node.borrow();

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use crate::{Creation, Inode, Placement, hash_name};
+use crate::names::hash_bytes;
+use crate::{Creation, Inode, Placement};
 
 /// A slice is copied at each change, so more children than this are kept in a tree.
 const MAX_SLICE_LENGTH: usize = 16;
@@ -25,7 +26,7 @@ impl PlacementKey {
     pub fn from_parts(name: &[u8], creation: Option<Creation>) -> Self {
         match creation {
             _ if name.is_empty() => Self::JOIN,
-            Some(_) => Self(hash_name(name) as u32).max(*Self::NAMES.start()),
+            Some(_) => Self(hash_bytes(name) as u32).max(*Self::NAMES.start()),
             None => Self::NONE,
         }
     }

@@ -147,8 +147,9 @@ impl Work {
         for (group, change) in &work.changes {
             let partition = work.partitions.entry(group.parent).or_default();
             partition.has_file_changes |= !change.get_claim().is_directory();
-            partition.needs_size_check |=
-                matches!(change, ClaimChange::Add(_)) && group.hash.is_multiple_of(check_interval);
+            // The hash of the group would be equal for all names with one long prefix.
+            partition.needs_size_check |= matches!(change, ClaimChange::Add(claim)
+                if NameHash::compute(&claim.location.name).0.is_multiple_of(check_interval));
         }
         work.overlay = Overlay::new(earlier_writes, &work.changes);
         work

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use pandofs_fsck::check_cluster;
 use pandofs_protocol::{DirectoryEntry, Error, Inode, ListDirectory};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
 
 use crate::session::{Session, create_listing, to_text};
 use crate::tree::read_common_tree;
-use crate::{merge_sites, start_cluster};
+use crate::{isolate_sites, merge_sites, start_cluster};
 
 async fn create_files(session: &Session, directory: Inode, prefix: &str, file_count: usize) -> BTreeSet<String> {
     let names = BTreeSet::from_iter((0..file_count).map(|index| format!("{prefix}{index}")));
@@ -118,5 +119,36 @@ fn ownership_and_deletion_reach_every_partition() {
             }
             assert_eq!(session.get_statistics().await.tombstone_count, 31);
         }
+    });
+}
+
+#[test]
+fn revived_directory_is_split() {
+    Simulation::run(4, async |simulation| {
+        let cluster = start_cluster(simulation, 3, 10).await;
+        let [writer, remover] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+        let directory = writer.make_directory(Inode::ROOT, "d").await.unwrap();
+        merge_sites(&cluster).await;
+        isolate_sites(simulation);
+        remover.remove(Inode::ROOT, "d", true).await.unwrap();
+        let names = create_files(&writer, directory, "f", 30).await;
+        merge_sites(&cluster).await;
+        simulation.sleep(Duration::from_secs(3)).await;
+        assert!(remover.get_attributes(directory).await.unwrap().is_split);
+        assert_eq!(collect_names(&remover.list_directory(directory).await.unwrap()), names);
+        assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);
+    });
+}
+
+#[test]
+fn merge_splits_a_directory_whose_names_have_one_long_prefix() {
+    Simulation::run(5, async |simulation| {
+        let cluster = start_cluster(simulation, 2, 640).await;
+        let [writer, reader] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+        let directory = writer.make_directory(Inode::ROOT, "d").await.unwrap();
+        create_files(&writer, directory, &"p".repeat(150), 800).await;
+        merge_sites(&cluster).await;
+        simulation.sleep(Duration::from_secs(3)).await;
+        assert!(reader.get_attributes(directory).await.unwrap().is_split);
     });
 }

@@ -53,7 +53,7 @@ impl Backlog {
         while self.merges.get(1).is_some_and(|merge| now - merge.ended_at >= MAX_AGE) {
             self.merges.pop_front();
         }
-        let (JobTotals { call_counts, work_time }, duration) = (self.sum_totals(), now - self.merges[0].ended_at);
+        let (JobTotals { call_counts, work_time, .. }, duration) = (self.sum_totals(), now - self.merges[0].ended_at);
         match age {
             Some(age) if age >= MIN_AGE || self.call_rate.is_some() => {
                 let slack = MAX_AGE.saturating_sub(age).div_duration_f64(MAX_AGE - TARGET_AGE);
@@ -102,7 +102,7 @@ mod tests {
             for (call_count, through) in [(250, 50); 20].into_iter().chain([(call_count, 100); 100]) {
                 now += Duration::from_millis(250);
                 let call_counts = CallCounts([(SiteId(1), call_count)].into());
-                let totals = JobTotals { call_counts, work_time: Duration::from_millis(call_count) };
+                let totals = JobTotals { call_counts, work_time: Duration::from_millis(call_count), written_bytes: 0 };
                 backlog.record_merge(now, &create_cut(through, through), totals);
             }
             assert_eq!(backlog.call_rate.map(|rate| rate.round() as u64), expected_rate);

@@ -19,6 +19,9 @@ use crate::StoreOptions;
 use crate::merge::cut::Cut;
 use crate::merge::job::JobTotals;
 
+/// The greatest ratio between the limits of two consecutive cuts.
+const MAX_CUT_GROWTH: f64 = 4.0;
+
 /// The decisions of the topology leader.
 pub(crate) struct FlowControl {
     options: StoreOptions,
@@ -42,31 +45,35 @@ impl FlowControl {
         call_rate.map(|rate| divide_call_rate(rate, demands)).unwrap_or_default()
     }
 
-    /// Cuts are sized by the time that the shards work on them. Round trips and waits for locks do not count, because
-    /// a smaller cut would not shorten them.
+    /// Whether a cut can have several transactions of one origin on one shard.
+    pub fn can_shrink_cut(&self) -> bool {
+        self.cut_bytes > 1
+    }
+
+    /// Cuts are sized by the time that the shards work on them, and by what they write. Round trips and waits for locks do
+    /// not count, because a smaller cut would not shorten them.
     pub fn record_merge(&mut self, now: Duration, cut: &Cut, totals: JobTotals) {
-        let factor = self.options.merge_time_budget.div_duration_f64(totals.work_time);
+        let time_factor = self.options.merge_time_budget.div_duration_f64(totals.work_time);
+        let write_factor = self.options.merge_write_budget as f64 / totals.written_bytes as f64;
         // A cut below the limit does not show that a larger one would be merged in time.
-        if cut.is_partial() || factor < 1.0 {
-            self.scale_limit(cut, factor);
+        let (minimum, maximum) = self.options.cut_bytes;
+        if cut.is_partial() || time_factor.min(write_factor) < 1.0 || (1..minimum).contains(&cut.byte_limit) {
+            let scale_limit = |factor: f64| (cut.byte_limit as f64 * factor.min(MAX_CUT_GROWTH)) as usize;
+            let time_limit = scale_limit(time_factor.max(0.5)).clamp(minimum, maximum);
+            self.cut_bytes = time_limit.min(scale_limit(write_factor)).max(1);
         }
         self.backlog.record_merge(now, cut, totals);
     }
 
-    /// The writes of `cut` may have exceeded the size of a log entry.
+    /// The records that `cut` changes may have been too large.
     pub fn record_failed_merge(&mut self, cut: &Cut) {
-        self.scale_limit(cut, 0.0);
+        self.cut_bytes = (cut.byte_limit / 2).max(1);
         self.forget_backlog();
     }
 
     /// Operations that wait for a shard without a leader limit no call.
     pub fn forget_backlog(&mut self) {
         self.backlog = Backlog::default();
-    }
-
-    fn scale_limit(&mut self, cut: &Cut, factor: f64) {
-        let (minimum, maximum) = self.options.cut_bytes;
-        self.cut_bytes = ((cut.byte_limit as f64 * factor.clamp(0.5, 4.0)) as usize).clamp(minimum, maximum);
     }
 }
 

@@ -3,6 +3,7 @@
 //! A job waits for contended locks, and only for their current holders and waiters. It cannot deadlock, because a local
 //! transaction that holds locks waits for a bounded time and never for a job.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::rc::Rc;
@@ -20,7 +21,7 @@ use tokio::sync::oneshot;
 use super::Merges;
 use super::delivery::Batch;
 use super::plan::{ComputePool, Interval};
-use crate::shard::command::{Command, Effects, TransactionId};
+use crate::shard::command::{Effects, TransactionId};
 use crate::shard::leader::Leader;
 use crate::transaction::table::Token;
 
@@ -28,11 +29,38 @@ use crate::flow_control::time_slice::TimeSlice;
 use crate::{JobKind, JobWorker, LockId, LockMode, StoreError, Write, WriteBatch};
 
 const CALLS_PER_CLOCK_READ: u32 = 16;
+/// The least and the greatest number of rows that one thread reads between two checks of their size.
+const ROWS_PER_READ: (usize, usize) = (256, 2048);
+/// Step 0 of a merge fails if it reads this multiple of `merge_write_budget`, unless the cut cannot shrink.
+const READ_LIMIT_FACTOR: usize = 4;
 
 /// The job lost its coordinator, or this node lost the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the job was aborted")]
 pub struct JobAborted;
+
+/// Why a step has failed on a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum StepError {
+    #[error("the shard has changed its leader or has released the job's locks")]
+    Aborted,
+    #[error("the shard's leader cannot decode an operation, or its cluster file lacks the origin")]
+    InvalidOperation,
+    #[error("the cut changes too many large records")]
+    CutTooLarge,
+    #[error("a message to another shard was not delivered")]
+    DeliveryFailed,
+    #[error("the shard's leader does not answer")]
+    NoReply,
+    #[error("the step has waited too long for a lock or a disk")]
+    TimedOut,
+}
+
+impl From<StoreError> for StepError {
+    fn from(_: StoreError) -> Self {
+        Self::Aborted
+    }
+}
 
 /// The input and output of one step on one shard.
 pub struct JobStep {
@@ -52,6 +80,10 @@ pub struct JobStep {
     call_count: u32,
     pool: ComputePool,
     lock_wait_time: Duration,
+    /// Shared with [`JobState::progress_time`].
+    progress_time: Rc<Cell<Duration>>,
+    /// What [`Self::read_rows`] may still return. `None` once that is exceeded.
+    readable_bytes: Option<usize>,
 }
 
 impl JobStep {
@@ -124,9 +156,21 @@ impl JobStep {
             self.yield_if_slice_ended().await?;
             return Ok(self.pool.run_computations(computations).await);
         }
+        self.progress_time.set(Duration::MAX);
         let outputs = self.pool.run_computations(computations).await;
         self.resume()?;
         Ok(outputs)
+    }
+
+    /// Makes the job's remaining computations on this shard run on another thread, for a small input with large effects.
+    pub fn offload_computations(&mut self) -> Result<(), JobAborted> {
+        self.pool.thread_count = self.pool.thread_count.max(1);
+        self.leader.update_job(self.id, |state| state.is_offloaded = true).map_err(|_| JobAborted)
+    }
+
+    pub async fn sleep(&mut self, duration: Duration) -> Result<(), JobAborted> {
+        self.leader.runtime.sleep(duration).await;
+        self.resume()
     }
 
     /// Frees `value` on another thread, if computations run there.
@@ -169,8 +213,23 @@ impl JobStep {
 
     /// Reads `keys` like [`Self::get_table`], but without blocking the event loop on the engine.
     pub async fn read_rows(&mut self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, JobAborted> {
-        let (part_size, mut keys) = (keys.len().div_ceil(self.get_part_count()), keys.into_iter());
-        let mut reads = Vec::new();
+        let (mut values, mut keys, mut row_count) = (Vec::with_capacity(keys.len()), keys.into_iter(), ROWS_PER_READ.0);
+        while keys.len() > 0 {
+            let batch = self.read_batch(keys.by_ref().take(row_count * self.get_part_count())).await?;
+            let byte_count = batch.iter().flatten().map(Bytes::len).sum();
+            self.readable_bytes = self.readable_bytes.and_then(|limit| limit.checked_sub(byte_count));
+            self.readable_bytes.ok_or(JobAborted)?;
+            values.extend(batch);
+            row_count = ROWS_PER_READ.1.min(2 * row_count);
+        }
+        Ok(values)
+    }
+
+    async fn read_batch(
+        &mut self,
+        mut keys: impl ExactSizeIterator<Item = Bytes>,
+    ) -> Result<Vec<Option<Bytes>>, JobAborted> {
+        let (part_size, mut reads) = (keys.len().div_ceil(self.get_part_count()), Vec::new());
         while keys.len() > 0 {
             let mut read = self.leader.table.start_batch_read(part_size);
             for key in keys.by_ref().take(part_size) {
@@ -211,6 +270,11 @@ impl JobStep {
     /// Follows a wait for another thread, during which local calls have had their turn.
     fn resume(&self) -> Result<(), JobAborted> {
         self.slice.renew_if_used_up(&*self.leader.runtime);
+        self.record_progress()
+    }
+
+    fn record_progress(&self) -> Result<(), JobAborted> {
+        self.progress_time.set(self.leader.runtime.get_monotonic_time());
         self.leader.touch(self.id).map_err(|_| JobAborted)
     }
 
@@ -219,7 +283,7 @@ impl JobStep {
         let runtime = &*self.leader.runtime;
         if self.slice.is_used_up(runtime) {
             self.slice.wait_for_turn(runtime).await;
-            self.leader.touch(self.id).map_err(|_| JobAborted)?;
+            self.record_progress()?;
         }
         Ok(())
     }
@@ -244,6 +308,8 @@ pub(crate) struct JobDescription {
     /// The cut of a merge.
     pub interval: Interval,
     pub has_backlog: bool,
+    /// Whether a failure of this merge leads to a smaller cut.
+    pub can_shrink: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -268,6 +334,8 @@ pub(crate) struct JobTotals {
     pub call_counts: CallCounts,
     /// The time of the steps, without waits for locks and messages. Each step counts on its slowest shard.
     pub work_time: Duration,
+    /// The size of the writes of the shard that has most.
+    pub written_bytes: usize,
 }
 
 /// The number of merged transactions of each origin.
@@ -291,15 +359,19 @@ pub(crate) struct JobState {
     round: Option<Round>,
     /// Whether `round` has yet to reply.
     is_step_running: bool,
+    /// When the running step was last seen working. [`Duration::MAX`] while it computes on another thread.
+    pub(super) progress_time: Rc<Cell<Duration>>,
     input_bytes: usize,
+    written_bytes: usize,
+    is_offloaded: bool,
     worker: Option<Box<dyn JobWorker>>,
-    staged_part_count: u32,
+    pub(super) staged_part_count: u32,
     /// Those that are not staged.
     pub writes: WriteBatch,
 }
 
 impl Merges {
-    pub(crate) async fn run_step(&self, leader: Rc<Leader>, request: StepRequest) -> Result<StepReply, StoreError> {
+    pub(crate) async fn run_step(&self, leader: Rc<Leader>, request: StepRequest) -> Result<StepReply, StepError> {
         let StepRequest { job, token, round, batches } = request;
         let token = leader.join_job(job.id, job.epoch, token)?;
         let is_new = leader.update_job(job.id, |state| {
@@ -309,10 +381,13 @@ impl Merges {
             is_new
         })?;
         if !is_new {
-            return Err(StoreError::Aborted);
+            return Err(StepError::Aborted);
         }
         let result = self.execute_step(&leader, &job, round, batches).await;
         leader.update_job(job.id, |state| state.is_step_running = false)?;
+        if result.is_err() {
+            leader.transactions.borrow_mut().abandon(job.id);
+        }
         result.map(|(batches, totals)| StepReply { token, batches, totals })
     }
 
@@ -322,15 +397,17 @@ impl Merges {
         job: &JobDescription,
         round: Round,
         batches: Vec<(ShardId, Batch)>,
-    ) -> Result<(Vec<(ShardId, Batch)>, JobTotals), StoreError> {
+    ) -> Result<(Vec<(ShardId, Batch)>, JobTotals), StepError> {
         let (index, start) = (round.step_index, leader.runtime.get_monotonic_time());
         let messages = leader.mailbox.borrow_mut().take_messages(job.epoch, batches);
         let (messages, mut totals) = (messages.ok_or(StoreError::Aborted)?, JobTotals::default());
         let mut input_bytes = messages.iter().map(|(_, message)| message.len()).sum();
+        let progress_time = leader.update_job(job.id, |state| state.progress_time.clone())?;
+        progress_time.set(Duration::MAX);
         let mut worker = match leader.update_job(job.id, |state| state.worker.take())? {
             Some(worker) => worker,
             None if index == 0 && job.kind == JobKind::Merge => {
-                let plan = self.take_plan(leader, &job.interval).await.map_err(|_| StoreError::Aborted)?;
+                let plan = self.take_plan(leader, &job.interval).await.map_err(|_| StepError::InvalidOperation)?;
                 count!("merges.operations", plan.operation_count);
                 count!(
                     "merges.topology_operations",
@@ -343,9 +420,10 @@ impl Merges {
         };
         let input_bytes = leader.update_job(job.id, |state| {
             state.input_bytes += input_bytes;
-            state.input_bytes
+            state.input_bytes.max(if state.is_offloaded { self.shards.options.min_offloaded_bytes } else { 0 })
         })?;
         self.job_slice.renew_if_used_up(&*leader.runtime);
+        let read_limit = READ_LIMIT_FACTOR * self.shards.options.merge_write_budget;
         let mut step = JobStep {
             index,
             has_backlog: job.has_backlog,
@@ -360,9 +438,14 @@ impl Merges {
             call_count: 0,
             pool: self.create_pool(input_bytes),
             lock_wait_time: Duration::ZERO,
+            progress_time,
+            readable_bytes: Some(if index == 0 && job.can_shrink { read_limit } else { usize::MAX }),
         };
+        step.progress_time.set(leader.runtime.get_monotonic_time());
         step.lock(LockId::JOB, LockMode::Exclusive).await.map_err(|_| StoreError::Aborted)?;
-        worker.run_step(&mut step).await.map_err(|_| StoreError::Aborted)?;
+        if worker.run_step(&mut step).await.is_err() {
+            return Err(if step.readable_bytes.is_some() { StepError::Aborted } else { StepError::CutTooLarge });
+        }
         totals.work_time = leader.runtime.get_monotonic_time() - start - step.lock_wait_time;
         if leader.shard == ShardId::TOPOLOGY {
             count!("merges.topology_work_us", time: totals.work_time);
@@ -371,35 +454,27 @@ impl Merges {
             count!("merges.data_work_us", time: totals.work_time);
             count!("merges.data_lock_wait_us", time: step.lock_wait_time);
         }
-        let stage = leader.update_job(job.id, |state| {
+        totals.written_bytes = leader.update_job(job.id, |state| {
             state.worker = Some(worker);
+            state.written_bytes += step.writes.get_byte_count();
             state.writes.append(step.writes);
-            (state.writes.get_byte_count() > self.shards.options.max_unstaged_bytes).then(|| {
-                state.staged_part_count += 1;
-                Command::Stage {
-                    id: job.id,
-                    part_index: state.staged_part_count - 1,
-                    writes: std::mem::take(&mut state.writes),
-                }
-            })
+            state.written_bytes
         })?;
-        // Nothing waits for it: the `Prepare` follows it in the log.
-        stage.map(|stage| leader.try_propose(stage)).transpose().map_err(|_| {
-            leader.transactions.borrow_mut().abandon(job.id);
-            StoreError::Aborted
-        })?;
+        self.stage_writes(leader, job.id).await?;
         // This only starts the recalls. Most have ended when the `Prepare` waits for them.
         if index > 0 && leader.has_leases() {
             leader.recall_leases(job.id, &Effects::default()).now_or_never();
         }
-        Ok((self.send_messages(job.epoch, round, leader.shard, step.outbound).await, totals))
+        Ok((self.send_messages(job.epoch, round, leader.shard, step.outbound, &step.progress_time).await?, totals))
     }
 }
 
 impl Leader {
-    pub(crate) fn is_step_running(&self, id: TransactionId) -> bool {
+    /// For how long the running step of the job `id` has made no progress. `None` if no step is running.
+    pub(crate) fn get_step_idle_time(&self, id: TransactionId) -> Option<Duration> {
         let transactions = self.transactions.borrow();
         let state = transactions.participants.get(&id).and_then(|participant| participant.job.as_ref());
-        state.is_some_and(|state| state.is_step_running)
+        let progress_time = state.filter(|state| state.is_step_running)?.progress_time.get();
+        Some(self.runtime.get_monotonic_time().saturating_sub(progress_time))
     }
 }

@@ -11,7 +11,7 @@ use super::Merges;
 use crate::attachment::FetchReport;
 use crate::flow_control::admission::Demand;
 use crate::merge::delivery::Delivery;
-use crate::merge::job::{Epoch, StepReply, StepRequest};
+use crate::merge::job::{Epoch, StepError, StepReply, StepRequest};
 use crate::merge::plan::Interval;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
@@ -77,7 +77,7 @@ pub(crate) struct ShardReport {
 pub(crate) enum CoordinatorRequest {
     Poll(Box<Directive>),
     Step(StepRequest),
-    IsStepRunning(TransactionId),
+    GetStepIdleTime(TransactionId),
     /// The next merge will probably have this cut.
     Plan(Interval),
     /// From the leader of any shard.
@@ -87,9 +87,8 @@ pub(crate) enum CoordinatorRequest {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CoordinatorReply {
     Report(ShardReport),
-    /// `None` if the job was aborted on this shard.
-    Step(Option<StepReply>),
-    IsStepRunning(bool),
+    Step(Result<StepReply, StepError>),
+    StepIdleTime(Option<Duration>),
     Accepted,
 }
 
@@ -145,8 +144,8 @@ impl Merges {
                 }
                 CoordinatorReply::Report(self.create_report(&leader, &directive))
             }
-            CoordinatorRequest::Step(request) => CoordinatorReply::Step(self.run_step(leader, request).await.ok()),
-            CoordinatorRequest::IsStepRunning(id) => CoordinatorReply::IsStepRunning(leader.is_step_running(id)),
+            CoordinatorRequest::Step(request) => CoordinatorReply::Step(self.run_step(leader, request).await),
+            CoordinatorRequest::GetStepIdleTime(id) => CoordinatorReply::StepIdleTime(leader.get_step_idle_time(id)),
             CoordinatorRequest::Plan(interval) => {
                 self.start_planning(&leader, interval);
                 CoordinatorReply::Accepted
@@ -170,6 +169,8 @@ impl Merges {
         self.shards.router.clock.observe_timestamp(published);
         if let Some((id, timestamp)) = directive.open_job {
             leader.transactions.borrow_mut().raise_hold(id, timestamp);
+            // The job keeps its locks on this shard during a long step on another.
+            let _ = leader.touch(id);
         }
         // While the site publishes, going up to the present saves its newest writes a second poll.
         let is_active = directive.published > previous.published;

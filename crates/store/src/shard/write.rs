@@ -90,6 +90,16 @@ impl WriteBatch {
         }
     }
 
+    /// Consecutive batches, each of which ends with the write that reaches `part_bytes`.
+    pub(crate) fn split_into_parts(&self, part_bytes: usize) -> impl Iterator<Item = Self> {
+        let mut remainder = self.0.as_slice();
+        std::iter::from_fn(move || {
+            let start = remainder;
+            while take_write(&mut remainder).is_some() && start.len() - remainder.len() < part_bytes {}
+            (!start.is_empty()).then(|| Self(start[..start.len() - remainder.len()].to_vec()))
+        })
+    }
+
     pub fn clear(&mut self) {
         self.0.clear();
     }

@@ -124,6 +124,10 @@ pub struct StepFaults {
     pub delay: Cell<Duration>,
     /// The steps that have started their `delay`.
     pub delayed_count: Cell<u32>,
+    /// Step 0 works for this many seconds, and shows its progress meanwhile.
+    pub work_seconds: Cell<u32>,
+    /// Step 0 writes this many bytes of [`PADDING`], and sends as many to the next shard.
+    pub output_bytes: Cell<usize>,
 }
 
 pub fn start_ledger(store: Rc<Store>, faults: Rc<StepFaults>) {
@@ -155,8 +159,8 @@ impl Application for Ledger {
         false
     }
 
-    fn create_worker(&self, _: ShardId, _: JobKind) -> Box<dyn JobWorker> {
-        Box::new(Worker { runtime: self.runtime.clone(), faults: self.faults.clone(), operations: Vec::new() })
+    fn create_worker(&self, shard: ShardId, _: JobKind) -> Box<dyn JobWorker> {
+        Box::new(Worker { shard, runtime: self.runtime.clone(), faults: self.faults.clone(), operations: Vec::new() })
     }
 
     fn list_attachments(&self, _: &[u8], _: &[u8]) -> Vec<Attachment> {
@@ -176,6 +180,7 @@ impl AttachmentData for Ledger {
 }
 
 struct Worker {
+    shard: ShardId,
     runtime: SharedRuntime,
     faults: Rc<StepFaults>,
     operations: Vec<RemoteOperations>,
@@ -193,13 +198,22 @@ impl JobWorker for Worker {
 
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
-            let StepFaults { abort_count, delay, delayed_count } = &*self.faults;
+            let StepFaults { abort_count, delay, delayed_count, work_seconds, output_bytes } = &*self.faults;
             if abort_count.replace(abort_count.get().saturating_sub(1)) > 0 {
                 return Err(JobAborted);
             }
             if !delay.get().is_zero() {
                 delayed_count.update(|count| count + 1);
                 self.runtime.sleep(delay.get()).await;
+            }
+            if step.index == 0 {
+                for _ in 0..4 * work_seconds.get() {
+                    step.sleep(Duration::from_millis(250)).await?;
+                }
+                for _ in 0..output_bytes.get() / PADDING.len() {
+                    step.write(Write::Delete { key: PADDING });
+                    step.send(ShardId(1 + self.shard.0 % SHARD_COUNT), Bytes::from_static(PADDING));
+                }
             }
             for operations in std::mem::take(&mut self.operations) {
                 if operations.payload == PADDING {
@@ -209,7 +223,7 @@ impl JobWorker for Worker {
                 let (counter, _): (Counter, i64) = decode(&operations.payload).unwrap();
                 step.send(counter.get_shard(), operations.payload);
             }
-            for (_, message) in std::mem::take(&mut step.messages) {
+            for (_, message) in std::mem::take(&mut step.messages).into_iter().filter(|each| each.1 != PADDING) {
                 let (counter, amount): (Counter, i64) = decode(&message).unwrap();
                 step.lock(counter.get_lock(), LockMode::Exclusive).await?;
                 step.write(counter.create_delta(amount));

@@ -1,11 +1,12 @@
-//! The topology leader distinguishes a slow merge step from one whose request or reply was lost.
+//! The topology leader distinguishes a slow merge step from one whose request or reply was lost, and no step is too
+//! large to finish.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_progress::wait_for_replication;
+use pandofs_progress::{get_site_position, wait_for_replication};
 use pandofs_runtime_sim::{LinkConditions, Simulation};
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_transport::{MAX_MESSAGE_BYTES, ShardId, SiteId};
 
 use crate::application::{Counter, Request};
 use crate::cluster::Cluster;
@@ -82,5 +83,49 @@ fn a_failing_partial_merge_is_retried_at_the_poll_interval() {
         let attempt_count = MAX_ABORT_COUNT - abort_count.take();
         assert!((2..50).contains(&attempt_count), "{attempt_count} merge attempts with a poll interval of 50 ms");
         wait_for_replication(&cluster.administrator, &SITES, &SITES, 5 * SECOND).await.unwrap();
+    });
+}
+
+async fn publish_operation(cluster: &Cluster) {
+    let (client, counter) = (Client::create_at(cluster, 0, ORIGIN), Counter::Transfers(0));
+    client.send_request(counter, Request::IncrementSlowly { id: client.create_request_id(), counter }).await.unwrap();
+}
+
+#[test]
+fn the_effects_of_one_operation_can_exceed_a_log_entry_and_a_message() {
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        cluster.step_faults[&TARGET].output_bytes.set(MAX_MESSAGE_BYTES + (1 << 20));
+        publish_operation(&cluster).await;
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 5 * SECOND).await.unwrap();
+        assert_eq!(Client::create_at(&cluster, 1, TARGET).read_counter(Counter::Transfers(0)).await, 1);
+    });
+}
+
+#[test]
+fn a_step_that_makes_progress_outlasts_every_timeout() {
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        cluster.step_faults[&TARGET].work_seconds.set(70);
+        publish_operation(&cluster).await;
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 75 * SECOND).await.unwrap();
+    });
+}
+
+#[test]
+fn a_merge_that_keeps_failing_is_reported_until_it_succeeds() {
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        let get_failure = async || get_site_position(&cluster.administrator, TARGET, SECOND).await.unwrap().job_failure;
+        cluster.step_faults[&TARGET].abort_count.set(u32::MAX);
+        publish_operation(&cluster).await;
+        simulation.sleep(2 * SECOND).await;
+        assert_eq!(get_failure().await, None);
+        simulation.sleep(6 * SECOND).await;
+        let (failure, shard) = (get_failure().await.unwrap(), Counter::Transfers(0).get_shard());
+        assert!(failure.starts_with(&format!("merges keep failing: {shard}: ")), "{failure}");
+        cluster.step_faults[&TARGET].abort_count.set(0);
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 5 * SECOND).await.unwrap();
+        assert_eq!(get_failure().await, None);
     });
 }

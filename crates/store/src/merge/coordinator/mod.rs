@@ -4,6 +4,7 @@
 //! the vector, and any transaction that has seen its effects has a greater one still. Other sites therefore need one
 //! vector per merge, rather than one per operation, to keep causal order.
 
+mod failures;
 mod merge;
 mod poller;
 mod running_job;

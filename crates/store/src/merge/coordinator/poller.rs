@@ -13,6 +13,7 @@ use pandofs_progress::{Retirements, SitePosition};
 use pandofs_runtime::count;
 use tokio::sync::Notify;
 
+use super::failures::JobFailures;
 use crate::VersionVector;
 use crate::merge::Merges;
 use crate::merge::job::Epoch;
@@ -55,6 +56,7 @@ pub(super) struct Poller {
     pub directive: RefCell<Directive>,
     /// The parts of the site's position that the merge state does not hold.
     pub position: RefCell<SitePosition>,
+    pub failures: RefCell<JobFailures>,
     pub announcement: RefCell<Announcement>,
     /// The running job, until its timestamp is chosen.
     pub open_job: Cell<Option<TransactionId>>,
@@ -72,6 +74,7 @@ impl Poller {
         Rc::new(Self {
             directive: RefCell::new(directive),
             position: RefCell::default(),
+            failures: RefCell::default(),
             announcement: RefCell::default(),
             open_job: Cell::new(None),
             last_change: Cell::new(leader.runtime.get_monotonic_time()),
@@ -183,6 +186,7 @@ impl Poller {
             complete,
             retirements: retirements.clone(),
             site_count,
+            job_failure: self.failures.borrow().describe_failure(now),
             ..self.position.borrow().clone()
         };
         gossip.update_report(site, self.leader.term, now, position, &self.announcement.borrow());

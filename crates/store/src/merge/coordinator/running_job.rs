@@ -13,10 +13,11 @@ use pandofs_runtime::{count, probe};
 use pandofs_transport::ShardId;
 
 use super::Coordinator;
+use super::failures::JobError;
 use super::poller::Poller;
 use crate::merge::Merges;
 use crate::merge::delivery::Batch;
-use crate::merge::job::{JobDescription, JobTotals, Round, StepReply, StepRequest};
+use crate::merge::job::{JobDescription, JobTotals, Round, StepError, StepReply, StepRequest};
 use crate::merge::poll::{CoordinatorReply, CoordinatorRequest};
 use crate::replication::log::Item;
 use crate::shard::command::{Effects, TransactionId};
@@ -26,16 +27,17 @@ use crate::transaction::participant::ParticipantRequest;
 use crate::transaction::table::Token;
 use crate::{JobKind, LockId, LockMode, StoreError, Write};
 
-/// The timeout of a step doubles with each failed job, up to the maximum.
+/// A step fails if it makes no progress within its timeout, which doubles with each failed job, up to the maximum.
 pub(super) const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often a shard that has not answered a step is asked whether it is running it.
+/// The limit on a step that keeps making progress.
+const MAX_STEP_TIME: Duration = Duration::from_secs(3600);
+/// How often a shard that has not answered a step is asked for its progress.
 const STEP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The input of a round, by destination.
 type Mailboxes = BTreeMap<ShardId, Vec<(ShardId, Batch)>>;
-/// `None` if the shard has failed.
-type Replies = Vec<(ShardId, Option<StepReply>)>;
+type Replies = Vec<(ShardId, Result<StepReply, StepError>)>;
 
 pub(super) struct RunningJob {
     merges: Rc<Merges>,
@@ -44,10 +46,11 @@ pub(super) struct RunningJob {
     pub description: JobDescription,
     state: MergeState,
     step_timeout: Duration,
+    has_steps: bool,
     tokens: BTreeMap<ShardId, Token>,
     /// For each step that has not started.
     mailboxes: BTreeMap<u32, Mailboxes>,
-    result: Result<JobTotals, StoreError>,
+    result: Result<JobTotals, JobError>,
 }
 
 impl Coordinator {
@@ -76,9 +79,11 @@ impl Coordinator {
                 kind,
                 interval: (after, state.merged.clone()),
                 has_backlog: false,
+                can_shrink: kind == JobKind::Merge && self.flow_control.can_shrink_cut(),
             },
             state,
             step_timeout: self.step_timeout,
+            has_steps: !shards.is_empty(),
             tokens,
             mailboxes: [(0, shards.into_iter().map(|shard| (shard, Vec::new())).collect())].into(),
             result: Ok(JobTotals::default()),
@@ -117,7 +122,16 @@ impl RunningJob {
         self.run_remaining_steps().await;
         self.poller.open_job.set(None);
         if self.result.is_ok() {
-            self.result = self.commit().await.and(self.result);
+            self.result = self.commit().await.map_err(JobError::Commit).and(self.result);
+        }
+        // A job without steps only stores the merge state, so its success says nothing about other jobs.
+        if self.has_steps {
+            let now = self.leader.runtime.get_monotonic_time();
+            self.poller.failures.borrow_mut().record_outcome(
+                self.description.kind,
+                self.result.as_ref().err().copied(),
+                now,
+            );
         }
         if let Err(error) = self.result {
             let JobDescription { id, kind, .. } = self.description;
@@ -130,7 +144,7 @@ impl RunningJob {
             }
         }
         self.leader.wait_for_last_job().await;
-        self.result
+        self.result.map_err(|_| StoreError::Aborted)
     }
 
     /// [`Self::finish`] reports a failure.
@@ -199,21 +213,27 @@ impl RunningJob {
 
     /// Returns the time for which the slowest shard has worked.
     fn record_replies(&mut self, step_index: u32, replies: Replies) -> Duration {
-        if let Err(error) = self.leader.touch(self.description.id) {
-            self.result = Err(error);
-        }
         let mut work_time = Duration::ZERO;
         for (shard, reply) in replies {
-            let Some(StepReply { token, batches, totals }) = reply else {
-                self.result = Err(StoreError::Aborted);
-                continue;
+            let StepReply { token, batches, totals } = match reply {
+                Ok(reply) => reply,
+                Err(error) => {
+                    self.result = Err(JobError::Step(shard, error));
+                    continue;
+                }
             };
             self.tokens.insert(shard, token);
-            self.result.iter_mut().for_each(|sum| sum.call_counts.add_all(&totals.call_counts));
+            if let Ok(sum) = &mut self.result {
+                sum.call_counts.add_all(&totals.call_counts);
+                sum.written_bytes = sum.written_bytes.max(totals.written_bytes);
+            }
             work_time = work_time.max(totals.work_time);
             for (destination, batch) in batches {
                 self.mailboxes.entry(step_index + 1).or_default().entry(destination).or_default().push((shard, batch));
             }
+        }
+        if self.result.is_ok() && self.leader.touch(self.description.id).is_err() {
+            self.result = Err(JobError::Step(ShardId::TOPOLOGY, StepError::Aborted));
         }
         work_time
     }
@@ -253,25 +273,38 @@ impl Merges {
         shard: ShardId,
         request: StepRequest,
         timeout: Duration,
-    ) -> (ShardId, Option<StepReply>) {
-        let loss = pin!(self.wait_for_step_loss(shard, request.job.id));
-        match select(pin!(self.call_shard(shard, CoordinatorRequest::Step(request), timeout)), loss).await {
+    ) -> (ShardId, Result<StepReply, StepError>) {
+        let stall = pin!(self.wait_for_step_stall(shard, request.job.id, timeout));
+        match select(pin!(self.call_shard(shard, CoordinatorRequest::Step(request), MAX_STEP_TIME)), stall).await {
             Either::Left((Ok(CoordinatorReply::Step(reply)), _)) => (shard, reply),
-            _ => (shard, None),
+            Either::Left(_) => (shard, Err(StepError::NoReply)),
+            Either::Right((error, _)) => (shard, Err(error)),
         }
     }
 
-    /// Returns if the request or the reply of the current step on `shard` was lost. The step's timeout has to allow for the
-    /// slowest step, so waiting for it would stop all merges for up to [`MAX_STEP_TIMEOUT`] after the network has healed.
-    async fn wait_for_step_loss(&self, shard: ShardId, id: TransactionId) {
+    /// Returns if the current step on `shard` shows no progress for `timeout`, and earlier if its request or reply was lost.
+    /// A loss would otherwise stop all merges for up to [`MAX_STEP_TIMEOUT`] after the network has healed.
+    async fn wait_for_step_stall(&self, shard: ShardId, id: TransactionId, timeout: Duration) -> StepError {
         let runtime = &self.shards.router.runtime;
-        runtime.sleep(STEP_CHECK_INTERVAL).await;
+        let (mut deadline, mut error) = (runtime.get_monotonic_time() + timeout, StepError::NoReply);
+        let get_wait_time =
+            |deadline: Duration| STEP_CHECK_INTERVAL.min(deadline.saturating_sub(runtime.get_monotonic_time()));
         loop {
-            let reply = self.call_shard(shard, CoordinatorRequest::IsStepRunning(id), STEP_CHECK_INTERVAL).await;
-            // The reply of a step that has just ended can still be in transit.
-            runtime.sleep(STEP_CHECK_INTERVAL).await;
-            if matches!(reply, Ok(CoordinatorReply::IsStepRunning(false))) {
-                return;
+            runtime.sleep(get_wait_time(deadline)).await;
+            if runtime.get_monotonic_time() >= deadline {
+                return error;
+            }
+            match self.call_shard(shard, CoordinatorRequest::GetStepIdleTime(id), get_wait_time(deadline)).await {
+                Ok(CoordinatorReply::StepIdleTime(Some(idle_time))) => {
+                    deadline = runtime.get_monotonic_time() + timeout.saturating_sub(idle_time);
+                    error = StepError::TimedOut;
+                }
+                Ok(CoordinatorReply::StepIdleTime(None)) => {
+                    // The reply of a step that has just ended can still be in transit.
+                    runtime.sleep(get_wait_time(deadline)).await;
+                    return StepError::NoReply;
+                }
+                _ => error = StepError::NoReply,
             }
         }
     }

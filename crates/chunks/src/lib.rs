@@ -35,7 +35,7 @@ mod window;
 
 pub use client::{ChunkClient, ChunkOptions};
 pub use collector::{Collector, NodePoll, References};
-pub use editor::{ChunkEpochs, FileEditor};
+pub use editor::{ChunkEpochs, FileEditor, Snapshot, merge_bytes};
 pub use error::ChunkError;
 pub use manifest::{MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_MANIFEST_BYTES, Manifest};
 pub use priority::Priority;

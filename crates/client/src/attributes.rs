@@ -68,6 +68,9 @@ impl Client {
 
     /// Commits this client's writes to `inode` first. Committed later, they would reset the mtime and the set-id bits.
     pub async fn set_attributes(&self, inode: Inode, changes: AttributeChanges) -> Result<Attributes, Error> {
+        if [changes.atime, changes.mtime].into_iter().flatten().any(|update| !update.is_valid()) {
+            return Err(NamespaceError::InvalidArgument.into());
+        }
         if let Some(state) = self.shared.files.get_state(inode) {
             let is_owner = self.credentials.has_owner_rights(state.get_attributes().uid);
             // `tar` and `cp -p` set the times between the last write and the close. One commit does all three.
@@ -77,7 +80,7 @@ impl Client {
                 && state.is_dirty()
                 && !state.is_unlinked.get()
             {
-                state.set_mtime(self.thread, mtime);
+                state.set_mtime(self.thread, mtime, FileTime::from_nanoseconds(self.get_runtime().get_wall_time()));
                 state.pending_atime.set(atime);
                 let result = self.commit_edits(&state, Trigger::Call).await;
                 state.pending_atime.take();
@@ -93,7 +96,7 @@ impl Client {
             (result, _) => result?,
         };
         if let (Some(state), Some(_)) = (self.shared.files.get_state(inode), changes.mtime) {
-            state.set_mtime(self.thread, attributes.mtime);
+            state.set_mtime(self.thread, attributes.mtime, attributes.ctime);
         }
         Ok(Attributes { inode, ..self.complete_attributes(attributes, epoch).await })
     }

@@ -99,8 +99,11 @@ impl Client {
     pub(crate) async fn prepare_call(&self, call: Call, ticket: Option<ClaimTicket>) -> Result<PendingCall, Error> {
         // The calls of a revival are steps of a commit.
         if call.is_mutation() && !self.recalls_own_cache {
-            let is_new_name = matches!(call, Call::Rename(_) | Call::Link { .. });
-            self.commit_earlier_edits(if is_new_name { Trigger::NewName } else { Trigger::Call }).await?;
+            let trigger = match call {
+                Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. } => Trigger::Removal,
+                _ => Trigger::Call,
+            };
+            self.commit_earlier_edits(trigger).await?;
         }
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.recalls_own_cache = self.recalls_own_cache;

@@ -37,6 +37,15 @@ pub(crate) enum CommitCall {
     Revival(PendingCall, Revival),
 }
 
+impl CommitCall {
+    async fn has_expired(&self) -> bool {
+        match self {
+            Self::Single(call) | Self::Revival(call, ..) => call.has_expired,
+            Self::Member(group, _) => group.has_expired().await,
+        }
+    }
+}
+
 /// The content of a commit.
 pub(crate) struct Flush {
     manifest: Manifest,
@@ -84,6 +93,19 @@ impl Client {
         });
     }
 
+    /// Call when the last commit for a handle has failed. Edits that only readers keep would otherwise be committed by
+    /// some later refresh, over what others have saved since.
+    pub(crate) fn start_discard(&self, state: &Rc<FileState>) {
+        let state = state.clone();
+        self.get_runtime().spawn(async move {
+            let mut unresolved = state.version_lock.lock().await;
+            if state.writer_count.get() == 0 && state.is_savable() {
+                *unresolved = None;
+                state.discard_edits();
+            }
+        });
+    }
+
     /// Includes the edits up to its first poll.
     pub(crate) async fn flush_edits(&self, state: &FileState) -> Result<(Commit, Flush), Error> {
         let (mark, last_number) = (state.get_last_edit(), self.shared.files.get_last_number());
@@ -98,6 +120,8 @@ impl Client {
             lock_holder: state.locks.get_registration(),
             stale_count: state.stale_count.get(),
             atime: state.pending_atime.get(),
+            ctime: TimeUpdate::At(mark.ctime),
+            is_mtime_explicit: mark.is_mtime_explicit,
         };
         Ok((commit, Flush { manifest, mark, last_number }))
     }
@@ -116,6 +140,11 @@ impl Client {
                 CommitCall::Member(group, index) => group.get_result(connection, *index).await,
             };
             if let Some(Err(error @ Error::OutcomeUnknown { .. })) = result {
+                // Repeating the edits could duplicate appends, and omitting them could leave a gap.
+                if pending.call.has_expired().await {
+                    *unresolved = None;
+                    state.fence_handles();
+                }
                 return Err(error);
             }
             let PendingCommit { call, flush } = unresolved.take().expect("the loop has matched it");

@@ -3,10 +3,10 @@
 //! If a program writes two files in turn, neither can be committed first: each has edits that depend on the other's. So
 //! the files are flushed at one instant, and committed in one transaction.
 
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use futures_util::future::{join_all, try_join_all};
 use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
 use pandofs_protocol::{Call, CommitOutcome, GroupOutcome, Reply};
@@ -15,14 +15,14 @@ use tokio::sync::Mutex;
 
 use crate::commit::{CommitCall, PendingCommit};
 use crate::connection::{CALL_TIMEOUT, Connection, PendingCall};
-use crate::dependencies::{Barrier, Health, Trigger};
+use crate::dependencies::{Barrier, Trigger, is_transient};
 use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::{Client, Error};
 
 /// The maximum delay before a stale commit is repeated grows by this much with each attempt.
 const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
-/// A file that takes longer to lock or flush delays only the calls that evidently depend on it.
+/// A file that waits longer for data from another site delays only the calls that evidently depend on it.
 const STALL_TIME: Duration = Duration::from_millis(500);
 /// How long a commit waits for the next part of an append.
 const APPEND_TIMEOUT: Duration = Duration::from_millis(100);
@@ -34,6 +34,10 @@ const MAX_REGROUP_COUNT: u32 = 8;
 pub(crate) struct GroupCall(Mutex<(PendingCall, Option<Result<GroupOutcome, Error>>)>);
 
 impl GroupCall {
+    pub async fn has_expired(&self) -> bool {
+        self.0.lock().await.0.has_expired
+    }
+
     /// The result of the commit at `index`, as if it had been sent alone. `None` if another one was refused.
     pub async fn get_result(&self, connection: &Connection, index: usize) -> Option<Result<Reply, Error>> {
         let (call, result) = &mut *self.0.lock().await;
@@ -83,9 +87,28 @@ impl Client {
         Ok(())
     }
 
+    /// Gives the unsaved appends of `state` their final offsets, before a reader learns of provisional ones. Appends that
+    /// cannot be saved stay readable.
+    pub(crate) async fn commit_appends(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        let is_needed = || {
+            state.editor.has_append()
+                && state.reader_count.get() > 0
+                && state.is_savable()
+                && !state.origins.is_stalled.get()
+        };
+        if !is_needed() {
+            return Ok(());
+        }
+        let _guard = state.append_lock.lock().await;
+        match Box::pin(self.commit_edits(state, Trigger::Edit)).await {
+            Err(error) if !is_transient(error) => state.check_not_fenced(),
+            result => result,
+        }
+    }
+
     /// Saves the edits on which a rename by this thread would depend.
     pub async fn sync_earlier_edits(&self) -> Result<(), Error> {
-        self.commit_earlier_edits(Trigger::NewName).await
+        self.commit_earlier_edits(Trigger::Call).await
     }
 
     /// Saves the edits on which a change depends that this thread is about to make.
@@ -108,12 +131,7 @@ impl Client {
             if group.is_empty() {
                 return Ok(());
             }
-            let numbers = Vec::from_iter(group.iter().map(|state| state.get_last_edit().number));
             let result = Box::pin(self.commit_group(barrier, &group, regroup_count < MAX_REGROUP_COUNT)).await;
-            for (state, number) in group.iter().zip(numbers).filter(|(state, _)| !barrier.is_target(state)) {
-                let has_continued = state.get_last_edit().number > number || state.origins.running_edit_count.get() > 0;
-                state.origins.is_stream.update(|is_stream| is_stream || has_continued);
-            }
             match result {
                 Ok(Attempt::Saved) => {}
                 Ok(Attempt::Outdated) => regroup_count += 1,
@@ -127,7 +145,7 @@ impl Client {
                     }
                     attempt_count += 1;
                 }
-                Err(error) if !self.release_stalled_files(barrier, &group) => return Err(error),
+                Err(error) if is_transient(error) || self.needs_all_files(barrier, &group) => return Err(error),
                 Err(_) => {}
             }
         }
@@ -151,31 +169,22 @@ impl Client {
         group
     }
 
-    /// Marks the files of `group` as stalled. Returns whether `barrier` then no longer waits for one of them.
-    fn release_stalled_files(&self, barrier: Barrier, group: &[Rc<FileState>]) -> bool {
-        for state in group {
-            state.origins.health.update(|health| health.max(Health::Stalled));
-        }
-        let remaining = self.list_dependencies(barrier);
-        group.iter().any(|state| !contains_state(&remaining, state))
+    fn needs_all_files(&self, barrier: Barrier, group: &[Rc<FileState>]) -> bool {
+        let dependencies = self.list_dependencies(barrier);
+        group.iter().all(|state| contains_state(&dependencies, state))
     }
 
-    /// Drops `step` and returns `None` if it is slow, and `barrier` need not wait for all of `group`.
-    async fn run_step<T>(
-        &self,
-        barrier: Barrier<'_>,
-        group: &[Rc<FileState>],
-        step: impl Future<Output = T>,
-    ) -> Option<T> {
-        let mut step = pin!(step);
-        if group.iter().all(|state| barrier.is_target(state)) {
+    /// If `step` is slow and there are `remote_files`, whose data it may be waiting for, this marks those as stalled, drops
+    /// `step` and returns `None`.
+    async fn run_step<T>(&self, remote_files: Vec<&Rc<FileState>>, step: impl Future<Output = T>) -> Option<T> {
+        if remote_files.is_empty() {
             return Some(step.await);
         }
-        match self.get_runtime().run_with_timeout(STALL_TIME, &mut step).await {
-            Ok(output) => Some(output),
-            Err(_) if self.release_stalled_files(barrier, group) => None,
-            Err(_) => Some(step.await),
+        let output = self.get_runtime().run_with_timeout(STALL_TIME, step).await.ok();
+        for state in remote_files.iter().filter(|state| output.is_none() && state.editor.may_lack_chunks()) {
+            state.origins.is_stalled.set(true);
         }
+        output
     }
 
     async fn commit_group(
@@ -184,6 +193,23 @@ impl Client {
         group: &[Rc<FileState>],
         may_grow: bool,
     ) -> Result<Attempt, Error> {
+        // No other file stays locked while one waits for another site.
+        for state in group.iter().filter(|state| group.len() > 1 && state.origins.is_stalled.get()) {
+            let mut unresolved = state.version_lock.lock().await;
+            self.send_member_commit(state, &mut unresolved).await?;
+            if state.is_savable() {
+                state
+                    .editor
+                    .flush()
+                    .await
+                    .map_err(Error::from)
+                    .inspect_err(|&error| state.origins.record_failure(error))?;
+            }
+        }
+        let may_stall = |state: &&Rc<FileState>| {
+            let is_sole_target = group.len() == 1 && barrier.is_target(state);
+            !is_sole_target && !state.origins.is_stalled.get() && state.editor.may_lack_chunks()
+        };
         let lock_files = async {
             let mut members = Vec::new();
             for state in group {
@@ -191,9 +217,11 @@ impl Client {
             }
             members
         };
-        let Some(mut members) = self.run_step(barrier, group, lock_files).await else { return Ok(Attempt::Outdated) };
+        let Some(mut members) = self.run_step(group.iter().filter(may_stall).collect(), lock_files).await else {
+            return Ok(Attempt::Outdated);
+        };
         for (state, unresolved) in &mut members {
-            self.send_commit(state, unresolved).await?;
+            self.send_member_commit(state, unresolved).await?;
         }
         self.wait_for_appends(barrier, group).await;
 
@@ -203,8 +231,14 @@ impl Client {
         if members.is_empty() || may_grow && members.len() < current.len() {
             return Ok(Attempt::Outdated);
         }
-        let flush_files = try_join_all(members.iter().map(|(state, _)| self.flush_edits(state)));
-        let Some(flushes) = self.run_step(barrier, &current, flush_files).await else { return Ok(Attempt::Outdated) };
+        let flush_files = try_join_all(
+            members
+                .iter()
+                .map(|(state, _)| self.flush_edits(state).inspect_err(|&error| state.origins.record_failure(error))),
+        );
+        let Some(flushes) = self.run_step(current.iter().filter(may_stall).collect(), flush_files).await else {
+            return Ok(Attempt::Outdated);
+        };
         let (commits, flushes): (Vec<_>, Vec<_>) = flushes?.into_iter().unzip();
 
         let mut commits = Vec::from_iter(members.iter().map(|(state, _)| state.writer.borrow().clone()).zip(commits));
@@ -222,13 +256,22 @@ impl Client {
         }
         // Only the first member waits for the call, so that an unknown outcome costs one timeout.
         let ((state, unresolved), others) = members.split_first_mut().expect("the group is not empty");
-        let first = self.send_commit(state, unresolved).await;
+        let first = self.send_member_commit(state, unresolved).await;
         if let Err(error @ Error::OutcomeUnknown { .. }) = first {
             return Err(error);
         }
-        let others = join_all(others.iter_mut().map(|(state, unresolved)| self.send_commit(state, unresolved))).await;
+        let others =
+            join_all(others.iter_mut().map(|(state, unresolved)| self.send_member_commit(state, unresolved))).await;
         let is_saved = others.into_iter().try_fold(first?, |is_saved, result| result.map(|other| is_saved && other))?;
         Ok(if is_saved { Attempt::Saved } else { Attempt::Refused })
+    }
+
+    async fn send_member_commit(
+        &self,
+        state: &Rc<FileState>,
+        unresolved: &mut Option<PendingCommit>,
+    ) -> Result<bool, Error> {
+        self.send_commit(state, unresolved).await.inspect_err(|&error| state.origins.record_failure(error))
     }
 
     /// A commit between two parts of an append would let the append of another client in between.
@@ -238,8 +281,7 @@ impl Client {
         let is_unfinished = |state: &Rc<FileState>| {
             let now = runtime.get_monotonic_time();
             state.unfinished_append.get().is_some_and(|(thread, time)| {
-                let has_returned =
-                    thread == self.thread && !matches!(barrier.trigger, Trigger::Timer | Trigger::Volume);
+                let has_returned = thread == self.thread && barrier.trigger != Trigger::Timer;
                 !has_returned && now < deadline.min(time + APPEND_TIMEOUT)
             })
         };

@@ -46,6 +46,8 @@ pub(crate) struct PendingCall {
     pub recalls_own_cache: bool,
     /// The result of its ticket, if a node has decided on that.
     pub claim: Option<Option<ClaimSession>>,
+    /// The nodes no longer know its outcome, and no attempt can still take effect.
+    pub has_expired: bool,
 }
 
 impl PendingCall {
@@ -59,6 +61,7 @@ impl PendingCall {
             leased_values: Vec::new(),
             recalls_own_cache: false,
             claim: None,
+            has_expired: false,
         }
     }
 
@@ -261,6 +264,7 @@ impl Connection {
                 Some(Response::Reply(reply)) => return Ok(reply),
                 Some(Response::Error(error @ (NamespaceError::RequestExpired | NamespaceError::SiteRefused))) => {
                     self.is_wall_time_wrong.update(|is_wrong| is_wrong || error == NamespaceError::RequestExpired);
+                    call.has_expired = call.may_have_executed && error == NamespaceError::RequestExpired;
                     match error {
                         _ if call.may_have_executed => return Err(call.create_timeout_error(shard)),
                         // The reply has brought this client's clock up to date.

@@ -1,21 +1,18 @@
 //! Which unsaved edits must be committed before, or together with, a change that others can see.
 //!
-//! A change depends on all earlier edits of its client, because threads can have communicated by any means. That would
-//! make every call wait for every busy file. So a file is left out while its own writer is evidently still at work on
-//! it, unless there is evidence of a dependency: the caller has written it or descends from a process that has, or
-//! another thread has had the chance to read the edits. See `journal/write-order.md`.
+//! A change depends on all earlier edits of its client, because threads can have communicated by any means. The exception is a
+//! file that cannot be saved although the site is available, which would stop the whole client. It is left out unless there is
+//! evidence of a dependency: the caller has written it or descends from a process that has, or another thread has had the
+//! chance to read the edits. See `journal/write-order.md`.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
 
-use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
+use pandofs_runtime::LocalBoxFuture;
 
 use crate::file_state::FileState;
-use crate::{Client, Error};
+use crate::{ChunkError, Client, Error};
 
-/// A stream ends when it has not been written for this long.
-const STREAM_IDLE_TIME: Duration = Duration::from_millis(250);
 /// Further writers of a file count as [`ThreadId::UNKNOWN`].
 const MAX_WRITER_COUNT: usize = 16;
 
@@ -33,6 +30,11 @@ pub trait ProcessModel {
     /// Whether `caller` belongs to the process of `writer` or to a descendant of it, or might.
     fn is_descendant(&self, caller: ThreadId, writer: ThreadId) -> bool;
 
+    /// Whether both threads are known to belong to one process.
+    fn is_same_process(&self, first: ThreadId, second: ThreadId) -> bool {
+        first == second
+    }
+
     /// Passes to the client what `caller` has written to memory mappings. It may call the client, but only for edits.
     /// `saved_content` is the [content id](crate::File::get_content_id) of a file that the call saves by itself.
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()>;
@@ -44,25 +46,14 @@ pub trait ProcessModel {
 /// Why edits are committed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Trigger {
-    /// A rename or a link, whose subject can be any of the open files.
-    NewName,
+    /// A call that can free space.
+    Removal,
     /// Any other call.
     Call,
+    /// The age or the volume of the edits.
     Timer,
     /// An edit that cannot return before a commit. The kernel can have locked pages for it.
     Edit,
-    /// The volume of a stream, whose commit takes too long to include unrelated files.
-    Volume,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Health {
-    #[default]
-    Normal,
-    /// A commit has failed or is slow.
-    Stalled,
-    /// The application has been told that its edits are not saved, and so relies on none of them.
-    FailureReported,
 }
 
 /// Who has made and seen the unsaved edits of one file. Edits are numbered across the files of a client.
@@ -74,35 +65,16 @@ pub(crate) struct EditOrigins {
     writers: RefCell<Vec<(ThreadId, u64)>>,
     /// The last edit that a thread other than the writers has seen.
     observed_number: Cell<u64>,
-    /// The last edit for whose commit a `sync` or `close` has waited.
-    pub synced_number: Cell<u64>,
-    pub health: Cell<Health>,
-    /// Its writer has continued while another thread waited for its commit.
-    pub is_stream: Cell<bool>,
-    pub running_edit_count: Cell<usize>,
-    last_edit_time: Cell<Duration>,
-}
-
-/// Counts an edit as running until it is dropped.
-pub(crate) struct RunningEdit<'a>(&'a EditOrigins, &'a SharedRuntime);
-
-impl Drop for RunningEdit<'_> {
-    fn drop(&mut self) {
-        self.0.running_edit_count.update(|count| count - 1);
-        self.0.last_edit_time.set(self.1.get_monotonic_time());
-    }
+    /// A commit was refused, or waits for data from another site.
+    pub is_stalled: Cell<bool>,
+    /// The writers have been told that their edits are not saved, and so rely on none of them.
+    is_failure_reported: Cell<bool>,
 }
 
 impl EditOrigins {
-    pub fn start_edit<'a>(&'a self, runtime: &'a SharedRuntime) -> RunningEdit<'a> {
-        self.is_stream.set(self.is_streaming(runtime.get_monotonic_time()));
-        self.running_edit_count.update(|count| count + 1);
-        RunningEdit(self, runtime)
-    }
-
     pub fn record_writer(&self, thread: ThreadId, number: u64) {
         // The application has not been told of a failure of this edit.
-        self.health.update(|health| health.min(Health::Stalled));
+        self.is_failure_reported.set(false);
         let mut writers = self.writers.borrow_mut();
         let is_listed = writers.iter().any(|(writer, _)| *writer == thread);
         let thread = if is_listed || writers.len() < MAX_WRITER_COUNT { thread } else { ThreadId::UNKNOWN };
@@ -121,17 +93,31 @@ impl EditOrigins {
     pub fn mark_saved(&self, number: u64) {
         self.first_number.set(number + 1);
         self.writers.borrow_mut().retain(|(_, last_number)| *last_number > number);
-        self.health.set(Health::Normal);
+        self.is_stalled.set(false);
+        self.is_failure_reported.set(false);
     }
 
     pub fn list_writers(&self) -> Vec<ThreadId> {
         self.writers.borrow().iter().map(|(writer, _)| *writer).collect()
     }
 
-    fn is_streaming(&self, now: Duration) -> bool {
-        self.is_stream.get()
-            && (self.running_edit_count.get() > 0 || now < self.last_edit_time.get() + STREAM_IDLE_TIME)
+    /// Call when a commit of the edits has failed with `error`.
+    pub fn record_failure(&self, error: Error) {
+        if !is_transient(error) {
+            self.is_stalled.set(true);
+        }
     }
+}
+
+/// Whether `error` ends without a change of the file, its disks or the links to other sites.
+pub(crate) fn is_transient(error: Error) -> bool {
+    matches!(
+        error,
+        Error::Unavailable { .. }
+            | Error::OutcomeUnknown { .. }
+            | Error::Contended
+            | Error::Content(ChunkError::NoQuorum)
+    )
 }
 
 /// What one call waits for.
@@ -168,7 +154,7 @@ impl Client {
         let is_earlier = |state: &FileState, number| state.origins.first_number.get() <= number;
         let mut candidates = self.shared.files.list_dirty_states();
         candidates.retain(|state| {
-            !barrier.is_target(state) && state.is_savable() && state.origins.health.get() != Health::FailureReported
+            !barrier.is_target(state) && state.is_savable() && !state.origins.is_failure_reported.get()
         });
         let (mut selected, mut callers) = (Vec::new(), Vec::new());
         let mut added = match target {
@@ -198,24 +184,25 @@ impl Client {
     }
 
     fn is_dependency(&self, state: &FileState, callers: &[ThreadId], trigger: Trigger) -> bool {
-        let (origins, writers) = (&state.origins, state.origins.list_writers());
+        let (origins, model) = (&state.origins, self.shared.process_model.get());
         // A mount does not see the reads that the kernel serves from its pages.
         let has_other_reader = state.reader_count.get() > 0 && state.handle_count.get() > 1;
-        if has_other_reader
-            || origins.observed_number.get() >= origins.first_number.get()
-            || writers.iter().any(|writer| callers.contains(writer))
-        {
-            return true;
+        let is_observed = has_other_reader || origins.observed_number.get() >= origins.first_number.get();
+        let is_related =
+            |caller, writer| caller == writer || model.is_some_and(|model| model.is_descendant(caller, writer));
+        !origins.is_stalled.get()
+            || is_observed && trigger != Trigger::Removal
+            || origins.list_writers().iter().any(|&writer| callers.iter().any(|&caller| is_related(caller, writer)))
+    }
+
+    /// Call when this thread gets the error of a failed save of `state`. That of another process, such as a child that
+    /// closes an inherited descriptor, tells the writers nothing.
+    pub(crate) fn record_reported_failure(&self, state: &FileState) {
+        let model = self.shared.process_model.get();
+        let is_told =
+            |writer| writer == self.thread || model.is_some_and(|model| model.is_same_process(self.thread, writer));
+        if state.origins.list_writers().into_iter().all(is_told) {
+            state.origins.is_failure_reported.set(true);
         }
-        if trigger == Trigger::Volume
-            || origins.health.get() == Health::Stalled
-            || origins.is_streaming(self.get_runtime().get_monotonic_time())
-        {
-            let Some(model) = self.shared.process_model.get() else { return false };
-            return writers.iter().any(|&writer| callers.iter().any(|&caller| model.is_descendant(caller, writer)));
-        }
-        let is_being_saved = origins.synced_number.get() >= state.get_last_edit().number;
-        let is_only_truncated = state.editor.get_size() == 0;
-        !(is_only_truncated || is_being_saved && trigger != Trigger::NewName)
     }
 }

@@ -8,14 +8,15 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use pandofs_chunks::FileEditor;
 use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
 use pandofs_protocol::{Call, Create, NewContent, NewFile, OpenFile};
 
-use crate::dependencies::{Health, ThreadId, Trigger};
+use crate::dependencies::{ThreadId, Trigger};
 use crate::file_state::FileState;
 use crate::file_table::Epoch;
 use crate::mapping_claim::HeldClaim;
-use crate::page_cache::PageCache;
+use crate::page_cache::{PageCache, WHOLE_FILE};
 use crate::{AccessMask, Attributes, Capability, ChunkError, Client, Error, FileKind, FileTime, Inode, NamespaceError};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
@@ -190,7 +191,8 @@ impl File {
         }
         if truncate {
             file.state.editor.set_size(0)?;
-            file.record_edit(&file.client, 0);
+            file.state.pages.start_invalidation(0, 0, None);
+            file.record_edit(&file.client);
         }
         Ok(file)
     }
@@ -268,18 +270,29 @@ impl File {
         if current.version != Some(self.state.get_base_version()) && self.state.check_not_fenced().is_ok() {
             self.refresh_base(caller).await?;
         }
-        let Attributes { inode, size, allocated_bytes, mtime, version, .. } = self.get_known_attributes();
-        Ok(Attributes { inode, size, allocated_bytes, mtime, version, ..current })
+        caller.commit_appends(&self.state).await?;
+        let Attributes { inode, size, allocated_bytes, mtime, ctime, version, .. } = self.get_known_attributes();
+        Ok(Attributes { inode, size, allocated_bytes, mtime, ctime: ctime.max(current.ctime), version, ..current })
     }
 
     /// Reads `length` bytes, or fewer at the end of the file.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        self.read_bytes(offset, length, false).await
+    }
+
+    /// Like [`Self::read_at`]. If `fills_cache` is set, the result replaces what the attached cache has in that range.
+    pub async fn read_bytes(&self, offset: u64, length: usize, fills_cache: bool) -> Result<Bytes, Error> {
         if !self.is_readable() {
             return Err(Error::WrongAccessMode);
         }
+        let caller = self.get_caller();
         self.state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
-        let start_read = |_| self.state.pages.reads.start_read(self.client.get_runtime(), self.thread.get());
+        caller.commit_appends(&self.state).await?;
+        if fills_cache {
+            self.state.pages.mark_current(&(offset..offset.saturating_add(length as u64)));
+        }
+        let start_read = |_| self.state.pages.reads.start_read(self.client.get_runtime(), caller.thread);
         let _running_read = self.write_through_cache.as_ref().map(start_read);
         Ok(self.state.editor.read_range(offset, length).await?)
     }
@@ -292,11 +305,22 @@ impl File {
     }
 
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
-        self.apply_edit(offset, async || {
+        self.apply_edit(async || {
             if offset >= self.get_size() {
                 self.state.editor.retain_unedited_base().await?;
             }
-            Ok(self.state.editor.write_at(offset, data).await?)
+            self.state.editor.wait_for_capacity().await?;
+            let range = offset..offset.saturating_add(data.len() as u64);
+            self.change_range(range, |editor| editor.stage_write(Some(offset), data)).await
+        })
+        .await
+    }
+
+    /// Truncates and writes in one step, so that no version holds one without the other.
+    pub async fn replace_content(&self, data: &[u8]) -> Result<(), Error> {
+        self.apply_edit(async || {
+            self.state.editor.wait_for_capacity().await?;
+            self.change_range(WHOLE_FILE, |editor| editor.set_size(0).and(editor.stage_write(Some(0), data))).await
         })
         .await
     }
@@ -309,19 +333,33 @@ impl File {
 
     /// Like [`Self::append`]. If `may_continue` is set, commits wait briefly for the next part, so that both are adjacent.
     pub async fn append_part(&self, data: &[u8], may_continue: bool) -> Result<(), Error> {
-        let thread = self.thread.get();
-        self.apply_edit(u64::MAX, async || {
-            self.state.editor.retain_unedited_base().await?;
-            self.state.editor.append(data).await?;
+        self.append_through_cache(data, may_continue, None).await
+    }
+
+    /// Like [`Self::append_part`]. `cached_offset` is where a write-through cache has put `data`.
+    pub async fn append_through_cache(
+        &self,
+        data: &[u8],
+        may_continue: bool,
+        cached_offset: Option<u64>,
+    ) -> Result<(), Error> {
+        let (state, thread) = (&self.state, self.thread.get());
+        self.apply_edit(async || {
+            state.editor.retain_unedited_base().await?;
+            state.editor.wait_for_capacity().await?;
+            // The holder of the lock can be waiting for this part.
+            let is_continuation = state.unfinished_append.get().is_some_and(|(other, _)| other == thread);
+            let _guard = if is_continuation { None } else { Some(state.append_lock.lock().await) };
+            self.append_bytes(data, cached_offset).await?;
             let now = self.client.get_runtime().get_monotonic_time();
-            self.state.unfinished_append.set(may_continue.then_some((thread, now)));
+            state.unfinished_append.set(may_continue.then_some((thread, now)));
             Ok(())
         })
         .await
     }
 
     pub async fn set_size(&self, size: u64) -> Result<(), Error> {
-        self.apply_edit(size, async || Ok(self.state.editor.set_size(size)?)).await
+        self.apply_edit(async || self.change_range(size..u64::MAX, |editor| editor.set_size(size)).await).await
     }
 
     /// Raises the size to at least `size`. It never removes bytes, whatever other clients save meanwhile.
@@ -330,23 +368,32 @@ impl File {
         if size <= self.get_size() && size <= self.get_attributes().await?.size {
             return Ok(());
         }
-        self.apply_edit(u64::MAX, async || Ok(self.state.editor.extend_size(size)?)).await
+        self.apply_edit(async || self.change_range(size..size, |editor| editor.extend_size(size)).await).await
     }
 
     /// Makes a range read as zeros and frees its space. The size does not change.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
-        self.apply_edit(offset, async || {
-            self.state.editor.punch_hole(offset, length);
+        let punch_hole = |editor: &FileEditor| {
+            editor.punch_hole(offset, length);
             Ok(())
-        })
-        .await
+        };
+        self.apply_edit(async || self.change_range(offset..offset.saturating_add(length), punch_hole).await).await
     }
 
     /// Saves the edits of all handles. After an error they are kept, and a later call can save them.
     pub async fn sync(&self) -> Result<(), Error> {
-        self.state.origins.synced_number.set(self.state.get_last_edit().number);
-        let result = self.get_caller().commit_edits(&self.state, Trigger::Call).await;
-        result.inspect_err(|_| self.state.origins.health.set(Health::FailureReported))
+        let (caller, state) = (self.get_caller(), &self.state);
+        caller.commit_edits(state, Trigger::Call).await.inspect_err(|_| caller.record_reported_failure(state))?;
+        if self.is_writable() {
+            state.check_not_fenced()?;
+        }
+        self.find_write_back_error().map_or(Ok(()), Err)
+    }
+
+    /// The error of a write-back that was refused while this handle was open for writing.
+    fn find_write_back_error(&self) -> Option<Error> {
+        let (error, number) = self.state.pages.write_back_error.get()?;
+        (self.is_writable() && self.id <= number).then_some(error)
     }
 
     /// Like [`Self::sync`], for edits whose writer has gone on without waiting for them.
@@ -355,11 +402,14 @@ impl File {
     }
 
     /// Saves the edits, if the handle is writable, and releases its locks. After an error their outcome is unknown: they are
-    /// discarded once no handle and no running call of this client refers to them.
+    /// discarded unless another handle of this client is open for writing.
     pub async fn close(mut self) -> Result<(), Error> {
         let released = self.release_locks().await;
         let saved = if self.is_writable() { self.sync().await } else { Ok(()) };
         self.is_closed = true;
+        if saved.is_err() {
+            self.client.start_discard(&self.state);
+        }
         released.and(saved)
     }
 
@@ -376,22 +426,20 @@ impl File {
         }
     }
 
-    /// `offset` is the first one whose byte `edit` can change.
-    async fn apply_edit(&self, offset: u64, edit: impl AsyncFnOnce() -> Result<(), Error>) -> Result<(), Error> {
+    /// `edit` must not suspend after it has changed the content.
+    pub(crate) async fn apply_edit(&self, edit: impl AsyncFnOnce() -> Result<(), Error>) -> Result<(), Error> {
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
         }
         let (caller, state) = (self.get_caller(), &self.state);
-        let _running_edit = state.origins.start_edit(caller.get_runtime());
         state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
         let result = async {
             if state.editor.needs_commit() {
                 caller.commit_edits(state, Trigger::Edit).await?;
             }
-            let offset = offset.min(state.editor.get_size());
             edit().await?;
-            self.record_edit(&caller, offset);
+            self.record_edit(&caller);
             // The commit clears the set-id bits, which must not outlast the write.
             if !caller.credentials.has_capability(Capability::Fsetid)
                 && state.get_attributes().mode & (SET_UID | SET_GID) != 0
@@ -402,20 +450,19 @@ impl File {
         };
         result.await.inspect_err(|error: &Error| {
             if *error != ChunkError::FileTooLarge.into() {
-                state.origins.health.set(Health::FailureReported);
+                caller.record_reported_failure(state);
             }
         })?;
         if state.editor.get_dirty_bytes() >= COMMIT_INTERVAL_BYTES
             && !state.is_unlinked.get()
             && !state.has_background_commit.replace(true)
         {
-            self.start_commit(Trigger::Volume);
+            self.start_commit(Trigger::Timer);
         }
         Ok(())
     }
 
-    fn record_edit(&self, caller: &Client, offset: u64) {
-        self.state.pages.start_invalidation(offset, self.get_size(), self.write_through_cache.as_ref());
+    fn record_edit(&self, caller: &Client) {
         self.state.record_edit(caller.thread, FileTime::from_nanoseconds(caller.get_runtime().get_wall_time()));
         caller.start_commit_timer(&self.state);
     }
@@ -425,6 +472,9 @@ impl File {
         self.client.get_runtime().spawn(async move {
             if let Err(error) = client.commit_edits(&state, trigger).await {
                 tracing::warn!(inode = ?state.get_inode(), %error, "a background commit failed");
+                if trigger == Trigger::Call {
+                    client.start_discard(&state);
+                }
             }
             state.has_background_commit.set(false);
         });
@@ -438,6 +488,9 @@ impl Drop for File {
         self.state.writer_count.update(|count| count - usize::from(self.is_writable()));
         self.start_handle_unlock();
         self.start_delegation_return();
+        if self.find_write_back_error().is_some() {
+            self.state.pages.start_invalidation(0, self.get_size(), None);
+        }
         if self.is_writable() && !self.is_closed && self.state.is_dirty() {
             self.start_commit(Trigger::Call);
         }

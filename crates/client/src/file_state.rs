@@ -27,7 +27,9 @@ pub(crate) struct EditMark {
     /// Orders the edits of all files of a client.
     pub number: u64,
     pub mtime: FileTime,
-    ctime: FileTime,
+    pub ctime: FileTime,
+    /// Whether the application has set `mtime`.
+    pub is_mtime_explicit: bool,
 }
 
 pub(crate) struct FileState {
@@ -51,6 +53,8 @@ pub(crate) struct FileState {
     pub origins: EditOrigins,
     /// The thread whose last append may be one part of a longer one, and the time at which it was made.
     pub unfinished_append: Cell<Option<(ThreadId, Duration)>>,
+    /// Delays further appends while a reader waits for the earlier ones to get their offsets.
+    pub append_lock: Mutex<()>,
     /// Held while the base can change: during a commit or a refresh. It guards a commit whose outcome is unknown.
     pub version_lock: Mutex<Option<PendingCommit>>,
     /// The user that last opened the file for writing, in whose name edits are committed.
@@ -97,6 +101,7 @@ impl FileState {
             pending_atime: Cell::new(None),
             origins: EditOrigins::default(),
             unfinished_append: Cell::new(None),
+            append_lock: Mutex::new(()),
             version_lock: Mutex::new(None),
             writer: RefCell::new(client.credentials.clone()),
             handle_count: Cell::new(0),
@@ -146,24 +151,48 @@ impl FileState {
     }
 
     pub fn record_edit(self: &Rc<Self>, thread: ThreadId, now: FileTime) {
-        self.set_last_edit(thread, now, now);
+        self.set_last_edit(thread, None, now);
     }
 
     /// Sets the mtime of the uncommitted edits, if there are any.
-    pub fn set_mtime(self: &Rc<Self>, thread: ThreadId, mtime: FileTime) {
+    pub fn set_mtime(self: &Rc<Self>, thread: ThreadId, mtime: FileTime, now: FileTime) {
         if self.is_dirty() {
-            self.set_last_edit(thread, mtime, self.last_edit.get().ctime);
+            self.set_last_edit(thread, Some(mtime), now);
         }
     }
 
-    fn set_last_edit(self: &Rc<Self>, thread: ThreadId, mtime: FileTime, ctime: FileTime) {
+    fn set_last_edit(self: &Rc<Self>, thread: ThreadId, explicit_mtime: Option<FileTime>, now: FileTime) {
         let number = self.table.allocate_number();
         if !self.is_dirty() {
             self.origins.first_number.set(number);
             self.table.insert_dirty_state(self);
         }
         self.origins.record_writer(thread, number);
-        self.last_edit.set(EditMark { number, mtime, ctime });
+        self.set_edit_mark(number, explicit_mtime, now);
+    }
+
+    /// Orders the uncommitted edits after the version that has just become the base.
+    pub fn renew_edit_times(&self, now: FileTime) {
+        let EditMark { number, mtime, is_mtime_explicit, .. } = self.last_edit.get();
+        self.set_edit_mark(number, is_mtime_explicit.then_some(mtime), now);
+    }
+
+    /// The ctime advances even if the last one came from a clock that is ahead.
+    fn set_edit_mark(&self, number: u64, explicit_mtime: Option<FileTime>, now: FileTime) {
+        let ctime = now.max(self.base.get().ctime.max(self.last_edit.get().ctime).add_nanoseconds(1));
+        let (mtime, is_mtime_explicit) = (explicit_mtime.unwrap_or(now), explicit_mtime.is_some());
+        self.last_edit.set(EditMark { number, mtime, ctime, is_mtime_explicit });
+    }
+
+    /// Returns to the base. The version lock must be held.
+    pub fn discard_edits(&self) {
+        tracing::warn!(inode = ?self.get_inode(), "discarding edits that could not be committed");
+        self.editor.discard_edits();
+        self.committed_number.set(self.last_edit.get().number);
+        self.origins.mark_saved(self.table.get_last_number());
+        self.table.remove_dirty_state(self);
+        self.is_outdated.set(true);
+        self.pages.start_invalidation(0, self.editor.get_size(), None);
     }
 
     /// `thread` is about to learn of the uncommitted edits.
@@ -257,7 +286,6 @@ impl FileState {
         self.committed_number.set(mark.number);
         self.stale_count.set(0);
         self.origins.mark_saved(last_number);
-        self.pages.mark_saved(mark.number);
         if !self.is_dirty() {
             self.table.remove_dirty_state(self);
         }

@@ -169,6 +169,8 @@ impl Client {
             opened_at: u64::MAX,
             lock_holder: None,
             stale_count: 0,
+            ctime: TimeUpdate::Now,
+            is_mtime_explicit: true,
             atime: None,
         };
         let result = self.send_call(Call::Commit(commit)).await;

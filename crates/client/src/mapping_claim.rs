@@ -66,8 +66,10 @@ impl HeldClaim {
             // The next watch repeats it.
             Err(_) => return,
         }
+        // Otherwise the mapping may be gone. Each watch tries again, and a write-back checks the claim.
         if let Some(state) = self.state.upgrade().filter(|state| state.pages.has_been_mapped.get())
             && self.session.get().is_none()
+            && (state.editor.has_write_back() || state.locks.get_registration().is_some())
         {
             tracing::warn!(inode = ?self.request.inode, "the claim on a mapped file is lost");
             state.fence_handles();
@@ -129,10 +131,14 @@ impl File {
     }
 
     /// Fences a mapped file that another client may have mapped too.
-    pub(crate) fn check_claim(&self) {
-        if self.claim.as_ref().is_some_and(|claim| claim.session.get().is_none()) {
-            self.state.fence_handles();
+    pub(crate) async fn check_claim(&self) -> Result<(), Error> {
+        if let Some(claim) = self.claim.as_ref().filter(|claim| claim.session.get().is_none()) {
+            claim.clone().restore_claim().await;
+            if claim.session.get().is_none() {
+                self.state.fence_handles();
+            }
         }
+        self.state.check_not_fenced()
     }
 }
 
@@ -210,7 +216,7 @@ impl Client {
         let (mut outdated, mut states) = (Vec::new(), Vec::new());
         for claim in self.shared.claims.shards.borrow()[&shard].values().filter_map(Weak::upgrade) {
             states.extend(requests.inodes.binary_search(&claim.request.inode).map(|_| claim.state.clone()));
-            outdated.extend(claim.session.get().is_some_and(|session| session != requests.session).then_some(claim));
+            outdated.extend((claim.session.get() != Some(requests.session)).then_some(claim));
         }
         let restore_claims = join_all(outdated.into_iter().map(HeldClaim::restore_claim));
         join(restore_claims, join_all(states.iter().map(|state| self.save_mapped_pages(state)))).await;
@@ -223,7 +229,7 @@ impl Client {
         for cache in state.upgrade().map(|state| state.pages.list_caches()).unwrap_or_default() {
             cache.wait_for_write_back().await;
         }
-        if let Some(state) = state.upgrade().filter(|state| state.pages.has_unsaved_write_back())
+        if let Some(state) = state.upgrade().filter(|state| state.editor.has_write_back())
             && let Err(error) = self.commit_edits(&state, Trigger::Edit).await
         {
             tracing::warn!(inode = ?state.get_inode(), %error, "cannot save the pages of a mapping");

@@ -1,22 +1,25 @@
 //! Keeps a further cache of a file's bytes, such as the kernel's, consistent with the open file.
 //!
-//! That cache writes back whole pages of a mapping. If another client has changed a page since it was cached, its other
-//! bytes would undo that change. So the bytes that the other client has changed are put back.
+//! That cache writes back whole pages of a mapping. If a rebase, or a handle that bypasses the cache, has changed a page
+//! since it was cached, its other bytes would undo that change. So each such change is kept until the cache has dropped
+//! the old pages, and is applied to the bytes of a write-back that were not stored to.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
-use pandofs_chunks::{FileEditor, Manifest};
+use futures_util::future::try_join;
+use pandofs_chunks::{FileEditor, Manifest, Snapshot, merge_bytes};
 use pandofs_protocol::Content;
 use pandofs_runtime::LocalBoxFuture;
+use tokio::sync::Mutex;
 
 use crate::file_state::FileState;
 use crate::page_reads::PageReads;
-use crate::{Attributes, Client, Error, File};
+use crate::{Attributes, ChunkError, Client, Error, File, FileTime};
 
-/// The bytes that are compared at once.
-const COMPARISON_BYTES: u64 = 1 << 20;
+pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
 pub trait PageCache {
     /// Starts to write back and drop the pages from `offset` on, of a file that now has `size`. It must not call the
@@ -30,16 +33,51 @@ pub trait PageCache {
     fn wait_for_write_back(&self) -> LocalBoxFuture<'_, ()>;
 }
 
-/// The base of a file before and after it moved to the version of another client.
-struct Rebase(Manifest, Manifest);
+/// A change of the content that cached pages can lack.
+struct Change {
+    range: Range<u64>,
+    /// What the pages hold in `range`, and the offset of that in the snapshot.
+    old: (Snapshot, u64),
+    new: Snapshot,
+    /// The ranges that the cache has read or written since.
+    current_ranges: RefCell<Vec<Range<u64>>>,
+}
+
+impl Change {
+    /// Applies the change to the bytes of `data`, which starts at `offset`, that still have their old value.
+    async fn update_pages(&self, offset: u64, data: &mut [u8]) -> Result<(), Error> {
+        let clip_range = |range: &Range<u64>, to: &Range<u64>| range.start.max(to.start)..range.end.min(to.end);
+        let range = clip_range(&self.range, &(offset..offset + data.len() as u64));
+        if range.is_empty() {
+            return Ok(());
+        }
+        let old_start = self.old.1 + (range.start - self.range.start);
+        let old_range = old_start..old_start + (range.end - range.start);
+        let (old, mut new) = try_join(self.old.0.read_padded(&old_range), self.new.read_padded(&range)).await?;
+        for current in self.current_ranges.borrow().iter().map(|current| clip_range(current, &range)) {
+            if !current.is_empty() {
+                let indexes = (current.start - range.start) as usize..(current.end - range.start) as usize;
+                new[indexes.clone()].copy_from_slice(&old[indexes]);
+            }
+        }
+        merge_bytes(&mut data[(range.start - offset) as usize..], &old, &new);
+        Ok(())
+    }
+}
+
+type ChangeQueue = RefCell<VecDeque<Rc<Change>>>;
 
 #[derive(Default)]
 pub(crate) struct Pages {
     caches: RefCell<Vec<Weak<dyn PageCache>>>,
-    /// The rebases whose invalidation is still running.
-    rebases: RefCell<Vec<Rc<Rebase>>>,
-    /// The unsaved write-backs, each with the number of its last edit.
-    written_ranges: RefCell<Vec<(Range<u64>, u64)>>,
+    /// Those whose invalidation is still running, oldest first.
+    changes: ChangeQueue,
+    /// For each running write-back, the changes that it has yet to apply.
+    write_backs: RefCell<Vec<Weak<ChangeQueue>>>,
+    /// Held during a rebase, which no edit may overlap.
+    edit_lock: Mutex<()>,
+    /// The error of the last refused write-back, and the client's last number at that time. The cache does not repeat it.
+    pub write_back_error: Cell<Option<(Error, u64)>>,
     pub has_been_mapped: Cell<bool>,
     pub reads: PageReads,
 }
@@ -68,18 +106,17 @@ impl Pages {
         }
     }
 
-    pub fn has_unsaved_write_back(&self) -> bool {
-        !self.written_ranges.borrow().is_empty()
+    pub fn mark_current(&self, range: &Range<u64>) {
+        for change in self.changes.borrow().iter() {
+            change.current_ranges.borrow_mut().push(range.clone());
+        }
     }
+}
 
-    pub fn mark_saved(&self, number: u64) {
-        self.written_ranges.borrow_mut().retain(|(_, last_number)| *last_number > number);
-    }
-
-    fn record_write_back(&self, range: Range<u64>, number: u64) {
-        let mut ranges = self.written_ranges.borrow_mut();
-        let start = ranges.pop_if(|(last, _)| last.end == range.start).map_or(range.start, |(last, _)| last.start);
-        ranges.push((start..range.end, number));
+impl FileState {
+    /// Whether a cache can write pages back.
+    fn is_mappable(&self) -> bool {
+        self.claim.borrow().strong_count() > 0
     }
 }
 
@@ -93,22 +130,75 @@ impl File {
         self.write_through_cache = is_write_through.then_some(cache);
     }
 
-    /// Writes pages of a shared mapping. They never extend the file.
+    /// Writes pages of a shared mapping. They never extend the file. After an error, each [`Self::sync`] of the writable
+    /// handles that are open now fails.
     pub async fn write_back_pages(&self, offset: u64, mut data: Vec<u8>) -> Result<(), Error> {
-        let (state, pages) = (&self.state, &self.state.pages);
+        let (editor, pages) = (&self.state.editor, &self.state.pages);
         pages.has_been_mapped.set(true);
-        self.check_claim();
-        let rebases = pages.rebases.borrow().clone();
-        for rebase in rebases {
-            let (old, new) = self.client.read_rebase(&rebase, offset..offset + data.len() as u64).await?;
-            for ((byte, old), new) in data.iter_mut().zip(old).zip(new) {
-                *byte = if *byte == old { new } else { *byte };
+        let changes = Rc::new(pages.changes.clone());
+        pages.write_backs.borrow_mut().retain(|other| other.strong_count() > 0);
+        pages.write_backs.borrow_mut().push(Rc::downgrade(&changes));
+        let write_pages = async || {
+            self.check_claim().await?;
+            editor.wait_for_capacity().await?;
+            loop {
+                let guard = pages.edit_lock.lock().await;
+                let Some(change) = changes.borrow_mut().pop_front() else {
+                    editor.stage_write_back(offset, &data)?;
+                    pages.start_invalidation(offset, editor.get_size(), self.write_through_cache.as_ref());
+                    return Ok(());
+                };
+                drop(guard);
+                change.update_pages(offset, &mut data).await?;
             }
+        };
+        let result = self.apply_edit(write_pages).await;
+        result
+            .inspect_err(|&error| pages.write_back_error.set(Some((error, self.client.shared.files.get_last_number()))))
+    }
+
+    /// Runs `edit`, which changes only bytes in `range` and past the end of the file, and updates the caches.
+    pub(crate) async fn change_range(
+        &self,
+        range: Range<u64>,
+        edit: impl FnOnce(&FileEditor) -> Result<(), ChunkError>,
+    ) -> Result<(), Error> {
+        let _guard = self.state.pages.edit_lock.lock().await;
+        self.run_edit(range, self.write_through_cache.as_ref(), edit)
+    }
+
+    /// Like [`Self::change_range`], for an append. A write-through cache has put `data` at `cached_offset`.
+    pub(crate) async fn append_bytes(&self, data: &[u8], cached_offset: Option<u64>) -> Result<(), Error> {
+        let (state, _guard) = (&self.state, self.state.pages.edit_lock.lock().await);
+        let (offset, get_range) = (self.get_size(), |offset: u64| offset..offset + data.len() as u64);
+        let wrong_offset = cached_offset.filter(|&cached_offset| cached_offset != offset);
+        let current_cache = self.write_through_cache.as_ref().filter(|_| wrong_offset.is_none());
+        self.run_edit(get_range(offset), current_cache, |editor| editor.stage_write(None, data))?;
+        if let Some(wrong_offset) = wrong_offset {
+            state.pages.start_invalidation(0, self.get_size(), None);
+            self.client.record_change(
+                state,
+                get_range(wrong_offset),
+                (state.editor.take_snapshot(&get_range(offset)), offset),
+            );
         }
-        let length = state.editor.get_size().saturating_sub(offset).min(data.len() as u64);
-        if length > 0 {
-            self.write_at(offset, &data[..length as usize]).await?;
-            pages.record_write_back(offset..offset + length, state.get_last_edit().number);
+        Ok(())
+    }
+
+    /// `current_cache` already has the result of `edit`.
+    fn run_edit(
+        &self,
+        range: Range<u64>,
+        current_cache: Option<&Rc<dyn PageCache>>,
+        edit: impl FnOnce(&FileEditor) -> Result<(), ChunkError>,
+    ) -> Result<(), Error> {
+        let (state, first_offset) = (&self.state, range.start.min(self.get_size()));
+        let old = (current_cache.is_none() && state.is_mappable()).then(|| state.editor.take_snapshot(&range));
+        edit(&state.editor)?;
+        state.pages.start_invalidation(first_offset, self.get_size(), current_cache);
+        match old {
+            Some(old) => self.client.record_change(state, range.clone(), (old, range.start)),
+            None => state.pages.mark_current(&range),
         }
         Ok(())
     }
@@ -116,60 +206,41 @@ impl File {
 
 impl Client {
     /// Makes another writer's version the base of `state`, whose version lock must be held, and applies the uncommitted
-    /// edits to it.
+    /// edits to it. An error leaves `state` unchanged.
     pub(crate) async fn rebase_state(
         &self,
         state: &Rc<FileState>,
         attributes: Attributes,
         content: Content,
     ) -> Result<(), Error> {
-        let rebase = Rc::new(Rebase(state.editor.get_base(), Manifest::decode(content.manifest)?));
-        state.editor.rebase(rebase.1.clone());
+        let _guard = state.pages.edit_lock.lock().await;
+        let old = state.is_mappable().then(|| state.editor.take_snapshot(&WHOLE_FILE));
+        state.editor.rebase_and_merge(Manifest::decode(content.manifest)?).await?;
         state.set_base(attributes, content.version);
-        if !state.pages.has_cache() {
-            return Ok(());
-        }
-        state.pages.rebases.borrow_mut().push(rebase.clone());
-        let result = self.restore_changed_bytes(state, &rebase).await.inspect_err(|_| state.fence_handles());
+        state.renew_edit_times(FileTime::from_nanoseconds(self.get_runtime().get_wall_time()));
         state.pages.start_invalidation(0, state.editor.get_size(), None);
-        let (caches, state) = (state.pages.list_caches(), Rc::downgrade(state));
+        if let Some(old) = old {
+            self.record_change(state, WHOLE_FILE, (old, 0));
+        }
+        Ok(())
+    }
+
+    /// Keeps the change of `range` from `old` to the current content until the running invalidations have ended.
+    fn record_change(&self, state: &Rc<FileState>, range: Range<u64>, old: (Snapshot, u64)) {
+        let (pages, new) = (&state.pages, state.editor.take_snapshot(&range));
+        let change = Rc::new(Change { range, old, new, current_ranges: RefCell::default() });
+        pages.changes.borrow_mut().push_back(change.clone());
+        for changes in pages.write_backs.borrow().iter().filter_map(Weak::upgrade) {
+            changes.borrow_mut().push_back(change.clone());
+        }
+        let (caches, state) = (pages.list_caches(), Rc::downgrade(state));
         self.get_runtime().spawn(async move {
             for cache in caches {
                 cache.wait_for_invalidation().await;
             }
             state
                 .upgrade()
-                .inspect(|state| state.pages.rebases.borrow_mut().retain(|other| !Rc::ptr_eq(other, &rebase)));
+                .inspect(|state| state.pages.changes.borrow_mut().retain(|other| !Rc::ptr_eq(other, &change)));
         });
-        result
-    }
-
-    /// Orders the unsaved write-backs before the other client's writes.
-    async fn restore_changed_bytes(&self, state: &FileState, rebase: &Rebase) -> Result<(), Error> {
-        let ranges = state.pages.written_ranges.borrow().clone();
-        for (range, _) in ranges {
-            for start in range.clone().step_by(COMPARISON_BYTES as usize) {
-                let (old, new) = self.read_rebase(rebase, start..range.end.min(start + COMPARISON_BYTES)).await?;
-                let (mut index, pairs) = (0, Vec::from_iter(old.iter().zip(&new).map(|(old, new)| old != new)));
-                for run in pairs.chunk_by(|first, second| first == second) {
-                    if run[0] {
-                        state.editor.write_at(start + index as u64, &new[index..index + run.len()]).await?;
-                    }
-                    index += run.len();
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// The bytes of `range` in the old and in the new base, up to the end of the new one.
-    async fn read_rebase(&self, Rebase(old, new): &Rebase, range: Range<u64>) -> Result<(Vec<u8>, Vec<u8>), Error> {
-        let read = async |manifest: &Manifest| {
-            let editor = FileEditor::new(self.shared.chunks.clone(), manifest.clone());
-            editor.read_range(range.start, (range.end - range.start) as usize).await.map(Vec::from)
-        };
-        let (mut old, new) = (read(old).await?, read(new).await?);
-        old.resize(new.len(), 0);
-        Ok((old, new))
     }
 }

@@ -63,12 +63,21 @@ impl Client {
         file.read_at(0, usize::MAX).await
     }
 
-    /// Replaces the content of the file at `path`, or creates it with mode 0644.
+    /// Replaces the content of the file at `path`, or creates it with mode 0644. No reader sees a part of the change, even if
+    /// the future is dropped.
     pub async fn write_file(&self, path: &[u8], content: &[u8]) -> Result<(), Error> {
         let (parent, name) = self.resolve_parent(path).await?;
-        let options = OpenOptions { truncate: true, ..OpenOptions::WRITE };
-        let file = self.create_and_open(parent, name, 0o644, options).await?;
-        file.write_at(0, content).await?;
+        if let Err(error) = self.lookup_entry(parent, name).await {
+            if !error.is_not_found() {
+                return Err(error);
+            }
+            match self.create_file(parent, name, 0o644, content).await {
+                Err(Error::Namespace(NamespaceError::AlreadyExists)) => {}
+                result => return result.map(drop),
+            }
+        }
+        let file = self.create_and_open(parent, name, 0o644, OpenOptions::WRITE).await?;
+        file.replace_content(content).await?;
         file.close().await
     }
 }

@@ -23,7 +23,7 @@ impl FileTime {
         }
     }
 
-    pub(crate) fn add_nanoseconds(self, nanoseconds: u32) -> Self {
+    pub fn add_nanoseconds(self, nanoseconds: u32) -> Self {
         let sum = Self::from_nanoseconds(u64::from(self.nanoseconds) + u64::from(nanoseconds));
         Self { seconds: self.seconds.saturating_add(sum.seconds), ..sum }
     }

@@ -1,7 +1,7 @@
 //! Requests that read and change attributes.
 
 use fuser::{Errno, FileHandle, INodeNo, SetAttr};
-use pandofs_client::{AttributeChanges, Attributes, FileKind, Inode, get_access_key};
+use pandofs_client::{AttributeChanges, Attributes, FileKind, Inode, PageCache, get_access_key};
 
 use crate::context::Context;
 use crate::convert::to_attribute_changes;
@@ -37,6 +37,14 @@ impl Context {
         let may_precede_write = !is_truncation
             && to_attribute_changes(&request) == AttributeChanges::default()
             && self.mount.file_nodes.has_writer(node.0);
+        // A later write-back of earlier stores would replace the mtime.
+        if let Some(file) = file.as_ref().filter(|_| !is_truncation && request.mtime.is_some())
+            && file.node.find_handle(|file| file.is_mappable).is_some()
+        {
+            file.node.clone().start_invalidation(0, file.get_size());
+            file.node.wait_for_invalidation().await;
+            file.node.wait_for_write_back().await;
+        }
         let mut attributes = match self.apply_changes(inode, request, handle).await {
             Err(Failure(Errno::EPERM)) if may_precede_write => self.client.get_attributes(inode).await?,
             result => result?,

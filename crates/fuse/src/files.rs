@@ -123,7 +123,13 @@ impl Context {
         Box::new(move || (self.mount.files.insert(file), flags))
     }
 
-    pub async fn read_file(&self, handle: FileHandle, offset: u64, length: u32) -> Result<Bytes, Failure> {
+    pub async fn read_file(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u32,
+        flags: OpenFlags,
+    ) -> Result<Bytes, Failure> {
         let file = self.mount.files.get(handle)?;
         // For the page cache, the kernel asks for the size before a read past the end.
         if file.is_direct && offset.saturating_add(length.into()) > file.get_size() {
@@ -136,11 +142,13 @@ impl Context {
         {
             return Err(error.into());
         }
-        let data = self.use_file(&file).read_at(offset, length as usize).await.inspect_err(|&error| {
-            if u64::from(length) <= PAGE_BYTES {
-                file.node.failed_page.set(Some((offset, error, runtime.get_monotonic_time())));
-            }
-        })?;
+        let fills_cache = !file.is_direct && flags.0 & libc::O_DIRECT == 0;
+        let data =
+            self.use_file(&file).read_bytes(offset, length as usize, fills_cache).await.inspect_err(|&error| {
+                if u64::from(length) <= PAGE_BYTES {
+                    file.node.failed_page.set(Some((offset, error, runtime.get_monotonic_time())));
+                }
+            })?;
         file.node.has_pages.set(true);
         Ok(data)
     }
@@ -181,10 +189,8 @@ impl Context {
         } else {
             // The kernel also ends a request after a partial page that it has not cached.
             let ends_at_page = !file.is_direct && !offset.is_multiple_of(PAGE_BYTES) && end.is_multiple_of(PAGE_BYTES);
-            self.use_file(&file).append_part(&data, ends_at_page || length >= MIN_FULL_WRITE_BYTES).await?;
-            if !file.is_direct && file.get_size() != end {
-                node.clone().start_invalidation(0, file.get_size());
-            }
+            let may_continue = ends_at_page || length >= MIN_FULL_WRITE_BYTES;
+            self.use_file(&file).append_through_cache(&data, may_continue, (!file.is_direct).then_some(offset)).await?;
         }
         node.has_pages.set(true);
         if file.is_direct {

@@ -194,12 +194,12 @@ impl Filesystem for Adapter {
         handle: FileHandle,
         offset: u64,
         length: u32,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
         self.serve_request(Caller::new(request), reply, async move |context| {
-            context.read_file(handle, offset, length).await
+            context.read_file(handle, offset, length, flags).await
         });
     }
 

@@ -59,6 +59,10 @@ impl ProcessModel for Processes {
             .is_none_or(|(caller, writer)| caller.contains(&writer[0]))
     }
 
+    fn is_same_process(&self, first: ThreadId, second: ThreadId) -> bool {
+        self.get_lineage(first).zip(self.get_lineage(second)).is_some_and(|(first, second)| first[0] == second[0])
+    }
+
     fn refresh_open_files(&self, caller: ThreadId, locked_content: u64) -> LocalBoxFuture<'_, Result<(), Error>> {
         Box::pin(async move {
             let Some(mount) = self.mount.upgrade() else { return Ok(()) };

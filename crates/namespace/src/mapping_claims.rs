@@ -66,8 +66,11 @@ impl NamespaceService {
             self.store.reads.read(shard, |_| Ok(())).await?;
             return Ok(None);
         }
-        // A claimant whose last process has exited releases the claim before it answers.
-        self.wait_for_claimant(inode, Some(claimant)).await;
+        // A claimant whose last process has exited releases the claim before it answers. A client that restores its
+        // claims answers nobody meanwhile, so it must not wait.
+        if action == ClaimAction::Acquire {
+            self.wait_for_claimant(inode, Some(claimant)).await;
+        }
         let read = self.store.reads.read(shard, |view| {
             Ok((HandleTarget::load(inode, view)?, FileLocks::load(inode, |lock, key| view.get(lock, key))?))
         });

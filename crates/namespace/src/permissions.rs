@@ -172,7 +172,7 @@ impl User {
 pub(crate) fn resolve_time(update: TimeUpdate, now: FileTime) -> Result<FileTime, Error> {
     match update {
         TimeUpdate::Now => Ok(now),
-        TimeUpdate::At(time) if time.nanoseconds < 1_000_000_000 => Ok(time),
+        TimeUpdate::At(time) if update.is_valid() => Ok(time),
         TimeUpdate::At(_) => Err(Error::InvalidArgument),
     }
 }

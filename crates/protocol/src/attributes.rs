@@ -86,6 +86,12 @@ pub enum TimeUpdate {
     At(FileTime),
 }
 
+impl TimeUpdate {
+    pub fn is_valid(self) -> bool {
+        !matches!(self, Self::At(time) if time.nanoseconds >= 1_000_000_000)
+    }
+}
+
 /// The arguments of `chmod`, `chown` and `utimensat`. The size is changed by a [`Commit`](crate::Commit).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttributeChanges {

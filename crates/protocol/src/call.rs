@@ -222,6 +222,10 @@ pub struct Commit {
     pub stale_count: u32,
     /// Set together with the content, which saves `cp -p` a call.
     pub atime: Option<TimeUpdate>,
+    /// That of the last edit, which `stat` has shown since. If the file has changed later, the commit takes the node's time.
+    pub ctime: TimeUpdate,
+    /// If not, the node's time also replaces an mtime that is below the one of such a later change.
+    pub is_mtime_explicit: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,9 @@
 
 mod overlay;
 mod read_ahead;
+mod snapshot;
 mod staging;
+mod write_back;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -18,7 +20,10 @@ use serde::{Deserialize, Serialize};
 
 use self::overlay::{Edit, Overlay, Span};
 use self::read_ahead::{ReadAhead, prefetch_range};
+pub use self::snapshot::Snapshot;
+use self::snapshot::list_pieces;
 use self::staging::{StagedChunk, Staging};
+pub use self::write_back::merge_bytes;
 use crate::client::{Piece, clip_read};
 use crate::lease::{LeaseGuard, LeaseHolder};
 use crate::manifest::{Entry, MAX_INLINE_BYTES, MAX_SUFFIX_BYTES};
@@ -79,9 +84,29 @@ struct State {
 impl State {
     fn add_edit(&mut self, edit: Edit) {
         self.overlay.apply_edit(&edit);
+        if let Edit::Write { length, .. } = edit {
+            self.dirty_bytes += length;
+        }
         if !self.edits[self.flushed_edit_count..].last_mut().is_some_and(|last| last.try_extend(&edit)) {
             self.edits.push(edit);
         }
+    }
+
+    /// Copies `data`, and returns the edits that write it.
+    fn stage_edits(
+        &mut self,
+        client: &Rc<ChunkClient>,
+        mut offset: Option<u64>,
+        mut data: &[u8],
+        is_write_back: bool,
+    ) -> Vec<Edit> {
+        let mut edits = Vec::new();
+        while !data.is_empty() {
+            let (source, length) = self.staging.stage_bytes(client, data);
+            edits.push(Edit::Write { offset, length: length as u64, source, is_write_back });
+            (offset, data) = (offset.map(|offset| offset + length as u64), &data[length..]);
+        }
+        edits
     }
 
     fn replace_base(&mut self, base: Manifest, base_epoch: Option<u64>) {
@@ -130,7 +155,7 @@ impl FileEditor {
     /// replaced parts of the base.
     pub async fn retain_unedited_base(&self) -> Result<(), ChunkError> {
         let (base, epoch) = (self.get_base(), self.client.get_epochs().all);
-        if self.is_dirty() || self.state.borrow().base_epoch.is_some() || !base.has_chunks() {
+        if self.is_dirty() || !self.may_lack_chunks() {
             return Ok(());
         }
         self.client.retain_content(&base).await?;
@@ -153,6 +178,17 @@ impl FileEditor {
     /// Whether there are uncommitted edits.
     pub fn is_dirty(&self) -> bool {
         !self.state.borrow().edits.is_empty()
+    }
+
+    /// Whether a rebase can move uncommitted bytes to another offset.
+    pub fn has_append(&self) -> bool {
+        self.state.borrow().overlay.has_append
+    }
+
+    /// Whether a flush may have to wait for chunks of the base to reach this site.
+    pub fn may_lack_chunks(&self) -> bool {
+        let state = self.state.borrow();
+        state.base_epoch.is_none() && state.base.has_chunks()
     }
 
     /// The total length of the uncommitted writes.
@@ -185,13 +221,11 @@ impl FileEditor {
         while offset < self.get_size() {
             let range = offset..self.get_size().min(offset.saturating_add(window_length));
             let spans = self.state.borrow().overlay.list_spans(&range);
-            for piece in self.list_pieces(&self.get_base(), spans, range).await? {
-                offset += match piece {
-                    _ if matches!(piece, Piece::Zeros { .. }) == is_hole => return Ok(offset),
-                    Piece::Zeros { length } => length,
-                    Piece::Memory(bytes) => bytes.len(),
-                    Piece::Stored { range, .. } => range.len(),
-                } as u64;
+            for piece in list_pieces(&self.client, &self.get_base(), spans, range).await? {
+                if matches!(piece, Piece::Zeros { .. }) == is_hole {
+                    return Ok(offset);
+                }
+                offset += piece.get_length() as u64;
             }
             window_length = window_length.saturating_mul(2);
         }
@@ -328,21 +362,38 @@ impl FileEditor {
         self.state.borrow_mut().replace_base(base, None);
     }
 
-    async fn write_bytes(&self, mut offset: Option<u64>, mut data: &[u8]) -> Result<(), ChunkError> {
+    /// Returns to the content of the base.
+    pub fn discard_edits(&self) {
+        let state = &mut *self.state.borrow_mut();
+        (state.edits, state.dirty_bytes) = (Vec::new(), 0);
+        state.replace_base(state.base.clone(), state.base_epoch);
+    }
+
+    /// Waits while too many uploads are in flight. Call before each write that does not wait by itself.
+    pub async fn wait_for_capacity(&self) -> Result<(), ChunkError> {
         self.client.wait_for_upload_capacity().await;
         // Failed chunks stay in memory, so no more bytes are accepted until they are durable.
         let failed_chunks = self.state.borrow().staging.list_failed_chunks();
-        self.upload_chunks(failed_chunks.iter().collect()).await?;
+        self.upload_chunks(failed_chunks.iter().collect()).await
+    }
 
+    /// Writes without waiting. Without an `offset`, it appends.
+    pub fn stage_write(&self, offset: Option<u64>, data: &[u8]) -> Result<(), ChunkError> {
+        self.add_write(offset, data, false)
+    }
+
+    fn add_write(&self, offset: Option<u64>, data: &[u8], is_write_back: bool) -> Result<(), ChunkError> {
         check_size(offset.unwrap_or(self.get_size()).saturating_add(data.len() as u64))?;
         let mut state = self.state.borrow_mut();
-        state.dirty_bytes += data.len() as u64;
-        while !data.is_empty() {
-            let (source, length) = state.staging.stage_bytes(&self.client, data);
-            state.add_edit(Edit::Write { offset, length: length as u64, source });
-            (offset, data) = (offset.map(|offset| offset + length as u64), &data[length..]);
+        for edit in state.stage_edits(&self.client, offset, data, is_write_back) {
+            state.add_edit(edit);
         }
         Ok(())
+    }
+
+    async fn write_bytes(&self, offset: Option<u64>, data: &[u8]) -> Result<(), ChunkError> {
+        self.wait_for_capacity().await?;
+        self.stage_write(offset, data)
     }
 
     /// Uploads those of `chunks` that are not durable, in parallel.
@@ -357,7 +408,7 @@ impl FileEditor {
     }
 
     /// Starts the upload of the chunk that `span` refers to, and returns the change to the tree.
-    fn upload_span(&self, Span { range, source }: &Span) -> Change {
+    fn upload_span(&self, Span { range, source, .. }: &Span) -> Change {
         let extent = source.as_ref().map(|source| {
             Entry::create_extent(range.start, source.chunk.start_upload(&self.client), source.get_chunk_range(range))
         });
@@ -367,30 +418,7 @@ impl FileEditor {
     /// Reads `range` from `spans`, which lie within it, and from `base` between them.
     async fn read_overlay(&self, base: &Manifest, spans: Vec<Span>, range: Range<u64>) -> Result<Bytes, ChunkError> {
         let length = (range.end - range.start) as usize;
-        self.client.read_pieces(self.list_pieces(base, spans, range).await?, length).await
-    }
-
-    async fn list_pieces(
-        &self,
-        base: &Manifest,
-        spans: Vec<Span>,
-        range: Range<u64>,
-    ) -> Result<Vec<Piece>, ChunkError> {
-        let (mut pieces, mut offset) = (Vec::new(), range.start);
-        for span in spans {
-            if offset < span.range.start {
-                self.client.find_pieces(base, offset..span.range.start, &mut pieces).await?;
-            }
-            pieces.push(match span.source {
-                Some(source) => source.chunk.get_piece(source.get_chunk_range(&span.range)),
-                None => Piece::Zeros { length: (span.range.end - span.range.start) as usize },
-            });
-            offset = span.range.end;
-        }
-        if offset < range.end {
-            self.client.find_pieces(base, offset..range.end, &mut pieces).await?;
-        }
-        Ok(pieces)
+        self.client.read_pieces(list_pieces(&self.client, base, spans, range).await?, length).await
     }
 }
 

@@ -1,7 +1,6 @@
-//! No change becomes visible before the unsaved edits on which it depends, and other edits do not delay it.
+//! No change becomes visible before the unsaved edits on which it depends.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3};
@@ -147,7 +146,7 @@ fn a_group_with_an_unknown_outcome_is_not_repeated() {
 }
 
 #[test]
-fn a_stream_is_committed_only_for_the_changes_that_evidently_depend_on_it() {
+fn a_stream_is_committed_before_the_changes_of_any_thread() {
     run_test(3, async |fixture| {
         let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
         client.set_process_model(Box::new(OneChild));
@@ -164,12 +163,7 @@ fn a_stream_is_committed_only_for_the_changes_that_evidently_depend_on_it() {
                 client.with_thread(thread).create_file(Inode::ROOT, name.as_bytes(), 0o644, b"").await.unwrap();
                 (size, get_size(&other, "stream").await)
             };
-            let mut saved_sizes = BTreeSet::new();
-            for index in 0..100 {
-                saved_sizes.insert(create_file(UNRELATED, &index.to_string()).await.1);
-            }
-            assert_eq!(saved_sizes.len(), 1);
-            for (thread, name) in [(WRITER, "writer"), (CHILD, "child")] {
+            for (thread, name) in [(UNRELATED, "first"), (UNRELATED, "second"), (WRITER, "writer"), (CHILD, "child")] {
                 let (size, saved_size) = create_file(thread, name).await;
                 assert!(saved_size >= size, "{name}");
             }
@@ -243,9 +237,9 @@ fn a_refresh_through_the_same_handle_does_not_separate_the_parts_of_an_append() 
     });
 }
 
-/// A writer that waits in `sync` has not told anyone that it is done. One that has removed its mapping can have.
+/// The writer can have told another thread of its edits before it called `sync`.
 #[test]
-fn a_running_commit_delays_other_threads_only_if_its_writer_has_gone_on() {
+fn a_running_commit_delays_other_threads() {
     run_test(6, async |fixture| {
         let client = fixture.create_client(AUSTIN);
         let file = create_log(&client.with_thread(WRITER), "a").await;
@@ -261,7 +255,7 @@ fn a_running_commit_delays_other_threads_only_if_its_writer_has_gone_on() {
                 client.with_thread(UNRELATED).set_attributes(Inode::ROOT, changes).await.unwrap();
                 is_saved.get()
             };
-            assert_eq!(join(save_file, change_mode).await.1, has_gone_on);
+            assert!(join(save_file, change_mode).await.1);
         }
     });
 }

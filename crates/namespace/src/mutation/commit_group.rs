@@ -30,7 +30,7 @@ impl Mutation<'_, '_> {
             self.copy_inodes[index] = self.new_inode.take();
             match result {
                 // A transaction does not read its own writes, so it can change a file only once.
-                Ok(ControlFlow::Continue((inode, _))) if calls.iter().any(|(other, _)| *other == inode) => {
+                Ok(ControlFlow::Continue((inode, ..))) if calls.iter().any(|(other, _, _)| *other == inode) => {
                     refusals.push((index, Err(Error::InvalidArgument)));
                 }
                 Ok(ControlFlow::Continue(call)) => calls.push(call),
@@ -44,16 +44,18 @@ impl Mutation<'_, '_> {
             return Ok(GroupOutcome::Refused(refusals));
         }
         // Planning can fail, so all of it precedes the first write.
-        let plans = Vec::from_iter(calls.iter().map(|(_, call)| self.create_plan(call)));
+        let plans = Vec::from_iter(
+            calls.iter().map(|(_, call, ctime)| self.run_at_time(*ctime, |each| each.create_plan(call))),
+        );
         let plans = plans.into_iter().collect::<Result<Vec<_>, _>>()?;
         let with_entries = calls.iter().zip(&plans).filter(|(_, plan)| !plan.entries.is_empty());
-        let pins = self.plan_disjoint_pins(with_entries.map(|((inode, _), _)| *inode))?;
+        let pins = self.plan_disjoint_pins(with_entries.map(|((inode, ..), _)| *inode))?;
         if !pins.is_empty() {
             pins.iter().map(|plan| self.apply_plan(plan)).fold(Ok(()), Result::and)?;
             return Ok(GroupOutcome::Refused(Vec::new()));
         }
         plans.iter().map(|plan| self.apply_plan(plan)).fold(Ok(()), Result::and)?;
-        let files = plans.into_iter().zip(calls).map(|(plan, (inode, _))| take_file(plan, inode).get_attributes());
+        let files = plans.into_iter().zip(calls).map(|(plan, (inode, ..))| take_file(plan, inode).get_attributes());
         Ok(GroupOutcome::Committed(files.collect()))
     }
 

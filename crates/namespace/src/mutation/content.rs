@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkEpochs, Manifest};
-use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, Inode, Location, Plan, Stamp};
+use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, FileTime, Inode, Location, Plan, Stamp};
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
     AccessMask, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewContent, NewFile, OpenFile, TimeUpdate,
@@ -95,18 +95,27 @@ impl Mutation<'_, '_> {
     pub(super) fn commit_content(&mut self, commit: &Commit) -> CallResult<CommitOutcome> {
         match self.check_commit(commit, self.user)? {
             ControlFlow::Break(outcome) => Ok(outcome),
-            ControlFlow::Continue((inode, call)) => {
-                Ok(CommitOutcome::Committed(take_file(self.execute_call(&call)?, inode).get_attributes()))
+            ControlFlow::Continue((inode, call, ctime)) => {
+                let plan = self.run_at_time(ctime, |mutation| mutation.execute_call(&call))?;
+                Ok(CommitOutcome::Committed(take_file(plan, inode).get_attributes()))
             }
         }
     }
 
-    /// Writes nothing. Continues with the inode that `commit` changes, and the call that does so.
+    /// Gives the operations that `step` plans `time` as their wall time.
+    pub(super) fn run_at_time<T>(&mut self, time: FileTime, step: impl FnOnce(&mut Self) -> T) -> T {
+        let now = std::mem::replace(&mut self.now, time);
+        let output = step(self);
+        self.now = now;
+        output
+    }
+
+    /// Writes nothing. Continues with the inode that `commit` changes, the call that does so, and its ctime.
     pub(super) fn check_commit(
         &mut self,
         commit: &Commit,
         user: &User,
-    ) -> CallResult<ControlFlow<CommitOutcome, (Inode, Call)>> {
+    ) -> CallResult<ControlFlow<CommitOutcome, (Inode, Call, FileTime)>> {
         if is_directory_inode(commit.inode) {
             return Err(Error::IsDirectory.into());
         }
@@ -146,7 +155,16 @@ impl Mutation<'_, '_> {
             atime,
             ..AttributeUpdate::default()
         });
-        Ok(ControlFlow::Continue((inode, Call::WriteFile { inode, base, content, mtime, copy_inode, attributes })))
+        let (edit_time, stored_ctime) = (resolve_time(commit.ctime, self.now)?, file.record.attributes.ctime.value);
+        let is_overtaken = stored_ctime >= edit_time;
+        let lowers_mtime = !commit.is_mtime_explicit && mtime < file.get_version().mtime.value;
+        let ctime = if is_overtaken { self.now.max(stored_ctime.add_nanoseconds(1)) } else { edit_time };
+        let mtime = if is_overtaken && lowers_mtime { self.now } else { mtime };
+        Ok(ControlFlow::Continue((
+            inode,
+            Call::WriteFile { inode, base, content, mtime, copy_inode, attributes },
+            ctime,
+        )))
     }
 }
 

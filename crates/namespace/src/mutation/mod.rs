@@ -144,7 +144,9 @@ impl Mutation<'_, '_> {
         self.check_route(call)?;
         let is_deletion =
             matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
-        if !is_deletion && self.service.store.shards.is_out_of_space(self.shard) {
+        // A release of locks must succeed, and readers need locks too.
+        let is_exempt = is_deletion || matches!(call, Call::SetLocks(_));
+        if !is_exempt && self.service.store.shards.is_out_of_space(self.shard) {
             return Err(Error::MetadataDiskFull.into());
         }
         let locate = |parent: &Inode, name: &Bytes| Location::new(*parent, name.clone());

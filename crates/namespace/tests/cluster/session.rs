@@ -218,6 +218,8 @@ impl Session {
                 opened_at: 0,
                 lock_holder: None,
                 stale_count: 0,
+                ctime: pandofs_protocol::TimeUpdate::Now,
+                is_mtime_explicit: true,
                 atime: None
             })
         )

@@ -1,0 +1,104 @@
+//! Each edit is committed, or is discarded with an error to its own handles.
+
+use std::time::Duration;
+
+use pandofs_client::{Error, Inode, OpenOptions, ThreadId};
+use pandofs_transport::NodeId;
+
+use crate::fixture::{AUSTIN, Fixture, generate_content, open_path, read_whole_file, rename_path, run_test};
+
+/// The time in which a client learns that an outage has ended.
+const RECONNECTION_TIME: Duration = Duration::from_secs(2);
+
+/// Runs `step` while the site has no quorum.
+async fn run_during_outage(fixture: &Fixture, step: impl Future<Output = ()>) {
+    let (cluster, nodes) = (&fixture.cluster, [0, 1].map(|index| NodeId { site: AUSTIN, index }));
+    nodes.into_iter().for_each(|node| cluster.kill_node(node));
+    cluster.simulation.sleep(Duration::from_secs(3)).await;
+    step.await;
+    nodes.into_iter().for_each(|node| cluster.restart_node(node));
+    cluster.wait_for_voters().await;
+    cluster.simulation.sleep(RECONNECTION_TIME).await;
+}
+
+#[test]
+fn a_reader_keeps_no_edit_of_a_failed_close() {
+    for is_dropped in [false, true] {
+        run_test(1, async |fixture| {
+            let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            client.write_file(b"f", b"original").await.unwrap();
+            let reader = open_path(&client, "f", OpenOptions::READ).await;
+            let writer = open_path(&client, "f", OpenOptions::WRITE).await;
+            run_during_outage(&fixture, async {
+                writer.write_at(0, b"refused").await.unwrap();
+                if is_dropped {
+                    drop(writer)
+                } else {
+                    assert!(writer.close().await.is_err())
+                }
+                fixture.cluster.simulation.sleep(Duration::from_secs(40)).await;
+            })
+            .await;
+            other.write_file(b"f", b"saved later").await.unwrap();
+            reader.get_attributes().await.unwrap();
+            assert_eq!(read_whole_file(&reader).await, "saved later");
+            assert_eq!(other.read_file(b"f").await.unwrap(), "saved later");
+        });
+    }
+}
+
+#[test]
+fn a_refused_write_back_fails_the_close_of_each_writer() {
+    run_test(2, async |fixture| {
+        let (client, content) = (fixture.create_client(AUSTIN), generate_content(8 << 20));
+        client.write_file(b"f", &vec![0; content.len()]).await.unwrap();
+        let first = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+        let second = open_path(&client, "f", OpenOptions::WRITE).await;
+        run_during_outage(&fixture, async {
+            first.write_back_pages(0, content).await.unwrap();
+            assert!(first.sync().await.is_err());
+            assert!(first.write_back_pages(0, b"lost".into()).await.is_err());
+        })
+        .await;
+        open_path(&client, "f", OpenOptions::WRITE).await.close().await.unwrap();
+        assert!(first.close().await.is_err() && second.close().await.is_err());
+    });
+}
+
+#[test]
+fn the_error_of_another_thread_exempts_no_file_from_write_order() {
+    run_test(3, async |fixture| {
+        let client = fixture.create_client(AUSTIN).with_thread(ThreadId(1));
+        let file = client.create_and_open(Inode::ROOT, b"temporary", 0o644, OpenOptions::WRITE).await.unwrap();
+        let inherited = open_path(&client.with_thread(ThreadId(2)), "temporary", OpenOptions::WRITE).await;
+        run_during_outage(&fixture, async {
+            file.write_at(0, b"new").await.unwrap();
+            assert!(inherited.sync().await.is_err());
+            assert!(client.sync_earlier_edits().await.is_err());
+        })
+        .await;
+        rename_path(&client, "temporary", "f").await;
+        assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), "new");
+    });
+}
+
+#[test]
+fn a_file_can_be_opened_again_after_its_commit_has_expired() {
+    run_test(4, async |fixture| {
+        let (cluster, (process, client)) = (&fixture.cluster, fixture.create_pausable_client());
+        let file = client.create_and_open(Inode::ROOT, b"log", 0o644, OpenOptions::WRITE).await.unwrap();
+        let nodes = [0, 1, 2].map(|index| cluster.get_process(NodeId { site: AUSTIN, index }));
+        file.append(b"1").await.unwrap();
+        nodes.iter().for_each(|node| node.pause());
+        assert!(matches!(file.sync().await, Err(Error::OutcomeUnknown { .. })));
+        process.pause();
+        nodes.iter().for_each(|node| node.resume());
+        cluster.simulation.sleep(Duration::from_secs(20 * 60)).await;
+        process.resume();
+        cluster.simulation.sleep(RECONNECTION_TIME).await;
+        assert!(file.sync().await.is_err());
+        let reopened = open_path(&client, "log", OpenOptions::WRITE).await;
+        reopened.append(b"2").await.and(reopened.close().await).unwrap();
+        assert!([&b"12"[..], b"2"].contains(&&client.read_file(b"log").await.unwrap()[..]));
+    });
+}

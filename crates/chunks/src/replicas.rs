@@ -1,7 +1,8 @@
 //! The operations on a chunk's replicas that clients and servers share.
 //!
-//! The first of a chunk's nodes that is reachable *coordinates* fetching it from other sites. Nothing that a local
-//! write or read depends on waits for an overdue node (see `rpc`) while other replicas can answer.
+//! The first of a chunk's nodes that is reachable *coordinates* fetching it from other sites. If it answers `NoQuorum`, it
+//! may be cut off from its peers or from those sites, and the next one takes over. Nothing that a local write or read
+//! depends on waits for an overdue node (see `rpc`) while other replicas can answer.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -373,8 +374,8 @@ impl Replicas {
                 Purpose::Commit | Purpose::Read | Purpose::Prefetch => Either::Right(self.rpc.wait_until_overdue(node)),
             });
             match select(&mut call, overdue).await {
+                Either::Left((Err(Unreachable) | Ok(Err(ChunkError::NoQuorum)), _)) => fallback.await,
                 Either::Left((Ok(result), _)) => result,
-                Either::Left((Err(Unreachable), _)) => fallback.await,
                 Either::Right(_) => race_coordinators(call, fallback).await,
             }
         };

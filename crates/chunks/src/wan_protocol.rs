@@ -23,6 +23,8 @@ pub enum WanRequest {
     ReadPiece { ranges: Vec<ChunkRange>, reply_time: Option<Duration> },
     /// Asks whether the receiver's site holds `chunk`.
     Locate { chunk: ChunkId },
+    /// Asks whether the receiver can read `chunk` through its relay at `site`.
+    LocateAt { site: SiteId, chunk: ChunkId },
     /// Sent to the scheduler of a link. The reply is [`WanReply::Grant`].
     Report(Report),
     /// Sent by the scheduler of the link from `origin`, without a reply.
@@ -38,6 +40,7 @@ impl WanRequest {
                     && ranges.iter().map(|(_, range)| range.len()).sum::<usize>() <= MAX_BATCH_BYTES
             }
             Self::Locate { chunk } => chunk.is_valid(),
+            Self::LocateAt { site, chunk } => site.to_index() < site_count && chunk.is_valid(),
             Self::Report(Report { origin, .. }) | Self::Grant { origin, .. } => origin.to_index() < site_count,
         }
     }

@@ -5,7 +5,7 @@
 //! and finally marks the subtree complete. Versions share most of their subtrees, so a new version costs only its new
 //! pages. A page waits only for lower subtrees, and each height has its own slots, so the recursion cannot deadlock.
 //!
-//! Small chunks are tried in batches first.
+//! Small chunks are tried in batches first. A commit whose chunks are at this site waits for nothing that a transfer holds.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -50,7 +50,10 @@ pub struct Shipping {
     subtree_tasks: Tasks<Subtree, ()>,
     transfer_budgets: RefCell<HashMap<(Purpose, Priority), Arc<Semaphore>>>,
     /// Keyed by purpose and height.
-    page_slots: RefCell<HashMap<(Purpose, u8), Rc<Semaphore>>>,
+    page_slots: RefCell<HashMap<(Purpose, u8), Arc<Semaphore>>>,
+    /// For commits, until they turn out to need another site.
+    local_budget: Arc<Semaphore>,
+    local_page_slots: Semaphore,
 }
 
 impl Shipping {
@@ -60,6 +63,8 @@ impl Shipping {
             subtree_tasks: SingleFlight::new(replicas.runtime.clone()),
             transfer_budgets: RefCell::default(),
             page_slots: RefCell::default(),
+            local_budget: Semaphore::new(TRANSFER_BYTES).into(),
+            local_page_slots: Semaphore::new(PAGE_CONCURRENCY),
             store,
             replicas,
             wan,
@@ -106,12 +111,26 @@ impl Shipping {
         epoch.max(self.store.index.get_epoch())
     }
 
-    async fn reserve_bytes(&self, chunks: &[ChunkId], purpose: Purpose) -> OwnedSemaphorePermit {
+    /// `None` if it has found that the site holds `chunks` durably in `epoch`.
+    async fn reserve_bytes(&self, chunks: &[ChunkId], purpose: Purpose, epoch: u64) -> Option<OwnedSemaphorePermit> {
+        let weight = chunks.iter().map(ChunkId::get_length).sum::<usize>().max(BLOCK_BYTES);
+        if purpose == Purpose::Commit {
+            let permit = acquire_permits(self.local_budget.clone(), weight).await;
+            let missing = self.replicas.list_missing_chunks(chunks, epoch).await;
+            if !needs_other_site(&missing) {
+                return (!missing.is_empty()).then_some(permit);
+            }
+        }
         let (key, create_budget) =
             ((purpose, purpose.get_priority(&chunks[0])), || Semaphore::new(TRANSFER_BYTES).into());
         let budget = self.transfer_budgets.borrow_mut().entry(key).or_insert_with(create_budget).clone();
-        let weight = chunks.iter().map(ChunkId::get_length).sum::<usize>().max(BLOCK_BYTES);
-        budget.acquire_many_owned(weight as u32).await.expect("the semaphore is never closed")
+        Some(acquire_permits(budget, weight).await)
+    }
+
+    async fn acquire_page_slot(&self, purpose: Purpose, height: u8) -> OwnedSemaphorePermit {
+        let create_slots = || Semaphore::new(PAGE_CONCURRENCY).into();
+        let slots = self.page_slots.borrow_mut().entry((purpose, height)).or_insert_with(create_slots).clone();
+        acquire_permits(slots, 1).await
     }
 
     async fn ensure_batch(
@@ -120,32 +139,42 @@ impl Shipping {
         purpose: Purpose,
         epoch: u64,
     ) -> Result<Vec<ChunkId>, ChunkError> {
-        let _permit = self.reserve_bytes(&chunks, purpose).await;
+        let Some(_permit) = self.reserve_bytes(&chunks, purpose, epoch).await else { return Ok(Vec::new()) };
         ship_batch(&self.replicas, &self.wan, chunks, purpose, epoch).await
     }
 
     async fn ensure_subtree(self: Rc<Self>, subtree: Subtree, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
-        let Subtree { chunk, height } = subtree;
-        self.ensure_chunk(chunk, purpose, epoch).await?;
-        if height > 0 {
-            let create_slots = || Rc::new(Semaphore::new(PAGE_CONCURRENCY));
-            let slots = self.page_slots.borrow_mut().entry((purpose, height)).or_insert_with(create_slots).clone();
-            let _permit = slots.acquire().await;
-            let page = self.fetch_chunk(chunk, true, purpose).await?;
-            let (mut children, epoch) = (list_subtrees(&decode_page(&page, height)?), self.raise_to_node_epoch(epoch));
-            // One round of probes is cheaper than one by each coordinator.
-            let small_chunks: Vec<_> =
-                children.extract_if(.., |child| child.is_small_chunk()).map(|child| child.chunk).collect();
-            let missing = self.replicas.list_missing_chunks(&small_chunks, epoch).await;
-            children.extend(missing.into_iter().map(|(chunk, _)| Subtree { chunk, height: 0 }));
-            self.replicas.ensure_subtrees(children, purpose, epoch).await?;
+        self.ensure_chunk(subtree.chunk, purpose, epoch).await?;
+        if subtree.height > 0 {
+            self.ensure_children(subtree, purpose, epoch).await?;
         }
         self.store.index.mark_complete(&subtree, epoch);
         Ok(())
     }
 
+    async fn ensure_children(&self, page: Subtree, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
+        let is_commit = purpose == Purpose::Commit;
+        let (local_slot, _transfer_slot) = match is_commit {
+            true => (self.local_page_slots.acquire().await.ok(), None),
+            false => (None, Some(self.acquire_page_slot(purpose, page.height).await)),
+        };
+        let entries = decode_page(&self.fetch_chunk(page.chunk, true, purpose).await?, page.height)?;
+        let (mut children, epoch) = (list_subtrees(&entries), self.raise_to_node_epoch(epoch));
+        // One round of probes is cheaper than one by each coordinator.
+        let is_probed = |child: &mut Subtree| child.is_small_chunk() || is_commit && child.height == 0;
+        let probed_chunks: Vec<_> = children.extract_if(.., is_probed).map(|child| child.chunk).collect();
+        let missing = self.replicas.list_missing_chunks(&probed_chunks, epoch).await;
+        drop(local_slot);
+        let _commit_slot = match is_commit && needs_other_site(&missing) {
+            true => Some(self.acquire_page_slot(purpose, page.height).await),
+            false => None,
+        };
+        children.extend(missing.into_iter().map(|(chunk, _)| Subtree { chunk, height: 0 }));
+        self.replicas.ensure_subtrees(children, purpose, epoch).await
+    }
+
     async fn ensure_chunk(&self, chunk: ChunkId, purpose: Purpose, epoch: u64) -> Result<(), ChunkError> {
-        let _permit = self.reserve_bytes(&[chunk], purpose).await;
+        let Some(_permit) = self.reserve_bytes(&[chunk], purpose, epoch).await else { return Ok(()) };
         let (replicas, _transfer) = (&self.replicas, self.wan.get_transfer(chunk));
         let holder_count =
             replicas.list_missing_chunks(&[chunk], epoch).await.first().map_or(QUORUM, |(_, count)| *count);
@@ -163,4 +192,13 @@ impl Shipping {
         }
         self.wan.get_transfer(chunk).fetch_chunk(purpose.get_origin(), purpose.get_priority(&chunk)).await
     }
+}
+
+/// `missing` is a result of [`Replicas::list_missing_chunks`].
+fn needs_other_site(missing: &[(ChunkId, usize)]) -> bool {
+    missing.iter().any(|&(_, holder_count)| holder_count == 0)
+}
+
+async fn acquire_permits(semaphore: Arc<Semaphore>, permit_count: usize) -> OwnedSemaphorePermit {
+    semaphore.acquire_many_owned(permit_count as u32).await.expect("the semaphore is never closed")
 }

@@ -3,6 +3,7 @@
 mod balance;
 mod cluster;
 mod collection;
+mod coordinators;
 mod durability;
 mod editor;
 mod limited_links;

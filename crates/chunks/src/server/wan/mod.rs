@@ -20,14 +20,14 @@ use std::pin::pin;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
-use futures_util::future::Shared;
+use futures_util::future::{Either, Shared, select};
 use futures_util::{FutureExt, StreamExt};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
 use pandofs_transport::{NodeId, SiteId};
 
 use self::download::Download;
 use self::link::Link;
-use self::relay::{find_sources, locate_chunk, read_piece, select_relay};
+use self::relay::{find_sources, has_connected_peer, locate_chunk, locate_remote_chunk, read_piece, select_relay};
 use self::scheduler_service::SchedulerService;
 use super::store::Store;
 use crate::chunk::ChunkId;
@@ -83,6 +83,9 @@ impl Wan {
                 return Some(read_piece(&self.replicas, &self.store, ranges, reply_time).await);
             }
             WanRequest::Locate { chunk } => Reply::Wan(locate_chunk(&self.replicas, chunk).await),
+            WanRequest::LocateAt { site, chunk } => {
+                Reply::Wan(locate_remote_chunk(&self.replicas, self.node, site, chunk).await)
+            }
             WanRequest::Report(report) => {
                 Reply::Wan(WanReply::Grant(self.schedulers.get(&report.origin)?.handle_report(&report)))
             }
@@ -105,23 +108,42 @@ impl Wan {
         })
     }
 
-    /// Tries `origin`, and then every node that says that it can read the chunk, for as long as bytes arrive.
+    /// Tries `origin`, and then every node that says that it can read the chunk, for as long as bytes arrive. Fails with
+    /// [`ChunkError::NoQuorum`] if another replica of this site may succeed.
     async fn run_download(self: Rc<Self>, download: Rc<Download>, origin: Option<SiteId>) -> Result<Bytes, ChunkError> {
         if let Some(origin) = origin
             && let Some(data) = self.read_source(&download, select_relay(&self.replicas, self.node, origin)).await
         {
             return Ok(data);
         }
+        let search = Box::pin(self.search_sources(&download)).shared();
+        let peer_check = Box::pin(has_connected_peer(&self.replicas, self.node, download.chunk, search.clone()));
+        let is_cut_off = match select(search.clone(), peer_check).await {
+            Either::Left((data, peer_check)) => data.is_none() && peer_check.await,
+            Either::Right((is_cut_off, _)) => is_cut_off,
+        };
+        search.await.ok_or_else(|| match is_cut_off || self.is_cut_off_from_peers(&download.chunk) {
+            true => ChunkError::NoQuorum,
+            false => ChunkError::Unavailable,
+        })
+    }
+
+    fn is_cut_off_from_peers(&self, chunk: &ChunkId) -> bool {
+        let nodes = self.replicas.list_replicas(self.node.site, chunk);
+        nodes.into_iter().all(|node| node == self.node || self.replicas.rpc.check_suspect(node))
+    }
+
+    async fn search_sources(&self, download: &Rc<Download>) -> Option<Bytes> {
         loop {
             let missing_bytes = download.get_unrequested_bytes();
             let mut sources = pin!(find_sources(&self.replicas, self.node, download.chunk));
             while let Some(source) = sources.next().await {
-                if let Some(data) = self.read_source(&download, source).await {
-                    return Ok(data);
+                if let Some(data) = self.read_source(download, source).await {
+                    return Some(data);
                 }
             }
             if download.get_unrequested_bytes() >= missing_bytes {
-                return Err(ChunkError::Unavailable);
+                return None;
             }
         }
     }

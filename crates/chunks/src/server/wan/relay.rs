@@ -65,6 +65,34 @@ fn list_placed_nodes(replicas: &Replicas, site: SiteId, chunk: &ChunkId) -> Vec<
         .concat()
 }
 
+/// Whether the relay of `node` at some site becomes overdue during `search`, and another replica finds `chunk` at that site.
+/// The replicas are asked while `search` still runs, so a partition does not take longer to detect.
+pub async fn has_connected_peer(
+    replicas: &Replicas,
+    node: NodeId,
+    chunk: ChunkId,
+    search: impl Future + Clone,
+) -> bool {
+    let ask_peer = async |(site, peer)| {
+        let (relay, request) = (select_relay(replicas, node, site), Request::Wan(WanRequest::LocateAt { site, chunk }));
+        select(pin!(replicas.rpc.wait_until_overdue(relay)), pin!(search.clone())).await;
+        replicas.rpc.check_overdue(relay)
+            && matches!(replicas.send_query(peer, &request).await, Some((Reply::Wan(WanReply::Held), _)))
+    };
+    let peers = place_chunk(&replicas.membership, node.site, &chunk).into_iter().filter(|&peer| peer != node);
+    let sites = replicas.layout.list_sites().filter(|&site| site != node.site);
+    let pairs = sites.flat_map(|site| peers.clone().map(move |peer| (site, peer)));
+    pairs.map(ask_peer).collect::<FuturesUnordered<_>>().any(std::future::ready).await
+}
+
+/// Serves [`WanRequest::LocateAt`].
+pub async fn locate_remote_chunk(replicas: &Replicas, node: NodeId, site: SiteId, chunk: ChunkId) -> WanReply {
+    match ask_relay(replicas, select_relay(replicas, node, site), chunk).await {
+        (Some(_), _) => WanReply::Held,
+        (None, _) => WanReply::NotHeld { candidate_indexes: Vec::new() },
+    }
+}
+
 /// Serves [`WanRequest::Locate`].
 pub async fn locate_chunk(replicas: &Replicas, chunk: ChunkId) -> WanReply {
     let placed_nodes = list_placed_nodes(replicas, replicas.site, &chunk);

@@ -13,18 +13,21 @@
 //! A reference is thus in the snapshot, or its chunks have stamps of at least `E`. Neither clocks nor the uniqueness of
 //! the collector matter for that.
 //!
-//! A referenced page that no node of the site holds, and that no other site supplies, has unknown children. They are
-//! left unmarked: the site does not count as holding that version, so its origin keeps them. Before that, every node
-//! stores `E` durably, so a fetch of the page that is in progress protects the children in `E` or fetches them again.
+//! The leases of all sites are roots too. A round sweeps only after it has listed them, and has read each page or proved
+//! that no node of the site holds it. The children of such a page are left unmarked: the site does not count as holding
+//! that version, so its origin keeps them. Before that, every node stores `E` durably, so a fetch of the page that is in
+//! progress protects the children in `E` or fetches them again.
 
-use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
-use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
-use pandofs_transport::{NodeId, Service};
+use futures_util::stream::FuturesUnordered;
+use pandofs_runtime::HashSet;
+use pandofs_transport::{NodeId, REPLICA_COUNT, Service, SiteId};
+use tokio::sync::OnceCell;
 
 use crate::chunk::{ChunkId, Fingerprint};
 use crate::lease::LEASE_DELAY;
@@ -36,12 +39,9 @@ use crate::{ChunkClient, ChunkError, Manifest};
 
 /// The fingerprints in one request.
 const SWEEP_BATCH_LENGTH: usize = 8192;
-/// The leased chunks that a round protects.
-const MAX_LEASED_CHUNK_COUNT: usize = 1 << 22;
-/// A lease can refer to a page that was freed.
-const LEASED_PAGE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Bounds the time for which leases of pages that do not exist can hold up a round.
-const UNREADABLE_LEASED_PAGES_TIMEOUT: Duration = Duration::from_secs(60);
+const PAGE_CONCURRENCY: usize = 32;
+/// Bounds memory. Beyond it, a traversal can read a page again.
+const MAX_VISITED_PAGE_COUNT: usize = 1 << 19;
 
 /// A snapshot of the manifests that a site refers to, which can be scanned repeatedly.
 pub trait References {
@@ -55,11 +55,31 @@ pub trait References {
 
 /// The nodes that have answered a poll. It differs from an earlier poll if a node can have new garbage.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct NodePoll(Vec<(NodeId, NodeState)>);
+pub struct NodePoll {
+    nodes: Vec<(NodeId, NodeState)>,
+    peer_leases: PeerLeases,
+}
+
+/// What the clients of each other site lease, and that site may lack. `None` if the site has not answered.
+type PeerLeases = BTreeMap<SiteId, Option<BTreeSet<Subtree>>>;
 
 impl NodePoll {
     pub fn has_chunks(&self) -> bool {
-        self.0.iter().any(|(_, state)| state.has_chunks)
+        self.nodes.iter().any(|(_, state)| state.has_chunks)
+    }
+
+    pub fn has_full_disk(&self) -> bool {
+        self.nodes.iter().any(|(_, state)| state.is_full)
+    }
+
+    /// Whether a round would free nothing, because the leases of another site are unknown.
+    pub fn is_blocked_by_peer(&self) -> bool {
+        self.is_blocked_by(&self.peer_leases)
+    }
+
+    /// The leases of a silent site lapse when a disk is full, or this site would refuse writes until that one returns.
+    fn is_blocked_by(&self, peer_leases: &PeerLeases) -> bool {
+        !self.has_full_disk() && peer_leases.values().any(Option::is_none)
     }
 }
 
@@ -90,28 +110,88 @@ impl MarkSet {
     }
 }
 
+/// Finds the chunks below the roots of one round.
+struct Traversal<'a> {
+    replicas: &'a Rc<Replicas>,
+    epoch: u64,
+    /// Whether all nodes have stored `epoch` durably. They are asked when the first page is unreadable.
+    is_epoch_stored: OnceCell<bool>,
+}
+
+impl Traversal<'_> {
+    /// Calls `mark_chunk` for each chunk of the subtrees `pending`, except below `visited_pages`, which it extends.
+    async fn mark_subtrees(
+        &self,
+        mut pending: Vec<Subtree>,
+        visited_pages: &mut HashSet<Subtree>,
+        mut mark_chunk: impl FnMut(Fingerprint),
+    ) -> Result<(), ChunkError> {
+        let mut reads = FuturesUnordered::new();
+        loop {
+            while reads.len() < PAGE_CONCURRENCY
+                && let Some(subtree) = pending.pop()
+            {
+                mark_chunk(subtree.chunk.get_fingerprint());
+                if visited_pages.len() >= MAX_VISITED_PAGE_COUNT {
+                    visited_pages.clear();
+                }
+                if subtree.height > 0 && visited_pages.insert(subtree) {
+                    reads.push(self.list_children(subtree));
+                }
+            }
+            let Some(children) = reads.next().await else { return Ok(()) };
+            pending.extend(children?);
+        }
+    }
+
+    async fn list_children(&self, Subtree { chunk, height }: Subtree) -> Result<Vec<Subtree>, ChunkError> {
+        let page = match self.replicas.read_local(chunk, chunk.get_full_range()).await {
+            Some(page) => page,
+            None if self.confirm_absence(chunk).await => return Ok(Vec::new()),
+            // The page is read without being stored: the disks can be full.
+            None => self.replicas.read_from_holders(chunk, |node| !self.replicas.rpc.check_suspect(node)).await?,
+        };
+        // No reader can reach a chunk through a malformed page.
+        Ok(decode_page(&page, height).map_or_else(|_| Vec::new(), |entries| list_subtrees(&entries)))
+    }
+
+    /// Whether it is certain that no node of this site holds `page`, at a time when all of them have stored the epoch.
+    async fn confirm_absence(&self, page: ChunkId) -> bool {
+        let Replicas { membership, site, .. } = &**self.replicas;
+        let store_epoch = async || {
+            let payload = encode_message(&Request::StoreEpoch { epoch: self.epoch }, &[]);
+            let calls =
+                list_members(membership, *site).into_iter().map(|node| self.replicas.call_node(node, payload.clone()));
+            join_all(calls).await.iter().all(|reply| matches!(reply, Ok(Reply::Done)))
+        };
+        *self.is_epoch_stored.get_or_init(store_epoch).await
+            // A chunk that is moving between nodes can be missed by the probes.
+            && membership.get_map(*site).chunk_nodes.previous.is_empty()
+            && self.replicas.is_chunk_absent(page, &[*site], 0).await == Ok(true)
+    }
+}
+
 pub struct Collector {
     replicas: Rc<Replicas>,
     mark_capacity: usize,
-    /// The highest epoch that all nodes are known to have stored durably.
-    stored_epoch: Cell<u64>,
 }
 
 impl Collector {
     /// `client` must have a node's certificate. The references are scanned once per `mark_capacity` live chunks, each of
     /// which takes up to 16 bytes of memory.
     pub fn new(client: &ChunkClient, mark_capacity: usize) -> Self {
-        let replicas = client.replicas.create_for_service(Service::ChunkPeer);
-        Self { replicas, mark_capacity: mark_capacity.max(1), stored_epoch: Cell::new(0) }
+        Self { replicas: client.replicas.create_for_service(Service::ChunkPeer), mark_capacity: mark_capacity.max(1) }
     }
 
-    pub async fn poll_nodes(&self) -> NodePoll {
+    /// `peer_sites` are the other sites that are not retired.
+    pub async fn poll_nodes(&self, peer_sites: &[SiteId]) -> NodePoll {
         let poll_node = async |node| match self.replicas.send_query(node, &Request::GetState).await? {
             (Reply::State(state), _) => Some((node, state)),
             _ => None,
         };
+        let peer_leases = self.list_peer_leases(peer_sites.iter()).await;
         let nodes = list_members(&self.replicas.membership, self.replicas.site).into_iter();
-        NodePoll(join_all(nodes.map(poll_node)).await.into_iter().flatten().collect())
+        NodePoll { nodes: join_all(nodes.map(poll_node)).await.into_iter().flatten().collect(), peer_leases }
     }
 
     /// Removes the nodes that do not answer from `poll`: they would not protect chunks that are too new to be leased.
@@ -119,11 +199,11 @@ impl Collector {
         let announce = async |(node, state)| {
             self.replicas.probe_and_retain(node, Vec::new(), Some(epoch), None).await.map(|_| (node, state))
         };
-        poll.0 = join_all(poll.0.drain(..).map(announce)).await.into_iter().flatten().collect();
+        poll.nodes = join_all(poll.nodes.drain(..).map(announce)).await.into_iter().flatten().collect();
     }
 
-    /// Returns whether a later round can free more, even if no reference changes. It fails if a referenced page
-    /// is unreadable and a node of this site that may hold it does not answer.
+    /// Returns whether a later round can free more, even if no reference changes. It fails if a lease may be known only
+    /// to nodes that do not answer, or if a page is unreadable and a node of this site may hold it.
     pub async fn mark_and_sweep<R: References>(
         &self,
         poll: &NodePoll,
@@ -131,79 +211,54 @@ impl Collector {
         references: &mut R,
     ) -> Result<bool, R::Error> {
         self.replicas.runtime.sleep(LEASE_DELAY).await;
-        let leased = self.list_leased_chunks(poll).await?;
-        let (mut next_start, mut has_deferred, mut nodes) = (Some(0), false, poll.0.clone());
+        let polled_nodes = poll.nodes.iter().map(|(node, _)| *node).collect();
+        let mut leases = self.list_leases(self.replicas.site, polled_nodes).await.ok_or(ChunkError::Unavailable)?;
+        let peer_leases = self.list_peer_leases(poll.peer_leases.keys()).await;
+        if poll.is_blocked_by(&peer_leases) {
+            return Ok(true);
+        }
+        let (mut next_start, mut has_deferred, mut nodes) =
+            (Some(0), peer_leases != poll.peer_leases, poll.nodes.clone());
+        leases.extend(peer_leases.into_values().flatten().flatten());
+        let traversal = Traversal { replicas: &self.replicas, epoch, is_epoch_stored: OnceCell::new() };
+        let mut leased = BTreeSet::new();
+        let mark_leased = |fingerprint| leased.extend([fingerprint]);
+        traversal.mark_subtrees(Vec::from_iter(leases), &mut HashSet::default(), mark_leased).await?;
         while let Some(start) = next_start {
             let mut set = MarkSet { range: start..=Fingerprint::MAX, marks: Vec::new(), capacity: self.mark_capacity };
+            let mut visited_pages = HashSet::default();
             references.restart_scan();
             while let Some(manifests) = references.scan_manifests().await? {
-                let mut pending: Vec<_> = manifests.iter().flat_map(|each| list_subtrees(each.get_root())).collect();
-                while let Some(subtree) = pending.pop() {
-                    set.insert(subtree.chunk.get_fingerprint());
-                    match self.list_children(subtree).await {
-                        Ok(children) => pending.extend(children),
-                        Err(_) => self.confirm_absence(subtree.chunk, epoch).await?,
-                    }
-                }
+                let roots = manifests.iter().flat_map(|each| list_subtrees(each.get_root())).collect();
+                traversal.mark_subtrees(roots, &mut visited_pages, |fingerprint| set.insert(fingerprint)).await?;
             }
             set.sort_and_trim();
             has_deferred |= self.sweep_range(&mut nodes, epoch, &set, &leased).await;
             next_start = set.range.end().checked_add(1);
         }
-        Ok(has_deferred || nodes.len() < poll.0.len())
+        Ok(has_deferred || nodes.len() < poll.nodes.len())
     }
 
-    async fn list_children(&self, Subtree { chunk, height }: Subtree) -> Result<Vec<Subtree>, ChunkError> {
-        if height == 0 {
-            return Ok(Vec::new());
-        }
-        // A page that has not arrived is read without being stored: the disks can be full.
-        let page = match self.replicas.read_local(chunk, chunk.get_full_range()).await {
-            Some(page) => page,
-            None => self.replicas.read_from_holders(chunk, |node| !self.replicas.rpc.check_suspect(node)).await?,
+    async fn list_peer_leases(&self, sites: impl Iterator<Item = &SiteId>) -> PeerLeases {
+        let list_site_leases =
+            async |&site: &SiteId| (site, self.list_leases(site, list_members(&self.replicas.membership, site)).await);
+        join_all(sites.map(list_site_leases)).await.into_iter().collect()
+    }
+
+    /// Asks `nodes` for the leases of `site`. `None` if all nodes of one lease can be among those that have not answered.
+    async fn list_leases(&self, site: SiteId, nodes: Vec<NodeId>) -> Option<BTreeSet<Subtree>> {
+        let request = Request::ListLeases { includes_stored_chunks: site == self.replicas.site };
+        let query_node = async |node: NodeId| match self.replicas.send_query(node, &request).await? {
+            (Reply::Leases(subtrees), _) => Some((node.index, subtrees)),
+            _ => None,
         };
-        // No reader can reach a chunk through a malformed page.
-        Ok(decode_page(&page, height).map_or_else(|_| Vec::new(), |entries| list_subtrees(&entries)))
-    }
-
-    /// Succeeds if no node of this site holds `page`, at a time when all of them have stored `epoch`.
-    async fn confirm_absence(&self, page: ChunkId, epoch: u64) -> Result<(), ChunkError> {
-        let Replicas { membership, site, .. } = &*self.replicas;
-        if self.stored_epoch.get() < epoch {
-            let payload = encode_message(&Request::StoreEpoch { epoch }, &[]);
-            let calls =
-                list_members(membership, *site).into_iter().map(|node| self.replicas.call_node(node, payload.clone()));
-            if !join_all(calls).await.iter().all(|reply| matches!(reply, Ok(Reply::Done))) {
-                return Err(ChunkError::Unavailable);
-            }
-            self.stored_epoch.set(epoch);
-        }
-        // A chunk that is moving between nodes can be missed by the probes.
-        let is_settled = membership.get_map(*site).chunk_nodes.previous.is_empty();
-        let is_absent = is_settled && self.replicas.is_chunk_absent(page, &[*site], 0).await?;
-        if is_absent { Ok(()) } else { Err(ChunkError::Unavailable) }
-    }
-
-    async fn list_leased_chunks(&self, poll: &NodePoll) -> Result<BTreeSet<Fingerprint>, ChunkError> {
-        let mut pending = BTreeSet::new();
-        for (node, _) in &poll.0 {
-            match self.replicas.send_query(*node, &Request::ListLeases).await {
-                Some((Reply::Leases(subtrees), _)) => pending.extend(subtrees),
-                _ => return Err(ChunkError::NoQuorum),
-            }
-        }
-        let (runtime, mut leased, mut wasted_time) = (&self.replicas.runtime, BTreeSet::new(), Duration::ZERO);
-        while let Some(subtree) = pending.pop_first().filter(|_| leased.len() < MAX_LEASED_CHUNK_COUNT) {
-            leased.insert(subtree.chunk.get_fingerprint());
-            if wasted_time < UNREADABLE_LEASED_PAGES_TIMEOUT {
-                let start = runtime.get_monotonic_time();
-                match runtime.run_with_timeout(LEASED_PAGE_TIMEOUT, self.list_children(subtree)).await {
-                    Ok(Ok(children)) => pending.extend(children),
-                    _ => wasted_time += runtime.get_monotonic_time() - start,
-                }
-            }
-        }
-        Ok(leased)
+        let answers = BTreeMap::from_iter(join_all(nodes.into_iter().map(query_node)).await.into_iter().flatten());
+        let chunk_nodes = &self.replicas.membership.get_map(site).chunk_nodes;
+        let count_silent = |indexes: &Vec<u16>| indexes.iter().filter(|index| !answers.contains_key(index)).count();
+        let mut node_sets = chunk_nodes.previous.iter().chain([&chunk_nodes.current]);
+        node_sets
+            .all(|indexes| count_silent(indexes) < REPLICA_COUNT)
+            .then(|| answers.into_values().flatten().collect())
     }
 
     /// Removes the nodes that fail from `nodes`. Every node gets all marks, because chunks can be moving between nodes.

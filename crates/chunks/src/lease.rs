@@ -1,8 +1,8 @@
 //! Keeps the chunks of a client's open files from being collected.
 //!
-//! While it has such files, a client lists their subtrees to three nodes. The collector waits [`LEASE_DELAY`] after its
-//! snapshot before it reads the lists, so a file that is open only briefly sends nothing. Leases serve availability
-//! alone: after a lapse a read or a commit can fail, but neither can yield wrong bytes.
+//! While it has such files, a client lists their subtrees to three nodes. The collector of each site waits
+//! [`LEASE_DELAY`] after its snapshot before it reads the lists, so a file that is open only briefly sends nothing. Leases
+//! serve availability alone: after a lapse a read or a commit can fail, but neither can yield wrong bytes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

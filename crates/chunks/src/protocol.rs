@@ -68,7 +68,10 @@ pub enum Request {
     },
     GetStatus,
     GetState,
-    ListLeases,
+    ListLeases {
+        /// If false, the reply omits the data chunks that the node's site holds.
+        includes_stored_chunks: bool,
+    },
     /// Refused unless the node still has `incarnation`.
     Sweep {
         incarnation: u64,
@@ -118,7 +121,7 @@ impl Request {
         !matches!(
             self,
             Self::GetState
-                | Self::ListLeases
+                | Self::ListLeases { .. }
                 | Self::Sweep { .. }
                 | Self::Balance { .. }
                 | Self::StoreEpoch { .. }
@@ -136,6 +139,7 @@ pub struct NodeState {
     /// Counts new records and changes of leases.
     pub change_count: u64,
     pub has_chunks: bool,
+    pub is_full: bool,
 }
 
 /// The marks within one range of fingerprints. Both lists are sorted.

@@ -11,9 +11,10 @@ use std::time::Duration;
 use pandofs_transport::{NodeId, REPLICA_COUNT, Service};
 
 use crate::placement::list_members;
-use crate::protocol::{Request, encode_message};
+use crate::protocol::{Reply, Request, decode_message, encode_message};
 use crate::replicas::Replicas;
 
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub struct Announcer {
@@ -21,13 +22,21 @@ pub struct Announcer {
     replicas: Rc<Replicas>,
     /// The peers to which a task is relaying, each with whether a further start has been announced meanwhile.
     relay_tasks: RefCell<BTreeMap<NodeId, bool>>,
+    /// The receiver of each request that is being sent.
+    undelivered: RefCell<Vec<NodeId>>,
 }
 
 impl Announcer {
     pub fn start(node: NodeId, replicas: Rc<Replicas>) -> Rc<Self> {
-        let announcer = Rc::new(Self { node, replicas, relay_tasks: RefCell::default() });
+        let announcer =
+            Rc::new(Self { node, replicas, relay_tasks: RefCell::default(), undelivered: RefCell::default() });
         announcer.replicas.runtime.spawn(announcer.clone().announce_own_start());
         announcer
+    }
+
+    /// Whether `peer` has yet to learn of a start from this node, and so to send the chunks that the started node lacks.
+    pub fn has_pending_announcement(&self, peer: NodeId) -> bool {
+        self.relay_tasks.borrow().get(&peer) == Some(&true) || self.undelivered.borrow().contains(&peer)
     }
 
     /// A new process can know an outdated map, so it also tells the relays of each later one.
@@ -79,10 +88,18 @@ impl Announcer {
     /// Bypasses the health checks, so that a peer that starts a moment later does not become suspect.
     async fn deliver_request(&self, peer: NodeId, request: &Request) {
         let (network, payload) = (self.replicas.rpc.get_network(), encode_message(request, &[]));
-        while list_members(&self.replicas.membership, peer.site).contains(&peer)
-            && network.call(peer.into(), Service::ChunkPeer, payload.clone(), RETRY_DELAY).await.is_err()
-        {
-            self.replicas.runtime.sleep(RETRY_DELAY).await;
+        let send_request = async || {
+            let reply = network.call(peer.into(), Service::ChunkPeer, payload.clone(), RETRY_DELAY).await;
+            reply.is_ok_and(|reply| matches!(decode_message(&reply), Some((Reply::Done, _))))
+        };
+        self.undelivered.borrow_mut().push(peer);
+        let mut retry_delay = FIRST_RETRY_DELAY;
+        while list_members(&self.replicas.membership, peer.site).contains(&peer) && !send_request().await {
+            self.replicas.runtime.sleep(retry_delay).await;
+            retry_delay = RETRY_DELAY.min(2 * retry_delay);
         }
+        let mut undelivered = self.undelivered.borrow_mut();
+        let index = undelivered.iter().position(|&node| node == peer).expect("this call has added the peer");
+        undelivered.swap_remove(index);
     }
 }

@@ -35,7 +35,7 @@ use self::repair::Repair;
 use self::segment::Record;
 use self::shipping::Shipping;
 use self::store::Store;
-use self::sweep::Leases;
+use self::sweep::{Leases, omit_stored_chunks};
 use self::wan::Wan;
 use crate::chunk::ChunkId;
 use crate::manifest::MAX_HEIGHT;
@@ -92,6 +92,7 @@ impl ChunkServer {
         let (shipping, incarnation) =
             (Shipping::new(store.clone(), replicas.clone(), wan.clone()), runtime.generate_random());
         let server = Rc::new(Self {
+            leases: Leases::new(runtime.get_monotonic_time()),
             runtime,
             layout,
             store,
@@ -102,7 +103,6 @@ impl ChunkServer {
             wan,
             balancer,
             announcer,
-            leases: Leases::default(),
             local_request_limit: RequestLimit::default(),
             nested_request_limit: RequestLimit::default(),
             incarnation,
@@ -119,10 +119,16 @@ impl ChunkServer {
         ChunkStatus {
             stored_bytes: segments.iter().map(|(_, usage)| usage.live_bytes).sum(),
             reclaimable_bytes: segments.iter().map(|(_, usage)| usage.written_bytes - usage.live_bytes).sum(),
-            is_balanced: self.balancer.is_balanced(),
+            is_balanced: self.balancer.is_balanced() && !self.has_pending_repair(),
             is_full: self.store.is_full(),
             counters: *self.store.counters.borrow(),
         }
+    }
+
+    fn has_pending_repair(&self) -> bool {
+        let (site, map) = (self.replicas.site, self.replicas.membership.get_map(self.replicas.site));
+        let mut peers = map.list_members().filter(|&index| !map.is_vacant(index)).map(|index| NodeId { site, index });
+        peers.any(|peer| self.repair.has_unconfirmed_record(peer) || self.announcer.has_pending_announcement(peer))
     }
 
     fn accept_request(
@@ -156,7 +162,7 @@ impl ChunkServer {
     fn is_valid(&self, request: &Request) -> bool {
         match request {
             Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState | Request::ListLinks => true,
-            Request::ListLeases | Request::Balance { .. } | Request::StoreEpoch { .. } => true,
+            Request::ListLeases { .. } | Request::Balance { .. } | Request::StoreEpoch { .. } => true,
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
             Request::Put { chunks, .. } => is_valid_batch(chunks),
@@ -252,8 +258,15 @@ impl ChunkServer {
                 change_count: self.store.get_added_count()
                     + self.leases.expire_leases(self.runtime.get_monotonic_time()),
                 has_chunks: self.get_status().stored_bytes > 0,
+                is_full: self.store.is_full(),
             }),
-            Request::ListLeases => Reply::Leases(self.leases.list_subtrees()),
+            Request::ListLeases { includes_stored_chunks } => {
+                match self.leases.list_subtrees(self.runtime.get_monotonic_time()) {
+                    None => Reply::Failed(ChunkError::Unavailable),
+                    Some(subtrees) if includes_stored_chunks => Reply::Leases(subtrees),
+                    Some(subtrees) => Reply::Leases(Box::pin(omit_stored_chunks(&self.replicas, subtrees)).await),
+                }
+            }
             Request::Sweep { incarnation, .. } if incarnation != self.incarnation => return Err(CallError::Rejected),
             Request::Sweep { batch, .. } => Reply::Swept { has_deferred: self.store.sweep_chunks(&batch).await },
             Request::StoreEpoch { .. } => {

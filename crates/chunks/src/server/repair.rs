@@ -132,6 +132,11 @@ impl Repair {
         self.store.read_chunk(chunk, chunk.get_full_range()).await.map_or(Ok(false), |_| Err(error))
     }
 
+    /// Whether `peer` has failed to confirm a chunk that it should hold.
+    pub fn has_unconfirmed_record(&self, peer: NodeId) -> bool {
+        !self.store.index.list_unconfirmed(peer, Position::default()..self.store.index.get_end()).is_empty()
+    }
+
     fn is_placed_on(&self, node: NodeId, chunk: &ChunkId) -> bool {
         place_chunk(&self.replicas.membership, node.site, chunk).contains(&node)
     }

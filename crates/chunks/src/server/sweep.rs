@@ -4,9 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures_util::future::join_all;
+
 use super::index::Cursor;
 use super::store::Store;
-use crate::protocol::{Subtree, SweepBatch};
+use crate::lease::LEASE_DELAY;
+use crate::protocol::{MAX_BATCH_LENGTH, Subtree, SweepBatch};
+use crate::replicas::Replicas;
 
 /// A lease ends this long after its last renewal.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -20,22 +24,27 @@ struct Lease {
     expiry: Duration,
 }
 
-#[derive(Default)]
 pub struct Leases {
     /// Keyed by client.
     leases: RefCell<BTreeMap<u64, Lease>>,
     change_count: Cell<u64>,
+    /// Until then a lease can be missing, because the node has just started or has refused a renewal.
+    incomplete_until: Cell<Duration>,
 }
 
 impl Leases {
+    pub fn new(now: Duration) -> Self {
+        Self { leases: RefCell::default(), change_count: Cell::new(0), incomplete_until: Cell::new(now + LEASE_DELAY) }
+    }
+
     /// Replaces the lease of `client`. Returns false if the node has too many leases or leased subtrees.
     pub fn renew_lease(&self, client: u64, subtrees: Vec<Subtree>, now: Duration) -> bool {
         let mut leases = self.leases.borrow_mut();
-        if leases.len() >= MAX_LEASE_COUNT && !leases.contains_key(&client) {
-            return false;
-        }
         let others = leases.iter().filter(|(other, _)| **other != client);
-        if others.map(|(_, lease)| lease.subtrees.len()).sum::<usize>() + subtrees.len() > MAX_LEASED_SUBTREE_COUNT {
+        if leases.len() >= MAX_LEASE_COUNT && !leases.contains_key(&client)
+            || others.map(|(_, lease)| lease.subtrees.len()).sum::<usize>() + subtrees.len() > MAX_LEASED_SUBTREE_COUNT
+        {
+            self.incomplete_until.set(now + LEASE_TIMEOUT);
             return false;
         }
         if leases.remove(&client).is_some_and(|previous| previous.subtrees != subtrees) {
@@ -54,9 +63,34 @@ impl Leases {
         self.change_count.get()
     }
 
-    pub fn list_subtrees(&self) -> Vec<Subtree> {
-        self.leases.borrow().values().flat_map(|lease| &lease.subtrees).copied().collect()
+    /// `None` if a lease can be missing.
+    pub fn list_subtrees(&self, now: Duration) -> Option<Vec<Subtree>> {
+        let leases = self.leases.borrow();
+        (now >= self.incomplete_until.get())
+            .then(|| leases.values().flat_map(|lease| &lease.subtrees).copied().collect())
     }
+}
+
+/// Removes the data chunks that this site holds from `subtrees`. No other site has to keep those for its clients.
+pub async fn omit_stored_chunks(replicas: &Replicas, mut subtrees: Vec<Subtree>) -> Vec<Subtree> {
+    let mut chunks_by_node = BTreeMap::<_, Vec<_>>::new();
+    for Subtree { chunk, .. } in subtrees.extract_if(.., |subtree| subtree.height == 0) {
+        chunks_by_node.entry(replicas.list_replicas(replicas.site, &chunk)[0]).or_default().push(chunk);
+    }
+    let searches = chunks_by_node.iter().map(async |(&node, chunks)| {
+        let mut flags = Vec::new();
+        for batch in chunks.chunks(MAX_BATCH_LENGTH) {
+            let Some(batch_flags) = replicas.probe_node(node, batch.to_vec()).await else { break };
+            flags.extend(batch_flags);
+        }
+        flags.resize(chunks.len(), false);
+        chunks
+            .iter()
+            .zip(flags)
+            .filter_map(|(&chunk, is_present)| (!is_present).then_some(Subtree { chunk, height: 0 }))
+    });
+    subtrees.extend(join_all(searches).await.into_iter().flatten());
+    subtrees
 }
 
 impl Store {

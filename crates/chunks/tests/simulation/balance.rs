@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use pandofs_chunks::{ChunkClient, ChunkOptions};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::{Process, Simulation};
@@ -149,5 +150,43 @@ fn a_site_that_restarts_does_not_return_to_its_first_placement() {
         cluster.write_file(20_000, create_tiny_options()).await;
         simulation.sleep(BALANCE_TIME).await;
         assert_eq!(list_stored_bytes(&cluster).await[..3], [0; 3]);
+    });
+}
+
+/// Returns the stored bytes of all nodes, as soon as all of them report balance.
+async fn wait_for_balance(cluster: &Cluster) -> u64 {
+    loop {
+        let statuses = join_all(cluster.layout.list_nodes(HOME).map(|node| cluster.get_status(node))).await;
+        if statuses.iter().all(|status| status.is_balanced) {
+            return statuses.iter().map(|status| status.stored_bytes).sum();
+        }
+        cluster.simulation.sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[test]
+fn a_site_is_not_balanced_until_missed_writes_are_repaired() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        simulation.sleep(BALANCE_TIME).await;
+        simulation.isolate_node(get_home_node(2));
+        cluster.write_file(10 * MIB, ChunkOptions::default()).await;
+        simulation.sleep(BALANCE_TIME).await;
+        simulation.heal_network();
+        assert_eq!(wait_for_balance(&cluster).await >> 20, 30);
+    });
+}
+
+#[test]
+fn a_site_is_not_balanced_until_every_node_knows_of_a_wiped_one() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 6).await;
+        cluster.write_file(10_000, create_tiny_options()).await;
+        simulation.sleep(BALANCE_TIME).await;
+        let expected = wait_for_balance(&cluster).await;
+        for index in 3..6 {
+            cluster.wipe_and_start_node(get_home_node(index)).await;
+            assert_eq!(wait_for_balance(&cluster).await, expected);
+        }
     });
 }

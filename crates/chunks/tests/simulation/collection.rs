@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select};
 use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, Collector, FileEditor, Manifest, References};
-use pandofs_runtime_sim::Simulation;
-use pandofs_transport::NodeId;
+use pandofs_runtime_sim::{LinkConditions, Simulation};
+use pandofs_transport::{NodeId, SiteId};
 
 use crate::cluster::{Cluster, HOME, MIB, PRIORITY, SITES, create_tiny_options, get_home_node};
 
@@ -36,6 +36,8 @@ impl References for Snapshot {
 #[derive(Default)]
 struct Files {
     epoch: Cell<u64>,
+    /// The sites whose leases count.
+    peer_sites: Vec<SiteId>,
     versions: RefCell<BTreeMap<u64, (Manifest, Vec<u8>)>>,
 }
 
@@ -63,7 +65,7 @@ impl Files {
         let (runtime, network, layout) = (process.get_runtime(), process.get_network(), cluster.layout.clone());
         let collector =
             Collector::new(&ChunkClient::new(runtime, network, layout, HOME, Default::default()), MARK_CAPACITY);
-        let (mut poll, epoch) = (collector.poll_nodes().await, self.epoch.get() + 1);
+        let (mut poll, epoch) = (collector.poll_nodes(&self.peer_sites).await, self.epoch.get() + 1);
         cluster.collection_epoch.set(epoch);
         collector.announce_epoch(&mut poll, epoch).await;
         self.epoch.set(epoch);
@@ -112,6 +114,8 @@ fn a_full_disk_accepts_writes_again_after_a_collection() {
                 }
             }
         }
+        // The write fails as soon as two nodes have refused it.
+        simulation.sleep(Duration::from_millis(100)).await;
         assert!(cluster.get_status(get_home_node(0)).await.is_full);
         assert_eq!(files.run_round(&cluster).await, Ok(false));
         simulation.sleep(COMPACTION_TIME).await;
@@ -404,12 +408,89 @@ fn leases_of_unreadable_pages_delay_a_round_only_briefly() {
             let manifest = writer.write_content(&cluster.generate_bytes(100)).await.unwrap();
             editors.push(FileEditor::new(reader.clone(), manifest));
         }
-        simulation.set_wan_conditions(pandofs_runtime_sim::LinkConditions::with_delay(
-            Duration::from_millis(1500),
-            Duration::ZERO,
-        ));
+        simulation.set_wan_conditions(LinkConditions::with_delay(Duration::from_millis(1500), Duration::ZERO));
         let start = simulation.get_time();
         files.run_round(&cluster).await.unwrap();
         assert!(simulation.get_time() - start < Duration::from_secs(90));
+    });
+}
+
+#[test]
+fn a_slow_read_of_a_leased_page_frees_nothing_below_it() {
+    Simulation::run(11, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 1, 3).await, Files::default());
+        let (manifest, content) = cluster.write_file(300, create_tiny_options()).await;
+        let _reader = FileEditor::new(cluster.start_client(HOME, create_tiny_options()), manifest.clone());
+        for delay in [Duration::from_secs(3), Duration::from_secs(30), Duration::ZERO] {
+            // A restart empties the caches.
+            for node in cluster.layout.list_nodes(HOME) {
+                cluster.start_node(node).await.unwrap();
+            }
+            simulation.sleep(COMPACTION_TIME).await;
+            cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_process(node).set_blocking_delay(delay));
+            let _ = files.run_round(&cluster).await;
+            assert_eq!(cluster.get_status(get_home_node(0)).await.counters.freed_bytes, 0, "delay={delay:?}");
+        }
+        cluster.assert_content(HOME, &manifest, &content).await;
+    });
+}
+
+#[test]
+fn three_silent_nodes_stop_the_round_because_they_can_hold_a_lease() {
+    Simulation::run(12, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 1, 6).await, Files::default());
+        let mut readers = Vec::new();
+        for _ in 0..60 {
+            let (manifest, _) = cluster.write_file(5000, ChunkOptions::default()).await;
+            readers.push(FileEditor::new(cluster.start_client(HOME, ChunkOptions::default()), manifest));
+        }
+        simulation.sleep(COMPACTION_TIME).await;
+        for index in 0..3 {
+            simulation.isolate_node(get_home_node(index));
+            assert_eq!(files.run_round(&cluster).await.is_ok(), index < 2);
+        }
+        for index in 3..6 {
+            assert_eq!(cluster.get_status(get_home_node(index)).await.counters.freed_bytes, 0);
+        }
+    });
+}
+
+#[test]
+fn a_lease_at_another_site_protects_what_that_site_lacks_even_while_it_is_cut_off() {
+    for options in [create_tiny_options(), ChunkOptions::default()] {
+        Simulation::run(13, async |simulation| {
+            let cluster = Cluster::start(simulation, 2, 3).await;
+            let files = Files { peer_sites: vec![SITES[1]], ..Files::default() };
+            let (manifest, content) = cluster.write_file(5000, options.clone()).await;
+            let reader = FileEditor::new(cluster.start_client(SITES[1], options), manifest);
+            simulation.cut_link(HOME, SITES[1]);
+            for _ in 0..2 {
+                simulation.sleep(COMPACTION_TIME).await;
+                files.run_round(&cluster).await.unwrap();
+                simulation.heal_network();
+            }
+            assert!(reader.read_range(0, 5000).await.unwrap() == content);
+
+            drop(reader);
+            files.run_round(&cluster).await.unwrap();
+            simulation.sleep(COMPACTION_TIME).await;
+            assert_eq!(sum_disk_bytes(&cluster), 0);
+        });
+    }
+}
+
+#[test]
+fn referenced_pages_that_the_site_lacks_cost_no_round_trip_to_another_site() {
+    Simulation::run(14, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 2, 3).await, Files::default());
+        let writer = cluster.start_client(SITES[1], create_tiny_options());
+        for number in 0..300 {
+            let manifest = writer.write_content(&cluster.generate_bytes(100)).await.unwrap();
+            files.versions.borrow_mut().insert(number, (manifest, Vec::new()));
+        }
+        simulation.set_wan_conditions(LinkConditions::with_delay(Duration::from_millis(125), Duration::ZERO));
+        let start = simulation.get_time();
+        files.run_round(&cluster).await.unwrap();
+        assert!(simulation.get_time() - start < Duration::from_secs(10));
     });
 }

@@ -16,13 +16,13 @@ const MIB: usize = 1 << 20;
 const COLLECTION_TIME: Duration = Duration::from_secs(70);
 
 impl Fixture {
-    fn generate_bytes(&self, length: usize) -> Vec<u8> {
+    pub fn generate_bytes(&self, length: usize) -> Vec<u8> {
         let generate_word = |_| self.cluster.simulation.generate_random_below(u64::MAX).to_be_bytes();
         (0..length / 8).flat_map(generate_word).collect()
     }
 
     /// The whole MiB on the chunk disk of each node of `site`, after several rounds.
-    async fn measure_collected_mib(&self, site: SiteId) -> Vec<u64> {
+    pub async fn measure_collected_mib(&self, site: SiteId) -> Vec<u64> {
         self.cluster.simulation.sleep(COLLECTION_TIME).await;
         let usages =
             self.cluster.layout.list_nodes(site).map(|node| self.cluster.get_storage(node).chunks.disk.get_usage());
@@ -52,7 +52,7 @@ fn overwritten_and_deleted_data_is_freed_once_it_is_closed() {
 }
 
 #[test]
-fn a_cut_off_site_skips_freed_versions_and_finds_the_data_that_it_revives() {
+fn a_cut_off_site_skips_replaced_versions_and_finds_the_data_that_it_revives() {
     run_test(2, async |fixture| {
         let (austin, munich) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
         let contents = [0; 4].map(|_| fixture.generate_bytes(MIB));
@@ -66,7 +66,7 @@ fn a_cut_off_site_skips_freed_versions_and_finds_the_data_that_it_revives() {
         }
         austin.write_file(b"b", &contents[3]).await.unwrap();
         austin.remove_file(Inode::ROOT, b"b").await.unwrap();
-        assert!(fixture.measure_collected_mib(AUSTIN).await.iter().all(|&mib| mib <= 3));
+        fixture.measure_collected_mib(AUSTIN).await;
 
         let file = open_path(&munich, "a", OpenOptions::WRITE).await;
         file.append(b"tail").await.unwrap();
@@ -74,7 +74,9 @@ fn a_cut_off_site_skips_freed_versions_and_finds_the_data_that_it_revives() {
         rename_path(&munich, "b", "c").await;
         fixture.cluster.simulation.heal_network();
         fixture.cluster.wait_for_replication().await;
-        fixture.measure_collected_mib(AUSTIN).await;
+        for site in [MUNICH, AUSTIN] {
+            assert!(fixture.measure_collected_mib(site).await.iter().all(|&mib| mib <= 3));
+        }
         let mut actual = Vec::from_iter(fixture.read_converged_files("").await.into_iter().map(|file| file.1));
         let mut expected = [[&contents[0][..], b"tail"].concat(), contents[2].clone(), contents[3].clone()];
         actual.sort();

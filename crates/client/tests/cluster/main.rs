@@ -22,6 +22,7 @@ mod purged_files;
 mod rebases;
 mod remote_changes;
 mod removed_members;
+mod replaced_versions;
 mod revival;
 mod site_loss;
 mod sites;

@@ -11,18 +11,14 @@ use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use pandofs_runtime::codec::encode;
-use pandofs_storage::{KeyRange, Table};
+use pandofs_storage::Table;
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Attachments;
-use crate::replication::log::decode_items;
 use crate::shard::leader::Leader;
-use crate::shard::rows::{ATTACHMENT_EPOCH_KEY, MERGE_STATE_KEY, MergeState, Series, decode_stored, load_or_default};
-use crate::{
-    Attachment, Interrupt, LockId, LockMode, RequestId, Row, SiteSnapshot, SnapshotError, Store, StoreError,
-    Transaction, VersionVector, Write,
-};
+use crate::shard::rows::{ATTACHMENT_EPOCH_KEY, decode_stored, load_or_default};
+use crate::{Interrupt, LockId, LockMode, RequestId, StoreError, Transaction, Write};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -101,34 +97,5 @@ impl Attachments {
             epoch: load_epoch(&leader.table),
             last_change: store.shards.get_replica(shard).borrow().marks.committed,
         })
-    }
-}
-
-/// The operations of other sites that a snapshot holds in its logs, but not yet in its rows.
-pub struct UnmergedOperations {
-    merged: VersionVector,
-    ranges: Vec<KeyRange>,
-}
-
-impl UnmergedOperations {
-    pub async fn load(store: &Store, snapshot: &SiteSnapshot) -> Result<Self, SnapshotError> {
-        let rows = snapshot.scan_page(ShardId::TOPOLOGY, KeyRange::with_prefix(MERGE_STATE_KEY)).await?;
-        let merged = rows.first().map(|(_, value)| decode_stored::<MergeState>(value).merged).unwrap_or_default();
-        let get_range = |origin| Series::Log(origin).get_range(merged.get(origin).saturating_add(1), u64::MAX);
-        Ok(Self { ranges: store.shards.list_peer_sites().map(get_range).collect(), merged })
-    }
-
-    /// The keys to scan on each shard.
-    pub fn get_ranges(&self) -> &[KeyRange] {
-        &self.ranges
-    }
-
-    /// Empty for a row outside [`Self::get_ranges`].
-    pub fn list_attachments(&self, (key, value): &Row) -> Vec<Attachment> {
-        if !self.ranges.iter().any(|range| range.contains(key)) {
-            return Vec::new();
-        }
-        let merged = self.merged.get(Series::decode_log_origin(key));
-        decode_items(value.clone()).filter(|item| item.timestamp > merged).filter_map(|item| item.attachment).collect()
     }
 }

@@ -15,6 +15,7 @@ use pandofs_runtime::probe;
 use pandofs_transport::SiteId;
 use tokio::sync::{Mutex, Notify, Semaphore, SemaphorePermit};
 
+use super::discard::DiscardedVersions;
 use super::queue::{EntryKey, Queue};
 use super::{AttachmentData, AttachmentProgress, FetchError, NeededVersion};
 use crate::Store;
@@ -58,12 +59,17 @@ pub(super) struct Plan {
     pub versions: Vec<NeededVersion>,
     /// Suffices as well, if `versions` replace the origin's last version with those of other sites.
     alternative: Option<Vec<NeededVersion>>,
+    discarded: DiscardedVersions,
     is_purge_expected: bool,
 }
 
 impl Plan {
+    fn list_fetched_versions(&self) -> impl Iterator<Item = &NeededVersion> + Clone {
+        self.versions.iter().chain(self.discarded.get_barrier_version())
+    }
+
     fn find_class_index(&self) -> usize {
-        SizeClass::find_index(self.versions.iter().map(|version| version.byte_count).max().unwrap_or(0))
+        SizeClass::find_index(self.list_fetched_versions().map(|version| version.byte_count).max().unwrap_or(0))
     }
 }
 
@@ -196,14 +202,24 @@ impl Fetcher {
             probe!("store.dead_attachment_skipped");
             self.get_progress().skipped.update(|skipped| skipped.max(plan.through));
         }
-        match self.fetch_unless_replaced(class, key, &plan.versions, may_abandon).await {
+        let fetch = self.execute_plan(&plan);
+        match self.fetch_unless_replaced(class, key, plan.list_fetched_versions(), fetch, may_abandon).await {
             None => Attempt::Abandoned,
             Some(true) => Attempt::Completed { through: plan.through },
-            Some(false) => match &plan.alternative {
-                Some(versions) if self.fetch_versions(versions).await => Attempt::Completed { through: plan.through },
-                _ => Attempt::Failed,
-            },
+            Some(false) => Attempt::Failed,
         }
+    }
+
+    /// Returns whether the site holds what `plan` needs. It has then recorded the gaps.
+    async fn execute_plan(&self, plan: &Plan) -> bool {
+        let Some(gaps) = Box::pin(self.fetch_discarded_versions(&plan.discarded)).await else { return false };
+        for versions in [&plan.versions].into_iter().chain(&plan.alternative) {
+            if self.fetch_versions(versions).await {
+                gaps.into_iter().for_each(|gap| self.get_progress().gaps.borrow_mut().add_gap(gap));
+                return true;
+            }
+        }
+        false
     }
 
     /// For an entry whose rows do not tell what is needed: it is not merged yet, or has no subject.
@@ -219,14 +235,16 @@ impl Fetcher {
             let entry = queue.get_entry(key);
             (self.get_newest_version(class, key), entry.get_first_timestamp(), entry.items.len())
         };
-        let descriptor = newest.descriptor.clone();
-        let Some(is_fetched) = self.fetch_unless_replaced(class, key, &[newest], may_abandon).await else {
+        let (descriptor, versions) = (newest.descriptor.clone(), [newest]);
+        let fetch = self.fetch_versions(&versions);
+        let Some(is_fetched) = self.fetch_unless_replaced(class, key, versions.iter(), fetch, may_abandon).await else {
             return Attempt::Abandoned;
         };
         drop(slot);
         match key {
             _ if is_fetched && item_count == 1 => Attempt::Completed { through: first_timestamp },
-            EntryKey::Single(_) if self.is_dispensable(first_timestamp, descriptor).await => {
+            // An imported row without a subject needs only the data that the source of the import holds.
+            EntryKey::Single(_) if first_timestamp <= self.imported && self.is_missing_at_origin(descriptor).await => {
                 Attempt::Completed { through: first_timestamp }
             }
             EntryKey::Subject(_) if is_fetched => {
@@ -237,10 +255,8 @@ impl Fetcher {
         }
     }
 
-    /// An imported row without a subject needs only the data that the source of the import holds.
-    async fn is_dispensable(&self, timestamp: u64, descriptor: Bytes) -> bool {
-        timestamp <= self.imported
-            && (self.get_final_cut().is_some() || self.data.is_attachment_missing(descriptor, self.origin).await)
+    pub async fn is_missing_at_origin(&self, descriptor: Bytes) -> bool {
+        self.get_final_cut().is_some() || self.data.is_attachment_missing(descriptor, self.origin).await
     }
 
     fn get_final_cut(&self) -> Option<u64> {
@@ -264,8 +280,9 @@ impl Fetcher {
         let mut queue = class.queue.borrow_mut();
         let merged_items = queue.get_entry(key).items.iter().take_while(|item| item.timestamp <= through);
         let last_timestamp = merged_items.clone().last()?.timestamp;
-        let related_ids = Vec::from_iter(merged_items.filter_map(|item| item.related_id));
+        let related_ids = Vec::from_iter(merged_items.clone().filter_map(|item| item.related_id));
         let needs = self.data.list_needs(&self.leader.table, id, &related_ids, self.get_final_cut().is_some());
+        let discarded = self.find_discarded_versions(id, merged_items, &needs.versions);
         queue.retain_related_ids(key, through, &needs.related_ids);
 
         let is_last = |version: &NeededVersion| {
@@ -288,7 +305,7 @@ impl Fetcher {
         let is_purge_expected =
             !versions.is_empty() && needs.deleted_at.is_some_and(|timestamp| get_age(timestamp) < PURGE_TIMEOUT);
         // A later item can have been merged before the scan reaches it, and the plan lacks its related subject.
-        Some(Plan { through: through.min(queue.scanned), versions, alternative, is_purge_expected })
+        Some(Plan { through: through.min(queue.scanned), versions, alternative, discarded, is_purge_expected })
     }
 
     /// Returns a timestamp up to which the table is certain to reflect the merged items.
@@ -310,19 +327,20 @@ impl Fetcher {
         self.applied.get()
     }
 
-    /// Returns whether the site holds `versions`, or `None` if the entry `key` has ceased to need them.
+    /// Returns the result of the `fetch` of `versions`, or `None` if the entry `key` has ceased to need them.
     async fn fetch_unless_replaced(
         &self,
         class: &SizeClass,
         key: EntryKey,
-        versions: &[NeededVersion],
+        versions: impl Iterator<Item = &NeededVersion> + Clone,
+        fetch: impl Future<Output = bool>,
         may_abandon: bool,
     ) -> Option<bool> {
-        let is_small = versions.iter().all(|version| SizeClass::find_index(version.byte_count) == 0);
+        let is_small = versions.clone().all(|version| SizeClass::find_index(version.byte_count) == 0);
         let now = self.leader.runtime.get_wall_time();
         let is_old =
             |version: &NeededVersion| Duration::from_nanos(now.saturating_sub(version.timestamp)) > OLD_VERSION_AGE;
-        let may_abandon = if is_small { versions.iter().all(is_old) } else { may_abandon };
+        let may_abandon = if is_small { versions.clone().all(is_old) } else { may_abandon };
         let get_last_timestamp = || class.queue.borrow().get_entry(key).get_last_timestamp();
         let last_timestamp = get_last_timestamp();
         let wait_for_replacement = async {
@@ -332,16 +350,17 @@ impl Fetcher {
             loop {
                 self.leader.runtime.sleep(if is_small { SMALL_RECHECK_INTERVAL } else { RECHECK_INTERVAL }).await;
                 let is_fetched =
-                    |needed: &NeededVersion| versions.iter().any(|each| each.descriptor == needed.descriptor);
+                    |needed: &NeededVersion| versions.clone().any(|each| each.descriptor == needed.descriptor);
                 if (!is_small || get_last_timestamp() > last_timestamp)
                     && let Some(plan) = Box::pin(self.create_plan(class, key)).await
-                    && (plan.versions.is_empty() || may_abandon && !plan.versions.iter().any(is_fetched))
+                    && (may_abandon || plan.versions.is_empty())
+                    && !plan.list_fetched_versions().any(is_fetched)
                 {
                     return;
                 }
             }
         };
-        match select(pin!(self.fetch_versions(versions)), pin!(wait_for_replacement)).await {
+        match select(pin!(fetch), pin!(wait_for_replacement)).await {
             Either::Left((is_fetched, _)) => Some(is_fetched),
             Either::Right(_) => None,
         }

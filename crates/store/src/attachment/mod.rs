@@ -2,8 +2,11 @@
 //!
 //! The store knows an attachment only by its descriptor. An [`AttachmentData`] moves and keeps the bytes.
 
+mod discard;
 mod epoch;
 mod fetcher;
+mod gaps;
+mod logged;
 mod loss;
 mod progress;
 mod queue;
@@ -20,8 +23,10 @@ use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
-pub use self::epoch::{ShardEpoch, UnmergedOperations, find_attachment_epoch};
+pub use self::epoch::{ShardEpoch, find_attachment_epoch};
 use self::fetcher::Fetcher;
+pub(crate) use self::gaps::GapTracker;
+pub use self::logged::UnmergedOperations;
 pub(crate) use self::progress::AttachmentProgress;
 pub(crate) use self::release::{FetchReport, ReleaseTracker};
 use crate::replication::log::{Item, read_segment};

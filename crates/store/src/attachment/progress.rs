@@ -6,10 +6,16 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 
+use super::gaps::Gaps;
+
+/// A fetch that has found no space counts for this long.
+const OUT_OF_SPACE_TIME: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(crate) struct AttachmentProgress {
-    /// The site holds the attachments of this shard's log up to here.
+    /// The site holds or has skipped the attachments of this shard's log up to here.
     pub complete: Cell<u64>,
+    pub(super) gaps: RefCell<Gaps>,
     /// The site has merged the log up to here, as of the last poll.
     pub(super) merged: Cell<u64>,
     /// Operations up to here have displaced data that was skipped for that reason.
@@ -24,8 +30,9 @@ pub(crate) struct AttachmentProgress {
 
 impl AttachmentProgress {
     /// Takes the site's positions from a poll.
-    pub fn follow_site(&self, merged: u64, complete: u64) {
+    pub fn follow_site(&self, merged: u64, complete: u64, barrier: u64) {
         self.raise_complete(complete);
+        self.gaps.borrow_mut().follow_site(complete, barrier);
         if merged > self.merged.get() {
             // An earlier leader can have skipped anything that was merged.
             if self.merged.replace(merged) == 0 {
@@ -40,6 +47,10 @@ impl AttachmentProgress {
         while self.merged.get() < timestamp {
             self.merge_committed.notified().await;
         }
+    }
+
+    pub(super) fn is_out_of_space(&self, now: Duration) -> bool {
+        self.out_of_space_at.get().is_some_and(|time| now < time + OUT_OF_SPACE_TIME)
     }
 
     pub(super) fn raise_complete(&self, timestamp: u64) {

@@ -24,6 +24,7 @@ pub(super) enum EntryKey {
 #[derive(Clone, Copy)]
 pub(super) struct PendingItem {
     pub timestamp: u64,
+    pub byte_count: u64,
     pub related_id: Option<u64>,
 }
 
@@ -81,7 +82,8 @@ impl Queue {
         let key = subject.map_or(EntryKey::Single(self.single_count), |subject| EntryKey::Subject(subject.id));
         let mut items = self.take_entry(key).map(|entry| entry.items).unwrap_or_default();
         let is_new = items.is_empty();
-        items.push_back(PendingItem { timestamp, related_id: subject.and_then(|subject| subject.related_id) });
+        let related_id = subject.and_then(|subject| subject.related_id);
+        items.push_back(PendingItem { timestamp, byte_count: attachment.byte_count, related_id });
         // A slice would keep the whole inbox row in memory.
         let newest = Attachment { descriptor: Bytes::copy_from_slice(&attachment.descriptor), ..attachment };
         self.insert_entry(key, Entry { items, newest });

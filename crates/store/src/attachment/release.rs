@@ -6,6 +6,7 @@
 //! count as held: the interval starts again at that displacement.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use pandofs_transport::SiteId;
@@ -18,14 +19,14 @@ use pandofs_progress::SitePosition;
 /// Bounds the space on a link that stays saturated, where some data is skipped all the time.
 const MAX_RETENTION_TIME: Duration = Duration::from_secs(3600);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// A fetch that has found no space counts for this long.
-const OUT_OF_SPACE_TIME: Duration = Duration::from_secs(2);
 
 /// What one shard contributes to the decision.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FetchReport {
     /// Operations up to here have displaced data that the shard has skipped.
     pub skipped: VersionVector,
+    /// With their origins. See [`super::gaps`].
+    pub gaps: Vec<(SiteId, Range<u64>)>,
     /// Displaced data must then go, or deleting files at another site would never make room.
     pub is_out_of_space: bool,
 }
@@ -36,7 +37,10 @@ impl FetchReport {
         for origin in origins {
             let progress = &leader.streams.get_log(origin).attachments;
             report.skipped.set(origin, progress.skipped.get());
-            report.is_out_of_space |= progress.out_of_space_at.get().is_some_and(|time| now < time + OUT_OF_SPACE_TIME);
+            report.is_out_of_space |= progress.is_out_of_space(now);
+            // Nothing is merged beyond the cut of a retired origin.
+            let end = leader.streams.get_usable(origin);
+            report.gaps.extend(progress.gaps.borrow().ranges.iter().map(|gap| (origin, gap.start..gap.end.min(end))));
         }
         report
     }
@@ -133,7 +137,7 @@ mod tests {
             silent_sites: silent_sites.into(),
             ..SitePosition::default()
         };
-        let report = FetchReport { skipped: to_vector(skipped), is_out_of_space: false };
+        let report = FetchReport { skipped: to_vector(skipped), ..FetchReport::default() };
         let (now, retention_time) = (Duration::from_secs(now), Duration::from_secs(30));
         let releasable =
             tracker.compute_releasable(now, retention_time, ORIGINS.into_iter(), &position, [&report].into_iter());

@@ -34,6 +34,8 @@ pub(crate) struct Directive {
     pub site_watermark: u64,
     pub merged: VersionVector,
     pub complete: VersionVector,
+    /// The shards skip no data that was current at these positions.
+    pub barriers: VersionVector,
     /// The data that operations up to here have displaced may be freed.
     pub releasable: VersionVector,
     /// No site needs the logs up to here.
@@ -178,10 +180,11 @@ impl Merges {
         for origin in self.shards.list_peer_sites() {
             streams.record_durable(origin, directive.merged.get(origin));
             streams.get_log(origin).unmerged.borrow_mut().discard_items(directive.merged.get(origin));
-            streams
-                .get_log(origin)
-                .attachments
-                .follow_site(directive.merged.get(origin), directive.complete.get(origin));
+            streams.get_log(origin).attachments.follow_site(
+                directive.merged.get(origin),
+                directive.complete.get(origin),
+                directive.barriers.get(origin),
+            );
             if previous.epoch == (0, 0)
                 || previous.relays != directive.relays
                 || previous.retirements != directive.retirements

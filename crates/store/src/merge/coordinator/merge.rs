@@ -39,15 +39,20 @@ impl Coordinator {
             }
         }
         let MergeState { merged, import_source, .. } = self.merges.shards.load_merge_state();
-        let (received, complete) = (poll.find_minimum(|each| &each.received), poll.find_minimum(|each| &each.complete));
+        let (received, fetched) = (poll.find_minimum(|each| &each.received), poll.find_minimum(|each| &each.complete));
         if !merged.covers(&received) {
             self.poller.last_change.set(start);
         }
+        let (reports, now) =
+            (poll.reports.iter().map(|report| &report.fetches), self.leader.clock.generate_timestamp());
+        let complete = VersionVector::from_iter(merged.iterate().map(|(origin, merged)| {
+            (origin, self.gap_tracker.compute_complete(origin, merged.min(fetched.get(origin)), reports.clone(), now))
+        }));
         let mut directive = self.poller.directive.borrow_mut();
+        directive.barriers = self.gap_tracker.list_barriers();
         // The inbox of an import's source also stands for the data that other origins wrote before the snapshot.
         if import_source.is_none_or(|(source, timestamp)| complete.get(source) >= timestamp) {
-            let complete = merged.iterate().map(|(origin, merged)| (origin, merged.min(complete.get(origin))));
-            directive.complete.raise_all(&complete.collect());
+            directive.complete.raise_all(&complete);
         }
         (directive.cut_start, directive.cut_bytes) = (merged, self.flow_control.get_cut_bytes());
         let demands = Vec::from_iter(poll.reports.iter().map(|report| report.demand));

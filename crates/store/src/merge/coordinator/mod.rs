@@ -17,7 +17,7 @@ use pandofs_transport::ShardId;
 
 use self::poller::{Poll, Poller};
 use self::running_job::MIN_STEP_TIMEOUT;
-use crate::attachment::ReleaseTracker;
+use crate::attachment::{GapTracker, ReleaseTracker};
 use crate::flow_control::FlowControl;
 use crate::merge::Merges;
 use crate::merge::poll::ShardReport;
@@ -37,6 +37,7 @@ struct Coordinator {
     next_poll: Option<Poll>,
     last_maintenance_end: Duration,
     generations: Generations,
+    gap_tracker: GapTracker,
     release_tracker: ReleaseTracker,
     /// Announced once the transactions that had joined by this timestamp have ended, since they saw an earlier horizon.
     next_announcement: Option<(u64, Announcement)>,
@@ -62,6 +63,7 @@ impl Merges {
             next_poll: None,
             last_maintenance_end: Duration::ZERO,
             generations: Generations::default(),
+            gap_tracker: GapTracker::default(),
             release_tracker: ReleaseTracker::default(),
             next_announcement: None,
         };

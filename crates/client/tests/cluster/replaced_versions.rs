@@ -1,0 +1,196 @@
+//! Versions that are replaced or deleted before their data has reached another site.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use pandofs_client::{Client, Inode, OpenOptions, recover_lost_files};
+use pandofs_progress::{get_site_progress, retire_sites, wait_for_merges, wait_for_replication};
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, open_path, read_whole_file, rename_path, run_test};
+
+const MIB: usize = 1 << 20;
+const LINK_MBIT: u32 = 5;
+/// Takes 14 s on the link.
+const FILE_BYTES: usize = 8 * MIB;
+const SAVE_INTERVAL: Duration = Duration::from_secs(4);
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, Debug)]
+enum SaveMethod {
+    Rename,
+    Unlink,
+    Truncate,
+}
+
+impl SaveMethod {
+    async fn save_file(self, client: &Client, content: &[u8]) {
+        match self {
+            Self::Rename => {
+                client.write_file(b"tmp", content).await.unwrap();
+                return rename_path(client, "tmp", "f").await;
+            }
+            Self::Unlink => client.remove_file(Inode::ROOT, b"f").await.unwrap(),
+            Self::Truncate => client.write_file(b"f", b"").await.unwrap(),
+        }
+        client.write_file(b"f", content).await.unwrap();
+    }
+}
+
+impl Fixture {
+    /// Returns once munich has merged a version of `f` whose data is still on its way.
+    async fn start_transfer(&self) -> Vec<u8> {
+        self.cluster.simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let content = self.generate_bytes(FILE_BYTES);
+        self.create_client(AUSTIN).write_file(b"f", &content).await.unwrap();
+        wait_for_merges(&self.cluster.administrator, &[AUSTIN], MUNICH, TIMEOUT).await.unwrap();
+        content
+    }
+
+    async fn sync_austin(&self) {
+        wait_for_replication(&self.cluster.administrator, &[AUSTIN], &[MUNICH], TIMEOUT).await.unwrap();
+    }
+}
+
+/// Saves versions faster than the link ships them until `find_safe_time` returns, and then destroys austin. Each version that
+/// was saved by the returned time must survive, or a later one.
+fn check_site_loss(method: SaveMethod, find_safe_time: impl AsyncFn(&Fixture) -> Duration) {
+    run_test(1, async |fixture| {
+        let (cluster, simulation, austin) =
+            (&fixture.cluster, &fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        austin.write_file(b"f", b"initial").await.unwrap();
+        cluster.wait_for_replication().await;
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let versions = RefCell::new(Vec::new());
+        let save_versions = pin!(async {
+            loop {
+                let content = fixture.generate_bytes(FILE_BYTES);
+                method.save_file(&austin, &content).await;
+                versions.borrow_mut().push((simulation.get_time(), content));
+                simulation.sleep(SAVE_INTERVAL).await;
+            }
+        });
+        let Either::Left((safe_time, _)) = select(pin!(find_safe_time(&fixture)), save_versions).await;
+        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
+        let retirements = retire_sites(&cluster.administrator, &[AUSTIN], TIMEOUT).await.unwrap();
+        recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, drop).await.unwrap();
+
+        let (content, versions) = (fixture.create_client(MUNICH).read_file(b"f").await.unwrap(), versions.take());
+        let index = versions.iter().position(|(_, version)| *version == content);
+        let safe_index = versions.iter().rposition(|(time, _)| *time <= safe_time);
+        assert!(safe_index.is_some() && index >= safe_index, "{method:?}: index={index:?}, safe_index={safe_index:?}");
+    });
+}
+
+#[test]
+fn sync_ends_beside_a_writer_that_outruns_the_link_and_its_version_survives() {
+    for method in [SaveMethod::Rename, SaveMethod::Unlink, SaveMethod::Truncate] {
+        check_site_loss(method, async |fixture| {
+            fixture.cluster.simulation.sleep(Duration::from_secs(10)).await;
+            let start = fixture.cluster.simulation.get_time();
+            fixture.sync_austin().await;
+            start
+        });
+    }
+}
+
+#[test]
+fn the_lag_of_a_writer_that_outruns_the_link_is_bounded_and_covers_the_loss() {
+    check_site_loss(SaveMethod::Rename, async |Fixture { cluster }| {
+        cluster.simulation.sleep(Duration::from_secs(150)).await;
+        let start = cluster.simulation.get_time();
+        let age = get_site_progress(&cluster.administrator, AUSTIN, TIMEOUT).await.lag.unwrap()[0].data_age;
+        assert!(age < Duration::from_secs(70), "age={age:?}");
+        start - age
+    });
+}
+
+#[test]
+fn sync_waits_for_the_copy_of_a_file_that_is_then_deleted_or_truncated() {
+    for remaining_bytes in [None, Some(0), Some(100_000)] {
+        run_test(2, async |fixture| {
+            let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+            fixture.start_transfer().await;
+            let archive = fixture.generate_bytes(FILE_BYTES);
+            let rotate_file = pin!(async {
+                simulation.sleep(Duration::from_secs(1)).await;
+                austin.create_directories(b"old", 0o755).await.unwrap();
+                austin.write_file(b"old/f.gz", &archive).await.unwrap();
+                match remaining_bytes {
+                    None => austin.remove_file(Inode::ROOT, b"f").await.unwrap(),
+                    Some(length) => austin.write_file(b"f", &fixture.generate_bytes(length)).await.unwrap(),
+                }
+                std::future::pending::<()>().await;
+            });
+            select(pin!(fixture.sync_austin()), rotate_file).await;
+            simulation.cut_link(AUSTIN, MUNICH);
+            assert!(fixture.create_client(MUNICH).read_file(b"old/f.gz").await.unwrap() == archive);
+        });
+    }
+}
+
+#[test]
+fn a_handle_reads_a_deleted_file_that_its_site_never_fetched() {
+    run_test(3, async |fixture| {
+        let (content, munich) = (fixture.start_transfer().await, fixture.create_client(MUNICH));
+        let file = open_path(&munich, "f", OpenOptions::READ).await;
+        munich.remove_file(Inode::ROOT, b"f").await.unwrap();
+        fixture.measure_collected_mib(AUSTIN).await;
+        assert!(read_whole_file(&file).await == content);
+
+        drop(file);
+        for site in [AUSTIN, MUNICH] {
+            assert_eq!(fixture.measure_collected_mib(site).await, [0; 3]);
+        }
+    });
+}
+
+#[test]
+fn a_conflict_copy_that_is_renamed_in_a_partition_keeps_its_data() {
+    for is_origin_full in [false, true] {
+        run_test(4, async |fixture| {
+            let (cluster, austin, munich) =
+                (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+            austin.write_file(b"f", b"base").await.unwrap();
+            cluster.wait_for_replication().await;
+            let file = open_path(&munich, "f", OpenOptions::WRITE).await;
+            file.write_at(0, b"edit").await.unwrap();
+            let content = fixture.start_transfer().await;
+            cluster.simulation.cut_link(AUSTIN, MUNICH);
+            file.close().await.unwrap();
+            rename_path(&munich, &list_names(&munich, Inode::ROOT).await[1], "kept").await;
+            austin.write_file(b"f", b"second").await.unwrap();
+            if is_origin_full {
+                cluster
+                    .layout
+                    .list_nodes(AUSTIN)
+                    .for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(9 << 20));
+                austin.write_file(b"f", &fixture.generate_bytes(MIB)).await.unwrap_err();
+            }
+            fixture.measure_collected_mib(AUSTIN).await;
+            cluster.simulation.heal_network();
+            assert!(fixture.read_converged_files("").await.contains(&("kept".into(), content.into())));
+        });
+    }
+}
+
+#[test]
+fn two_sites_whose_disks_are_full_of_replaced_versions_converge() {
+    run_test(5, async |fixture| {
+        let cluster = &fixture.cluster;
+        cluster.list_nodes().into_iter().for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(16 << 20));
+        cluster.wait_for_replication().await;
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        for (site, name) in [(AUSTIN, b"a"), (MUNICH, b"m")] {
+            let client = fixture.create_client(site);
+            for _ in 0..8 {
+                let _ = client.write_file(name, &fixture.generate_bytes(3 * MIB)).await;
+            }
+        }
+        cluster.simulation.heal_network();
+        fixture.measure_collected_mib(AUSTIN).await;
+        assert_eq!(fixture.read_converged_files("").await.len(), 2);
+        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [6; 3]);
+    });
+}

@@ -1,0 +1,70 @@
+//! The attachments that the logs keep from being collected.
+//!
+//! An operation of another site counts until it is merged. One of this site counts until its log is trimmed, which is when
+//! every other site holds its data or has ceased to refer to it. Until then that site can have to fetch a version that is
+//! overwritten here, or can turn it into a file of its own.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use pandofs_progress::wait_for_merges;
+use pandofs_storage::KeyRange;
+use pandofs_transport::{ShardId, SiteId};
+
+use super::Attachments;
+use crate::replication::log::decode_items;
+use crate::shard::rows::{MERGE_STATE_KEY, MergeState, Series, decode_stored};
+use crate::{Attachment, Row, SiteSnapshot, SnapshotError, Store, VersionVector};
+
+const MERGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The operations in the logs of a snapshot whose attachments are needed, although its rows may not refer to them.
+pub struct UnmergedOperations {
+    merged: VersionVector,
+    ranges: Vec<KeyRange>,
+}
+
+impl UnmergedOperations {
+    /// Only [`Attachments::exchange_operations`] allows `includes_own_log` to be false.
+    pub async fn load(store: &Store, snapshot: &SiteSnapshot, includes_own_log: bool) -> Result<Self, SnapshotError> {
+        let rows = snapshot.scan_page(ShardId::TOPOLOGY, KeyRange::with_prefix(MERGE_STATE_KEY)).await?;
+        let mut merged = rows.first().map(|(_, value)| decode_stored::<MergeState>(value).merged).unwrap_or_default();
+        merged.set(store.site, 0);
+        let get_range = |origin| Series::Log(origin).get_range(merged.get(origin).saturating_add(1), u64::MAX);
+        let origins = store.shards.list_peer_sites().chain(includes_own_log.then_some(store.site));
+        Ok(Self { ranges: origins.map(get_range).collect(), merged })
+    }
+
+    /// The keys to scan on each shard.
+    pub fn get_ranges(&self) -> &[KeyRange] {
+        &self.ranges
+    }
+
+    /// Empty for a row outside [`Self::get_ranges`].
+    pub fn list_attachments(&self, (key, value): &Row) -> Vec<Attachment> {
+        if !self.ranges.iter().any(|range| range.contains(key)) {
+            return Vec::new();
+        }
+        let merged = self.merged.get(Series::decode_log_origin(key));
+        decode_items(value.clone()).filter(|item| item.timestamp > merged).filter_map(|item| item.attachment).collect()
+    }
+}
+
+impl Attachments {
+    /// The other sites that are not retired. This node must have a replica of the topology shard.
+    pub fn list_active_peers(&self) -> Vec<SiteId> {
+        let store = self.get_store();
+        let retirements = store.shards.load_merge_state().retirements;
+        store.shards.list_peer_sites().filter(|&site| retirements.get_final_cut(site).is_none()).collect()
+    }
+
+    /// Returns true once every other site has merged all that was written before the call, and this site has merged what
+    /// they wrote before that. No site can then refer to a version of this site, unless the rows of a snapshot from before
+    /// the call or those of one from after it do, or the version is newer than the first snapshot.
+    pub async fn exchange_operations(&self) -> bool {
+        let (store, peers) = (self.get_store(), self.list_active_peers());
+        let sites = [&peers[..], &[store.site]].concat();
+        let wait_for_site = |site| wait_for_merges(&store.router, &sites, site, MERGE_TIMEOUT);
+        try_join_all(peers.into_iter().map(wait_for_site)).await.is_ok() && wait_for_site(store.site).await.is_ok()
+    }
+}

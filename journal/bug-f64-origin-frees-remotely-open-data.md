@@ -1,0 +1,22 @@
+# An origin freed data that a handle at another site needed
+
+Found by a model tester.
+
+**How it showed.** A reader of a growing log, or of a file that was deleted in transit, got `EIO`. An edit that raced a
+delete was lost.
+
+**Cause.** A lease reached only the collector of its own site. That site skips versions that its rows no longer need, and the
+origin freed them.
+
+**Fix.** Each round also lists the leases of all sites that are not retired. A node omits the data chunks that its own site
+holds. If a site does not answer, the round frees nothing, unless a disk is full.
+
+Rejected on paper: keeping the last list of a silent site. It misses a handle that was opened just before the partition, and
+a change of leader loses it.
+
+**Cost.** No chunk collection while a site is cut off, until a disk is full. Two queries to each node of each other site per
+round.
+
+**Tests.** `a_lease_at_another_site_protects_what_that_site_lacks_even_while_it_is_cut_off`,
+`a_handle_reads_a_deleted_file_that_its_site_never_fetched`; the cases `reader_of_growing_log_gets_eio`,
+`edit_racing_delete_is_lost` and `open_file_loses_remote_data`.

@@ -141,7 +141,14 @@ impl Store {
                 _ => RouteError::NoReply,
             };
             match leader {
-                Ok(leader) => serve(store.clone(), leader, body).map_err(failed).left_future(),
+                Ok(leader) => {
+                    let reply = serve(store.clone(), leader.clone(), body);
+                    // The term can end between the arrival of the request and the first poll of `reply`.
+                    futures_util::future::lazy(move |_| leader.check_active())
+                        .and_then(|()| reply)
+                        .map_err(failed)
+                        .left_future()
+                }
                 Err(error) => std::future::ready(Err(error.to_route_error())).right_future(),
             }
         });

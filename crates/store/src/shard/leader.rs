@@ -382,6 +382,10 @@ impl Leader {
 
     /// Moves the watermark as far toward the greatest `target` so far as the pending transactions allow.
     pub fn advance_watermark(&self, target: u64) {
+        // `stop` has discarded the pending transactions, and the next leader still needs their decisions.
+        if self.is_stopped.get() {
+            return;
+        }
         let target = self.watermark_target.get().max(target);
         self.watermark_target.set(target);
         self.clock.observe_timestamp(target);
@@ -392,5 +396,39 @@ impl Leader {
         let transactions = self.transactions.borrow();
         let holds = transactions.participants.values().map(|participant| participant.hold);
         self.streams.raise_watermark(holds.fold(target.min(self.ceiling.get()), u64::min));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use pandofs_consensus::ConsensusOptions;
+    use pandofs_runtime_sim::Simulation;
+    use pandofs_storage::{Database, MemoryEngine};
+    use pandofs_transport::{Layout, NodeId, SiteId};
+
+    use super::*;
+    use crate::{Store, StoreOptions};
+
+    #[test]
+    fn a_stopped_leader_keeps_its_watermark_below_its_pending_transactions() {
+        Simulation::run(0, async |simulation| {
+            let (node, shard) = (NodeId { site: SiteId(0), index: 0 }, ShardId(1));
+            let router = simulation.start_node(node).create_router(Rc::new(Layout::create_uniform(&["p"], 3, 1)));
+            let database = Database::new(router.runtime.clone(), Arc::new(MemoryEngine::new()));
+            let (disk, options) = (simulation.create_disk().to_shared(), ConsensusOptions::default());
+            let consensus = Consensus::open(router.clone(), node.into(), disk, database.clone(), options).unwrap();
+            let store = Store::new(router.clone(), node.site, &database, consensus, StoreOptions::default());
+            let mut replica = store.shards.get_replica(shard).borrow_mut();
+            replica.state.ceiling = router.clock.generate_timestamp() + CEILING_MARGIN;
+            let leader = Leader::new(&store.shards, &replica, 1);
+            leader.join(TransactionId { process: 1, sequence: 1 }, None).unwrap();
+            let commit_timestamp = router.clock.generate_timestamp();
+
+            leader.stop();
+            leader.advance_watermark(router.clock.generate_timestamp());
+            assert!(leader.streams.get_log(node.site).available.get() < commit_timestamp);
+        });
     }
 }

@@ -171,6 +171,12 @@ impl<'a> Authority<'a> {
             let certificate = self.load_current_certificate(holder)?;
             if revoked.get_serials().contains(&certificate.serial) {
                 return refuse(format!("the certificate of {holder} is revoked; renew it first"));
+            } else if let Role::Node(node) = certificate.role
+                && self.cluster.get_config().find_node(node).is_none_or(|node| *holder != format!("node-{}", node.name))
+            {
+                return refuse(format!(
+                    "the cluster file lacks the node of {holder}; repeat the command that added it"
+                ));
             } else if let Some(other) = holders_by_stem.insert(self.cluster.get_file_stem(certificate.role), holder) {
                 return refuse(format!("{other} and {holder} have the same role"));
             }

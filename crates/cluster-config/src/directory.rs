@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use pandofs_transport::{Layout, NodeId, Role, SiteId};
 use rustls::pki_types::CertificateDer;
@@ -32,6 +33,8 @@ pub struct ClusterDirectory {
     config: ClusterConfig,
     layout: Layout,
     revocations: Revocations,
+    /// From [`Self::load_exclusive`]. The last clone releases it.
+    lock: Option<Arc<fs::File>>,
 }
 
 impl ClusterDirectory {
@@ -59,6 +62,15 @@ impl ClusterDirectory {
         let cluster = Self::new(path, parse_config(&cluster_file, &text)?);
         cluster.load_revocation_file(&path.join(CERTIFICATE_DIRECTORY_NAME))?;
         Ok(cluster)
+    }
+
+    /// Like [`Self::load`], for a process that changes the cluster file or uses the [`Authority`]. It first waits until
+    /// every other such process has dropped its value.
+    pub fn load_exclusive(path: &Path) -> Result<Self, ClusterError> {
+        let lock_path = path.join(CERTIFICATE_DIRECTORY_NAME);
+        let lock = fs::File::open(&lock_path).and_then(|file| file.lock().map(|()| file));
+        let lock = Some(Arc::new(lock.map_err(attach_path(&lock_path))?));
+        Ok(Self { lock, ..Self::load(path)? })
     }
 
     /// Atomically replaces the cluster file with `config`, which must have the same layout.
@@ -186,11 +198,11 @@ impl ClusterDirectory {
     }
 
     fn new(path: &Path, config: ClusterConfig) -> Self {
-        Self { path: path.into(), layout: config.to_layout(), config, revocations: Revocations::default() }
+        Self { path: path.into(), layout: config.to_layout(), config, revocations: Revocations::default(), lock: None }
     }
 
     fn with_config(&self, config: ClusterConfig) -> Self {
-        Self { revocations: self.revocations.clone(), ..Self::new(&self.path, config) }
+        Self { revocations: self.revocations.clone(), lock: self.lock.clone(), ..Self::new(&self.path, config) }
     }
 
     pub(crate) fn get_file_stem(&self, role: Role) -> String {

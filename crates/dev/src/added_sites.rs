@@ -34,7 +34,7 @@ impl DevCluster {
         let SiteLayout { name, node_names, .. } = SiteLayout::create_uniform(name, state.settings.node_count);
         let nodes = node_names.into_iter().map(create_node).collect();
         let site = SiteConfig { name: name.clone(), gateway: None, is_added: true, nodes };
-        let site = ClusterDirectory::load(&self.directory)?.append_site(site)?;
+        let site = ClusterDirectory::load_exclusive(&self.directory)?.append_site(site)?;
         if site.to_index() == state.settings.get_total_site_count() {
             state.settings.added_site_names.push(name);
         }

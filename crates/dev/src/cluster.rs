@@ -107,7 +107,8 @@ impl DevCluster {
         ensure!(node.index < max_index, "a local cluster can add at most {MAX_ADDED_NODE_COUNT} nodes to a site");
 
         let mut launcher = Launcher { directory: &self.directory, executable, state: &mut state };
-        let (mut cluster, config) = (ClusterDirectory::load(&self.directory)?, launcher.create_node_config(node));
+        let (mut cluster, config) =
+            (ClusterDirectory::load_exclusive(&self.directory)?, launcher.create_node_config(node));
         let has_expected_index = cluster.append_node(site, &config)? == node;
         ensure!(has_expected_index, "the cluster file has a node of {site_name} that `pandofs dev` did not add");
         run_with_router(&cluster, Identity::Administrator, async |router| {

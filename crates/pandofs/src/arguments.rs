@@ -20,6 +20,11 @@ impl ClusterArgument {
     pub fn load(&self) -> Result<ClusterDirectory> {
         load_cluster(&self.path)
     }
+
+    pub fn load_exclusive(&self) -> Result<ClusterDirectory> {
+        self.load()?;
+        Ok(ClusterDirectory::load_exclusive(&self.path)?)
+    }
 }
 
 pub fn load_cluster(path: &Path) -> Result<ClusterDirectory> {

@@ -162,7 +162,7 @@ impl IssueCommand {
             IssuedRole::ClientRootTrusted => Role::Client { is_root_trusted: true },
             IssuedRole::Administrator => Role::Administrator,
         };
-        let cluster = self.cluster.load()?;
+        let cluster = self.cluster.load_exclusive()?;
         let authority = Authority::load(&cluster)?;
         print_issued(
             self.holders.iter().map(|holder| authority.issue_certificate(holder, role, self.validity.day_count)),
@@ -172,14 +172,14 @@ impl IssueCommand {
 
 impl ExportCommand {
     fn run(self) -> Result<()> {
-        Authority::load(&self.cluster.load()?)?.export_directory(&self.holders, &self.output_directory)?;
+        Authority::load(&self.cluster.load_exclusive()?)?.export_directory(&self.holders, &self.output_directory)?;
         print_line(format_args!("Exported {} to {:?}.", self.holders.join(", "), self.output_directory))
     }
 }
 
 impl RenewCommand {
     fn run(mut self) -> Result<()> {
-        let cluster = self.cluster.load()?;
+        let cluster = self.cluster.load_exclusive()?;
         let authority = Authority::load(&cluster)?;
         if self.all {
             self.holders.extend(list_current(&authority.list_certificates()?).map(|each| each.holder.clone()));
@@ -190,7 +190,7 @@ impl RenewCommand {
 
 impl ListCommand {
     fn run(self) -> Result<()> {
-        let certificates = Authority::load(&self.cluster.load()?)?.list_certificates()?;
+        let certificates = Authority::load(&self.cluster.load_exclusive()?)?.list_certificates()?;
         let reports = certificates.iter().map(|(certificate, state)| create_report(certificate, *state));
         if self.json {
             print_json(&Vec::from_iter(reports))?;

@@ -122,7 +122,7 @@ fn check_cluster_file(cluster: &ClusterDirectory, site_name: &str) -> Result<()>
 impl AddCommand {
     fn run(self) -> Result<()> {
         let Self { cluster, site, name, address, data_address, data_directory } = self;
-        let mut cluster = cluster.load()?;
+        let mut cluster = cluster.load_exclusive()?;
         check_cluster_file(&cluster, &site)?;
         let config = NodeConfig { name: name.clone(), address, data_address, data_directory };
         let node =

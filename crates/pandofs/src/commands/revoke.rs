@@ -42,7 +42,7 @@ pub struct RevokeCommand {
 
 impl RevokeCommand {
     pub fn run(self) -> Result<()> {
-        let cluster = self.cluster.load()?;
+        let cluster = self.cluster.load_exclusive()?;
         let authority = Authority::load(&cluster)?;
         let serials = self.select_serials(&authority)?;
         let own_certificate = cluster.get_credential_files(Role::Administrator).load_certificate()?;

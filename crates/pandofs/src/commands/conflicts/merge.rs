@@ -130,15 +130,20 @@ pub fn report_action(action: &str, path: &Path, target: Option<&Path>) -> Result
     print_line(format_args!("{action:8}{}{target}", escape(path)))
 }
 
-/// Whether a user who may not list or search the directory `source` may do so in `target`.
+/// Whether a user who may not list or search the directory `source`, or delete the entries of others in it, may do so in
+/// `target`. The owner of `target` needs only the first two.
 fn widens_access(source: &Metadata, target: &Metadata) -> bool {
-    let get_bits = |metadata: &Metadata, shift: u32| metadata.mode() >> shift & 0o5;
+    let get_bits = |metadata: &Metadata, shift: u32| {
+        let is_sticky = metadata.mode() & 0o1000 != 0;
+        metadata.mode() >> shift & if is_sticky { 0o5 } else { 0o7 }
+    };
     let (group_bits, other_bits) = (get_bits(source, 3), get_bits(source, 0));
     let (allowed_group_bits, allowed_other_bits) = match source.gid() == target.gid() {
         true => (group_bits, other_bits),
         false => (group_bits & other_bits, group_bits & other_bits),
     };
-    let adds_owner = source.uid() != target.uid() && group_bits | other_bits != 0o5;
+    // The owner of `target` counts as a member of its group.
+    let adds_owner = source.uid() != target.uid() && allowed_group_bits & 0o5 != 0o5;
     adds_owner || get_bits(target, 3) & !allowed_group_bits != 0 || get_bits(target, 0) & !allowed_other_bits != 0
 }
 

@@ -11,6 +11,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, ValueEnum};
 use pandofs_client::ConflictKind;
+use pandofs_client::limits::MAX_NAME_BYTES;
 use pandofs_crdt::remove_conflict_suffix;
 use pandofs_dev::UsageError;
 
@@ -133,6 +134,11 @@ impl Loser {
         let Some(plain_name) = path.file_name().and_then(|name| remove_conflict_suffix(name.as_bytes())) else {
             bail!(UsageError(format!("PATH {path:?} has no conflict suffix; see `pandofs conflicts list`")));
         };
+        // Shortening stops at a character boundary, up to 3 bytes below the limit.
+        ensure!(
+            path.file_name().is_some_and(|name| name.len() + 3 < MAX_NAME_BYTES),
+            "the name of {path:?} may have been shortened to fit its conflict suffix, so its plain name is unknown; use `mv` or `rm`"
+        );
         Ok(Self { plain_path: path.with_file_name(to_path(plain_name)), site_name: UNKNOWN_SITE_NAME.into(), path })
     }
 
@@ -164,7 +170,10 @@ fn remove_entry(path: &Path) -> io::Result<()> {
 
 /// Atomic, unless only one of the two is a directory.
 fn replace_entry(source: &Path, target: &Path) -> io::Result<()> {
+    let get_inode = |path: &Path| path.symlink_metadata().ok().map(|metadata| metadata.ino());
     match fs::rename(source, target) {
+        // `rename` has no effect on two links of one file.
+        Ok(()) if get_inode(source).is_some_and(|inode| get_inode(target) == Some(inode)) => fs::remove_file(source),
         Err(error) if matches!(error.kind(), io::ErrorKind::IsADirectory | io::ErrorKind::NotADirectory) => {
             remove_entry(target)?;
             rename_exclusively(source, target)

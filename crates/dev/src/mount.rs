@@ -57,7 +57,12 @@ pub fn remove_stale_mount(mount_point: &Path) -> Result<()> {
     if nix::sys::statfs::statfs(mount_point).err() != Some(Errno::ENOTCONN) {
         return Ok(());
     }
-    detach_mount(mount_point)
+    // `canonicalize` fails on a dead mount. `statfs` has followed these links, so they form no cycle.
+    let mut path = std::path::absolute(mount_point)?.components().collect::<PathBuf>();
+    while let Ok(target) = path.read_link() {
+        path = path.with_file_name(target).components().collect();
+    }
+    detach_mount(&path)
 }
 
 /// Removes every FUSE mount at the canonical path `mount_point`, even if it is busy.

@@ -114,13 +114,14 @@ def check_relay(work_directory: Path) -> Result:
     (austin / "before").write_text("before")
     assert wait_until((munich / "before").exists, 30), "no site relays before the import"
     (austin / "backlog").mkdir()
+    assert wait_until((munich / "backlog").exists, 30), "the directory did not reach munich"
     for index in range(BACKLOG_FILE_COUNT):
         (austin / "backlog" / str(index)).touch()
         os.setxattr(austin / "backlog" / str(index), "user.data", os.urandom(60_000))
+    assert len(os.listdir(munich / "backlog")) < BACKLOG_FILE_COUNT, "munich has no backlog"
     if not IS_CONTROL:
         cluster.run_admin("site import", "haifa", "--from", "austin")
     time.sleep(2)
-    assert len(os.listdir(munich / "backlog")) < BACKLOG_FILE_COUNT, "munich has no backlog"
     (austin / "from-austin").write_text("after")
     assert wait_until((bengaluru / "from-austin").exists, 30), "the file did not reach bengaluru"
     (bengaluru / "from-bengaluru").write_text("after")

@@ -38,6 +38,8 @@ pub(crate) struct History {
     /// The inodes that have left each location, and when.
     former_inodes: BTreeMap<Location, BTreeSet<(Inode, u64)>>,
     departures: BTreeMap<Inode, BTreeSet<Departure>>,
+    /// The time of the last `chmod`, `chown` or `chgrp` of each directory.
+    access_changes: BTreeMap<Inode, u64>,
     /// Each version, with a time at which it was displaced.
     pub versions: BTreeMap<Inode, Vec<(DisplacedVersion, u64)>>,
     /// The present parent and name of directories. `None` for one that is purged or inaccessible.
@@ -48,6 +50,10 @@ pub(crate) struct History {
 
 impl History {
     fn add_displacement(&mut self, origin: SiteId, Displacement { inode, time, location, version }: Displacement) {
+        if location.is_none() && version.is_none() {
+            let changed_at = self.access_changes.entry(inode).or_default();
+            *changed_at = time.max(*changed_at);
+        }
         if let Some(location) = location {
             self.former_inodes.entry(location.clone()).or_default().insert((inode, time));
             self.departures.entry(inode).or_default().insert(Departure { time, origin, location });
@@ -104,7 +110,8 @@ impl History {
         (DirectoryPath { start: directory, components: path }, previous)
     }
 
-    /// Whether content of `inodes` that was displaced at the time `since` was below other directories than `file` is now.
+    /// Whether content of `inodes` that was displaced at the time `since` was below other directories than `file` is now,
+    /// or below directories with another access.
     pub fn has_moved(&self, file: &IncompleteFile, inodes: impl IntoIterator<Item = Inode>, since: u64) -> bool {
         let is_other_parent =
             |other: Inode, depth: usize| match depth.checked_sub(1).map(|index| &file.ancestors[index]) {
@@ -114,9 +121,13 @@ impl History {
         let has_left = |inode, depth| {
             self.list_departures(inode).any(|each| each.time >= since && is_other_parent(each.location.parent, depth))
         };
+        let members =
+            file.ancestors.iter().flat_map(|component| component.members.iter().copied().chain([component.inode]));
+        let mut directories = members.chain([Inode::ROOT]);
         inodes.into_iter().any(|inode| has_left(inode, file.ancestors.len()))
             || file.other_links.iter().any(|link| is_other_parent(link.parent, file.ancestors.len()))
             || file.ancestors.iter().enumerate().any(|(depth, component)| has_left(component.inode, depth))
+            || directories.any(|inode| self.access_changes.get(&inode).is_some_and(|&time| time >= since))
     }
 
     /// Those with data, from the newest to the oldest, each with the last time at which it was displaced.

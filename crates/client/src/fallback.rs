@@ -2,6 +2,7 @@
 //!
 //! That content can be an earlier version of the same inode, or belong to another file that had the same path.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -29,7 +30,8 @@ pub(crate) struct CompleteVersion {
     pub manifest: Manifest,
     /// `None` for a version of the file itself.
     pub former_occupant: Option<Occupant>,
-    /// It was last below other directories than the file is now. They may have been private, so only its owner gets it.
+    /// It was last below other directories than the file is now, or their access has changed since. They may have been
+    /// private, so only its owner gets it.
     pub is_relocated: bool,
 }
 
@@ -132,10 +134,14 @@ impl Client {
         // A tool that is run again during a backlog leaves one fragment for each run.
         let skip_fragments = async |first: CompleteVersion| {
             let mut current = first.clone();
+            // A version is a candidate once for each path that it has had.
+            let mut timestamps = BTreeSet::new();
+            let mut versions = Vec::from_iter(candidates.clone().chain(former_versions.clone()));
+            versions.retain(|(version, ..)| timestamps.insert(version.timestamp));
             while history.assess_fragment(file, &current) == Fragment::Probable {
-                let older = candidates.clone().chain(former_versions.clone());
                 let timestamp = current.version.timestamp;
-                let older = older.skip_while(move |(version, ..)| version.timestamp != timestamp).skip(1);
+                let older =
+                    versions.iter().copied().skip_while(move |(version, ..)| version.timestamp != timestamp).skip(1);
                 let Some(version) = self.find_rewritten_version(&current, older, holders).await? else {
                     return Ok(first);
                 };

@@ -3,11 +3,13 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
-use pandofs_protocol::{Call, Location, PendingFile, VersionId};
+use pandofs_progress::get_site_names;
+use pandofs_protocol::{Call, Location, NameHash, PendingFile, VersionId};
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::displacements::ignore_inaccessible;
@@ -15,6 +17,7 @@ use crate::error::expect_reply;
 use crate::{AccessMask, Client, Error, FileKind, FileTime, Inode, PathComponent};
 
 const FILE_CONCURRENCY: usize = 32;
+const SITE_NAMES_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A file whose data is missing, in whole or in part.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,7 +37,7 @@ pub struct IncompleteFile {
 }
 
 impl IncompleteFile {
-    /// Relative to `directory`, which is one of its ancestors. A conflict copy has the path of its file.
+    /// Relative to `directory`, which is one of its ancestors.
     pub fn get_path(&self, directory: Inode) -> Bytes {
         let start =
             self.ancestors.iter().position(|component| component.inode == directory).map_or(0, |index| index + 1);
@@ -63,16 +66,100 @@ impl EarlierVersion {
     }
 }
 
+/// The paths of the directories in one subtree that the user may list.
+pub(crate) struct SubtreePaths {
+    root: Inode,
+    /// `None` for any other directory.
+    paths: BTreeMap<Inode, Option<Vec<PathComponent>>>,
+}
+
+impl SubtreePaths {
+    pub fn new(root: Inode) -> Self {
+        Self { root, paths: BTreeMap::new() }
+    }
+
+    async fn load_path(&mut self, client: &Client, directory: Inode) -> Result<(), Error> {
+        if let Entry::Vacant(entry) = self.paths.entry(directory) {
+            let is_selected = |path: &Vec<PathComponent>| {
+                path.iter().all(|component| !component.name.is_empty())
+                    && (self.root == Inode::ROOT
+                        || path.iter().any(|each| each.inode == self.root || each.members.contains(&self.root)))
+            };
+            let path = ignore_inaccessible(client.get_path(directory).await)?.filter(is_selected);
+            let can_list = path.is_some()
+                && ignore_inaccessible(client.check_access(directory, AccessMask::READ).await)?.is_some();
+            entry.insert(path.filter(|_| can_list));
+        }
+        Ok(())
+    }
+
+    fn get_path(&self, directory: Inode) -> Option<&Vec<PathComponent>> {
+        self.paths.get(&directory)?.as_ref()
+    }
+}
+
 impl Client {
     /// The files in the subtree of `directory` that the user may read, and whose data this site does not hold in full.
-    /// Sorted by path.
+    /// Sorted by path. A file is listed once for each of its names.
     pub async fn list_incomplete_files(&self, directory: Inode) -> Result<Vec<IncompleteFile>, Error> {
-        let mut files = Vec::new();
+        let (mut files, mut paths, site_count) =
+            (Vec::new(), SubtreePaths::new(directory), self.list_site_names().await?.len());
         for shard in self.get_router().layout.list_shards() {
-            files.extend(self.list_shard_files(shard, directory, &[self.get_site()]).await?);
+            files.extend(self.list_shard_files(shard, site_count, &mut paths, &[self.get_site()]).await?);
         }
+        for file in &files {
+            paths.load_path(self, file.parent).await?;
+        }
+        let links = stream::iter(&files).map(|file| self.list_links(file, &paths)).buffered(FILE_CONCURRENCY);
+        let mut files = links.try_concat().await?;
         files.sort_by_cached_key(|file| file.get_path(directory));
         Ok(files)
+    }
+
+    /// The names of all sites by their index, including those that were added after this client started.
+    pub async fn list_site_names(&self) -> Result<Vec<String>, Error> {
+        let names = get_site_names(self.get_router(), self.get_site(), SITE_NAMES_TIMEOUT).await;
+        names.map_err(|_| Error::Unavailable { shard: ShardId::TOPOLOGY })
+    }
+
+    /// `file` under each of its visible names in the directories of `paths`.
+    async fn list_links(&self, file: &IncompleteFile, paths: &SubtreePaths) -> Result<Vec<IncompleteFile>, Error> {
+        let (mut links, mut locations) = (Vec::new(), Vec::new());
+        let template = IncompleteFile { other_links: Vec::new(), ..file.clone() };
+        for claimed in [&Location::new(file.parent, file.name.clone())].into_iter().chain(&file.other_links) {
+            if let Some(ancestors) = paths.get_path(claimed.parent).cloned() {
+                let (parent, name) = (claimed.parent, self.find_visible_name(file.inode, claimed, &locations).await?);
+                locations.push(Location::new(parent, name.clone()));
+                links.push(IncompleteFile { parent, ancestors, name, ..template.clone() });
+            }
+        }
+        Ok(links)
+    }
+
+    /// The name that listings show for the link of `inode` that claims `claimed`, other than those of `excluded`. It is the
+    /// claimed name if the link is gone.
+    pub(crate) async fn find_visible_name(
+        &self,
+        inode: Inode,
+        claimed: &Location,
+        excluded: &[Location],
+    ) -> Result<Bytes, Error> {
+        let Location { parent, name } = claimed;
+        let entry = ignore_inaccessible(self.lookup_entry(*parent, name).await)?;
+        let hash = NameHash::compute(name);
+        let is_visible = entry.is_some_and(|entry| entry.inode == inode) && !excluded.contains(claimed);
+        // A generated name is in the name group of the claimed one.
+        let mut next_cursor = (!is_visible).then(|| hash.get_group_start());
+        while let Some(cursor) = next_cursor.filter(|&cursor| cursor < hash.get_group_end())
+            && let Some(page) = ignore_inaccessible(self.fetch_page(*parent, cursor, None).await)?
+        {
+            let mut names = page.entries.into_iter().filter(|entry| entry.inode == inode).map(|entry| entry.name);
+            if let Some(name) = names.find(|name| !excluded.contains(&Location::new(*parent, name.clone()))) {
+                return Ok(name);
+            }
+            next_cursor = page.next_cursor;
+        }
+        Ok(name.clone())
     }
 
     /// `None` if this site holds all data of the regular file `name` in `parent`.
@@ -100,26 +187,21 @@ impl Client {
         Ok(self.shared.chunks.read_range(&version.manifest, offset, length).await?)
     }
 
-    /// The files of `shard` in the subtree of `directory` with data that none of `holders` has.
+    /// The files of `shard` with a link in the subtree of `paths`, and with data that none of `holders` has.
     pub(crate) async fn list_shard_files(
         &self,
         shard: ShardId,
-        directory: Inode,
+        site_count: usize,
+        paths: &mut SubtreePaths,
         holders: &[SiteId],
     ) -> Result<Vec<IncompleteFile>, Error> {
-        let (mut paths, mut candidates) = (BTreeMap::new(), BTreeMap::new());
-        for PendingFile { inode, source, parent, other_links } in self.list_pending_files(shard).await? {
-            if let Entry::Vacant(entry) = paths.entry(parent) {
-                let is_selected = |path: &Vec<PathComponent>| {
-                    path.iter().all(|component| !component.name.is_empty())
-                        && (directory == Inode::ROOT || path.iter().any(|component| component.inode == directory))
-                };
-                let path = ignore_inaccessible(self.get_path(parent).await)?.filter(is_selected);
-                let can_list =
-                    path.is_some() && ignore_inaccessible(self.check_access(parent, AccessMask::READ).await)?.is_some();
-                entry.insert(path.filter(|_| can_list));
+        let mut candidates = BTreeMap::new();
+        for PendingFile { inode, source, parent, other_links } in self.list_pending_files(shard, site_count).await? {
+            let parents = Vec::from_iter([parent].into_iter().chain(other_links.iter().map(|link| link.parent)));
+            for &parent in &parents {
+                paths.load_path(self, parent).await?;
             }
-            if let Some(path) = &paths[&parent] {
+            if let Some(path) = parents.into_iter().find_map(|parent| paths.get_path(parent)) {
                 candidates
                     .entry(inode)
                     .or_insert_with(|| (path.clone(), BTreeSet::new(), other_links))
@@ -135,9 +217,9 @@ impl Client {
         files.try_filter_map(async |file| Ok(file)).try_collect().await
     }
 
-    async fn list_pending_files(&self, shard: ShardId) -> Result<BTreeSet<PendingFile>, Error> {
+    async fn list_pending_files(&self, shard: ShardId, site_count: usize) -> Result<BTreeSet<PendingFile>, Error> {
         let mut files = BTreeSet::new();
-        for origin in self.get_router().layout.list_sites().filter(|&origin| origin != self.get_site()) {
+        for origin in (0..).map(SiteId).take(site_count).filter(|&origin| origin != self.get_site()) {
             let mut next_cursor = Some(0);
             while let Some(cursor) = next_cursor {
                 let reply = self.send_call(Call::ListPendingFiles { shard, origin, cursor }).await?;

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
 use pandofs_progress::Retirement;
 use pandofs_protocol::limits::MAX_DIRECTORY_DEPTH;
-use pandofs_protocol::{DisplacedVersion, DisplacementFilter, Location, Ownership};
+use pandofs_protocol::{DisplacedVersion, DisplacementFilter, Location, OpenFile, Ownership};
 use pandofs_transport::SiteId;
 
 use crate::displacements::{DirectoryPath, History, ignore_inaccessible};
@@ -42,18 +42,27 @@ impl Client {
         Ok(names)
     }
 
-    /// `fallbacks` belong to the lost `files`, and `site_clients` are at the survivors.
+    /// `fallbacks` belong to the lost `files`, and `site_clients` are at the survivors. With `includes_displaced`, the lost
+    /// writes also include those that users of the survivors have deleted or overwritten.
     pub(crate) async fn fill_lost_and_found(
         &self,
         site: SiteId,
         files: &[IncompleteFile],
         fallbacks: &[Fallback],
         site_clients: &[Client],
+        includes_displaced: bool,
     ) -> Result<(), RecoveryError> {
         let mut history = History::default();
         history.load(site_clients, DisplacementFilter { origins: vec![site], ..Default::default() }).await?;
+        let mut loss_times = BTreeSet::from_iter(files.iter().map(|file| file.version.time));
+        if includes_displaced && !history.versions.is_empty() {
+            loss_times.extend(self.list_displaced_losses(site, &history, site_clients).await?);
+        }
+        if loss_times.is_empty() {
+            return Ok(());
+        }
         history.load_placements(self, []).await?;
-        let mut candidates = self.list_predecessors(&history, files, site_clients).await?;
+        let mut candidates = self.list_predecessors(&history, loss_times, site_clients).await?;
         let own_inodes = BTreeSet::from_iter(files.iter().flat_map(IncompleteFile::list_own_inodes));
         let restored = fallbacks.iter().flat_map(|fallback| fallback.content.iter().chain(&fallback.alternatives));
         let restored = BTreeSet::from_iter(restored.map(|complete| complete.version.timestamp));
@@ -90,12 +99,45 @@ impl Client {
         Ok(())
     }
 
-    /// The complete versions in `history` that were current at a lost write: that of one of `files`, or of another
+    /// The times of the lost writes of `site` that the survivors have displaced. It omits a file that has one of the versions
+    /// in `history` again, as an earlier recovery has restored it.
+    async fn list_displaced_losses(
+        &self,
+        site: SiteId,
+        history: &History,
+        site_clients: &[Client],
+    ) -> Result<Vec<u64>, Error> {
+        let (mut displaced, holders) = (History::default(), Vec::from_iter(site_clients.iter().map(Client::get_site)));
+        displaced.load(site_clients, DisplacementFilter { origins: holders.clone(), ..Default::default() }).await?;
+        let manifests = history.versions.keys().flat_map(|&inode| history.list_versions([inode]));
+        let manifests = BTreeSet::from_iter(manifests.map(|(version, _)| &version.manifest));
+        let check_version = async |(inode, version): (Inode, &DisplacedVersion)| {
+            if !self.shared.chunks.is_content_lost(&Manifest::decode(version.manifest.clone())?, &holders).await? {
+                return Ok(None);
+            }
+            let current = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?;
+            let is_restored = current.is_some_and(|OpenFile { attributes, content, .. }| {
+                attributes.link_count > 0
+                    && content.version != version.timestamp
+                    && manifests.contains(&content.manifest)
+            });
+            Ok((!is_restored).then_some(version.timestamp.time))
+        };
+        let versions = displaced
+            .versions
+            .iter()
+            .flat_map(|(&inode, versions)| versions.iter().map(move |(version, _)| (inode, version)));
+        let versions = versions.filter(|(_, version)| version.timestamp.origin == site);
+        let times = stream::iter(versions).map(check_version).buffered(FILE_CONCURRENCY);
+        times.try_filter_map(async |time| Ok(time)).try_collect().await
+    }
+
+    /// The complete versions in `history` that were current at a lost write: at one of `loss_times`, or at that of another
     /// such version that is incomplete.
     async fn list_predecessors<'a>(
         &self,
         history: &'a History,
-        files: &[IncompleteFile],
+        mut loss_times: BTreeSet<u64>,
         site_clients: &[Client],
     ) -> Result<Vec<Candidate<'a>>, Error> {
         let mut candidates = Vec::new();
@@ -109,8 +151,7 @@ impl Client {
             self.shared.chunks.is_content_lost(&Manifest::decode(candidate.version.manifest.clone())?, &holders).await
         };
         let are_lost: Vec<_> = stream::iter(&candidates).map(is_lost).buffered(FILE_CONCURRENCY).try_collect().await?;
-        let (mut loss_times, mut complete) =
-            (BTreeSet::from_iter(files.iter().map(|file| file.version.time)), Vec::new());
+        let mut complete = Vec::new();
         for (candidate, is_lost) in candidates.into_iter().zip(are_lost) {
             let written_at = candidate.version.timestamp.time;
             if loss_times.range(written_at..).next().is_some_and(|&time| time <= candidate.displaced_at) {

@@ -3,6 +3,8 @@
 //! One client does it, by ordinary commits at one survivor, so all survivors get the same result and no conflict copy.
 //! The newest content of the path that any survivor holds in full is the fallback. Repeating the procedure is harmless.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,14 +16,14 @@ use pandofs_progress::{
     wait_for_replication,
 };
 use pandofs_protocol::limits::MAX_NAME_BYTES;
-use pandofs_protocol::{Call, Commit, CommitOutcome, DisplacedVersion, NewContent, NewFile, Ownership};
+use pandofs_protocol::{Call, Commit, DisplacedVersion, Location, NewContent, NewFile, Ownership, VersionId};
 use pandofs_transport::{ShardRouter, SiteId};
 use pandofs_types::VersionVector;
 
 use crate::displacements::ignore_inaccessible;
 use crate::error::expect_reply;
 use crate::fallback::{CompleteVersion, Fallback};
-use crate::incomplete_files::{IncompleteFile, join_path};
+use crate::incomplete_files::{IncompleteFile, SubtreePaths, join_path};
 use crate::{
     AccessMask, AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate,
 };
@@ -56,8 +58,16 @@ pub enum RecoveryError {
     DirectoryNameTaken(String),
 }
 
-/// Follows [`pandofs_progress::retire_sites`], which returned `retirements`. Calls `report` for each file that it
-/// changes, and returns when all survivors hold all data. Needs an administrator's certificate.
+/// What the rounds of one recovery share.
+#[derive(Default)]
+struct RecoveryProgress {
+    reported_versions: RefCell<BTreeSet<(Inode, VersionId)>>,
+    /// From then on, the lost versions that survivors displace are those of files that the recovery has seen.
+    has_filled_lost_and_found: Cell<bool>,
+}
+
+/// Follows [`pandofs_progress::retire_sites`], which returned `retirements`. Calls `report` for each file before it
+/// changes it, and returns when all survivors hold all data. Needs an administrator's certificate.
 ///
 /// Returns the names of the directories in the root that hold what the lost sites displaced after a lost write.
 pub async fn recover_lost_files(
@@ -70,10 +80,11 @@ pub async fn recover_lost_files(
     let mut survivors = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
     survivors.retain(|&site| retirements.iter().all(|retirement| retirement.site != site));
     let client = Client::new(router.clone(), *survivors.first().ok_or(RecoveryError::NoSurvivor)?, Credentials::ROOT);
+    let progress = RecoveryProgress::default();
     // A later round finds the lost versions that survivors had meanwhile moved to other files.
     let run_round = async || {
         check_positions(router, &survivors, retirements, |position| &position.merged).await?;
-        client.restore_files(&survivors, retirements, &report).await?;
+        client.restore_files(&survivors, retirements, &progress, &report).await?;
         check_positions(router, &survivors, retirements, |position| &position.complete).await?;
         wait_for_replication(router, &survivors, &survivors, ROUND_TIMEOUT).await?;
         Ok(client.list_lost_and_found(retirements).await?)
@@ -108,16 +119,18 @@ impl Client {
         &self,
         survivors: &[SiteId],
         retirements: &[Retirement],
+        progress: &RecoveryProgress,
         report: impl Fn(LostFile),
     ) -> Result<(), RecoveryError> {
         let router = self.get_router();
         let site_clients =
             Vec::from_iter(survivors.iter().map(|&site| Client::new(router.clone(), site, Credentials::ROOT)));
-        let mut files = Vec::new();
+        let (mut files, mut paths) = (Vec::new(), SubtreePaths::new(Inode::ROOT));
         for shard in router.layout.list_shards() {
-            files.extend(self.list_shard_files(shard, Inode::ROOT, survivors).await?);
+            files.extend(self.list_shard_files(shard, router.layout.sites.len(), &mut paths, survivors).await?);
         }
-        if files.is_empty() {
+        let is_first_fill = !progress.has_filled_lost_and_found.get();
+        if files.is_empty() && !is_first_fill {
             return Ok(());
         }
         // A survivor frees the data that it has overwritten. Once that write is merged here, the commit is refused.
@@ -130,22 +143,34 @@ impl Client {
         }
         // This comes first, because a restored file no longer shows when its write was lost.
         for retirement in retirements {
-            self.fill_lost_and_found(retirement.site, &files, &fallbacks, &site_clients).await?;
+            self.fill_lost_and_found(retirement.site, &files, &fallbacks, &site_clients, is_first_fill).await?;
         }
-        let restore_file = async |(file, fallback)| {
-            self.restore_file(file, fallback).await.map(|file| file.into_iter().for_each(&report))
+        progress.has_filled_lost_and_found.set(true);
+        let restore_file = async |(file, fallback): (&IncompleteFile, _)| {
+            let report_once = |lost_file| {
+                if progress.reported_versions.borrow_mut().insert((file.inode, file.version)) {
+                    report(lost_file);
+                }
+            };
+            self.restore_file(file, fallback, report_once).await
         };
-        // An error must not cancel the other files, whose changes would go unreported.
+        // An error must not cancel the other files.
         let results = stream::iter(files.iter().zip(fallbacks)).map(restore_file).buffer_unordered(FILE_CONCURRENCY);
         Ok(results.fold(Ok(()), async |outcome, result| outcome.and(result)).await?)
     }
 
-    async fn restore_file(&self, file: &IncompleteFile, fallback: Fallback) -> Result<Option<LostFile>, Error> {
+    /// Calls `report` before the commit, after which no later run can tell that the file has lost a version.
+    async fn restore_file(
+        &self,
+        file: &IncompleteFile,
+        fallback: Fallback,
+        report: impl FnOnce(LostFile),
+    ) -> Result<(), Error> {
         let IncompleteFile { inode, version: base, size: lost_size, .. } = *file;
         let current = match ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)? {
             Some(current) if current.content.version == base => current.attributes,
             // A user has overwritten or deleted the file meanwhile.
-            _ => return Ok(None),
+            _ => return Ok(()),
         };
         let (mut content, mut alternative_paths) = (NewContent::EMPTY, Vec::new());
         for (index, alternative) in fallback.alternatives.iter().enumerate() {
@@ -161,6 +186,11 @@ impl Client {
                 self.send_attribute_changes(inode, changes).await?;
             }
         }
+        let location = self.locate_file(inode).await?;
+        let name = self.find_visible_name(inode, &Location::new(location.parent, location.name), &[]).await?;
+        let path = join_path(&self.get_path(location.parent).await?, &name);
+        let fallback = fallback.content.map(|complete| (complete.manifest.get_size(), complete.version.mtime));
+        report(LostFile { path, lost_size, fallback, alternative_paths });
         let commit = Commit {
             inode,
             base,
@@ -178,12 +208,7 @@ impl Client {
             // The next round protects the chunks in that epoch.
             self.shared.chunks.raise_epochs(required);
         }
-        let CommitOutcome::Committed(_) = expect_reply!(result?, Commit)? else { return Ok(None) };
-        // The commit has given a conflict copy its own name.
-        let location = self.locate_file(inode).await?;
-        let path = join_path(&self.get_path(location.parent).await?, &location.name);
-        let fallback = fallback.content.map(|complete| (complete.manifest.get_size(), complete.version.mtime));
-        Ok(Some(LostFile { path, lost_size, fallback, alternative_paths }))
+        expect_reply!(result?, Commit).map(drop)
     }
 
     /// Brings the data of `version` to this site.
@@ -221,10 +246,20 @@ pub(crate) fn append_suffix(name: &[u8], suffix: &str) -> Vec<u8> {
 /// The owner, group and mode for `complete` at the path of `current`. They grant nobody more than its former ones, and
 /// undo no later restriction.
 fn restrict_access(current: &Attributes, complete: &CompleteVersion) -> AttributeChanges {
-    let Ownership { mut uid, mut gid, mode } = complete.version.ownership;
-    let mode = mode as u16 & current.mode & if complete.is_relocated { 0o700 } else { u16::MAX };
+    let Ownership { mut uid, mut gid, mode: former_mode } = complete.version.ownership;
+    let mut former_mode = former_mode as u16 & if complete.is_relocated { 0o700 } else { u16::MAX };
     if complete.former_occupant.is_none() {
-        (uid, gid) = (current.uid, current.gid);
+        if gid != current.gid {
+            // Any user can be inside or outside the former group.
+            former_mode &= !0o2077 | ((former_mode >> 3 & former_mode & 0o7) * 0o011);
+            gid = current.gid;
+        }
+        if uid != current.uid {
+            // An owner can change the mode, and so read the content.
+            uid = if former_mode & 0o044 == 0o044 { current.uid } else { Credentials::ROOT.uid };
+            former_mode &= !0o4000;
+        }
     }
-    AttributeChanges { uid: Some(uid), gid: Some(gid), mode: Some(mode), ..AttributeChanges::default() }
+    let mode = Some(former_mode & current.mode);
+    AttributeChanges { uid: Some(uid), gid: Some(gid), mode, ..AttributeChanges::default() }
 }

@@ -13,9 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
+use futures_util::future::try_join;
 use pandofs_client::{ChangeToken, Conflict, IncompleteFile, Inode};
-use pandofs_progress::{SyncError, get_site_position, wait_for_replication};
+use pandofs_progress::{SyncError, format_site_name, get_site_names, get_site_position, wait_for_replication};
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_transport::SiteId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +76,15 @@ pub enum ReplicationError {
     UnknownSite { name: String, active_names: Vec<String> },
     #[error("{0}")]
     TimedOut(String),
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl ReplicationError {
+    fn new(error: SyncError, site_names: &[String]) -> Self {
+        let cause = error.describe_with_names(site_names);
+        if error.is_timeout() { Self::TimedOut(cause) } else { Self::Refused(cause) }
+    }
 }
 
 /// Sends commands to the mount that holds an open directory.
@@ -185,13 +196,14 @@ impl Context {
     }
 
     async fn list_incomplete_files(&self, directory: Inode) -> Result<Vec<IncompleteEntry>, Failure> {
-        let layout = &self.client.get_router().layout;
+        let (files, site_names) =
+            (self.client.list_incomplete_files(directory).await?, self.client.list_site_names().await?);
         let describe_file = |file: IncompleteFile| IncompleteEntry {
             relative_path: file.get_path(directory),
             size: file.size,
-            site_name: layout.get_site_name(file.version.origin).into(),
+            site_name: format_site_name(&site_names, file.version.origin),
         };
-        Ok(self.client.list_incomplete_files(directory).await?.into_iter().map(describe_file).collect())
+        Ok(files.into_iter().map(describe_file).collect())
     }
 
     async fn open_last_complete_version(
@@ -212,18 +224,20 @@ impl Context {
 
     async fn wait_for_replication(&self, site_names: &[String], timeout: Duration) -> Result<(), ReplicationError> {
         let (router, origin) = (self.client.get_router(), self.client.get_site());
-        let (layout, start) = (&router.layout, router.runtime.get_monotonic_time());
-        let describe_error = |error: SyncError| ReplicationError::TimedOut(error.describe_cause(layout));
-        let position =
-            get_site_position(router, origin, timeout.max(MIN_QUERY_TIMEOUT)).await.map_err(describe_error)?;
-        let mut targets = Vec::from_iter(layout.list_sites());
-        targets.retain(|&site| position.retirements.get_final_cut(site).is_none());
-        let active_names = Vec::from_iter(targets.iter().map(|&site| layout.get_site_name(site).to_owned()));
+        let (start, query_timeout) = (router.runtime.get_monotonic_time(), timeout.max(MIN_QUERY_TIMEOUT));
+        let queries =
+            try_join(get_site_names(router, origin, query_timeout), get_site_position(router, origin, query_timeout));
+        let (known_names, position) =
+            queries.await.map_err(|error| ReplicationError::new(error, &router.layout.list_site_names()))?;
+        let mut sites = Vec::from_iter((0..).map(SiteId).zip(&known_names));
+        sites.retain(|&(site, _)| position.retirements.get_final_cut(site).is_none());
+        let active_names = Vec::from_iter(sites.iter().map(|&(_, name)| name.clone()));
         if let Some(name) = site_names.iter().find(|name| !active_names.contains(name)) {
             return Err(ReplicationError::UnknownSite { name: name.clone(), active_names });
         }
-        targets
-            .retain(|&site| site_names.is_empty() || site_names.iter().any(|name| name == layout.get_site_name(site)));
+        sites.retain(|(_, name)| site_names.is_empty() || site_names.contains(name));
+        let targets = Vec::from_iter(sites.into_iter().map(|(site, _)| site));
+        let describe_error = |error| ReplicationError::new(error, &known_names);
         let timeout = timeout.saturating_sub(router.runtime.get_monotonic_time() - start).max(MIN_QUERY_TIMEOUT);
         wait_for_replication(router, &[origin], &targets, timeout).await.map_err(describe_error)
     }

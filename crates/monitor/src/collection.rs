@@ -10,7 +10,7 @@ use futures_util::future::{Either, join, join_all, join3, select};
 use futures_util::lock::Mutex;
 use pandofs_client::{Client, Credentials, Statistics};
 use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
-use pandofs_progress::{SitePosition, SiteProgress, get_site_progress};
+use pandofs_progress::{SitePosition, SiteProgress, format_site_name, get_site_progress};
 use pandofs_server::{NodeStatus, get_node_status};
 use pandofs_store::import::list_unimported_sites;
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
@@ -50,14 +50,28 @@ pub async fn collect_report(router: &Rc<ShardRouter>) -> ClusterReport {
     let (answers, (unimported_sites, active_sites)) = join(queries, classification.clone()).await;
     let is_serving = |each: &SiteAnswers| active_sites.contains(&each.site) && !unimported_sites.contains(&each.site);
     let answers = Vec::from_iter(answers.into_iter().flatten().filter(is_serving));
+    // The second query excludes a site whose import has ended since the first.
+    let has_served = |&site: &SiteId| list_positions(&answers).any(|position| position.merged.get(site) > 0);
+    let emptied_sites = Vec::from_iter(unimported_sites.iter().copied().filter(has_served));
+    let emptied_sites = list_unimported_sites(router, &emptied_sites, SITE_QUERY_TIMEOUT).await;
     let now = router.runtime.get_wall_time();
     let get_name = |site| layout.get_site_name(site).to_string();
     ClusterReport::new(
         Duration::from_nanos(now).as_secs_f64(),
-        answers.iter().map(|each| each.create_report(layout, &answers, now)).collect(),
+        answers.iter().map(|each| each.create_report(layout, &answers, &emptied_sites, now)).collect(),
         layout.list_sites().filter(|site| !active_sites.contains(site)).map(get_name).collect(),
-        unimported_sites.iter().copied().map(get_name).collect(),
+        unimported_sites.iter().copied().filter(|site| !emptied_sites.contains(site)).map(get_name).collect(),
     )
+}
+
+fn list_positions(sites: &[SiteAnswers]) -> impl Iterator<Item = &SitePosition> {
+    sites.iter().filter_map(|each| each.progress.position.as_ref())
+}
+
+/// The sites whose retirement any of `sites` has started, and that the site with `position` has not finished.
+fn list_unfinished_retirements(sites: &[SiteAnswers], position: &SitePosition) -> BTreeSet<SiteId> {
+    let retirements = list_positions(sites).flat_map(|each| each.retirements.iterate());
+    retirements.map(|retirement| retirement.site).filter(|&site| position.awaits_retirement(site)).collect()
 }
 
 async fn query_site(router: &Rc<ShardRouter>, site: SiteId) -> SiteAnswers {
@@ -93,11 +107,13 @@ async fn query_nodes(router: &ShardRouter, site: SiteId) -> (Rc<SiteMap>, Vec<Op
 
 impl SiteAnswers {
     /// `sites` includes this one. `now` is in nanoseconds since the Unix epoch.
-    fn create_report(&self, layout: &Layout, sites: &[Self], now: u64) -> SiteReport {
+    fn create_report(&self, layout: &Layout, sites: &[Self], emptied_sites: &[SiteId], now: u64) -> SiteReport {
         let get_name = |site| layout.get_site_name(site).to_string();
         let peers = Vec::from_iter(sites.iter().filter(|other| other.site != self.site));
+        let holders = Vec::from_iter(peers.iter().copied().filter(|peer| self.can_measure_lag(peer, sites)));
         let create_lag_report = |peer: &&Self| {
             let lag = self.progress.lag.iter().flatten().find(|lag| lag.to == peer.site);
+            let lag = lag.filter(|_| holders.iter().any(|holder| holder.site == peer.site));
             let (data_bytes, bytes_per_second) =
                 (lag.map(|lag| lag.data_bytes), sum_throughput(&peer.statuses, self.site));
             LagReport {
@@ -117,13 +133,15 @@ impl SiteAnswers {
         let nodes = Vec::from_iter(self.map.list_members().map(|index| self.create_node_report(index)));
         let unavailable_shards = self.progress.unavailable_shards.clone();
         let is_degraded = |shard: &ShardId| !unavailable_shards.contains(shard) && !self.has_all_voters(*shard);
+        let (position, site_names) = (self.progress.position.as_ref(), layout.list_site_names());
+        let unfinished_retirements = position.map(|position| list_unfinished_retirements(sites, position));
         SiteReport {
             name: get_name(self.site),
             healthy: unavailable_shards.is_empty() && nodes.iter().all(|node| node.state == NodeState::Up),
             tombstone_count: self.statistics.map(|statistics| statistics.tombstone_count),
             file_count: self.statistics.map(|statistics| statistics.file_count),
             directory_count: self.statistics.map(|statistics| statistics.directory_count),
-            potential_loss: find_smallest_lag(&lag).or_else(|| self.estimate_loss(&peers, now)),
+            potential_loss: find_smallest_lag(&lag).or_else(|| self.estimate_loss(&holders, now)),
             lag,
             awaited_nodes: self.list_awaited_nodes(),
             degraded_shards: layout.list_shards().filter(is_degraded).collect(),
@@ -133,8 +151,26 @@ impl SiteAnswers {
             awaited_sites: list_names(|position| &position.awaited_sites),
             job_failure: self.progress.position.as_ref().and_then(|position| position.job_failure.clone()),
             restored_sites: list_names(|position| &position.restored_sites),
+            emptied_sites: emptied_sites.iter().copied().map(get_name).collect(),
+            unfinished_retirements: unfinished_retirements
+                .map(|sites| sites.into_iter().map(|site| format_site_name(&site_names, site)).collect()),
+            is_importing: layout.is_added_site(self.site)
+                && position.is_some_and(|position| position.complete.iterate().all(|(_, timestamp)| timestamp == 0)),
+            has_unlisted_peer: position.is_some_and(|position| position.check_layout(self.site, layout).is_err()),
             nodes,
         }
+    }
+
+    /// Whether this site's log covers all that `peer` can lack of it. It covers neither the history that a restored site has
+    /// lost, nor what this site holds for a retired one.
+    fn can_measure_lag(&self, peer: &Self, sites: &[Self]) -> bool {
+        let is_refused = |position: &SitePosition| {
+            position.restored_sites.contains(&peer.site) || position.retirements.get(peer.site).is_some()
+        };
+        let last_heard = self.progress.peer_positions.get(peer.site.to_index()).filter(|each| each.site_count > 0);
+        let position = peer.progress.position.as_ref().or(last_heard);
+        !list_positions(sites).any(is_refused)
+            && position.is_none_or(|position| list_unfinished_retirements(sites, position).is_empty())
     }
 
     /// The time since the newest timestamp of this site through which any peer holds everything.

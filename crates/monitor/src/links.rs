@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::SiteReport;
 
-/// A site that does not answer has no links and is in no group, so it neither relays nor counts as cut off.
+/// A site that does not answer or is being retired has no links and is in no group, so it neither relays nor counts as cut off.
 pub(crate) struct Links<'a> {
     /// The pairs of site names of which either does not hear the other, in both orders.
     pub cut_pairs: BTreeSet<(&'a str, &'a str)>,
@@ -14,7 +14,8 @@ pub(crate) struct Links<'a> {
 
 impl<'a> Links<'a> {
     pub fn new(sites: &'a [SiteReport]) -> Self {
-        let answering = || sites.iter().filter(|site| site.silent_sites.is_some());
+        let retiring = Vec::from_iter(sites.iter().flat_map(|site| site.unfinished_retirements.iter().flatten()));
+        let answering = || sites.iter().filter(|site| site.silent_sites.is_some() && !retiring.contains(&&site.name));
         let is_silent = |listener: &SiteReport, peer: &SiteReport| {
             listener.silent_sites.iter().flatten().any(|name| *name == peer.name)
         };

@@ -149,6 +149,13 @@ pub(crate) fn list_problems(sites: &[SiteReport], unimported_sites: &[String], n
     problems.extend(describe_partitions(sites, &links));
     problems.extend(describe_relayed_links(&links));
     problems.extend(list_restored_sites(sites));
+    problems.extend(list_emptied_sites(sites));
+    problems.extend(list_unfinished_retirements(sites));
+    problems.extend(sites.iter().find(|site| site.has_unlisted_peer).map(|site| {
+        let description = "knows a site that the cluster file lacks, so this report omits that site".into();
+        let action = "Copy the current cluster file to this machine.";
+        Problem { effect: Effect::Links, ..Problem::new(Degraded, &site.name, description, action) }
+    }));
     problems.extend(sites.iter().filter_map(find_held_writes));
     problems.extend(list_blocked_cleanups(sites));
     problems.extend(unimported_sites.iter().map(|name| {
@@ -197,6 +204,10 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         let severity = if site.healthy { Healthy } else { Degraded };
         let description = format!("one failure from losing the leader: {shards}");
         problems.push(create_problem(severity, description, "Stop no other node of the site."));
+    }
+    if site.is_importing {
+        let description = "fetches the file data of its import, so it protects no other site yet".into();
+        problems.push(create_problem(Healthy, description, "`pandofs sync --cluster DIR` waits for the data."));
     }
     problems.extend(describe_failing_disks(site));
     if let Some(description) = site.job_failure.clone() {
@@ -289,6 +300,29 @@ fn list_restored_sites(sites: &[SiteReport]) -> impl Iterator<Item = Problem> {
             format!("Copy what you need from its mounts, then run `pandofs site retire --cluster DIR {name}`.");
         let description = "refused as restored from a backup, and read-only".into();
         Problem { effect: Effect::ReadOnly, ..Problem::new(Degraded, name, description, &action) }
+    })
+}
+
+fn list_emptied_sites(sites: &[SiteReport]) -> impl Iterator<Item = Problem> {
+    BTreeSet::from_iter(sites.iter().flat_map(|site| &site.emptied_sites)).into_iter().map(|name| {
+        let action = format!("Run `pandofs site retire --cluster DIR {name}`, and add the site under a new name.");
+        Problem::new(Unavailable, name, "has lost all its data, and serves no calls".into(), &action)
+    })
+}
+
+fn list_unfinished_retirements(sites: &[SiteReport]) -> impl Iterator<Item = Problem> {
+    let mut waiting_sites: BTreeMap<_, Vec<String>> = BTreeMap::new();
+    for site in sites {
+        for name in site.unfinished_retirements.iter().flatten() {
+            waiting_sites.entry(name).or_default().push(site.name.clone());
+        }
+    }
+    waiting_sites.into_iter().map(|(name, sites)| Problem {
+        severity: Degraded,
+        sites,
+        description: format!("the retirement of {name} is unfinished, so its last writes can be missing or unreadable"),
+        action: format!("Run `pandofs site retire --cluster DIR {name}` again, unless it is still running."),
+        effect: Effect::Lag,
     })
 }
 

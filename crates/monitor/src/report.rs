@@ -61,6 +61,14 @@ pub struct SiteReport {
     pub awaited_sites: Option<Vec<String>>,
     /// Set, with the cause, if all merges or all maintenance jobs have failed for some seconds.
     pub job_failure: Option<String>,
+    /// The added sites that have served calls, and have lost all their data since.
+    pub emptied_sites: Vec<String>,
+    /// The sites whose retirement has started, but is not finished at this site.
+    pub unfinished_retirements: Option<Vec<String>>,
+    /// The site was added, and does not yet hold all file data of its snapshot.
+    pub is_importing: bool,
+    /// The site knows an added site that the cluster file of this report lacks.
+    pub has_unlisted_peer: bool,
     pub nodes: Vec<NodeReport>,
 }
 
@@ -177,6 +185,7 @@ fn describe_verdict(verdict: Verdict, sites: &[SiteReport], problems: &[Problem]
                 Vec::from_iter(Effect::ALL.into_iter().filter_map(describe_effect)).join(", and ")
             )
         }
+        Verdict::Unavailable if names.is_empty() => format!("{} serves no calls", format_names(&problems[0].sites)),
         Verdict::Unavailable if affected_sites.all(SiteReport::is_unreachable) => {
             format!("this machine reaches no node at {names}")
         }

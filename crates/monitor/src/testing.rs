@@ -41,6 +41,10 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
             job_failure: None,
             awaited_sites: Some(Vec::new()),
             restored_sites: Some(Vec::new()),
+            emptied_sites: Vec::new(),
+            unfinished_retirements: Some(Vec::new()),
+            is_importing: false,
+            has_unlisted_peer: false,
             nodes: (0..node_count).map(|index| create_node(format!("{name}-{index}"))).collect(),
         }
     };

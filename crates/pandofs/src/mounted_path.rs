@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -32,6 +33,20 @@ pub fn to_path(bytes: &[u8]) -> &Path {
 impl MountedPath {
     /// Follows a symbolic link to a directory only if `argument` ends with a slash.
     pub fn open(argument: &Path) -> Result<Self> {
+        Self::open_with(argument, |directory| File::open(directory))
+    }
+
+    /// Like [`Self::open`], for a command that concerns the whole mount, and so can use any readable ancestor on it.
+    pub fn open_mount(argument: &Path) -> Result<Self> {
+        Self::open_with(argument, |directory| {
+            let device = directory.metadata()?.dev();
+            let is_on_mount = |path: &&Path| path.metadata().is_ok_and(|metadata| metadata.dev() == device);
+            let ancestor = directory.ancestors().take_while(is_on_mount).find_map(|path| File::open(path).ok());
+            ancestor.map_or_else(|| File::open(directory), Ok)
+        })
+    }
+
+    fn open_with(argument: &Path, open_directory: fn(&Path) -> io::Result<File>) -> Result<Self> {
         let locate = || -> io::Result<_> {
             let absolute = std::path::absolute(argument)?;
             match (absolute.symlink_metadata()?.is_dir(), absolute.parent(), absolute.file_name()) {
@@ -45,7 +60,7 @@ impl MountedPath {
             }
             _ => anyhow::Error::new(error).context(format!("cannot access {argument:?}")),
         })?;
-        let control = MountControl(File::open(&directory).with_context(|| format!("cannot open {directory:?}"))?);
+        let control = MountControl(open_directory(&directory).with_context(|| format!("cannot open {directory:?}"))?);
         Ok(Self { path, directory, control })
     }
 

@@ -3,15 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use pandofs_transport::{Layout, RouteError, Service, ShardRouter};
 use pandofs_types::{ShardId, SiteId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::Retirements;
 
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How far one site has merged the others.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -37,6 +36,18 @@ pub struct SitePosition {
     pub site_count: u16,
 }
 
+impl SitePosition {
+    /// Whether the site lacks operations or data of `origin` that its retirement keeps, or does not know yet which those are.
+    pub fn awaits_retirement(&self, origin: SiteId) -> bool {
+        !self.retirements.is_finished(origin, self.complete.get(origin))
+    }
+
+    /// Fails if `site`, whose position this is, knows a site that `layout` lacks.
+    pub fn check_layout(&self, site: SiteId, layout: &Layout) -> Result<(), SyncError> {
+        if usize::from(self.site_count) > layout.sites.len() { Err(SyncError::OutdatedLayout { site }) } else { Ok(()) }
+    }
+}
+
 /// What would be missing at `to` if the reporting site were lost now. The values are upper bounds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lag {
@@ -52,7 +63,9 @@ pub struct Lag {
 pub struct SiteProgress {
     /// `None` if the topology shard did not answer.
     pub position: Option<SitePosition>,
-    /// One value per other site that is not retired. `None` unless every shard answered, and for a restored site.
+    /// The position of each site, as this one has last heard it.
+    pub peer_positions: Vec<SitePosition>,
+    /// One value per other site that is not retired, unless it lacks data of its import. `None` unless every shard answered, and for a restored site.
     pub lag: Option<Vec<Lag>>,
     /// The shards without a reachable leader.
     pub unavailable_shards: Vec<ShardId>,
@@ -66,13 +79,36 @@ pub enum SyncError {
     Behind { site: SiteId, origin: SiteId },
     #[error("site {} was restored from an old backup, so its later writes reach no other site", site.0)]
     Restored { site: SiteId },
+    #[error("site {} is retired, so its last writes may have been discarded", site.0)]
+    Retired { site: SiteId },
+    #[error("the cluster file lacks a site that site {} knows", site.0)]
+    OutdatedLayout { site: SiteId },
 }
 
 impl SyncError {
+    /// Whether a longer wait could have succeeded.
+    pub fn is_timeout(self) -> bool {
+        matches!(self, Self::Unavailable { .. } | Self::Behind { .. })
+    }
+
     /// The error with the names of its sites.
     pub fn describe_cause(self, layout: &Layout) -> String {
-        let get_name = |site| layout.get_site_name(site);
+        self.describe_with_names(&layout.list_site_names())
+    }
+
+    /// `site_names` is indexed by site.
+    pub fn describe_with_names(self, site_names: &[String]) -> String {
+        let get_name = |site| format_site_name(site_names, site);
         match self {
+            Self::Retired { site } => {
+                format!("{} is retired, so its last writes may have been discarded", get_name(site))
+            }
+            Self::OutdatedLayout { site } => {
+                format!(
+                    "the cluster file lacks a site that {} knows; use the copy to which it was added",
+                    get_name(site)
+                )
+            }
             Self::Unavailable { site, shard } => format!("{shard} of {} has no reachable leader", get_name(site)),
             Self::Restored { site } => {
                 format!("{} was restored from an old backup, so its later writes reach no other site", get_name(site))
@@ -82,6 +118,11 @@ impl SyncError {
             }
         }
     }
+}
+
+/// `site_names` is indexed by site. A site that was added since it was read gets its number.
+pub fn format_site_name(site_names: &[String], site: SiteId) -> String {
+    site_names.get(site.to_index()).cloned().unwrap_or_else(|| format!("site {}", site.0))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,11 +136,13 @@ pub enum ProgressRequest {
 #[derive(Default, Serialize, Deserialize)]
 pub struct ProgressReply {
     pub positions: Vec<SitePosition>,
+    /// Indexed like `positions`.
+    pub site_names: Vec<String>,
     pub last_operation: u64,
     pub lag: Vec<Lag>,
 }
 
-async fn send_request(
+pub(crate) async fn send_request(
     router: &Rc<ShardRouter>,
     site: SiteId,
     shard: ShardId,
@@ -116,8 +159,27 @@ pub async fn get_site_position(
     site: SiteId,
     timeout: Duration,
 ) -> Result<SitePosition, SyncError> {
-    let reply = send_request(router, site, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await?;
+    get_reported_position(router, site, site, timeout).await
+}
+
+/// The position of `site`, as `reporter` has last heard it.
+pub(crate) async fn get_reported_position(
+    router: &Rc<ShardRouter>,
+    reporter: SiteId,
+    site: SiteId,
+    timeout: Duration,
+) -> Result<SitePosition, SyncError> {
+    let reply = send_request(router, reporter, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await?;
     Ok(reply.positions.get(site.to_index()).cloned().unwrap_or_default())
+}
+
+/// The names of the sites that `site` knows. The layout of `router` lacks those that were added since it was loaded.
+pub async fn get_site_names(
+    router: &Rc<ShardRouter>,
+    site: SiteId,
+    timeout: Duration,
+) -> Result<Vec<String>, SyncError> {
+    Ok(send_request(router, site, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await?.site_names)
 }
 
 /// Asks every shard of `site`. Takes at most about twice `timeout`.
@@ -125,7 +187,7 @@ pub async fn get_site_progress(router: &Rc<ShardRouter>, site: SiteId, timeout: 
     let positions = send_request(router, site, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await;
     let positions = positions.map(|reply| reply.positions).unwrap_or_default();
     let position = positions.get(site.to_index()).cloned();
-    let (request, shards) = (ProgressRequest::GetBacklog(positions), router.layout.list_shards());
+    let (request, shards) = (ProgressRequest::GetBacklog(positions.clone()), router.layout.list_shards());
     let replies = join_all(shards.clone().map(|shard| send_request(router, site, shard, &request, timeout))).await;
     let unavailable_shards: Vec<_> =
         shards.zip(&replies).filter_map(|(shard, reply)| reply.is_err().then_some(shard)).collect();
@@ -143,61 +205,9 @@ pub async fn get_site_progress(router: &Rc<ShardRouter>, site: SiteId, timeout: 
         .filter(|each| unavailable_shards.is_empty() && !each.restored_sites.contains(&site))
         .map(|position| {
             let is_peer = |&to: &SiteId| to != site && position.retirements.get_final_cut(to).is_none();
-            router.layout.list_sites().filter(is_peer).map(sum_lag).collect()
+            let is_known =
+                |&to: &SiteId| replies.iter().flatten().all(|reply| reply.lag.iter().any(|part| part.to == to));
+            router.layout.list_sites().filter(is_peer).filter(is_known).map(sum_lag).collect()
         });
-    SiteProgress { position, lag, unavailable_shards }
-}
-
-/// Waits until everything that `origins` saved before the call, data included, is durable and visible at `targets`.
-pub async fn wait_for_replication(
-    router: &Rc<ShardRouter>,
-    origins: &[SiteId],
-    targets: &[SiteId],
-    timeout: Duration,
-) -> Result<(), SyncError> {
-    wait_for_positions(router, origins, targets, timeout, |position| position.complete).await
-}
-
-/// Like [`wait_for_replication`], but does not wait for file data.
-pub async fn wait_for_merges(
-    router: &Rc<ShardRouter>,
-    origins: &[SiteId],
-    target: SiteId,
-    timeout: Duration,
-) -> Result<(), SyncError> {
-    wait_for_positions(router, origins, &[target], timeout, |position| position.merged).await
-}
-
-async fn wait_for_positions(
-    router: &Rc<ShardRouter>,
-    origins: &[SiteId],
-    targets: &[SiteId],
-    timeout: Duration,
-    select_vector: fn(SitePosition) -> VersionVector,
-) -> Result<(), SyncError> {
-    let deadline = router.runtime.get_monotonic_time().saturating_add(timeout);
-    let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time());
-    let request = &ProgressRequest::GetBacklog(Vec::new());
-    let get_last_operation = |origin| async move {
-        // The positions of its peers refer to the history that it has lost.
-        if get_site_position(router, origin, timeout).await?.restored_sites.contains(&origin) {
-            return Err(SyncError::Restored { site: origin });
-        }
-        let shards = router.layout.list_shards();
-        let replies = try_join_all(shards.map(|shard| send_request(router, origin, shard, request, timeout))).await?;
-        Ok((origin, replies.iter().map(|reply| reply.last_operation).max().unwrap_or(0)))
-    };
-    let required = try_join_all(origins.iter().copied().map(get_last_operation)).await?;
-    for &site in targets {
-        loop {
-            let reached =
-                select_vector(get_site_position(router, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?);
-            match required.iter().find(|&&(origin, timestamp)| origin != site && reached.get(origin) < timestamp) {
-                None => break,
-                Some(&(origin, _)) if get_remaining_time().is_zero() => return Err(SyncError::Behind { site, origin }),
-                Some(_) => router.runtime.sleep(POLL_INTERVAL).await,
-            }
-        }
-    }
-    Ok(())
+    SiteProgress { position, peer_positions: positions, lag, unavailable_shards }
 }

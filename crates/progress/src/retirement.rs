@@ -3,6 +3,8 @@
 //! Each survivor first stops merging the site, and reports how far it got. The greatest of these timestamps is the final
 //! cut: some survivor has merged it, so it is causally closed and that survivor can relay it, and no survivor is beyond
 //! it. Each step is durable and can be repeated, and a repetition arrives at the same cut.
+//!
+//! If all sites that had merged a final cut are lost before they have relayed it, the next retirement revokes that cut.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -37,6 +39,10 @@ impl Retirements {
         self.0.iter().copied().find(|retirement| retirement.site == site)
     }
 
+    pub fn iterate(&self) -> impl Iterator<Item = Retirement> {
+        self.0.iter().copied()
+    }
+
     pub fn get_final_cut(&self, site: SiteId) -> Option<u64> {
         self.get(site).filter(|retirement| retirement.is_final).map(|retirement| retirement.cut)
     }
@@ -53,22 +59,27 @@ impl Retirements {
 
     /// `merged` is how far this site has merged the site of `request`.
     pub fn apply_request(&mut self, request: RetireRequest, merged: u64) {
-        let RetireRequest { site, final_cut } = request;
+        let RetireRequest { site, final_cut, revoked_cut } = request;
         match (self.0.iter_mut().find(|retirement| retirement.site == site), final_cut) {
             (None, _) => self.0.push(Retirement { site, cut: merged, is_final: false }),
             (Some(frozen), Some(cut)) if !frozen.is_final && cut >= frozen.cut => {
                 *frozen = Retirement { site, cut, is_final: true };
+            }
+            (Some(stored), None) if stored.is_final && revoked_cut == Some(stored.cut) && merged < stored.cut => {
+                *stored = Retirement { site, cut: merged, is_final: false };
             }
             _ => {}
         }
     }
 }
 
-/// The reply is the retirement as it is stored now; the topology leader applies the request between two merges.
+/// The topology leader applies the request between two merges. The reply is `None` until then, and then the stored retirement.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RetireRequest {
     pub site: SiteId,
     final_cut: Option<u64>,
+    /// A final cut that no survivor has merged.
+    revoked_cut: Option<u64>,
 }
 
 /// The sites that no site that answers within `timeout` has retired. It does not wait for those that are retired.
@@ -87,7 +98,7 @@ pub async fn list_active_sites(router: &Rc<ShardRouter>, timeout: Duration) -> V
 }
 
 /// Retires `lost_sites` at all other active sites, which must all be reachable. Needs an administrator's certificate.
-/// Sites that were lost together must be retired together.
+/// Sites that were lost together must be retired together. The result includes the earlier retirements that are unfinished.
 pub async fn retire_sites(
     router: &Rc<ShardRouter>,
     lost_sites: &[SiteId],
@@ -96,14 +107,28 @@ pub async fn retire_sites(
     let mut survivors = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
     survivors.retain(|site| !lost_sites.contains(site));
     // A site that stops merging also stops merging the survivors that are ahead of it, so check them all first.
-    try_join_all(survivors.iter().map(|&survivor| get_site_position(router, survivor, timeout))).await?;
-    let run_phase = async |site, final_cut| {
-        let request = RetireRequest { site, final_cut };
-        let replies = try_join_all(survivors.iter().map(|&survivor| send_request(router, survivor, request, timeout)));
+    let positions =
+        try_join_all(survivors.iter().map(|&survivor| get_site_position(router, survivor, timeout))).await?;
+    let mut sites = lost_sites.to_vec();
+    for (&survivor, position) in survivors.iter().zip(&positions) {
+        position.check_layout(survivor, &router.layout)?;
+        for Retirement { site, is_final, .. } in position.retirements.iterate() {
+            if is_final && !sites.contains(&site) && positions.iter().any(|each| each.awaits_retirement(site)) {
+                sites.push(site);
+            }
+        }
+    }
+    let run_phase = async |site, final_cut: Option<u64>| {
+        let merged = positions.iter().map(|position| position.merged.get(site)).max().unwrap_or(0);
+        let replies = try_join_all(survivors.iter().zip(&positions).map(|(&survivor, position)| {
+            let revoked_cut =
+                position.retirements.get_final_cut(site).filter(|&cut| final_cut.is_none() && cut > merged);
+            send_request(router, survivor, RetireRequest { site, final_cut, revoked_cut }, timeout)
+        }));
         Ok::<_, SyncError>(replies.await?.iter().map(|retirement| retirement.cut).max().unwrap_or(0))
     };
     let mut retirements = Vec::new();
-    for &site in lost_sites {
+    for site in sites {
         retirements.push(Retirement { site, cut: run_phase(site, None).await?, is_final: true });
     }
     for retirement in &retirements {

@@ -14,7 +14,7 @@ pub struct PendingFile {
     /// The file to which the version was written. It differs from `inode` for a conflict copy.
     pub source: Inode,
     pub parent: Inode,
-    /// The hard links after the first, if the record holds them itself. Empty unless the caller is root.
+    /// The hard links after the first, in the directories that the caller may list.
     pub other_links: Vec<Location>,
 }
 
@@ -47,7 +47,8 @@ pub struct DisplacedVersion {
 }
 
 /// Selects the displacements that have one of `names` or `inodes`, or for root, whose operation has one of `origins`. A name
-/// outside `names` is returned as `/`, unless the user may list its directory.
+/// outside `names` is returned as `/`, unless the user may list its directory. Each directory of `inodes` also gets one without a
+/// location and a version, whose time is that of the last assignment of its owner, group and mode.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DisplacementFilter {
     pub names: Vec<Bytes>,

@@ -26,6 +26,9 @@ pub enum SiteImportError {
     RetiredSite(String),
     #[error("these nodes do not answer, or have not been restarted with the new cluster file: {}", .0.join(", "))]
     OutdatedNodes(Vec<String>),
+    /// A [`pandofs_progress::SyncError`], with the names of its sites.
+    #[error("{0}")]
+    Replication(String),
     #[error(transparent)]
     Import(#[from] ImportError),
 }
@@ -55,7 +58,10 @@ pub async fn import_added_site(
     if !outdated_names.is_empty() {
         return Err(SiteImportError::OutdatedNodes(outdated_names));
     }
-    Ok(import_site(router, site, source, report_rows).await?)
+    import_site(router, site, source, report_rows).await.map_err(|error| match error {
+        ImportError::Unavailable(error) => SiteImportError::Replication(error.describe_cause(&router.layout)),
+        error => error.into(),
+    })
 }
 
 /// The names of the nodes of `site` that do not confirm that they know `added_site`.

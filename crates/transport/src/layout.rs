@@ -112,6 +112,10 @@ impl Layout {
         &self.sites[site.to_index()].name
     }
 
+    pub fn list_site_names(&self) -> Vec<String> {
+        self.sites.iter().map(|site| site.name.clone()).collect()
+    }
+
     pub fn get_node_name(&self, node: NodeId) -> &str {
         &self.sites[node.site.to_index()].node_names[usize::from(node.index)]
     }

@@ -3,18 +3,19 @@
 use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
-use pandofs_crdt::{FileKind, Inode};
+use pandofs_crdt::{FileKind, Inode, Link, Location};
 use pandofs_protocol::{
     AccessMask, Displacement, DisplacementFilter, DisplacementPage, PendingFile, PendingFilePage, is_directory_inode,
 };
 use pandofs_runtime::{HashMap, HashSet};
+use pandofs_storage::ScanLimit;
 use pandofs_store::StoreError;
 use pandofs_transport::{ShardId, SiteId};
 
 use super::peer::RowPage;
-use crate::file::File;
+use crate::file::{File, decode_record_row};
 use crate::permissions::User;
-use crate::rows::{RowKey, decode_stored, ranges};
+use crate::rows::{Header, RowKey, decode_stored, ranges};
 use crate::service::{Failure, NamespaceService};
 
 impl NamespaceService {
@@ -37,8 +38,7 @@ impl NamespaceService {
                     && let location = file.get_location(self.store.site)
                     && !location.is_deleted
                 {
-                    let links = file.record.list_visible_links().into_iter().skip(1).filter(|_| user.is_root());
-                    let other_links = links.filter(|_| !file.is_copy).map(|link| link.location.clone()).collect();
+                    let other_links = self.list_other_links(shard, user, &file).await?;
                     files.push(PendingFile { inode, source, parent: location.parent, other_links });
                 }
             }
@@ -46,6 +46,35 @@ impl NamespaceService {
         files.sort_unstable();
         files.dedup();
         Ok(PendingFilePage { files, next_cursor })
+    }
+
+    /// The hard links of `file` after the first, in the directories that `user` may list.
+    async fn list_other_links(&self, shard: ShardId, user: &User, file: &File) -> Result<Vec<Location>, StoreError> {
+        let visible_links = file.record.list_visible_links();
+        let Some(first) = visible_links.first().filter(|_| !file.is_copy) else { return Ok(Vec::new()) };
+        let range = ranges::get_link_range_after(file.inode, first.link_id);
+        let rows = self.state.get_table(shard).scan(&range, ScanLimit::UNLIMITED);
+        let stored_links = rows.iter().filter_map(|(_, value)| decode_record_row::<Vec<Link>>(value).pop());
+        let mut locations = Vec::new();
+        for Link { location, .. } in visible_links[1..].iter().copied().cloned().chain(stored_links) {
+            if user.is_root() || self.is_accessible(shard, user, location.parent, AccessMask::READ).await? {
+                locations.push(location);
+            }
+        }
+        Ok(locations)
+    }
+
+    /// For those of `inodes` that are directories of `shard`.
+    fn list_access_changes(&self, shard: ShardId, inodes: &[Inode]) -> Vec<(SiteId, Displacement)> {
+        let table = self.state.get_table(shard);
+        let is_local = |&inode: &Inode| is_directory_inode(inode) && self.state.shards.get_home_shard(inode) == shard;
+        let find_change = |inode| {
+            let header = Header::decode(inode, table.get(&RowKey::Header(inode).encode()).as_deref());
+            let assignments = header.attributes.common.ownership.list_current_assignments();
+            let timestamp = assignments.filter_map(|(timestamp, ..)| timestamp).max()?;
+            Some((timestamp.origin, Displacement { inode, time: timestamp.time, location: None, version: None }))
+        };
+        inodes.iter().copied().filter(is_local).filter_map(find_change).collect()
     }
 
     pub(super) async fn list_displacements(
@@ -66,6 +95,9 @@ impl NamespaceService {
             }
             Ok::<_, StoreError>(decisions[&(inode, mask == AccessMask::READ)])
         };
+        if cursor.is_empty() {
+            displacements = self.list_access_changes(shard, &filter.inodes);
+        }
         for (key, value) in &rows {
             let Some(RowKey::Displaced { origin, .. }) = RowKey::decode(key) else { continue };
             let is_origin_selected = user.is_root() && filter.origins.contains(&origin);

@@ -3,11 +3,10 @@
 use std::cell::Cell;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use clap::Args;
 use pandofs_runtime_host::{Identity, run_with_router};
-use pandofs_server::{SiteImportError, import_added_site};
-use pandofs_store::import::ImportError;
+use pandofs_server::import_added_site;
 
 use crate::arguments::ClusterArgument;
 use crate::output::print_line;
@@ -36,8 +35,8 @@ pub struct AddCommand {
 
 /// Copy a snapshot of a peer to an added site, which then serves calls
 ///
-/// Every node of every site must be running with the new cluster file. The site fetches file data in the background, and
-/// `sync` waits for that. After a failure, run the same command again.
+/// Every node of every site must be running with the new cluster file. The import ends when all sites have merged the writes in
+/// the snapshot. The site fetches file data in the background, and `sync` waits for that. After a failure, run the same command again.
 #[derive(Args)]
 #[command(after_help = "Example:\n  pandofs site import --cluster /etc/pandofs haifa --from munich")]
 pub struct ImportCommand {
@@ -52,7 +51,7 @@ pub struct ImportCommand {
 
 impl AddCommand {
     pub fn run(self) -> Result<()> {
-        let mut cluster = self.cluster.load()?;
+        let mut cluster = self.cluster.load_exclusive()?;
         let site = cluster.append_site_from_file(&self.site_file)?;
         let name = cluster.get_layout().get_site_name(site);
         print_line(format_args!(
@@ -77,13 +76,7 @@ impl ImportCommand {
         let result = run_with_router(&cluster, Identity::Administrator, async |router| {
             import_added_site(&router, site, source, &report_rows).await
         })?;
-        let describe_error = |error| match error {
-            SiteImportError::Import(ImportError::Unavailable(error)) => {
-                anyhow!(error.describe_cause(cluster.get_layout()))
-            }
-            error => error.into(),
-        };
-        result.map_err(describe_error).with_context(|| format!("cannot import {}", self.site))?;
+        result.with_context(|| format!("cannot import {}", self.site))?;
         print_line(format_args!(
             "{} serves calls. Rows copied: {}. `pandofs sync` waits until it holds all file data.",
             self.site,

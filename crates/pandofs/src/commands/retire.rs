@@ -17,7 +17,7 @@ use crate::output::{escape_path, print_line};
 /// Remove sites that are permanently lost. This cannot be undone
 ///
 /// All other sites must be reachable. Writes that reached none of them are lost. Each file whose data was lost falls back
-/// to its last complete version, and is printed as soon as it has. After a failure, run the same command again.
+/// to its last complete version, and is printed just before it does. After a failure, run the same command again.
 #[derive(Args)]
 #[command(after_help = "Example:\n  pandofs site retire --cluster /etc/pandofs hsinchu | tee lost-files.txt")]
 pub struct RetireCommand {

@@ -13,7 +13,7 @@ use pandofs_dev::UsageError;
 use pandofs_fuse::ReplicationError;
 use pandofs_monitor::format_duration;
 use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
-use pandofs_progress::{get_site_progress, wait_for_replication};
+use pandofs_progress::{get_site_progress, wait_for_all_origins};
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_store::import::list_unimported_sites;
 use pandofs_transport::{ShardRouter, SiteId};
@@ -55,14 +55,16 @@ impl SyncCommand {
     }
 
     fn sync_mount(&self, path: &Path) -> Result<()> {
-        let mounted = MountedPath::open(&path.canonicalize().unwrap_or_else(|_| path.into()))?;
+        let mounted = MountedPath::open_mount(&path.canonicalize().unwrap_or_else(|_| path.into()))?;
         if mounted.path.is_file() {
-            File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot save {path:?}"))?;
+            let file = File::open(path).or_else(|_| File::options().write(true).open(path));
+            file.and_then(|file| file.sync_all()).with_context(|| format!("cannot save {path:?}"))?;
         }
         tracing::info!(target: "progress", "waiting for the other sites");
         let result = mounted.query_mount(|mount| mount.wait_for_replication(self.site_names.clone(), self.timeout))?;
         result.map_err(|error| match error {
             ReplicationError::TimedOut(cause) => self.create_timeout_error(&cause),
+            ReplicationError::Refused(cause) => anyhow!(cause),
             ReplicationError::UnknownSite { .. } => UsageError(error.to_string()).into(),
         })
     }
@@ -85,8 +87,11 @@ impl SyncCommand {
             sites.retain(|site| !unimported_sites.contains(site));
             let timeout = deadline.saturating_sub(router.runtime.get_monotonic_time());
             router.runtime.spawn(report_lag(router.clone(), sites.clone(), targets.clone()));
-            let result = wait_for_replication(&router, &sites, &targets, timeout).await;
-            result.map_err(|error| self.create_timeout_error(&error.describe_cause(cluster.get_layout())))
+            let result = wait_for_all_origins(&router, &sites, &targets, timeout).await;
+            result.map_err(|error| {
+                let cause = error.describe_cause(cluster.get_layout());
+                if error.is_timeout() { self.create_timeout_error(&cause) } else { anyhow!(cause) }
+            })
         })?
     }
 

@@ -4,6 +4,7 @@
 //! waits for the transactions that can still commit at or below it, and replays those that did. A snapshot of several
 //! shards is opened on all of them, then sealed at a timestamp that is at least each one's clock at opening.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, try_join_all};
 use pandofs_runtime::probe;
 use pandofs_storage::{KeyRange, ScanLimit, TableSnapshot};
-use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
+use pandofs_transport::{Layout, Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Reads;
@@ -23,7 +24,18 @@ const MAX_OPEN_SNAPSHOTS: usize = 1024;
 const UNSEALED_TIMEOUT: Duration = Duration::from_secs(15);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const REMOTE_PAGE: ScanLimit = ScanLimit { row_count: 4096, byte_count: 1 << 20 };
+/// Readers ask all shards at once, so their pages share this size.
+const REMOTE_ROUND_BYTES: usize = 4 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
+/// The pages of a snapshot start small, so that a small one has short timeouts.
+const FIRST_PAGE_BYTES: usize = 16 << 10;
+/// The share of one of five sites in a link of 5 Mbit/s.
+const MIN_BYTES_PER_SECOND: u32 = 125_000;
+
+/// The longest time for a page of `byte_count` bytes, while each other shard transfers one too.
+pub(crate) fn estimate_transfer_time(layout: &Layout, byte_count: usize) -> Duration {
+    Duration::from_secs((byte_count * layout.list_shards().count()) as u64) / MIN_BYTES_PER_SECOND
+}
 
 /// Drawn at random, so that it is neither guessed nor valid on a later leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -172,8 +184,9 @@ impl Reads {
             SnapshotRequest::Seal(id, timestamp) => {
                 self.seal_snapshot(shard, id, timestamp).await.map(|()| (id, Vec::new()))
             }
-            SnapshotRequest::Scan(id, range) => {
-                self.read_snapshot(shard, id, |rows| (id, rows.scan(&range, REMOTE_PAGE)))
+            SnapshotRequest::Scan(id, range, byte_count) => {
+                let limit = ScanLimit { byte_count: byte_count.clamp(1, REMOTE_PAGE.byte_count), ..REMOTE_PAGE };
+                self.read_snapshot(shard, id, |rows| (id, rows.scan(&range, limit)))
             }
             SnapshotRequest::Close(id) => {
                 self.close_snapshot(shard, id);
@@ -187,7 +200,8 @@ impl Reads {
 pub(crate) enum SnapshotRequest {
     Open,
     Seal(SnapshotId, u64),
-    Scan(SnapshotId, KeyRange),
+    /// With the size of the page in bytes.
+    Scan(SnapshotId, KeyRange, usize),
     Close(SnapshotId),
 }
 
@@ -208,11 +222,18 @@ pub struct SiteSnapshot {
     site: SiteId,
     ids: Vec<SnapshotId>,
     timestamp: u64,
+    page_bytes: Cell<usize>,
 }
 
 impl SiteSnapshot {
     pub async fn create(router: &Rc<ShardRouter>, site: SiteId) -> Result<Self, SnapshotError> {
-        let mut snapshot = Self { router: router.clone(), site, ids: Vec::new(), timestamp: 0 };
+        let mut snapshot = Self {
+            router: router.clone(),
+            site,
+            ids: Vec::new(),
+            timestamp: 0,
+            page_bytes: Cell::new(FIRST_PAGE_BYTES),
+        };
         let shards = router.layout.list_shards();
         let opened = try_join_all(shards.map(|shard| snapshot.send_request(shard, SnapshotRequest::Open))).await?;
         snapshot.ids = opened.into_iter().map(|(id, _)| id).collect();
@@ -232,7 +253,12 @@ impl SiteSnapshot {
 
     /// The first rows of `range`. The result is empty only if there are none.
     pub async fn scan_page(&self, shard: ShardId, range: KeyRange) -> Result<Vec<Row>, SnapshotError> {
-        Ok(self.send_request(shard, SnapshotRequest::Scan(self.ids[shard.to_index()], range)).await?.1)
+        let request = SnapshotRequest::Scan(self.ids[shard.to_index()], range, self.page_bytes.get());
+        let (_, rows) = self.send_request(shard, request).await?;
+        let byte_count: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+        let limit = REMOTE_PAGE.byte_count.min(REMOTE_ROUND_BYTES / self.ids.len());
+        self.page_bytes.update(|page_bytes| page_bytes.max(limit.min(2 * byte_count)));
+        Ok(rows)
     }
 
     pub async fn close(self) {
@@ -249,8 +275,15 @@ impl SiteSnapshot {
         request: SnapshotRequest,
     ) -> Result<(SnapshotId, Vec<Row>), SnapshotError> {
         let (router, site) = (&self.router, self.site);
+        let (attempt_timeout, total_timeout) = match request {
+            SnapshotRequest::Scan(.., byte_count) => {
+                let transfer_time = estimate_transfer_time(&router.layout, byte_count);
+                (CALL_TIMEOUT / 4 + transfer_time, CALL_TIMEOUT + 2 * transfer_time)
+            }
+            _ => (CALL_TIMEOUT / 4, CALL_TIMEOUT),
+        };
         let reply =
-            router.call_with_retries(site, shard, Service::Snapshot, &request, CALL_TIMEOUT / 4, CALL_TIMEOUT).await;
+            router.call_with_retries(site, shard, Service::Snapshot, &request, attempt_timeout, total_timeout).await;
         let reply: SnapshotReply = reply.unwrap_or(Err(StoreError::TimedOut));
         reply.map_err(|cause| SnapshotError { shard, cause })
     }

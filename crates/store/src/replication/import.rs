@@ -4,6 +4,9 @@
 //! administrator then copies one snapshot, shard by shard, and the new site continues each stream from the snapshot's
 //! vector. Its shards serve nothing else until then. The attachments of the copied rows are queued in the inbox of the
 //! source, below that vector, so they are fetched like any others.
+//!
+//! The new site has no log below that vector, so it could not relay those operations if the source were lost. It is therefore
+//! activated only when every other site has merged them.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,18 +19,22 @@ use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Replication;
+use crate::read::snapshot::estimate_transfer_time;
 use crate::replication::log::Item;
 use crate::shard::command::{Command, TransactionId};
 use crate::shard::leader::Leader;
 use crate::shard::replica::Replica;
 use crate::shard::rows::FIRST_RESERVED_TAG;
 use crate::shard::rows::{MERGE_STATE_KEY, MergeState, Series};
-use crate::{Application, Row, SiteSnapshot, SnapshotError, StoreError};
+use crate::{Application, Row, SiteSnapshot, SnapshotError, StoreError, VersionVector};
 use pandofs_progress::list_active_sites;
-use pandofs_progress::{SyncError, get_site_position};
+use pandofs_progress::{SitePosition, SyncError, get_site_position};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// For a site that merges nothing while it is behind the snapshot.
+const MERGE_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CLEAR_PAGE: ScanLimit = ScanLimit::with_row_count(4096);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +77,8 @@ pub(crate) enum ImportStep {
         state: MergeState,
     },
     Activate,
+    /// For a shard of the source, whose stream otherwise ends at its last write. It is not proposed.
+    AdvanceWatermark(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +93,10 @@ pub enum ImportError {
     UnknownAt(SiteId),
     #[error("another import of this site is in progress")]
     Superseded,
+    #[error("the site has served calls before and has lost its data: retire it, and add it under a new name")]
+    LostHistory,
+    #[error("a site that was added earlier awaits its import: import that first")]
+    EarlierSiteUnimported,
     #[error(transparent)]
     Unavailable(#[from] SyncError),
     #[error(transparent)]
@@ -150,6 +163,10 @@ impl Replication {
         leader: &Leader,
         request: ImportRequest,
     ) -> Result<ImportState, StoreError> {
+        if let ImportStep::AdvanceWatermark(timestamp) = request.step {
+            leader.advance_watermark(timestamp.min(leader.clock.get_highest_timestamp()));
+            return Ok(ImportState::default());
+        }
         if !self.shards.options.is_added_site {
             return Err(StoreError::InvalidRequest);
         }
@@ -190,9 +207,15 @@ pub async fn import_site(
     source: SiteId,
     report_rows: &dyn Fn(usize),
 ) -> Result<(), ImportError> {
+    let mut peers = list_active_sites(router, ATTEMPT_TIMEOUT).await;
+    peers.retain(|&peer| peer != site);
+    let unimported_sites = list_unimported_sites(router, &peers, CALL_TIMEOUT).await;
+    peers.retain(|peer| !unimported_sites.contains(peer));
     // The replies also raise the clock above the horizon that each site has assumed for the new one.
-    for peer in list_active_sites(router, ATTEMPT_TIMEOUT).await.into_iter().filter(|&peer| peer != site) {
-        if get_site_position(router, peer, CALL_TIMEOUT).await?.site_count <= site.0 {
+    let positions = get_peer_positions(router, &peers).await?;
+    for (&peer, position) in peers.iter().zip(&positions) {
+        position.check_layout(peer, &router.layout)?;
+        if position.site_count <= site.0 {
             return Err(ImportError::UnknownAt(peer));
         }
     }
@@ -201,8 +224,16 @@ pub async fn import_site(
     let previous = importer.send_step(ShardId::TOPOLOGY, ImportStep::GetState).await?;
     importer.attempt = previous.attempt;
     if !previous.is_active() {
+        if positions.iter().any(|position| position.received.get(site).max(position.merged.get(site)) > 0) {
+            return Err(ImportError::LostHistory);
+        }
+        // Its snapshot could be older than this one, although it is activated later.
+        if unimported_sites.iter().any(|&other| other < site) {
+            return Err(ImportError::EarlierSiteUnimported);
+        }
         importer.attempt += 1;
-        importer.copy_snapshot(source, report_rows).await?;
+        let merged = importer.copy_snapshot(source, report_rows).await?;
+        importer.wait_for_peers(source, peers, &merged).await?;
     }
     for shard in router.layout.list_shards() {
         importer.run_step(shard, ImportStep::Activate, ImportPhase::Active).await?;
@@ -210,8 +241,54 @@ pub async fn import_site(
     Ok(())
 }
 
+/// Fails if one of `peers` has lost history: its snapshot would fork the history, and it merges no other one.
+async fn get_peer_positions(router: &Rc<ShardRouter>, peers: &[SiteId]) -> Result<Vec<SitePosition>, SyncError> {
+    let positions = try_join_all(peers.iter().map(|&peer| get_site_position(router, peer, CALL_TIMEOUT))).await?;
+    match positions.iter().flat_map(|position| &position.restored_sites).find(|site| peers.contains(site)) {
+        Some(&site) => Err(SyncError::Restored { site }),
+        None => Ok(positions),
+    }
+}
+
 impl Importer<'_> {
-    async fn copy_snapshot(&self, source: SiteId, report_rows: &dyn Fn(usize)) -> Result<(), ImportError> {
+    /// Returns when each of `peers` has merged `required`, the vector of a snapshot of `source`, or is retired.
+    async fn wait_for_peers(
+        &self,
+        source: SiteId,
+        mut peers: Vec<SiteId>,
+        required: &VersionVector,
+    ) -> Result<(), SyncError> {
+        let (runtime, source_importer) = (&self.router.runtime, Importer { site: source, ..*self });
+        let (mut last_gap, mut advanced_at) = (None, runtime.get_monotonic_time());
+        loop {
+            let advance = |shard| source_importer.send_step(shard, ImportStep::AdvanceWatermark(required.get(source)));
+            try_join_all(self.router.layout.list_shards().map(advance)).await?;
+            let positions = get_peer_positions(self.router, &peers).await?;
+            let is_retired = |site| positions.iter().any(|position| position.retirements.get(site).is_some());
+            if is_retired(source) {
+                return Err(SyncError::Retired { site: source });
+            }
+            let gap =
+                peers.iter().zip(&positions).filter(|&(&site, _)| !is_retired(site)).find_map(|(&site, position)| {
+                    let is_missing =
+                        |&(origin, timestamp): &_| origin != site && position.merged.get(origin) < timestamp;
+                    required.iterate().find(is_missing).map(|(origin, _)| (site, origin, position.merged.get(origin)))
+                });
+            let Some((site, origin, _)) = gap else { return Ok(()) };
+            let (cause, now) = (SyncError::Behind { site, origin }, runtime.get_monotonic_time());
+            if gap != last_gap {
+                (last_gap, advanced_at) = (gap, now);
+                tracing::info!(target: "progress", "waiting: {}", cause.describe_cause(&self.router.layout));
+            } else if now >= advanced_at + MERGE_TIMEOUT {
+                return Err(cause);
+            }
+            peers.retain(|&site| !is_retired(site));
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the vector of the snapshot.
+    async fn copy_snapshot(&self, source: SiteId, report_rows: &dyn Fn(usize)) -> Result<VersionVector, ImportError> {
         let shards = self.router.layout.list_shards();
         for shard in shards.clone() {
             let clearing = ImportState { attempt: self.attempt, phase: ImportPhase::Clearing };
@@ -237,7 +314,7 @@ impl Importer<'_> {
         };
         let result = try_join_all(shards.map(copy_shard)).await;
         snapshot.close().await;
-        result.map(drop)
+        result.map(|_| state.merged)
     }
 
     async fn run_step(&self, shard: ShardId, step: ImportStep, expected: ImportPhase) -> Result<(), ImportError> {
@@ -251,8 +328,14 @@ impl Importer<'_> {
 
     async fn send_step(&self, shard: ShardId, step: ImportStep) -> Result<ImportState, SyncError> {
         let (site, request) = (self.site, ImportRequest { attempt: self.attempt, step });
+        let byte_count = match &request.step {
+            ImportStep::Load { rows, .. } => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
+            _ => 0,
+        };
+        let transfer_time = estimate_transfer_time(&self.router.layout, byte_count);
+        let (attempt_timeout, total_timeout) = (ATTEMPT_TIMEOUT + transfer_time, CALL_TIMEOUT + 2 * transfer_time);
         let reply =
-            self.router.call_with_retries(site, shard, Service::Import, &request, ATTEMPT_TIMEOUT, CALL_TIMEOUT);
+            self.router.call_with_retries(site, shard, Service::Import, &request, attempt_timeout, total_timeout);
         reply.await.map_err(|_| SyncError::Unavailable { site, shard })
     }
 }

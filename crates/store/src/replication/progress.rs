@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use pandofs_progress::{Lag, ProgressReply, ProgressRequest};
+use pandofs_progress::{Lag, ProgressReply, ProgressRequest, SitePosition};
 use pandofs_storage::ScanLimit;
+use pandofs_transport::ShardId;
 
 use super::Replication;
 use crate::StoreError;
@@ -17,13 +18,24 @@ impl Replication {
         leader: &Leader,
         request: ProgressRequest,
     ) -> Result<ProgressReply, StoreError> {
+        if matches!(request, ProgressRequest::GetPositions) && leader.shard != ShardId::TOPOLOGY {
+            return Err(StoreError::InvalidRequest);
+        }
         leader.confirm_leadership().await?;
         let ProgressRequest::GetBacklog(positions) = request else {
-            return Ok(ProgressReply { positions: self.gossip.borrow().list_positions(), ..ProgressReply::default() });
+            let site_names = self.shards.router.layout.list_site_names();
+            return Ok(ProgressReply { positions: self.list_positions(), site_names, ..ProgressReply::default() });
         };
         leader.wait_for_transactions(leader.list_prepared()).await?;
         let last_operation = self.shards.get_replica(leader.shard).borrow().marks.operation;
         let peers = self.shards.router.layout.list_sites().zip(&positions).filter(|&(to, _)| to != self.shards.site);
+        // The log measures nothing that was trimmed before a site was added, and that the site has yet to fetch.
+        let last_trimmed =
+            self.shards.get_replica(leader.shard).borrow().state.last_trimmed_items.get(self.shards.site);
+        let peers = peers.filter(|&(to, position)| {
+            !self.shards.router.layout.is_added_site(to)
+                || position.complete.get(self.shards.site) >= last_trimmed.min(last_operation)
+        });
         let lag = peers.map(|(to, position)| {
             let (merged, complete) = (position.merged.get(self.shards.site), position.complete.get(self.shards.site));
             Lag {
@@ -33,7 +45,17 @@ impl Replication {
                 data_bytes: if complete < last_operation { sum_volumes(leader, complete).byte_count } else { 0 },
             }
         });
-        Ok(ProgressReply { positions: Vec::new(), last_operation, lag: lag.collect() })
+        Ok(ProgressReply { last_operation, lag: lag.collect(), ..ProgressReply::default() })
+    }
+
+    /// The own report is empty or outdated until a new leader has polled, so what is stored replaces those parts of it.
+    fn list_positions(&self) -> Vec<SitePosition> {
+        let mut positions = self.gossip.borrow().list_positions();
+        positions.resize(self.shards.router.layout.sites.len(), SitePosition::default());
+        let (own, state) = (&mut positions[self.shards.site.to_index()], self.shards.load_merge_state());
+        own.complete.raise_all(&state.complete);
+        (own.merged, own.retirements, own.site_count) = (state.merged, state.retirements, state.site_count);
+        positions
     }
 
     /// The age of the first operation in `(after, through]`. It is zero only if there is none.

@@ -10,7 +10,13 @@ impl Replication {
         if !self.shards.list_peer_sites().any(|peer| peer == request.site) {
             return Err(StoreError::InvalidRequest);
         }
+        let state = self.shards.load_merge_state();
+        let mut requested = state.retirements.clone();
+        requested.apply_request(request, state.merged.get(request.site));
+        if requested == state.retirements {
+            return Ok(requested.get(request.site));
+        }
         self.retire_request.set(Some(request));
-        Ok(self.shards.load_merge_state().retirements.get(request.site))
+        Ok(None)
     }
 }

@@ -66,6 +66,12 @@ impl Shards {
         leader.is_ok_and(|leader| leader.streams.directive.borrow().retirements.get_final_cut(origin).is_some())
     }
 
+    /// Whether the site may lack the attachment that `origin` published at `timestamp`. This node must lead `shard`.
+    pub fn is_attachment_pending(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> bool {
+        let complete = self.get_leader(shard).map(|leader| leader.streams.get_log(origin).attachments.complete.get());
+        origin != self.site && timestamp > complete.unwrap_or(0)
+    }
+
     pub fn is_leading(&self, shard: ShardId) -> bool {
         self.get_leader(shard).is_ok()
     }

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures_util::future::{join, select};
 use pandofs_progress::{SyncError, get_site_position, get_site_progress, wait_for_replication};
-use pandofs_progress::{list_active_sites, retire_sites};
+use pandofs_progress::{list_active_sites, retire_sites, wait_for_all_origins};
 use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_store::accept_history;
 use pandofs_store::import::import_site;
@@ -151,6 +151,56 @@ fn site_added_under_load_catches_up_and_replicates() {
                 .await;
         });
     }
+}
+
+#[test]
+fn an_import_ends_only_when_every_site_has_merged_its_snapshot() {
+    Simulation::run(9, async |simulation| {
+        let cluster = Cluster::start(simulation, 3).add_site();
+        let ([source, first, second], added, administrator) = (SITES, SiteId(3), &cluster.administrator);
+        simulation.sleep(5 * SECOND).await;
+        simulation.partition_sites(&[&[source, added], &[first, second]]);
+        Client::new(&cluster, 0).transfer_amount().await;
+        let mut import = pin!(import_site(administrator, added, source, &|_| {}));
+        assert!(administrator.runtime.run_with_timeout(30 * SECOND, &mut import).await.is_err());
+        simulation.heal_network();
+        import.await.unwrap();
+
+        cluster.layout.list_nodes(source).for_each(|node| cluster.crash_node(node));
+        retire_sites(administrator, &[source], 10 * SECOND).await.unwrap();
+        Client::create_at(&cluster, 2, added).transfer_amount().await;
+        let survivors = [first, second, added];
+        wait_for_all_origins(administrator, &survivors, &survivors, 30 * SECOND).await.unwrap();
+        let (counters, _) = cluster.read_site(first).await.unwrap();
+        assert_eq!([0, 2].map(|index| counters[&Counter::Transfers(index)]), [1, 1]);
+    });
+}
+
+#[test]
+fn a_final_cut_whose_only_holder_is_lost_is_lowered() {
+    Simulation::run(10, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        let ([holder, survivor, lost], administrator) = (SITES, &cluster.administrator);
+        simulation.sleep(5 * SECOND).await;
+        simulation.partition_sites(&[&[holder, lost], &[survivor]]);
+        Client::new(&cluster, 2).transfer_amount().await;
+        wait_for_replication(administrator, &[lost], &[holder], 10 * SECOND).await.unwrap();
+        retire_sites(administrator, &[lost], 10 * SECOND).await.unwrap();
+        let result = wait_for_all_origins(administrator, &[holder, survivor], &[survivor], 5 * SECOND).await;
+        assert_eq!(result, Err(SyncError::Behind { site: survivor, origin: lost }));
+        let result = wait_for_replication(administrator, &[lost], &[holder], 5 * SECOND).await;
+        assert_eq!(result, Err(SyncError::Retired { site: lost }));
+
+        [holder, lost]
+            .into_iter()
+            .flat_map(|site| cluster.layout.list_nodes(site))
+            .for_each(|node| cluster.crash_node(node));
+        let retirements = retire_sites(administrator, &[holder], 10 * SECOND).await.unwrap();
+        assert_eq!(Vec::from_iter(retirements.iter().map(|retirement| retirement.site)), [holder, lost]);
+        wait_for_all_origins(administrator, &[survivor], &[survivor], 10 * SECOND).await.unwrap();
+        let timestamp = transfer_after_timestamp(&Client::new(&cluster, 1)).await;
+        simulation.wait_until(30 * SECOND, || cluster.get_collectable(survivor) > timestamp).await;
+    });
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_chunks::Manifest;
-use pandofs_protocol::{Call, Commit, CommitOutcome, FileLocation, NewContent, OpenFile, Reply};
+use pandofs_protocol::{Call, Commit, CommitOutcome, FileLocation, NewContent, OpenFile, Reply, Truncation};
 use pandofs_runtime::probe;
 
 use crate::commit_group::GroupCall;
@@ -68,6 +68,22 @@ fn get_purged_location(state: &FileState) -> FileLocation {
     FileLocation { inode, parent, name, is_deleted: true, is_local_unlink: state.is_unlinked.get() }
 }
 
+pub(crate) fn describe_commit(state: &FileState, manifest: &Manifest, mark: EditMark) -> Commit {
+    Commit {
+        inode: state.get_inode(),
+        base: state.get_base_version(),
+        content: describe_content(state, manifest, mark),
+        rebase_on_remote: false,
+        opened_at: state.opened_at.get(),
+        lock_holder: state.locks.get_registration(),
+        stale_count: state.stale_count.get(),
+        atime: state.pending_atime.get(),
+        ctime: TimeUpdate::At(mark.ctime),
+        is_mtime_explicit: mark.is_mtime_explicit,
+        truncation: if state.editor.is_base_cleared() { Truncation::Applied } else { Truncation::None },
+    }
+}
+
 impl Client {
     /// Commits `state` at intervals while it has edits, so that a slowly growing log is visible, and counts as lag.
     pub(crate) fn start_commit_timer(&self, state: &Rc<FileState>) {
@@ -111,19 +127,7 @@ impl Client {
         let (mark, last_number) = (state.get_last_edit(), self.shared.files.get_last_number());
         let manifest = state.editor.flush().await?;
         state.check_not_fenced()?;
-        let commit = Commit {
-            inode: state.get_inode(),
-            base: state.get_base_version(),
-            content: describe_content(state, &manifest, mark),
-            rebase_on_remote: false,
-            opened_at: state.opened_at.get(),
-            lock_holder: state.locks.get_registration(),
-            stale_count: state.stale_count.get(),
-            atime: state.pending_atime.get(),
-            ctime: TimeUpdate::At(mark.ctime),
-            is_mtime_explicit: mark.is_mtime_explicit,
-        };
-        Ok((commit, Flush { manifest, mark, last_number }))
+        Ok((describe_commit(state, &manifest, mark), Flush { manifest, mark, last_number }))
     }
 
     /// Returns whether the edits were saved. `unresolved`, which the version lock guards, is cleared once the outcome is
@@ -169,6 +173,7 @@ impl Client {
                     state.stale_count.update(|count| count.saturating_add(1));
                     self.rebase_state(state, attributes, content).await?;
                 }
+                Ok(CommitOutcome::Truncated) => self.clear_base(state).await,
                 Ok(CommitOutcome::Deleted(location)) if location.is_local_unlink => state.is_unlinked.set(true),
                 Ok(CommitOutcome::Deleted(location)) => {
                     let content = describe_content(state, &flush.manifest, flush.mark);

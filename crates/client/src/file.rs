@@ -26,7 +26,7 @@ const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
 pub struct OpenOptions {
     /// The permissions to check. [`AccessMask::EXECUTE`] also allows reading.
     pub access: AccessMask,
-    /// `O_TRUNC`. The truncation is an edit, and is committed like one.
+    /// `O_TRUNC`. See [`File::set_size`].
     pub truncate: bool,
     /// `O_EXCL`, for [`Client::create_and_open`].
     pub exclusive: bool,
@@ -65,8 +65,11 @@ impl Client {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
         let inode = self.shared.files.resolve_inode(inode);
         let (file, claim) = self.fetch_permitted_file(inode, access, options.claims_mapping).await?;
-        let mut file = File::new(self.clone(), self.join_state(file, access, epoch).await?, access, options.truncate)?;
+        let mut file = File::new(self.clone(), self.join_state(file, access, epoch).await?, access);
         file.early_claim = claim.map(Box::new);
+        if options.truncate {
+            file.set_size(0).await?;
+        }
         Ok(file)
     }
 
@@ -109,8 +112,12 @@ impl Client {
             }
             result => result?,
         };
-        let mut file = File::new(self.clone(), state, access, options.truncate && !file.is_created)?;
+        let (needs_truncation, mut file) =
+            (options.truncate && !file.is_created, File::new(self.clone(), state, access));
         file.early_claim = claim.map(Box::new);
+        if needs_truncation {
+            file.set_size(0).await?;
+        }
         Ok(file)
     }
 
@@ -167,7 +174,7 @@ impl Client {
 }
 
 impl File {
-    fn new(client: Client, state: Rc<FileState>, access: AccessMask, truncate: bool) -> Result<Self, Error> {
+    fn new(client: Client, state: Rc<FileState>, access: AccessMask) -> Self {
         let thread = Cell::new(client.thread);
         let file = Self {
             id: client.shared.files.allocate_number(),
@@ -189,12 +196,7 @@ impl File {
             file.state.writer.replace(file.client.credentials.clone());
             file.client.start_tracking_locations();
         }
-        if truncate {
-            file.state.editor.set_size(0)?;
-            file.state.pages.start_invalidation(0, 0, None);
-            file.record_edit(&file.client);
-        }
-        Ok(file)
+        file
     }
 
     /// Makes the calls that start from now on those of `thread`, for a handle that several threads share.
@@ -236,8 +238,8 @@ impl File {
     }
 
     /// A handle with the user and the access of this one, and the bytes of `other`.
-    pub fn join_handle(self, other: &Self) -> Result<Self, Error> {
-        Self::new(self.client.clone(), other.state.clone(), self.access, false)
+    pub fn join_handle(self, other: &Self) -> Self {
+        Self::new(self.client.clone(), other.state.clone(), self.access)
     }
 
     /// The size that this handle reads. Sends nothing.
@@ -356,19 +358,6 @@ impl File {
             Ok(())
         })
         .await
-    }
-
-    pub async fn set_size(&self, size: u64) -> Result<(), Error> {
-        self.apply_edit(async || self.change_range(size..u64::MAX, |editor| editor.set_size(size)).await).await
-    }
-
-    /// Raises the size to at least `size`. It never removes bytes, whatever other clients save meanwhile.
-    pub async fn extend_size(&self, size: u64) -> Result<(), Error> {
-        // Another client can have shortened the file. An edit without effect would still create a version.
-        if size <= self.get_size() && size <= self.get_attributes().await?.size {
-            return Ok(());
-        }
-        self.apply_edit(async || self.change_range(size..size, |editor| editor.extend_size(size)).await).await
     }
 
     /// Makes a range read as zeros and frees its space. The size does not change.

@@ -51,6 +51,7 @@ mod revival;
 mod site;
 mod slots;
 mod tokens;
+mod truncation;
 
 pub use cache::{LeasePolicy, RecallHandler};
 pub use client::Client;

@@ -201,6 +201,7 @@ impl Client {
             stale_count: 0,
             ctime: TimeUpdate::Now,
             is_mtime_explicit: true,
+            truncation: pandofs_protocol::Truncation::None,
             atime: None,
         };
         let result = self.send_call(Call::Commit(commit)).await;

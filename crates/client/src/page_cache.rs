@@ -114,9 +114,9 @@ impl Pages {
 }
 
 impl FileState {
-    /// Whether a cache can write pages back.
-    fn is_mappable(&self) -> bool {
-        self.claim.borrow().strong_count() > 0
+    /// The content of `range`, if a cache can write it back.
+    fn take_cached_snapshot(&self, range: &Range<u64>) -> Option<Snapshot> {
+        (self.claim.borrow().strong_count() > 0).then(|| self.editor.take_snapshot(range))
     }
 }
 
@@ -193,7 +193,7 @@ impl File {
         edit: impl FnOnce(&FileEditor) -> Result<(), ChunkError>,
     ) -> Result<(), Error> {
         let (state, first_offset) = (&self.state, range.start.min(self.get_size()));
-        let old = (current_cache.is_none() && state.is_mappable()).then(|| state.editor.take_snapshot(&range));
+        let old = if current_cache.is_none() { state.take_cached_snapshot(&range) } else { None };
         edit(&state.editor)?;
         state.pages.start_invalidation(first_offset, self.get_size(), current_cache);
         match old {
@@ -214,15 +214,28 @@ impl Client {
         content: Content,
     ) -> Result<(), Error> {
         let _guard = state.pages.edit_lock.lock().await;
-        let old = state.is_mappable().then(|| state.editor.take_snapshot(&WHOLE_FILE));
+        let old = state.take_cached_snapshot(&WHOLE_FILE);
         state.editor.rebase_and_merge(Manifest::decode(content.manifest)?).await?;
         state.set_base(attributes, content.version);
+        self.finish_base_change(state, old);
+        Ok(())
+    }
+
+    /// Like [`Self::rebase_state`], for another writer's truncation of the base.
+    pub(crate) async fn clear_base(&self, state: &Rc<FileState>) {
+        let _guard = state.pages.edit_lock.lock().await;
+        let old = state.take_cached_snapshot(&WHOLE_FILE);
+        state.editor.clear_base();
+        self.finish_base_change(state, old);
+    }
+
+    /// Ends a change of the base, before which the content was `old`.
+    fn finish_base_change(&self, state: &Rc<FileState>, old: Option<Snapshot>) {
         state.renew_edit_times(FileTime::from_nanoseconds(self.get_runtime().get_wall_time()));
         state.pages.start_invalidation(0, state.editor.get_size(), None);
         if let Some(old) = old {
             self.record_change(state, WHOLE_FILE, (old, 0));
         }
-        Ok(())
     }
 
     /// Keeps the change of `range` from `old` to the current content until the running invalidations have ended.

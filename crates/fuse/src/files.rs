@@ -79,13 +79,11 @@ impl Context {
                 other.node.refused_thread.set(Some(self.thread_id));
                 return Err(Errno::ESTALE.into());
             }
-            file = file.join_handle(&other)?;
+            file = file.join_handle(&other);
         }
         let file = self.attach_file(file, node.0, flags).await;
         if options.truncate {
-            file.set_size(0)
-                .await
-                .map_err(|error| self.client.mark_outcome_unknown(file.get_known_attributes().inode, error))?;
+            file.set_size(0).await?;
         } else if self.mount.file_nodes.has_sent_other_size(node.0, file.get_size()) {
             file.node.clone().start_invalidation(file.get_size(), file.get_size());
         }

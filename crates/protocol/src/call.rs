@@ -226,6 +226,17 @@ pub struct Commit {
     pub ctime: TimeUpdate,
     /// If not, the node's time also replaces an mtime that is below the one of such a later change.
     pub is_mtime_explicit: bool,
+    pub truncation: Truncation,
+}
+
+/// A truncation to zero takes effect at once for the writers of a site, and for its readers with the next version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Truncation {
+    None,
+    /// Creates no version, but marks the base as truncated.
+    Announce,
+    /// The content does not build on that of the base, which is marked.
+    Applied,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -82,6 +82,8 @@ pub enum Error {
     /// The client repeats the call with `successor`, so applications do not see this.
     #[error("the directory is deleted, but other members of its union remain")]
     MemberRemoved { member: crate::Inode, successor: crate::Inode },
+    #[error("another client has written the file before its truncation was saved; open the file again")]
+    TruncationExpired,
 }
 
 impl Error {
@@ -101,7 +103,7 @@ impl Error {
             Self::OutdatedChunks { .. } | Self::AlreadyRevived => libc::EIO,
             Self::SiteRefused => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
-            Self::LocksLost => libc::EIO,
+            Self::LocksLost | Self::TruncationExpired => libc::EIO,
             Self::FileChanged => libc::EBUSY,
             Self::TooManyLocks => libc::ENOLCK,
             Self::TooManyLinks => libc::EMLINK,

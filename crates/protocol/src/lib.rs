@@ -21,7 +21,9 @@ mod token;
 pub use attributes::{
     AccessMask, AttributeChanges, Attributes, ChangeToken, Content, TimeUpdate, VersionId, mode_bits,
 };
-pub use call::{Call, Commit, Create, DeletedFile, ListDirectory, NewContent, NewFile, Rename, Request, XattrMode};
+pub use call::{
+    Call, Commit, Create, DeletedFile, ListDirectory, NewContent, NewFile, Rename, Request, Truncation, XattrMode,
+};
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use directory_times::DirectoryTimes;
 pub use error::Error;

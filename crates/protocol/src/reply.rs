@@ -99,6 +99,8 @@ pub enum CommitOutcome {
     Stale { attributes: Attributes, content: Content },
     /// Nothing changed, because the file has no name left.
     Deleted(FileLocation),
+    /// The base is marked as [truncated](crate::Truncation). The caller applies its edits to an empty file instead.
+    Truncated,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

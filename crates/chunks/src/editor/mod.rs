@@ -359,7 +359,20 @@ impl FileEditor {
 
     /// Replaces the base, and re-applies all uncommitted edits on it.
     pub fn rebase(&self, base: Manifest) {
-        self.state.borrow_mut().replace_base(base, None);
+        let mut state = self.state.borrow_mut();
+        state.edits.retain(|edit| !matches!(edit, Edit::ClearBase));
+        state.replace_base(base, None);
+    }
+
+    /// Truncates the base to zero before all uncommitted edits, until the next [`Self::rebase`]. It invalidates the last flush.
+    pub fn clear_base(&self) {
+        let state = &mut *self.state.borrow_mut();
+        state.edits.insert(0, Edit::ClearBase);
+        state.replace_base(state.base.clone(), state.base_epoch);
+    }
+
+    pub fn is_base_cleared(&self) -> bool {
+        matches!(self.state.borrow().edits.first(), Some(Edit::ClearBase))
     }
 
     /// Returns to the content of the base.

@@ -18,6 +18,8 @@ pub enum Edit {
     /// Raises the size to at least this value.
     Extend(u64),
     PunchHole(Range<u64>),
+    /// Removes the content of the base. It can only be the first edit, and a rebase drops it.
+    ClearBase,
 }
 
 impl Edit {
@@ -102,6 +104,7 @@ impl Overlay {
                 self.insert_span(Span { range: *size..self.size, source: None, is_write_back: false });
                 self.size = *size;
             }
+            Edit::ClearBase => self.apply_edit(&Edit::SetSize(0)),
             Edit::Extend(size) => self.size = self.size.max(*size),
             Edit::PunchHole(range) => {
                 self.insert_span(Span {

@@ -26,5 +26,6 @@ mod replaced_versions;
 mod revival;
 mod site_loss;
 mod sites;
+mod truncation;
 mod write_backs;
 mod write_order;

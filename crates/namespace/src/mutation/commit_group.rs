@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use pandofs_crdt::{Call, EntryChange, Inode, NameGroup, Plan, View};
 use pandofs_protocol::limits::{MAX_GROUP_COMMIT_COUNT, MAX_GROUP_COUNT};
-use pandofs_protocol::{Commit, Credentials, Error, GroupOutcome};
+use pandofs_protocol::{Commit, Credentials, Error, GroupOutcome, Truncation};
 use pandofs_transport::Role;
 
 use super::attributes::take_file;
@@ -15,7 +15,9 @@ use crate::service::Failure;
 
 pub(crate) fn validate_group(commits: &[(Credentials, Commit)]) -> Result<(), Error> {
     let is_valid = (1..=MAX_GROUP_COMMIT_COUNT).contains(&commits.len())
-        && commits.iter().all(|(credentials, _)| credentials.groups.len() <= MAX_GROUP_COUNT);
+        && commits.iter().all(|(credentials, commit)| {
+            credentials.groups.len() <= MAX_GROUP_COUNT && commit.truncation != Truncation::Announce
+        });
     is_valid.then_some(()).ok_or(Error::InvalidArgument)
 }
 
@@ -55,6 +57,9 @@ impl Mutation<'_, '_> {
             return Ok(GroupOutcome::Refused(Vec::new()));
         }
         plans.iter().map(|plan| self.apply_plan(plan)).fold(Ok(()), Result::and)?;
+        for ((inode, ..), (_, commit)) in calls.iter().zip(commits) {
+            self.update_truncation_mark(*inode, commit);
+        }
         let files = plans.into_iter().zip(calls).map(|(plan, (inode, ..))| take_file(plan, inode).get_attributes());
         Ok(GroupOutcome::Committed(files.collect()))
     }

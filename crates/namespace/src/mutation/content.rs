@@ -97,6 +97,7 @@ impl Mutation<'_, '_> {
             ControlFlow::Break(outcome) => Ok(outcome),
             ControlFlow::Continue((inode, call, ctime)) => {
                 let plan = self.run_at_time(ctime, |mutation| mutation.execute_call(&call))?;
+                self.update_truncation_mark(inode, commit);
                 Ok(CommitOutcome::Committed(take_file(plan, inode).get_attributes()))
             }
         }
@@ -110,7 +111,8 @@ impl Mutation<'_, '_> {
         output
     }
 
-    /// Writes nothing. Continues with the inode that `commit` changes, the call that does so, and its ctime.
+    /// Writes only the mark of a truncation.
+    /// Continues with the inode that `commit` changes, the call that does so, and its ctime.
     pub(super) fn check_commit(
         &mut self,
         commit: &Commit,
@@ -134,7 +136,14 @@ impl Mutation<'_, '_> {
         }
         user.check_handle_access(file.get_ownership(), AccessMask::WRITE)?;
         let deletion = file.record.is_deleted().then(|| file.get_location(site));
-        match (deletion, target.find_successor(commit.base, site, commit.rebase_on_remote)) {
+        let successor = target.find_successor(commit.base, site, commit.rebase_on_remote);
+        if !deletion.as_ref().is_some_and(|location| location.is_local_unlink)
+            && self.check_truncation(inode, commit, successor.is_some())?
+        {
+            self.update_truncation_mark(inode, commit);
+            return Ok(ControlFlow::Break(CommitOutcome::Truncated));
+        }
+        match (deletion, successor) {
             // After a remote unlink, the file comes back with what the other writers of this site had saved.
             (Some(location), successor) if location.is_local_unlink || successor.is_none() => {
                 return Ok(ControlFlow::Break(CommitOutcome::Deleted(location)));

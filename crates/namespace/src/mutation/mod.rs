@@ -12,6 +12,7 @@ mod entries;
 mod excerpt;
 mod file_locks;
 mod revival;
+mod truncation;
 mod view;
 
 use std::cell::Cell;

@@ -220,6 +220,7 @@ impl Session {
                 stale_count: 0,
                 ctime: pandofs_protocol::TimeUpdate::Now,
                 is_mtime_explicit: true,
+                truncation: pandofs_protocol::Truncation::None,
                 atime: None
             })
         )

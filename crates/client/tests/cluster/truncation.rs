@@ -1,0 +1,60 @@
+//! A change of size erases nothing that another client saves after it.
+
+use std::time::Duration;
+
+use pandofs_client::OpenOptions;
+use pandofs_transport::NodeId;
+
+use crate::fixture::{AUSTIN, open_path, run_test};
+
+const TRUNCATE: OpenOptions = OpenOptions { truncate: true, ..OpenOptions::WRITE };
+
+#[test]
+fn a_later_append_of_another_client_survives_each_change_of_size() {
+    for (size, expected) in [(0, "appended"), (2, "olappended"), (3, "oldappended"), (4, "oldappended")] {
+        run_test(1, async |fixture| {
+            let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            client.write_file(b"f", b"old").await.unwrap();
+            let appender = open_path(&other, "f", OpenOptions::WRITE).await;
+            let file = open_path(&client, "f", OpenOptions::WRITE).await;
+            file.set_size(size).await.unwrap();
+            appender.append(b"appended").await.and(appender.close().await).unwrap();
+            file.close().await.unwrap();
+            assert_eq!(fixture.read_converged_files("").await, [("f".into(), expected.into())]);
+        });
+    }
+}
+
+/// The regions equal the old content, so no comparison of versions could tell them from it.
+#[test]
+fn two_truncating_writers_keep_their_regions_through_a_restart() {
+    run_test(2, async |fixture| {
+        let (cluster, client, other) = (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.write_file(b"f", b"aaaabbbbcccc").await.unwrap();
+        let (first, second) = (open_path(&client, "f", TRUNCATE).await, open_path(&other, "f", TRUNCATE).await);
+        for node in (0..3).map(|index| NodeId { site: AUSTIN, index }) {
+            cluster.kill_node(node);
+            cluster.restart_node(node);
+        }
+        second.write_at(4, b"bbbb").await.and(second.close().await).unwrap();
+        first.write_at(0, b"aaaa").await.and(first.close().await).unwrap();
+        assert_eq!(other.read_file(b"f").await.unwrap(), "aaaabbbb");
+    });
+}
+
+#[test]
+fn the_truncation_of_a_stopped_client_expires_with_an_error() {
+    run_test(3, async |fixture| {
+        let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
+        client.write_file(b"f", b"old").await.unwrap();
+        let file = open_path(&client, "f", TRUNCATE).await;
+        file.write_at(0, b"x").await.unwrap();
+        process.pause();
+        fixture.cluster.simulation.sleep(Duration::from_secs(60)).await;
+        let appender = open_path(&other, "f", OpenOptions::WRITE).await;
+        appender.append(b"+").await.and(appender.close().await).unwrap();
+        process.resume();
+        assert!(file.close().await.is_err());
+        assert_eq!(client.read_file(b"f").await.unwrap(), "old+");
+    });
+}

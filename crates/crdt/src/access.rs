@@ -69,12 +69,38 @@ impl AssignmentId {
     }
 }
 
+/// The newest calls, among an assignment and those that precede it causally, that have changed the owner and the group. An
+/// operation of data directory version 1 or 2 counts as no change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IdChanges {
+    pub uid: Option<Timestamp>,
+    pub gid: Option<Timestamp>,
+}
+
+/// What gives an assignment its [`IdChanges`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IdUpdate {
+    previous: IdChanges,
+    changes_uid: bool,
+    changes_gid: bool,
+}
+
+impl IdUpdate {
+    fn to_changes(self, timestamp: Timestamp) -> IdChanges {
+        IdChanges {
+            uid: self.changes_uid.then_some(timestamp).or(self.previous.uid),
+            gid: self.changes_gid.then_some(timestamp).or(self.previous.gid),
+        }
+    }
+}
+
 /// How a change of ownership relates to the register at its site.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ObservedOwnership {
     /// The assignments that it supersedes.
     pub(crate) ids: Vec<AssignmentId>,
     pub(crate) kind: AssignmentKind,
+    pub(crate) id_update: IdUpdate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,12 +108,19 @@ struct Assignment {
     id: AssignmentId,
     /// `None` once it is superseded.
     value: Option<Ownership>,
+    /// The default once it is superseded. [`StoredRegister`] encodes it.
+    #[serde(skip)]
+    id_changes: IdChanges,
 }
 
 impl Assignment {
+    fn new(id: AssignmentId, value: Option<Ownership>) -> Self {
+        Self { id, value, id_changes: IdChanges::default() }
+    }
+
     /// Of two assignments in one slot, that with the greater key remains.
     fn get_merge_key(&self) -> impl Ord + use<> {
-        (self.id, self.value.is_none(), self.value)
+        (self.id, self.value.is_none(), self.value, self.id_changes)
     }
 }
 
@@ -96,13 +129,14 @@ impl Assignment {
 struct Current {
     id: AssignmentId,
     value: Ownership,
+    id_changes: IdChanges,
 }
 
 /// Combines `parts`, oldest first, so that nobody has access that one of them denies.
 ///
 /// An owner can change the mode, and so must already have an owner's permissions in each part: as its owner, or through its
 /// group, to which the creator of another part with that group counts. If nobody does, the owner is root. The group is that of the
-/// newest change. Set-group-ID grants no access, and new entries inherit it, so one part with that group is enough to keep it.
+/// newest `chgrp`, or else of the newest change. Set-group-ID grants no access, and new entries inherit it, so one part with that group is enough to keep it.
 fn combine_strictly(parts: impl Iterator<Item = Current> + Clone) -> Option<Current> {
     let get_rank = |each: &Current| Reverse((each.id.kind != AssignmentKind::Initial).then_some(each.id.priority));
     let is_entitled = |owner: &Current| {
@@ -113,11 +147,13 @@ fn combine_strictly(parts: impl Iterator<Item = Current> + Clone) -> Option<Curr
         })
     };
     let newest = parts.clone().min_by_key(get_rank)?;
+    let group = parts.clone().min_by_key(|each| (Reverse(each.id_changes.gid), get_rank(each)))?;
+    let id_changes = IdChanges { uid: parts.clone().filter_map(|each| each.id_changes.uid).max(), ..group.id_changes };
     let (id, uid) = match parts.clone().filter(is_entitled).min_by_key(get_rank) {
         Some(owner) => (AssignmentId { kind: owner.id.kind, ..newest.id }, owner.value.uid),
         None => (AssignmentId { kind: AssignmentKind::ChosenOwner, ..newest.id }, ROOT_UID),
     };
-    let (mut combined, mut set_gid) = (Ownership { uid, ..newest.value }, 0);
+    let (mut combined, mut set_gid) = (Ownership { uid, ..group.value }, 0);
     for Current { value, .. } in parts {
         combined = combined.restrict_mode(value);
         if value.gid == combined.gid {
@@ -127,7 +163,7 @@ fn combine_strictly(parts: impl Iterator<Item = Current> + Clone) -> Option<Curr
             combined.mode &= !0o077 | ((value.mode >> 3 & value.mode & 0o7) * 0o011);
         }
     }
-    Some(Current { id, value: Ownership { mode: combined.mode | set_gid, ..combined } })
+    Some(Current { id, value: Ownership { mode: combined.mode | set_gid, ..combined }, id_changes })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,8 +201,8 @@ impl AccessRegister {
         assignments.filter(is_overridden).map(|each| each.id.priority.get_timestamp()).max()?
     }
 
-    /// The owner and group of the newest current assignment, and the mode that all of them allow. If one of them has an
-    /// [`AssignmentKind::UnionOwner`], they combine like the members of a union instead.
+    /// The owner and the group that the newest change of each has chosen, and the mode that all current assignments allow. If
+    /// one of them has an [`AssignmentKind::UnionOwner`], they combine like the members of a union instead.
     pub fn get_value(&self) -> Ownership {
         self.resolve_assignments().map(|each| each.value).unwrap_or_default()
     }
@@ -175,10 +211,16 @@ impl AccessRegister {
         if self.list_current().any(|each| each.id.kind == AssignmentKind::UnionOwner) {
             return combine_strictly(self.list_current());
         }
-        self.list_current().reduce(|left, right| {
-            let get_key = |each: &Current| (each.id.priority, each.value);
-            let (newer, older) = if get_key(&right) > get_key(&left) { (right, left) } else { (left, right) };
-            Current { value: newer.value.restrict_mode(older.value), ..newer }
+        let find_newest = |get_change: fn(IdChanges) -> Option<Timestamp>| {
+            self.list_current().max_by_key(|each| (get_change(each.id_changes), each.id.priority, each.value))
+        };
+        let (newest, owner, group) =
+            (find_newest(|_| None)?, find_newest(|each| each.uid)?, find_newest(|each| each.gid)?);
+        let value = Ownership { gid: group.value.gid, ..owner.value };
+        Some(Current {
+            id: AssignmentId { kind: owner.id.kind, ..newest.id },
+            value: self.list_current().fold(value, |value, each| value.restrict_mode(each.value)),
+            id_changes: IdChanges { gid: group.id_changes.gid, ..owner.id_changes },
         })
     }
 
@@ -193,22 +235,37 @@ impl AccessRegister {
     }
 
     fn list_current(&self) -> impl Iterator<Item = Current> + Clone {
-        self.assignments.iter().filter_map(|each| Some(Current { id: each.id, value: each.value? }))
+        self.assignments
+            .iter()
+            .filter_map(|each| Some(Current { id: each.id, value: each.value?, id_changes: each.id_changes }))
     }
 
     /// The assignments that no other has observed. Only the first value of a file, or the root's, has no timestamp.
-    pub fn list_current_assignments(&self) -> impl Iterator<Item = (Option<Timestamp>, Ownership, AssignmentKind)> {
-        self.list_current().map(|each| (each.id.priority.get_timestamp(), each.value, each.id.kind))
+    pub fn list_current_assignments(
+        &self,
+    ) -> impl Iterator<Item = (Option<Timestamp>, Ownership, AssignmentKind, IdChanges)> {
+        self.list_current().map(|each| (each.id.priority.get_timestamp(), each.value, each.id.kind, each.id_changes))
     }
 
     /// The timestamp of the newest current assignment that differs from the value, if concurrent ones disagree.
     pub fn find_overridden_assignment(&self) -> Option<Timestamp> {
         let value = self.get_value();
-        self.list_current_assignments().filter(|(_, assigned, _)| *assigned != value).max()?.0
+        self.list_current_assignments().filter(|(_, assigned, ..)| *assigned != value).max()?.0
     }
 
-    /// What a new assignment at this site observes.
-    pub(crate) fn list_current_ids(&self) -> Vec<AssignmentId> {
+    /// What an assignment of `new` at this site observes, if users see the value `shown`.
+    pub(crate) fn observe_assignments(
+        &self,
+        kind: AssignmentKind,
+        shown: Ownership,
+        new: Ownership,
+    ) -> ObservedOwnership {
+        let previous = self.resolve_assignments().map(|each| each.id_changes).unwrap_or_default();
+        let id_update = IdUpdate { previous, changes_uid: new.uid != shown.uid, changes_gid: new.gid != shown.gid };
+        ObservedOwnership { ids: self.list_current_ids(), kind, id_update }
+    }
+
+    fn list_current_ids(&self) -> Vec<AssignmentId> {
         let current = self.assignments.iter().filter(|each| each.value.is_some());
         current.map(|each| each.id).filter(|id| matches!(id.priority, Priority::Assigned(_))).collect()
     }
@@ -217,11 +274,12 @@ impl AccessRegister {
     pub(crate) fn assign(&mut self, timestamp: Timestamp, value: Ownership, observed: Option<&ObservedOwnership>) {
         let kind = observed.map_or(AssignmentKind::Initial, |observed| observed.kind);
         let id = AssignmentId { priority: Priority::Assigned(timestamp), kind };
-        self.merge_assignment(Assignment { id, value: Some(value) });
+        let id_changes = observed.map(|observed| observed.id_update.to_changes(timestamp)).unwrap_or_default();
+        self.merge_assignment(Assignment { id, value: Some(value), id_changes });
         observed
             .into_iter()
             .flat_map(|observed| &observed.ids)
-            .for_each(|&id| self.merge_assignment(Assignment { id, value: None }));
+            .for_each(|&id| self.merge_assignment(Assignment::new(id, None)));
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -255,6 +313,7 @@ enum StoredRegister {
     Inherited(Timestamp, Ownership),
     Assigned(Timestamp, Ownership),
     Slots(SmallVec<[Assignment; 1]>),
+    SlotsWithIdChanges(Vec<(Assignment, IdChanges)>),
 }
 
 impl From<StoredRegister> for AccessRegister {
@@ -264,15 +323,22 @@ impl From<StoredRegister> for AccessRegister {
             StoredRegister::Inherited(timestamp, value) => (Priority::Inherited(timestamp), value),
             StoredRegister::Assigned(timestamp, value) => (Priority::Assigned(timestamp), value),
             StoredRegister::Slots(assignments) => return Self { assignments },
+            StoredRegister::SlotsWithIdChanges(slots) => {
+                let assignments = slots.into_iter().map(|(each, id_changes)| Assignment { id_changes, ..each });
+                return Self { assignments: assignments.collect() };
+            }
         };
         let id = AssignmentId { priority, kind: AssignmentKind::Initial };
-        Self { assignments: smallvec![Assignment { id, value: Some(value) }] }
+        Self { assignments: smallvec![Assignment::new(id, Some(value))] }
     }
 }
 
 impl From<AccessRegister> for StoredRegister {
     fn from(AccessRegister { assignments }: AccessRegister) -> Self {
-        let [Assignment { id: AssignmentId { priority, kind: AssignmentKind::Initial }, value: Some(value) }] =
+        if assignments.iter().any(|each| each.id_changes != IdChanges::default()) {
+            return Self::SlotsWithIdChanges(assignments.iter().map(|each| (*each, each.id_changes)).collect());
+        }
+        let [Assignment { id: AssignmentId { priority, kind: AssignmentKind::Initial }, value: Some(value), .. }] =
             assignments[..]
         else {
             return Self::Slots(assignments);

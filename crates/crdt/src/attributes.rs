@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::access::IdUpdate;
 use crate::{AccessRegister, AssignmentId, AssignmentKind, DirectoryMtime, ObservedOwnership, Ownership, Timestamp};
 
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
@@ -106,18 +107,16 @@ pub struct AttributeUpdate {
 impl AttributeUpdate {
     /// Makes the update supersede the `current` ownership, if it assigns one.
     pub fn observe_ownership(mut self, current: &AccessRegister) -> Self {
-        self.observed_ownership = self
-            .ownership
-            .map(|_| ObservedOwnership { ids: current.list_current_ids(), kind: AssignmentKind::Creator });
+        self.observed_ownership =
+            self.ownership.map(|new| current.observe_assignments(AssignmentKind::Creator, current.get_value(), new));
         self
     }
 
-    /// Like [`Self::observe_ownership`], for a directory that users see with the owner `shown_uid`, alone or in a union.
-    pub fn observe_member(mut self, current: &AccessRegister, shown_uid: u32) -> Self {
-        self.observed_ownership = self.ownership.map(|new| ObservedOwnership {
-            ids: current.list_current_ids(),
-            kind: current.classify_owner(shown_uid, new.uid),
-        });
+    /// Like [`Self::observe_ownership`], for a directory that users see with the ownership `shown`, alone or in a union.
+    pub fn observe_member(mut self, current: &AccessRegister, shown: Ownership) -> Self {
+        self.observed_ownership = self
+            .ownership
+            .map(|new| current.observe_assignments(current.classify_owner(shown.uid, new.uid), shown, new));
         self
     }
 }
@@ -130,6 +129,7 @@ enum StoredOwnership {
     /// With [`AssignmentKind::Creator`].
     Superseding(Ownership, Vec<AssignmentId>),
     Transferred(Ownership, Vec<AssignmentId>, AssignmentKind),
+    WithIdUpdate(Ownership, Vec<AssignmentId>, AssignmentKind, IdUpdate),
 }
 
 /// Likewise.
@@ -148,10 +148,16 @@ impl From<StoredUpdate> for AttributeUpdate {
         let (ownership, observed_ownership) = match ownership {
             StoredOwnership::Unchanged => (None, None),
             StoredOwnership::Assigned(value) => (Some(value), None),
-            StoredOwnership::Superseding(value, ids) => {
-                (Some(value), Some(ObservedOwnership { ids, kind: AssignmentKind::Creator }))
+            StoredOwnership::Superseding(value, ids) => (
+                Some(value),
+                Some(ObservedOwnership { ids, kind: AssignmentKind::Creator, id_update: IdUpdate::default() }),
+            ),
+            StoredOwnership::Transferred(value, ids, kind) => {
+                (Some(value), Some(ObservedOwnership { ids, kind, id_update: IdUpdate::default() }))
             }
-            StoredOwnership::Transferred(value, ids, kind) => (Some(value), Some(ObservedOwnership { ids, kind })),
+            StoredOwnership::WithIdUpdate(value, ids, kind, id_update) => {
+                (Some(value), Some(ObservedOwnership { ids, kind, id_update }))
+            }
         };
         let (mtime, mtime_anchor) = match mtime {
             StoredMtime::Unchanged => (None, 0),
@@ -169,10 +175,13 @@ impl From<AttributeUpdate> for StoredUpdate {
         let ownership = match (ownership, observed_ownership) {
             (None, _) => StoredOwnership::Unchanged,
             (Some(value), None) => StoredOwnership::Assigned(value),
-            (Some(value), Some(ObservedOwnership { ids, kind: AssignmentKind::Creator })) => {
+            (Some(value), Some(ObservedOwnership { ids, kind, id_update })) if id_update != IdUpdate::default() => {
+                StoredOwnership::WithIdUpdate(value, ids, kind, id_update)
+            }
+            (Some(value), Some(ObservedOwnership { ids, kind: AssignmentKind::Creator, .. })) => {
                 StoredOwnership::Superseding(value, ids)
             }
-            (Some(value), Some(ObservedOwnership { ids, kind })) => StoredOwnership::Transferred(value, ids, kind),
+            (Some(value), Some(ObservedOwnership { ids, kind, .. })) => StoredOwnership::Transferred(value, ids, kind),
         };
         let mtime = match (mtime, mtime_anchor) {
             (None, _) => StoredMtime::Unchanged,

@@ -29,7 +29,7 @@ pub mod testing;
 mod topology;
 mod union;
 
-pub use access::{AccessRegister, AssignmentId, AssignmentKind, ObservedOwnership, Ownership};
+pub use access::{AccessRegister, AssignmentId, AssignmentKind, IdChanges, ObservedOwnership, Ownership};
 pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime, Register, Stamp};
 pub use claim::{Claim, ClaimChange, FileKind, diff_claims};
 pub use directory::{Creation, DirectoryChange, DirectoryRecord, DirectoryState, Placement, PlacementTimestamp};

@@ -75,8 +75,8 @@ fn has_access_race(tables: &Tables, members: &[Inode]) -> bool {
     let headers = members.iter().flat_map(|&member| tables.get_headers(member));
     let assignments = headers.flat_map(|(_, header)| header.attributes.common.ownership.list_current_assignments());
     let assignments = Vec::from_iter(assignments);
-    let has_chown = assignments.iter().any(|(.., kind)| *kind == AssignmentKind::ChosenOwner);
-    let get_access = |(_, Ownership { uid, gid, mode }, _)| {
+    let has_chown = assignments.iter().any(|(.., kind, _)| *kind == AssignmentKind::ChosenOwner);
+    let get_access = |(_, Ownership { uid, gid, mode }, _, _)| {
         (gid, mode, (has_chown || (mode ^ mode >> 3) & 0o070 != 0).then_some(uid))
     };
     HashSet::from_iter(assignments.into_iter().map(get_access)).len() > 1

@@ -1,5 +1,7 @@
 //! Concurrent changes of owner, group and mode.
 
+use std::collections::BTreeMap;
+
 use pandofs_crdt::*;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime_sim::select_seeds;
@@ -36,8 +38,9 @@ fn get_assigned_ownership(transaction: &Transaction) -> Option<Ownership> {
     })
 }
 
-/// The ownership at `site` and whether it is a conflict, from the version vectors of the transactions alone.
-fn resolve_ownership(sites: &[Site], site: &Site) -> (Ownership, bool) {
+/// The ownership at `site` and whether it is a conflict, from the version vectors of the transactions and the ownership
+/// that each has `replaced` at its site.
+fn resolve_ownership(sites: &[Site], site: &Site, replaced: &BTreeMap<(u64, usize), Ownership>) -> (Ownership, bool) {
     let merged = sites.iter().flat_map(|origin| &origin.log).filter(|each| each.time <= site.merged[each.origin]);
     let merged = Vec::from_iter(merged);
     let is_current = |each: &&&Transaction| merged.iter().all(|other| other.dependencies[each.origin] < each.time);
@@ -46,7 +49,15 @@ fn resolve_ownership(sites: &[Site], site: &Site) -> (Ownership, bool) {
     let values = Vec::from_iter(current.iter().map(|each| get_assigned_ownership(each).unwrap()));
     let permissions = values.iter().fold(0o6777, |bits, each| bits & each.mode);
     let sticky_bit = values.iter().fold(0, |bit, each| bit | each.mode & 0o1000);
-    let expected = Ownership { mode: permissions | sticky_bit, ..values[values.len() - 1] };
+    let find_id = |get_id: fn(Ownership) -> u32| {
+        let get_assigned = |each: &Transaction| get_id(get_assigned_ownership(each).unwrap());
+        let is_change = |each: &&&Transaction| {
+            replaced.get(&(each.time, each.origin)).is_none_or(|&old| get_id(old) != get_assigned(each))
+        };
+        get_assigned(merged.iter().filter(is_change).max_by_key(|each| (each.time, each.origin)).unwrap())
+    };
+    let expected =
+        Ownership { uid: find_id(|each| each.uid), gid: find_id(|each| each.gid), mode: permissions | sticky_bit };
     (expected, values.iter().any(|each| *each != values[0]))
 }
 
@@ -60,6 +71,7 @@ fn ownership_is_the_strictest_combination_of_the_concurrent_assignments() {
         sites[0].run_call(&call);
         synchronize_sites(&mut sites);
         let inode = get_inode(&sites[0], "x");
+        let mut replaced = BTreeMap::new();
         for _ in 0..40 {
             let [index, origin] = [(); 2].map(|()| rng.random_range(0..sites.len()));
             if rng.random_bool(0.6) {
@@ -67,11 +79,14 @@ fn ownership_is_the_strictest_combination_of_the_concurrent_assignments() {
             } else {
                 let (uid, gid) = (rng.random_range(0..2), rng.random_range(0..2));
                 let mode = [0o600, 0o644, 0o6755, 0o4775, 0o1777][rng.random_range(0..5)];
+                let previous = get_register(&sites[index], inode).get_value();
                 assign_ownership(&mut sites[index], inode, Ownership { uid, gid, mode });
+                let transaction = sites[index].log.last().unwrap();
+                replaced.insert((transaction.time, transaction.origin), previous);
             }
             let register = get_register(&sites[index], inode);
             let actual = (register.get_value(), register.find_overridden_assignment().is_some());
-            assert_eq!(actual, resolve_ownership(&sites, &sites[index]), "seed {seed}");
+            assert_eq!(actual, resolve_ownership(&sites, &sites[index], &replaced), "seed {seed}");
             race_count += usize::from(actual.1);
         }
         synchronize_sites(&mut sites);
@@ -108,7 +123,7 @@ fn combine_members(changes: &[(usize, Ownership)]) -> Ownership {
     for (&(index, ownership), time) in changes.iter().zip(101..) {
         let update = AttributeUpdate { ownership: Some(ownership), ..AttributeUpdate::default() };
         let register = &members[index].common.ownership;
-        let update = update.observe_member(register, register.get_value().uid);
+        let update = update.observe_member(register, register.get_value());
         members[index].apply_update(create_stamp(time, 0), &update);
     }
     DirectoryAttributes::combine_members(members.iter()).common.ownership.get_value()
@@ -202,12 +217,15 @@ fn updates_of_version_1_stay_last_writer_wins_in_any_order() {
 #[test]
 fn kind_of_an_owner_keeps_its_encoding() {
     let [mut member, _] = create_members(0o7);
-    for (shown_uid, kind) in [(1, 2), (9, 3)] {
-        let ownership = Some(Ownership { uid: 9 + shown_uid % 9, gid: 5, mode: 0o7 });
-        let update = AttributeUpdate { ownership, ..Default::default() };
-        let encoded = encode(&update.observe_member(&member.common.ownership, shown_uid));
-        assert_eq!((encoded[0], encoded[encoded.len() - 4]), (3, kind));
-        member.apply_update(create_stamp(50 + u64::from(kind), 0), &decode(&encoded).unwrap());
+    for kind in [2, 3] {
+        // The ownership 9:5 with mode 7, the observed assignment, and the kind.
+        let observed = if kind == 2 { [1, 0, 0, 0] } else { [52, 0, 0, 2] };
+        let encoded = [&[3, 9, 5, 0o7, 1, 2][..], &observed, &[kind, 0, 0, 0]].concat();
+        let update: AttributeUpdate = decode(&encoded).unwrap();
+        assert_eq!(encode(&update), encoded);
+        member.apply_update(create_stamp(50 + u64::from(kind), 0), &update);
+        let (_, _, actual_kind, _) = member.common.ownership.list_current_assignments().next().unwrap();
+        assert_eq!(actual_kind, if kind == 2 { AssignmentKind::ChosenOwner } else { AssignmentKind::UnionOwner });
     }
     assert_eq!(encode(&member.common.ownership)[..], [3, 2, 2, 1, 0, 0, 0, 0, 2, 53, 0, 0, 3, 1, 9, 5, 0o7]);
 }

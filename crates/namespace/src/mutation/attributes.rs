@@ -52,7 +52,7 @@ impl Mutation<'_, '_> {
         }
         // Each member of a union gets the update, and keeps it if they separate.
         for &mut (member, ref mut header) in &mut members.headers {
-            let update = update.clone().observe_member(&header.attributes.common.ownership, previous.uid);
+            let update = update.clone().observe_member(&header.attributes.common.ownership, previous);
             let plan = self.execute_call(&Call::SetDirectoryAttributes { inode: member, update })?;
             for delta in list_own_deltas(&plan, member) {
                 write_directory_access_race(member, header, &delta, &mut |write| self.transaction.write(home, write));

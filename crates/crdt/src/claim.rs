@@ -42,6 +42,11 @@ impl Claim {
         self.handle.unwrap_or(self.inode)
     }
 
+    /// The inode in the conflict suffix, if the claim gets one.
+    pub(crate) fn get_suffix_inode(&self) -> Inode {
+        self.copy_of.unwrap_or(self.inode)
+    }
+
     pub fn is_directory(&self) -> bool {
         self.kind == FileKind::Directory
     }

@@ -10,6 +10,7 @@ use pandofs_runtime::codec::{self, DecodeError, InlineValue};
 use pandofs_runtime::{HashMap, HashSet, probe};
 use serde::{Deserialize, Serialize};
 
+use crate::related_entries::RelatedEntries;
 use crate::{Claim, ClaimChange, FileKind, Location, Name, NameGroup, format_conflict_name, is_plain_name};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,8 +99,7 @@ pub fn assign_names(mut claims: Vec<Claim>, site_names: &[String]) -> Vec<Entry>
     for claim in losers {
         probe!("crdt.name_clash_lost" if claim.copy_of.is_none());
         probe!("crdt.conflict_copy_named" if claim.copy_of.is_some());
-        let site_name = site_names.get(claim.timestamp.origin.to_index()).map_or("unknown", String::as_str);
-        let inode = claim.copy_of.unwrap_or(claim.inode);
+        let (site_name, inode) = (get_site_name(&claim, site_names), claim.get_suffix_inode());
         let name = (ordinals.entry((claim.location.name.clone(), site_name, inode)).or_insert(1..))
             .map(|ordinal| format_conflict_name(&claim.location.name, site_name, inode, ordinal))
             .find(|name| used_names.insert(name.clone()))
@@ -107,6 +107,10 @@ pub fn assign_names(mut claims: Vec<Claim>, site_names: &[String]) -> Vec<Entry>
         entries.push(create_entry(name, claim));
     }
     entries
+}
+
+pub(crate) fn get_site_name<'a>(claim: &Claim, site_names: &'a [String]) -> &'a str {
+    site_names.get(claim.timestamp.origin.to_index()).map_or("unknown", String::as_str)
 }
 
 /// The changes to the entries of `source` that follow from `claim_changes`, sorted by name group.
@@ -195,6 +199,8 @@ fn reassign_group(
     site_names: &[String],
     entry_changes: &mut Vec<EntryChange>,
 ) {
+    let entries = RelatedEntries::from_claims(changes.iter().map(|(_, change)| change.borrow().get_claim()))
+        .select_entries(entries);
     let mut removed = HashSet::default();
     let mut claims = Vec::new();
     for (_, change) in changes {

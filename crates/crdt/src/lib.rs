@@ -24,6 +24,7 @@ mod names;
 mod operation;
 mod overflow;
 mod planner;
+mod related_entries;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod topology;

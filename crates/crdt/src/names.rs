@@ -13,8 +13,9 @@ pub const MAX_NAME_LENGTH: usize = 255;
 /// No proper prefix of the marker is also its suffix, so appending it to a name creates no earlier occurrence.
 const MARKER: &[u8] = b".conflict-";
 const MAX_SITE_NAME_LENGTH: usize = 63;
-/// The marker, the site name, a hyphen and 13 base-36 digits, a hyphen and 10 decimal digits.
-const MAX_SUFFIX_LENGTH: usize = MARKER.len() + MAX_SITE_NAME_LENGTH + 14 + 11;
+/// A hyphen and 13 base-36 digits, and a hyphen and 10 decimal digits.
+const MAX_NUMBERS_LENGTH: usize = 14 + 11;
+const MAX_SUFFIX_LENGTH: usize = MARKER.len() + MAX_SITE_NAME_LENGTH + MAX_NUMBERS_LENGTH;
 /// Shortening keeps the stem and a marker that starts in it, even after it backs up 3 bytes to a character boundary.
 const MAX_STEM_LENGTH: usize = MAX_NAME_LENGTH - MAX_SUFFIX_LENGTH - 3 - MARKER.len();
 
@@ -69,6 +70,17 @@ pub fn format_conflict_name(name: &[u8], site_name: &str, inode: Inode, ordinal:
 pub fn remove_conflict_suffix(name: &[u8]) -> Option<&[u8]> {
     let index = name.windows(MARKER.len()).rposition(|window| window == MARKER)?;
     Some(&name[..index]).filter(|rest| !matches!(*rest, b"" | b"." | b".."))
+}
+
+/// Whether [`format_conflict_name`] can have cut a name to get the generated `name`.
+pub(crate) fn may_be_shortened(name: &[u8]) -> bool {
+    name.len() + 3 >= MAX_NAME_LENGTH
+}
+
+/// Includes each inode for which [`format_conflict_name`] can return `name`, with or without an ordinal.
+pub(crate) fn list_suffix_inodes(name: &[u8]) -> impl Iterator<Item = Inode> {
+    let parts = name[name.len().saturating_sub(MAX_NUMBERS_LENGTH)..].rsplit(|&byte| byte == b'-').take(2);
+    parts.filter_map(|digits| u64::from_str_radix(str::from_utf8(digits).ok()?, 36).ok().map(Inode))
 }
 
 /// Cuts `name` to at most `max_length` bytes, at a character boundary if it is UTF-8.

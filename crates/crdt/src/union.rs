@@ -10,7 +10,13 @@ use pandofs_runtime::HashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::access::SET_GID_BIT;
-use crate::{Entry, EntryChange, EntrySource, Inode, Location, Name, Ownership, assign_names, is_plain_name};
+use crate::entries::get_site_name;
+use crate::names::may_be_shortened;
+use crate::related_entries::RelatedEntries;
+use crate::{
+    Entry, EntryChange, EntrySource, Inode, Location, Name, Ownership, assign_names, format_conflict_name,
+    is_plain_name, remove_conflict_suffix,
+};
 
 /// Directories unite only if they were created with equal classes, so that nobody gains or loses access.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,11 +79,38 @@ impl Union {
         site_names: &[String],
     ) -> Result<Option<Entry>, S::Error> {
         if !is_plain_name(name) {
-            let entries = combine_entries(self.read_member_entries(source, name)?, site_names);
-            return Ok(entries.into_iter().find(|entry| entry.name == name));
+            if let Some(entry) = self.find_suffixed_entry(source, name, site_names)? {
+                return Ok(Some(entry));
+            }
+            let entries = RelatedEntries::from_name(name).select_entries(self.read_member_entries(source, name)?);
+            return Ok(combine_entries(entries, site_names).into_iter().find(|entry| entry.name == name));
         }
         let entries = self.read_members(name, |location| source.read_entry(&location))?;
         Ok(entries.into_iter().flatten().min_by_key(|entry| entry.claim.get_priority()))
+    }
+
+    /// The entry that the union shows as `name`, if that is a literal name, or the first that is generated from one without
+    /// shortening. Each claim that can get it is then stored under one of the two, so the name group need not be read.
+    fn find_suffixed_entry<S: EntrySource>(
+        &self,
+        source: &mut S,
+        name: &Name,
+        site_names: &[String],
+    ) -> Result<Option<Entry>, S::Error> {
+        let Some(literal_name) = remove_conflict_suffix(name).map(|prefix| name.slice_ref(prefix)) else {
+            return Ok(None);
+        };
+        let [named, literal] =
+            [name, &literal_name].map(|name| self.read_members(name, |each| source.read_entry(&each)));
+        let stored = Vec::from_iter(named?.into_iter().chain(literal?).flatten());
+        let entries = assign_names(stored.into_iter().map(|entry| entry.claim).collect(), site_names);
+        let is_certain = |Entry { claim, .. }: &Entry| {
+            let first_name =
+                format_conflict_name(&literal_name, get_site_name(claim, site_names), claim.get_suffix_inode(), 1);
+            claim.location.name == name
+                || claim.location.name == literal_name && first_name == name && !may_be_shortened(name)
+        };
+        Ok(entries.into_iter().find(|entry| entry.name == name).filter(is_certain))
     }
 
     /// The entries that the members have in the name group of `name`, for [`combine_entries`].

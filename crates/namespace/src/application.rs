@@ -150,6 +150,10 @@ impl NodeState {
             && self.shards.get_partition_count() > 1
     }
 
+    pub fn get_max_inline_regrouping_count(&self) -> usize {
+        self.options.max_inline_regrouping_count
+    }
+
     pub fn get_split_threshold(&self) -> u64 {
         self.options.split_threshold
     }
@@ -307,6 +311,10 @@ impl Application for NamespaceApplication {
 
     fn compute_value(&self, request: &[u8], pending: &mut PendingValues) -> Bytes {
         serve_excerpt(&self.state, &self.state.store.upgrade().expect("the store is the caller"), request, pending)
+    }
+
+    fn can_coordinate(&self, shard: ShardId) -> bool {
+        shard != ShardId::TOPOLOGY || self.state.topology.is_loaded()
     }
 
     fn needs_maintenance(&self, shard: ShardId) -> bool {

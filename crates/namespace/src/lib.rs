@@ -28,6 +28,7 @@ mod maintenance;
 mod mapping_claims;
 mod merge;
 mod mutation;
+mod name_groups;
 mod overflow;
 mod pending_moves;
 mod permissions;
@@ -66,6 +67,8 @@ pub struct NamespaceOptions {
     pub topology_slice_row_count: usize,
     /// The pause before each such slice. Tests lengthen it, so that calls meet a topology that lacks some records.
     pub topology_slice_pause: Duration,
+    /// The directories that a merge regroups on the event loop, for each 1,024 records. A larger search takes another thread.
+    pub max_inline_regrouping_count: usize,
 }
 
 impl Default for NamespaceOptions {
@@ -75,6 +78,7 @@ impl Default for NamespaceOptions {
             content_collection_interval: Duration::from_secs(10),
             topology_slice_row_count: 128,
             topology_slice_pause: Duration::ZERO,
+            max_inline_regrouping_count: 4096,
         }
     }
 }

@@ -43,14 +43,17 @@ pub(crate) fn set_pending_parent(step: &mut JobStep, directory: Inode, parent: I
     step.set_pending_value(get_directory_lock(directory), NonZeroU64::new(parent.0));
 }
 
+/// Whether a move of the directory of `lock` into `parent` can close a cycle with the pending parents.
+pub(crate) fn is_move_opposed(topology: &Topology, step: &JobStep, lock: LockId, parent: Inode) -> bool {
+    let get_pending_value = |lock| Ok::<_, Infallible>(step.get_pending_value(lock));
+    let is_moved = |ancestor, _| get_directory_lock(ancestor) == lock;
+    find_possible_ancestor(topology, parent, get_pending_value, is_moved) != Ok(None)
+}
+
 /// Requests the lock of each local move that can close a cycle with the job's pending parents, or whose parent is unknown.
 pub(crate) fn request_opposed_moves(topology: &Topology, step: &mut JobStep) -> Result<(), JobAborted> {
     for (lock, parent) in step.list_pending_values() {
-        let is_opposed = |parent: NonZeroU64| {
-            let get_pending_value = |lock| Ok::<_, Infallible>(step.get_pending_value(lock));
-            let is_moved = |ancestor, _| get_directory_lock(ancestor) == lock;
-            find_possible_ancestor(topology, Inode(parent.get()), get_pending_value, is_moved) != Ok(None)
-        };
+        let is_opposed = |parent: NonZeroU64| is_move_opposed(topology, step, lock, Inode(parent.get()));
         if lock.get_kind() == DIRECTORY_LOCK_KIND && parent.is_none_or(is_opposed) {
             probe!("namespace.merge_opposes_pending_move");
             step.request_lock(lock, LockMode::Shared)?;

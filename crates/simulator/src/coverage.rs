@@ -68,6 +68,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.stable_cycle_pinned", 20_000),
     ("namespace.topology_effects_corrected", 200),
     ("namespace.topology_evaluated_again", 5000),
+    ("namespace.topology_evaluated_on_thread", 200),
     ("server.damage_found_by_scrub", 2000),
     ("simulator.byte_corrupted", 200),
     ("simulator.call_unavailable", 20_000),

@@ -128,6 +128,7 @@ fn generate_options(random: &Simulation) -> NodeOptions {
     namespace.split_threshold = random.choose(&[1, 2, 4, namespace.split_threshold]);
     namespace.topology_slice_row_count = random.choose(&[1, 1, 2, namespace.topology_slice_row_count]);
     namespace.topology_slice_pause = Duration::from_millis(random.choose(&[0, 20, 200]));
+    namespace.max_inline_regrouping_count = namespace.topology_slice_row_count;
     namespace.content_collection_interval = Duration::from_millis(500);
     options
 }

@@ -56,6 +56,12 @@ pub trait Application {
         Bytes::new()
     }
 
+    /// Checked before each run of the body of a transaction that the leader of `shard` coordinates. While it is false, the
+    /// transaction releases its locks and waits, as for a shard without a leader.
+    fn can_coordinate(&self, _shard: ShardId) -> bool {
+        true
+    }
+
     /// Polled on the leader of `shard` many times a second.
     fn needs_maintenance(&self, shard: ShardId) -> bool;
 

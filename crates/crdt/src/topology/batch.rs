@@ -186,16 +186,26 @@ impl MergeBatch {
 
     /// Returns the changes of the dependent records. It can be repeated after the topology has changed.
     pub fn evaluate_dependent_records(&mut self, topology: &mut Topology) -> &TopologyChanges {
+        self.try_evaluate_dependent_records(topology, usize::MAX).expect("the search has no limit")
+    }
+
+    /// Like [`Self::evaluate_dependent_records`], but gives up if the search for changed unions reaches more than
+    /// `visit_limit` directories. One record can unite or separate trees of any size.
+    pub fn try_evaluate_dependent_records(
+        &mut self,
+        topology: &mut Topology,
+        visit_limit: usize,
+    ) -> Option<&TopologyChanges> {
         for evaluation_count in 1.. {
             let indexes = Vec::from_iter((0..self.updates.len()).filter(|&index| self.is_dependent(index)));
             let updates = indexes.into_iter().map(|index| &self.updates[index]);
             let records = Vec::from_iter(updates.map(|update| (update.inode, update.record.clone())));
-            let has_grown = topology.inspect_records(&records, |topology, changes| {
+            let has_grown = topology.inspect_records(&records, visit_limit, |topology, changes| {
                 self.discarded_moves = topology.list_batch_discarded_moves(&records, &changes);
                 let has_grown = self.mark_reached_records(topology, &changes);
                 self.dependent_changes = changes;
                 has_grown
-            });
+            })?;
             if !has_grown {
                 break;
             }
@@ -204,7 +214,7 @@ impl MergeBatch {
                 self.transitions.iter_mut().for_each(|transition| transition.is_dependent = true);
             }
         }
-        &self.dependent_changes
+        Some(&self.dependent_changes)
     }
 
     pub fn collect_effects(mut self) -> (Vec<RecordUpdate>, MergeEffects) {

@@ -164,18 +164,20 @@ impl Topology {
 
     /// Sets a batch of records and the unions that follow from it, and returns its effects.
     pub fn set_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges {
-        let changes = self.apply_records(records);
+        let changes = self.apply_records(records, usize::MAX).expect("the search has no limit");
         changes.unions.iter().for_each(|change| self.set_union(change.inode, change.after.clone()));
         changes
     }
 
-    fn apply_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges {
-        Update::new(self, true).apply_records(records.iter().map(|(inode, record)| (*inode, Some(record))))
+    fn apply_records(&mut self, records: &[(Inode, DirectoryRecord)], visit_limit: usize) -> Option<TopologyChanges> {
+        let mut update = Update::new(self, true);
+        update.visit_limit = visit_limit;
+        update.apply_records(records.iter().map(|(inode, record)| (*inode, Some(record))))
     }
 
     /// The effects that [`set_records`](Self::set_records) would have. Leaves the topology unchanged.
     pub fn evaluate_records(&mut self, records: &[(Inode, DirectoryRecord)]) -> TopologyChanges {
-        self.inspect_records(records, |_, changes| changes)
+        self.inspect_records(records, usize::MAX, |_, changes| changes).expect("the search has no limit")
     }
 
     /// The moves that `records` have discarded, and possibly earlier ones of the directories in their `changes`.
@@ -191,16 +193,17 @@ impl Topology {
         inodes.into_iter().flat_map(|inode| self.list_discarded_moves(inode)).collect()
     }
 
-    /// Runs `inspect` with `records` set, and then restores the previous ones.
+    /// Runs `inspect` with `records` set, and then restores the previous ones. `None` if the search for changed unions
+    /// reaches more than `visit_limit` directories.
     fn inspect_records<T>(
         &mut self,
         records: &[(Inode, DirectoryRecord)],
+        visit_limit: usize,
         inspect: impl FnOnce(&Self, TopologyChanges) -> T,
-    ) -> T {
+    ) -> Option<T> {
         let previous: Vec<_> =
             records.iter().map(|(inode, _)| (*inode, PackedRecord::from_topology(self, *inode))).collect();
-        let changes = self.apply_records(records);
-        let result = inspect(self, changes);
+        let result = self.apply_records(records, visit_limit).map(|changes| inspect(self, changes));
         Update::new(self, false).restore_records(previous);
         result
     }

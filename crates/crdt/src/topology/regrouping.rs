@@ -28,18 +28,22 @@ impl<'a> Regrouping<'a> {
         Self { topology, members: HashMap::default() }
     }
 
-    /// The new union of each previous and new member of the unions that the `changed` directories can affect.
+    /// The new union of each previous and new member of the unions that the `changed` directories can affect. `None`
+    /// if the search reaches more than `visit_limit` directories.
     pub fn find_unions(
         mut self,
         changed: impl Iterator<Item = Inode>,
         was_visible: impl Fn(Inode) -> bool,
-    ) -> BTreeMap<Inode, Option<Arc<Union>>> {
+        visit_limit: usize,
+    ) -> Option<BTreeMap<Inode, Option<Arc<Union>>>> {
         let topology = self.topology;
         let mut pending = Vec::from_iter(changed.filter(|&inode| self.may_be_member(inode)));
         let (mut unions, mut visited) = (BTreeMap::new(), HashSet::default());
         while let Some(inode) = pending.pop() {
             if !visited.insert(inode) {
                 continue;
+            } else if visited.len() > visit_limit {
+                return None;
             }
             // Whether a changed class is in effect depends on other directories, which must count as written.
             if topology
@@ -67,7 +71,7 @@ impl<'a> Regrouping<'a> {
                 pending.extend(topology.nodes.list_children(inode, PlacementKey::NAMES));
             }
         }
-        unions
+        Some(unions)
     }
 
     fn has_left(&self, other: Inode, inode: Inode, members: &[Inode]) -> bool {

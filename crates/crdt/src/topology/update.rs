@@ -40,6 +40,8 @@ pub(super) struct Update<'a> {
     /// As in [`TopologyChanges`], if the effects are requested.
     ancestors: Vec<Inode>,
     parents: Vec<Inode>,
+    /// The most directories that the search for changed unions may reach.
+    pub visit_limit: usize,
 }
 
 /// What a node keeps of a record. The default value stands for no record.
@@ -126,13 +128,15 @@ impl<'a> Update<'a> {
             acyclic: HashSet::default(),
             ancestors: Vec::new(),
             parents: Vec::new(),
+            visit_limit: usize::MAX,
         }
     }
 
+    /// `None` if the effects exceed [`Self::visit_limit`]. The records are applied in either case.
     pub fn apply_records(
         mut self,
         records: impl IntoIterator<Item = (Inode, Option<impl Borrow<DirectoryRecord>>)>,
-    ) -> TopologyChanges {
+    ) -> Option<TopologyChanges> {
         for (inode, record) in records {
             let record = record.as_ref().map(Borrow::borrow);
             let packed = record.map(|record| PackedRecord::from_encoded(&codec::encode_inline(record)));
@@ -192,7 +196,7 @@ impl<'a> Update<'a> {
     }
 
     /// Phases 2 and 3.
-    fn finish_update(mut self) -> TopologyChanges {
+    fn finish_update(mut self) -> Option<TopologyChanges> {
         for walk_count in 0.. {
             if walk_count % PREFETCH_COUNT == 0 && self.reparented.len() > 1 && self.acyclic.is_empty() {
                 self.topology.nodes.prefetch_ancestors(self.reparented.iter().rev().take(PREFETCH_COUNT).copied());
@@ -364,10 +368,11 @@ impl<'a> Update<'a> {
         }
     }
 
-    fn collect_effects(mut self) -> TopologyChanges {
-        let Some(snapshots) = &self.snapshots else { return TopologyChanges::default() };
+    fn collect_effects(mut self) -> Option<TopologyChanges> {
+        let Some(snapshots) = &self.snapshots else { return Some(TopologyChanges::default()) };
         let was_visible = |inode| snapshots.get(&inode).is_none_or(|(state, _)| *state != DirectoryState::Deleted);
-        let unions = Regrouping::new(self.topology).find_unions(snapshots.keys().copied(), was_visible);
+        let unions =
+            Regrouping::new(self.topology).find_unions(snapshots.keys().copied(), was_visible, self.visit_limit)?;
         unions.keys().for_each(|&member| self.take_snapshot(member));
         let (topology, snapshots) = (&*self.topology, self.snapshots.unwrap_or_default());
         for inodes in [&mut self.ancestors, &mut self.parents] {
@@ -402,6 +407,6 @@ impl<'a> Update<'a> {
                 changes.claims.extend(claim.map(ClaimChange::Add));
             }
         }
-        changes
+        Some(changes)
     }
 }

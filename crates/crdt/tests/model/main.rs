@@ -5,6 +5,7 @@ mod batches;
 mod calls;
 mod depth;
 mod histories;
+mod name_groups;
 mod names;
 mod oracle;
 mod scenarios;

@@ -35,6 +35,10 @@ impl NamespaceService {
             checked_through = through;
             let directories = self.state.topology.borrow().list_obstructing_directories();
             for inode in directories {
+                if !self.state.topology.is_loaded() {
+                    checked_through = 0;
+                    break;
+                }
                 if self.state.topology.borrow().get_record(inode).is_some_and(|record| record.changed_at <= through) {
                     probe!("namespace.stable_cycle_pinned");
                     sequence += 1;

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use pandofs_crdt::{ClaimChange, EntryChange, Inode, NameGroup, Stamp, Union, sort_claim_changes, update_group};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::HashMap;
-use pandofs_storage::Table;
-use pandofs_store::{JobAborted, JobStep, LockId, LockMode, WriteBatch};
+use pandofs_storage::KeyRange;
+use pandofs_store::{JobAborted, JobStep, LockId, LockMode, Row, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::REPORTING_STEP;
@@ -21,6 +21,7 @@ use super::unions;
 use crate::application::NodeState;
 use crate::collection::directories::delete_partitions;
 use crate::locks::{get_group_lock, get_header_lock};
+use crate::name_groups::{MAX_INLINE_GROUP_SIZE, scan_name_group};
 use crate::rows::{Header, HeaderDelta, RowKey};
 use crate::union::scan::request_access_scan;
 use crate::writes::{write_directory_access_race, write_entry, write_header};
@@ -100,7 +101,7 @@ pub(super) async fn apply_messages(
         (work.list_accesses(), work, earlier_writes)
     };
     let (mut accesses, mut work, mut all_writes) = step.run_computation(plan).await?;
-    work.add_unions(state, shard, &mut accesses.locks);
+    work.add_unions(state, shard, step, &mut accesses.locks).await?;
     step.lock_all(accesses.locks.drain(..)).await?;
     if step.index == REPORTING_STEP {
         lock_inactive_partitions(state, shard, step, &mut work).await?;
@@ -117,8 +118,7 @@ pub(super) async fn apply_messages(
     let mut work = step.run_computation(apply).await?;
     let (changes, stored) = (mem::take(&mut work.changes), mem::take(&mut work.stored));
     for (changes, stored) in split_groups(&changes, &stored) {
-        step.yield_if_due().await?;
-        work.try_update_group(changes, stored, Some(step.get_table()), &state.site_names);
+        work = update_scanned_group(state, step, work, changes, stored).await?;
     }
     write_headers(state, shard, step, work.partitions, &work.file_counts, &mut work.writes).await?;
     step.write_all(work.writes.clone());
@@ -127,6 +127,33 @@ pub(super) async fn apply_messages(
     unions::apply_updates(state, shard, step, work.union_updates, &all_writes).await?;
     delete_partitions(state, shard, step, &work.purged).await?;
     Ok(Progress { writes: all_writes, file_counts: work.file_counts })
+}
+
+/// Reads the whole name group of `changes`, which has no limit on its size.
+async fn update_scanned_group(
+    state: &NodeState,
+    step: &mut JobStep,
+    mut work: Work,
+    changes: &[GroupedChange],
+    stored: &[StoredEntry],
+) -> Result<Work, JobAborted> {
+    let NameGroup { parent, hash } = changes[0].0;
+    let scan = async |range: &KeyRange, limit| {
+        step.yield_if_slice_ended().await?;
+        Ok(step.get_table().scan(range, limit))
+    };
+    let rows = scan_name_group(parent, NameHash::from_stem_hash(hash), scan).await?;
+    if rows.len() > MAX_INLINE_GROUP_SIZE {
+        step.offload_computations()?;
+        let (changes, stored, site_names) = (changes.to_vec(), stored.to_vec(), state.site_names.clone());
+        let update = move || {
+            work.try_update_group(&changes, &stored, Some(&rows), &site_names);
+            work
+        };
+        return step.run_computation(update).await;
+    }
+    work.try_update_group(changes, stored, Some(&rows), &state.site_names);
+    Ok(work)
 }
 
 impl Work {
@@ -172,17 +199,26 @@ impl Work {
     }
 
     /// Finds the unions, and adds the locks of their other members. Until the merge holds those, a union can only shrink.
-    fn add_unions(&mut self, state: &NodeState, shard: ShardId, locks: &mut Vec<(LockId, LockMode)>) {
+    async fn add_unions(
+        &mut self,
+        state: &NodeState,
+        shard: ShardId,
+        step: &mut JobStep,
+        locks: &mut Vec<(LockId, LockMode)>,
+    ) -> Result<(), JobAborted> {
         for (&directory, partition) in &self.partitions {
+            step.yield_if_due().await?;
             let Some(union) = state.get_union(shard, directory) else { continue };
             locks.extend(union.members.iter().map(|&member| (get_header_lock(member), partition.get_lock_mode())));
             self.unions.insert(directory, union);
         }
         for (group, _) in self.changes.iter().take_while(|_| !self.unions.is_empty()) {
+            step.yield_if_due().await?;
             let members = self.unions.get(&group.parent).into_iter().flat_map(|union| &union.members);
             let hash = NameHash::from_stem_hash(group.hash);
             locks.extend(members.map(|&member| (get_group_lock(member, hash), LockMode::Exclusive)));
         }
+        Ok(())
     }
 
     /// Keeps only the changes of the groups that have to be scanned.
@@ -196,16 +232,16 @@ impl Work {
         }
     }
 
-    /// Fails only without a `table`.
+    /// Fails only without the `rows` of the group.
     fn try_update_group(
         &mut self,
         changes: &[GroupedChange],
         stored: &[StoredEntry],
-        table: Option<&Table>,
+        rows: Option<&[Row]>,
         site_names: &[String],
     ) -> bool {
         let (group, mut entry_changes) = (changes[0].0, Vec::with_capacity(1));
-        let mut source = MergedEntries { table, overlay: self.overlay.get_group(group), changes, stored };
+        let mut source = MergedEntries { rows, overlay: self.overlay.get_group(group), changes, stored };
         if update_group(&mut source, changes, site_names, &mut entry_changes).is_err() {
             return false;
         }

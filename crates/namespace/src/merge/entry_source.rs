@@ -6,8 +6,7 @@ use bytes::Bytes;
 use pandofs_crdt::{ClaimChange, Entry, EntrySource, Location, Name, NameGroup};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::{HashMap, HashSet, probe};
-use pandofs_storage::{KeyRange, ScanLimit, Table};
-use pandofs_store::{Write, WriteBatch};
+use pandofs_store::{Row, Write, WriteBatch};
 
 use super::NotPrefetched;
 use crate::rows::{RowKey, decode_entry, decode_name_group, ranges};
@@ -56,8 +55,8 @@ impl Overlay {
 }
 
 pub(super) struct MergedEntries<'a> {
-    /// `None` off the event loop.
-    pub table: Option<&'a Table>,
+    /// The committed rows of the whole group, if they were read.
+    pub rows: Option<&'a [Row]>,
     pub overlay: Option<&'a GroupOverlay>,
     /// Sorted by name.
     pub changes: &'a [GroupedChange],
@@ -84,9 +83,7 @@ impl EntrySource for MergedEntries<'_> {
     }
 
     fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, NotPrefetched> {
-        let range = KeyRange::with_prefix(encode_group_prefix(group));
-        let mut entries =
-            decode_name_group(group, &self.table.ok_or(NotPrefetched)?.scan(&range, ScanLimit::UNLIMITED));
+        let mut entries = decode_name_group(group, self.rows.ok_or(NotPrefetched)?);
         if let Some(overlay) = self.overlay {
             entries.retain(|entry| !overlay.contains_key(&entry.name));
             entries.extend(overlay.values().flatten().cloned());

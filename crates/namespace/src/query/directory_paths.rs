@@ -73,8 +73,8 @@ impl NamespaceService {
 
     /// Waits until the topology has every acknowledged change.
     pub(super) async fn wait_for_topology(&self) -> Result<(), StoreError> {
-        self.state.topology.wait_until_loaded().await?;
-        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await
+        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        self.state.topology.wait_until_loaded().await
     }
 
     pub(super) async fn get_parent(&self, directory: Inode) -> QueryResult<Inode> {

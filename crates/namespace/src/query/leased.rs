@@ -3,7 +3,7 @@
 //! Each value is read in the same step in which its key is granted, so any later change recalls it.
 
 use bytes::Bytes;
-use pandofs_crdt::{FileKind, Location};
+use pandofs_crdt::{FileKind, Location, is_plain_name};
 use pandofs_protocol::cache::{CacheKey, LeasedValue, get_access_key, get_inode_key, get_name_key};
 use pandofs_protocol::{AccessMask, Attributes, Call, Inode, NameHash, RemovedLink, Rename, Reply, is_directory_inode};
 use pandofs_store::{GrantPolicy, Interrupt, SessionId};
@@ -66,7 +66,9 @@ impl LeaseReader<'_, '_> {
             return Ok(());
         }
         self.values.push(LeasedValue::Access { directory: parent, ownership, is_split });
-        for name in names {
+        // In a union, each name with a conflict suffix can cost a read of its whole name group, so a batch omits those.
+        let is_union_batch = names.len() > 1 && self.reader.get_union(parent).is_some();
+        for name in names.iter().filter(|name| !is_union_batch || is_plain_name(name)) {
             let hash = NameHash::compute(name);
             let owner = if is_split { shards.get_partition_shard(parent, hash) } else { shards.get_home_shard(parent) };
             if owner == shard && self.grant_key(get_name_key(parent, name)) {

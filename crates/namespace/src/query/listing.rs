@@ -19,12 +19,15 @@ use pandofs_transport::ShardId;
 
 use super::QueryResult;
 use super::peer::PeerRequest;
+use crate::name_groups::GroupReader;
 use crate::permissions::User;
 use crate::rows::{Header, RowKey, decode_entry_row, ranges, read_entry_hash};
 use crate::service::{Failure, NamespaceService};
 use crate::union::{MemberRows, scan_members};
 
 const MAX_LISTING_COUNT: usize = 4096;
+/// Each page inside a name group of a union reads the whole group, so it can have this many times the requested entries.
+const GROUP_PAGE_FACTOR: usize = 8;
 
 /// The snapshot of one partition.
 struct Part {
@@ -189,13 +192,13 @@ impl NamespaceService {
         let Part { shard, members } = &parts[usize::from(index)];
         Ok(match index {
             _ if members.is_empty() || request.cursor >= NameHash::END => DirectoryPage::default(),
-            0 => self.read_page(*shard, members, request)?,
+            0 => self.read_page(*shard, members, request).await?,
             _ => self.call_peer(*shard, &PeerRequest::ReadPage(members.clone(), *request)).await?,
         })
     }
 
     /// A page of one partition.
-    pub(super) fn read_page(
+    pub(super) async fn read_page(
         &self,
         shard: ShardId,
         members: &[(Inode, SnapshotId)],
@@ -212,17 +215,37 @@ impl NamespaceService {
         let scan = |index: usize, range: &_, limit| {
             self.store.reads.read_snapshot(shard, members[index].1, |rows| rows.scan(range, limit))
         };
-        let MemberRows { rows, end } = scan_members(&inodes, request.cursor, max_entry_count, scan)?;
-        let get_group = |(key, _): &Row| read_entry_hash(key).get_group_start();
-        let mut entries = Vec::with_capacity(rows.len());
-        for group in rows.chunk_by(|left, right| get_group(left) == get_group(right)) {
-            let combined = combine_entries(group.iter().map(decode_entry_row).collect(), &self.state.site_names);
-            entries.extend(combined.into_iter().map(|entry| describe_entry(NameHash::compute(&entry.name), entry)));
-        }
-        entries.retain(|entry| entry.hash >= request.cursor);
-        entries.sort_by(|left, right| (left.hash, &left.name).cmp(&(right.hash, &right.name)));
+        let (cursor, start) = (request.cursor, request.cursor.get_group_start());
+        let MemberRows { mut rows, end } = scan_members(&inodes, start, max_entry_count, scan)?;
+        let (entries, end) = if end.get_group_start() > start {
+            rows.retain(|(key, _)| read_entry_hash(key) < end.get_group_start());
+            (combine_rows(&rows, cursor, &self.state.site_names), end.get_group_start())
+        } else {
+            let site_names = self.state.site_names.clone();
+            let create_page = move |rows: Vec<Row>| {
+                let mut entries = combine_rows(&rows, cursor, &site_names);
+                let last = entries.get(GROUP_PAGE_FACTOR * max_entry_count - 1);
+                let end = last.map_or(start.get_group_end(), |last| NameHash(last.hash.0 + 1));
+                entries.retain(|entry| entry.hash < end);
+                (entries, end)
+            };
+            GroupReader::new(&self.store.router.runtime).process_group(&inodes, start, scan, create_page).await?
+        };
         Ok(DirectoryPage { entries, next_cursor: (end < NameHash::END).then_some(end), ..DirectoryPage::default() })
     }
+}
+
+/// What a union lists from `cursor` on for `rows`, which are whole name groups of its members, in the order of the groups.
+fn combine_rows(rows: &[Row], cursor: NameHash, site_names: &[String]) -> Vec<DirectoryEntry> {
+    let get_group = |(key, _): &Row| read_entry_hash(key).get_group_start();
+    let mut entries = Vec::with_capacity(rows.len());
+    for group in rows.chunk_by(|left, right| get_group(left) == get_group(right)) {
+        let combined = combine_entries(group.iter().map(decode_entry_row).collect(), site_names);
+        entries.extend(combined.into_iter().map(|entry| describe_entry(NameHash::compute(&entry.name), entry)));
+    }
+    entries.retain(|entry| entry.hash >= cursor);
+    entries.sort_by(|left, right| (left.hash, &left.name).cmp(&(right.hash, &right.name)));
+    entries
 }
 
 fn describe_entry(hash: NameHash, Entry { name, claim, .. }: Entry) -> DirectoryEntry {

@@ -78,7 +78,7 @@ impl NamespaceService {
                 store.reads.close_snapshot(shard, id);
                 encode_result(Ok(()))
             }
-            PeerRequest::ReadPage(members, request) => encode_result(self.read_page(shard, &members, &request)),
+            PeerRequest::ReadPage(members, request) => encode_result(self.read_page(shard, &members, &request).await),
             PeerRequest::ScanConflicts(range) => encode_result(self.scan_conflicts(shard, range).await),
             PeerRequest::WaitForUnionScans => encode_result(self.wait_for_union_scans(shard).await),
         }

@@ -3,54 +3,58 @@
 //! The `Conflict` rows of a member describe it as if it were alone, and its `Collision` rows point to the names on which
 //! the union differs from that.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pandofs_crdt::{Collision, combine_entries};
-use pandofs_storage::{KeyRange, Table};
+use pandofs_crdt::{Collision, Entry, Location, combine_entries};
+use pandofs_protocol::NameHash;
+use pandofs_runtime::HashSet;
+use pandofs_storage::KeyRange;
 use pandofs_store::{Row, StoreError};
 use pandofs_transport::ShardId;
 
 use super::peer::RowPage;
-use crate::rows::RowKey;
+use crate::name_groups::GroupReader;
+use crate::rows::{RowKey, decode_entry_row};
 use crate::service::NamespaceService;
-use crate::union::StoredEntries;
 
 /// After this time, a list goes without the clashes in the unions that are still being scanned.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(2);
 const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_AWAITED_SCAN_COUNT: usize = 4096;
-const ROWS_PER_YIELD: usize = 64;
+
+/// The location of a member's `Conflict` or `Collision` row, and whether it is the latter.
+type IndexedName = (Location, bool);
 
 impl NamespaceService {
     pub(super) async fn scan_conflicts(&self, shard: ShardId, range: KeyRange) -> Result<RowPage, StoreError> {
         let (RowPage { rows, rest }, mut visible_rows) = (self.scan_rows(shard, range).await?, Vec::new());
-        let table = self.state.get_table(shard);
-        for (index, batch) in rows.chunks(ROWS_PER_YIELD).enumerate() {
-            if index > 0 {
-                self.store.router.runtime.yield_now().await;
+        let mut groups = BTreeMap::new();
+        for row in rows {
+            let (location, is_collision) = match RowKey::decode(&row.0) {
+                Some(RowKey::Conflict { location, .. }) => (location, false),
+                Some(RowKey::Collision(Collision { location, .. })) => (location, true),
+                _ => {
+                    visible_rows.push(row);
+                    continue;
+                }
+            };
+            match self.state.get_union(shard, location.parent) {
+                Some(union) => {
+                    let key = (union.get_representative(), NameHash::compute(&location.name).get_group_start());
+                    groups.entry(key).or_insert((union, HashSet::default())).1.insert((location, is_collision));
+                }
+                None => visible_rows.extend((!is_collision).then_some(row)),
             }
-            visible_rows.extend(batch.iter().filter_map(|row| self.overlay_row(shard, &table, row)));
+        }
+        let (table, mut reader) = (self.state.get_table(shard), GroupReader::new(&self.store.router.runtime));
+        for ((_, hash), (union, names)) in groups {
+            let (scan, site_names) =
+                (|_, range: &_, limit| Ok(table.scan(range, limit)), self.state.site_names.clone());
+            let overlay = move |rows: Vec<Row>| overlay_group(&rows, &names, &site_names);
+            visible_rows.extend(reader.process_group(&union.members, hash, scan, overlay).await?);
         }
         Ok(RowPage { rows: visible_rows, rest })
-    }
-
-    fn overlay_row(&self, shard: ShardId, mut table: &Table, row: &Row) -> Option<Row> {
-        let (location, is_collision) = match RowKey::decode(&row.0) {
-            Some(RowKey::Conflict { location, .. }) => (location, false),
-            Some(RowKey::Collision(Collision { location, .. })) => (location, true),
-            _ => return Some(row.clone()),
-        };
-        let Some(union) = self.state.get_union(shard, location.parent) else {
-            return (!is_collision).then(|| row.clone());
-        };
-        let Ok(entries) = union.read_member_entries(&mut StoredEntries(&mut table), &location.name);
-        // An entry that has both rows is reported for its `Conflict` row.
-        let stored =
-            entries.iter().find(|each| each.get_location() == location && each.is_conflict() != is_collision)?;
-        let claim = stored.claim.clone();
-        let entry = combine_entries(entries, &self.state.site_names).into_iter().find(|each| each.claim == claim)?;
-        let key = RowKey::Conflict { is_directory: claim.is_directory(), location: entry.get_location() };
-        entry.is_conflict().then(|| (key.encode(), entry.encode_value().into_vec().into()))
     }
 
     /// Returns when the `Collision` rows of `shard` reflect the unions that have changed so far, or after a timeout.
@@ -65,4 +69,19 @@ impl NamespaceService {
         }
         Ok(())
     }
+}
+
+/// The `Conflict` rows that a union shows for `names`. `rows` are the entries of its members in their name group.
+fn overlay_group(rows: &[Row], names: &HashSet<IndexedName>, site_names: &[String]) -> Vec<Row> {
+    let entries = Vec::from_iter(rows.iter().map(decode_entry_row));
+    // An entry that has both rows is reported for its `Conflict` row.
+    let indexed = entries.iter().filter(|entry| names.contains(&(entry.get_location(), !entry.is_conflict())));
+    let get_identity = |entry: &Entry| (entry.claim.inode, entry.claim.link_id);
+    let identities = HashSet::from_iter(indexed.map(get_identity));
+    let encode_row = |entry: Entry| {
+        let key = RowKey::Conflict { is_directory: entry.claim.is_directory(), location: entry.get_location() };
+        (key.encode(), entry.encode_value().into_vec().into())
+    };
+    let is_reported = |entry: &Entry| entry.is_conflict() && identities.contains(&get_identity(entry));
+    combine_entries(entries, site_names).into_iter().filter(is_reported).map(encode_row).collect()
 }

@@ -34,7 +34,7 @@ impl<S: RowSource> EntrySource for StoredEntries<'_, S> {
     }
 }
 
-/// The `Entry` rows of several members in one range of whole name groups.
+/// The `Entry` rows of several members in one range of hashes, so with all or none of those of one name.
 pub(crate) struct MemberRows {
     /// Sorted by hash.
     pub rows: Vec<Row>,
@@ -42,21 +42,21 @@ pub(crate) struct MemberRows {
     pub end: NameHash,
 }
 
-/// Reads about `row_count` rows, from the name group of `start` on. `scan` gets an index into `members`.
+/// Reads about `row_count` rows, from `start` on. `scan` gets an index into `members`.
 pub(crate) fn scan_members<E>(
     members: &[Inode],
     start: NameHash,
     row_count: usize,
     mut scan: impl FnMut(usize, &KeyRange, ScanLimit) -> Result<Vec<Row>, E>,
 ) -> Result<MemberRows, E> {
-    let (start, mut member_row_count) = (start.get_group_start(), row_count / members.len() + 1);
+    let mut member_row_count = row_count / members.len() + 1;
     loop {
         let (mut rows, mut end) = (Vec::new(), NameHash::END);
         for (index, &member) in members.iter().enumerate() {
             let limit = ScanLimit::with_row_count(member_row_count);
             let member_rows = scan(index, &ranges::get_entry_range(member, start), limit)?;
             if let Some((last_key, _)) = member_rows.get(member_row_count - 1) {
-                end = end.min(read_entry_hash(last_key).get_group_start());
+                end = end.min(read_entry_hash(last_key));
             }
             rows.extend(member_rows);
         }

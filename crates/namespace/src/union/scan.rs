@@ -82,7 +82,7 @@ fn find_outdated_names(table: &Table, members: &[Inode], start: NameHash) -> (Ve
         let mut range = ranges::get_collision_range(member, is_directory, start);
         let first_rows = table.scan(&range, ScanLimit::with_row_count(PAGE_ROW_COUNT));
         if let Some((last_key, _)) = first_rows.get(PAGE_ROW_COUNT - 1) {
-            end = end.min(read_entry_hash(last_key).get_group_end());
+            end = end.min(NameHash(read_entry_hash(last_key).0 + 1));
         }
         if end < NameHash::END {
             range.end = Some(ranges::get_collision_range(member, is_directory, end).start);

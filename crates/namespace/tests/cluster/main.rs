@@ -7,6 +7,7 @@ mod deep_trees;
 mod directory_times;
 mod histories;
 mod large_records;
+mod large_unions;
 mod moves;
 mod scenarios;
 mod session;

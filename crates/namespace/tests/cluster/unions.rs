@@ -26,7 +26,7 @@ const Q: SiteId = SiteId(1);
 const R: SiteId = SiteId(2);
 
 /// Runs `test` on three partitioned sites, and then `fsck`.
-fn run_test(seed: u64, split_threshold: u64, test: impl AsyncFnOnce(&SimulatedCluster, [Session; 3])) {
+pub fn run_test(seed: u64, split_threshold: u64, test: impl AsyncFnOnce(&SimulatedCluster, [Session; 3])) {
     Simulation::run(seed, async |simulation| {
         let cluster = start_cluster(simulation, 3, split_threshold).await;
         // A site sends nothing until it has heard from all others once.

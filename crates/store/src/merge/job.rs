@@ -111,6 +111,14 @@ impl JobStep {
         Ok(())
     }
 
+    pub fn holds_lock(&self, lock: LockId, least_mode: LockMode) -> bool {
+        let transactions = self.leader.transactions.borrow();
+        transactions
+            .locks
+            .get_holders(lock)
+            .is_some_and(|(mode, holders)| mode >= least_mode && holders.contains(&self.id))
+    }
+
     /// Whether [`Self::wait_for_locks`] would wait.
     pub fn has_requested_locks(&self) -> bool {
         !self.requests.is_empty()

@@ -149,6 +149,9 @@ impl Transaction<'_> {
         loop {
             // The body may consult state that only the leader of the coordinating shard keeps current.
             self.coordinator.check_active()?;
+            if !self.manager.shards.get_application().can_coordinate(self.coordinator.shard) {
+                return Err(Failure::NoLeader);
+            }
             self.start_run();
             let session = self.load_session(request);
             if let Ok(Some(session)) = session.as_ref()

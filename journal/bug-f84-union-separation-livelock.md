@@ -1,0 +1,21 @@
+# F84: separating a large union caused endless elections
+
+**Found by** two model testers. Two sites created the same 150,000 directories during a partition, and one renamed the top. The other
+site then elected a topology leader every second and never merged the rename.
+
+**Cause.** One operation regroups every nested union, and the event loop computed that without yielding. It missed its heartbeats, and
+the next leader did the same.
+
+**Fix.** The search for changed unions gives up on the event loop after some thousand directories. The merge then detaches the topology
+and evaluates it on another thread. Meanwhile the mirror serves `mkdir`, `rmdir` and moves from the table, as after a restart, and
+queues what commits. Once the merge holds its locks, it checks that none of those calls needed one, and evaluates again otherwise.
+
+The first attempt made all directory calls wait for the thread. It had no elections, but an unrelated `mkdir` took 2.2 s in a debug build.
+
+**Cost.** Path queries, and directory calls that meet a conflict, wait during such an evaluation.
+
+**What remains**, by reading. Each replica applies the merge's rows without yielding, which for a far larger tree can cost one election,
+but after the commit. The `Prepare` lists four locks of 8 bytes for each pair of directories, and so exceeds a log entry at 1.5 million pairs.
+
+**Tests.** `large_trees_are_separated_off_the_event_loop_beside_directory_calls` and `separating_large_union_stalls`. The simulator
+detaches the topology for almost every change of a union.

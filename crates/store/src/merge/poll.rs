@@ -15,6 +15,7 @@ use crate::merge::job::{Epoch, StepError, StepReply, StepRequest};
 use crate::merge::plan::Interval;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
+use crate::shard::rollback::{CommitReport, CommitVector};
 
 use crate::{StableTimestamps, StoreError, VersionVector};
 use pandofs_progress::Retirements;
@@ -44,6 +45,8 @@ pub(crate) struct Directive {
     pub retirements: Retirements,
     /// Set if this site is retired or has lost history.
     pub is_refused: bool,
+    /// `None` until all shards have answered one poll of this topology leader.
+    pub commits: Option<CommitVector>,
     pub should_trim: bool,
     /// Indexed by site.
     pub peer_merged: Vec<VersionVector>,
@@ -64,6 +67,7 @@ pub(crate) struct ShardReport {
     pub needs_maintenance: bool,
     pub demand: Demand,
     pub restored_sites: Vec<SiteId>,
+    pub commits: CommitReport,
     pub received: VersionVector,
     pub complete: VersionVector,
     pub fetches: FetchReport,
@@ -137,6 +141,7 @@ impl Merges {
                     probe!("store.deposed_leader_polled" if result.is_err());
                     result?;
                 }
+                let commits = self.shards.check_rollback(&leader, &directive).await?;
                 let get_order = |directive: &Directive| (directive.epoch.0, directive.poll_number);
                 let is_newest = get_order(&directive) > get_order(&leader.streams.directive.borrow());
                 // A poll that a step has overtaken has an older epoch, but only that of an older term is invalid.
@@ -144,7 +149,7 @@ impl Merges {
                 if is_newest && leader.transactions.borrow().epoch.0 == directive.epoch.0 {
                     self.follow_directive(&leader, (*directive).clone());
                 }
-                CoordinatorReply::Report(self.create_report(&leader, &directive))
+                CoordinatorReply::Report(self.create_report(&leader, &directive, commits))
             }
             CoordinatorRequest::Step(request) => CoordinatorReply::Step(self.run_step(leader, request).await),
             CoordinatorRequest::GetStepIdleTime(id) => CoordinatorReply::StepIdleTime(leader.get_step_idle_time(id)),
@@ -163,6 +168,7 @@ impl Merges {
         let streams = &leader.streams;
         let call_rate = directive.call_rates.get(leader.shard.to_index()).copied();
         leader.admission.set_limit(leader.runtime.get_monotonic_time(), call_rate);
+        streams.continuity.forget_peers(&directive.retirements);
         let previous = streams.directive.replace(directive.clone());
         let published = directive.published.max(self.shards.get_replica(leader.shard).borrow().marks.published);
         // A new leader must also reach what its predecessor promised, because other sites can depend on that.
@@ -178,7 +184,9 @@ impl Merges {
         let is_active = directive.published > previous.published;
         leader.advance_watermark(if is_active { self.shards.router.clock.generate_timestamp() } else { published });
         for origin in self.shards.list_peer_sites() {
-            streams.record_durable(origin, directive.merged.get(origin));
+            if leader.rollback_check.is_intact() {
+                streams.record_durable(origin, directive.merged.get(origin));
+            }
             streams.get_log(origin).unmerged.borrow_mut().discard_items(directive.merged.get(origin));
             streams.get_log(origin).attachments.follow_site(
                 directive.merged.get(origin),
@@ -200,7 +208,7 @@ impl Merges {
         }
     }
 
-    fn create_report(&self, leader: &Leader, directive: &Directive) -> ShardReport {
+    fn create_report(&self, leader: &Leader, directive: &Directive, commits: CommitReport) -> ShardReport {
         let now = leader.runtime.get_monotonic_time();
         let mut report = ShardReport {
             published: self.shards.get_replica(leader.shard).borrow().marks.published,
@@ -209,8 +217,15 @@ impl Merges {
             demand: leader.admission.take_demand(now),
             restored_sites: leader.streams.continuity.list_restored_sites(),
             fetches: FetchReport::new(leader, self.shards.list_peer_sites()),
+            commits,
             ..ShardReport::default()
         };
+        if matches!(report.commits, CommitReport::RolledBack) {
+            report.restored_sites.push(self.shards.site);
+        }
+        if !leader.rollback_check.is_intact() {
+            return report;
+        }
         for origin in self.shards.list_peer_sites() {
             let log = leader.streams.get_log(origin);
             let available = directive.retirements.limit(origin, log.available.get());

@@ -9,6 +9,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use pandofs_progress::Retirements;
 use pandofs_storage::Table;
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,11 @@ impl ContinuityChecks {
             Some(site) => self.restored_sites.borrow_mut().insert(peer, site),
             None => self.restored_sites.borrow_mut().remove(&peer),
         };
+    }
+
+    /// A retired peer is never probed again, so its last result would stay.
+    pub fn forget_peers(&self, retirements: &Retirements) {
+        self.restored_sites.borrow_mut().retain(|&peer, _| retirements.get_final_cut(peer).is_none());
     }
 
     pub fn list_restored_sites(&self) -> Vec<SiteId> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::replication::import::ImportRequest;
+use crate::shard::rollback::CommitRecord;
 use crate::{LeaseWriter, VersionVector, WriteBatch};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,6 +83,7 @@ pub(crate) enum Command {
         part_index: u32,
         writes: WriteBatch,
     },
+    StoreCommits(CommitRecord),
 }
 
 #[cfg(test)]

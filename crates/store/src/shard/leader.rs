@@ -30,6 +30,7 @@ use crate::read::snapshot::OpenSnapshots;
 use crate::replication::stream::Streams;
 use crate::shard::command::{Command, TransactionId};
 use crate::shard::replica::Replica;
+use crate::shard::rollback::RollbackCheck;
 use crate::transaction::execution::JoinWindows;
 use crate::transaction::lock::LockList;
 use crate::transaction::table::{Phase, Token, TransactionTable};
@@ -67,6 +68,7 @@ pub(crate) struct Leader {
     pub is_serving: Cell<bool>,
     pub clock: Rc<HybridClock>,
     consensus: Rc<Consensus>,
+    pub rollback_check: RollbackCheck,
     is_stopped: Cell<bool>,
     /// The proposals that are not yet applied, in log order.
     proposals: RefCell<VecDeque<Proposal>>,
@@ -101,6 +103,7 @@ impl Leader {
             is_serving: Cell::new(false),
             clock,
             consensus: shards.consensus.clone(),
+            rollback_check: RollbackCheck::new(replica),
             is_stopped: Cell::new(false),
             proposals: RefCell::default(),
             deferred: RefCell::default(),
@@ -244,6 +247,7 @@ impl Leader {
             Command::RaiseCeiling(_)
             | Command::SetLeaseCeiling(_)
             | Command::Import(_)
+            | Command::StoreCommits(_)
             | Command::Stage { .. }
             | Command::DeleteSessions(_)
             | Command::Trim { .. } => false,
@@ -383,7 +387,7 @@ impl Leader {
     /// Moves the watermark as far toward the greatest `target` so far as the pending transactions allow.
     pub fn advance_watermark(&self, target: u64) {
         // `stop` has discarded the pending transactions, and the next leader still needs their decisions.
-        if self.is_stopped.get() {
+        if self.is_stopped.get() || !self.rollback_check.is_intact() {
             return;
         }
         let target = self.watermark_target.get().max(target);
@@ -409,6 +413,7 @@ mod tests {
     use pandofs_transport::{Layout, NodeId, SiteId};
 
     use super::*;
+    use crate::merge::poll::Directive;
     use crate::{Store, StoreOptions};
 
     #[test]
@@ -420,9 +425,11 @@ mod tests {
             let (disk, options) = (simulation.create_disk().to_shared(), ConsensusOptions::default());
             let consensus = Consensus::open(router.clone(), node.into(), disk, database.clone(), options).unwrap();
             let store = Store::new(router.clone(), node.site, &database, consensus, StoreOptions::default());
-            let mut replica = store.shards.get_replica(shard).borrow_mut();
-            replica.state.ceiling = router.clock.generate_timestamp() + CEILING_MARGIN;
-            let leader = Leader::new(&store.shards, &replica, 1);
+            let replica = store.shards.get_replica(shard);
+            replica.borrow_mut().state.ceiling = router.clock.generate_timestamp() + CEILING_MARGIN;
+            let leader = Leader::new(&store.shards, &replica.borrow(), 1);
+            let directive = Directive { commits: Some(Default::default()), ..Directive::default() };
+            store.shards.check_rollback(&leader, &directive).await.unwrap();
             leader.join(TransactionId { process: 1, sequence: 1 }, None).unwrap();
             let commit_timestamp = router.clock.generate_timestamp();
 

@@ -3,6 +3,7 @@
 pub(crate) mod command;
 pub(crate) mod leader;
 pub(crate) mod replica;
+pub(crate) mod rollback;
 pub(crate) mod rows;
 pub(crate) mod write;
 

@@ -14,8 +14,8 @@ use serde::Serialize;
 use crate::replication::log::{decode_items, find_recent_row};
 use crate::shard::command::{Command, Effects, Intent, TransactionId};
 use crate::shard::rows::{
-    INTENT_PREFIX, MARKS_KEY, Marks, STAGED_PREFIX, STATE_KEY, Series, ShardState, Volume, decode_stored,
-    encode_intent_key, encode_staged_key, get_volume_interval, load_or_default,
+    COMMIT_RECORD_KEY, INTENT_PREFIX, MARKS_KEY, Marks, STAGED_PREFIX, STATE_KEY, Series, ShardState, Volume,
+    decode_stored, encode_intent_key, encode_staged_key, get_volume_interval, load_or_default,
 };
 use crate::transaction::body::scan_prefix;
 use crate::transaction::session::delete_sessions;
@@ -161,6 +161,7 @@ impl Replica {
                 self.state.received.raise(origin, through);
             }
             Command::DeleteSessions(sessions) => return delete_sessions(&self.table, &sessions),
+            Command::StoreCommits(record) => self.table.put(COMMIT_RECORD_KEY, encode(&record)),
             Command::Trim { logs, decisions } => self.trim_rows(&logs, decisions),
         }
         self.table.put(STATE_KEY, encode(&self.state));

@@ -11,6 +11,7 @@
 //! | `F6` client, slot | the last request's sequence and reply |
 //! | `F7`, on the topology shard | [`MergeState`] |
 //! | `F8` part index | the encoded `Command::Stage` |
+//! | `F9` | the commit timestamps of all shards (see `rollback`) |
 //! | `FA` | the session bound (see `session`) |
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
@@ -40,6 +41,7 @@ const VOLUME_TAG: u8 = 0xF5;
 const SESSION_TAG: u8 = 0xF6;
 pub(crate) const MERGE_STATE_KEY: &[u8] = &[0xF7];
 pub(crate) const STAGED_PREFIX: &[u8] = &[0xF8];
+pub(crate) const COMMIT_RECORD_KEY: &[u8] = &[0xF9];
 pub(crate) const SESSION_BOUND_KEY: &[u8] = &[0xFA];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 

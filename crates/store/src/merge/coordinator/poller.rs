@@ -21,6 +21,7 @@ use crate::merge::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardR
 use crate::replication::stability::Announcement;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
+use crate::shard::rollback::combine_reports;
 use crate::shard::rows::MergeState;
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(700);
@@ -157,6 +158,11 @@ impl Poller {
         }
         count!("merges.polls");
         count!("merges.poll_us", time: now - started_at);
+        if directive.commits.is_none() {
+            self.request_poll();
+        }
+        let commits = combine_reports(directive.commits.clone(), reports.iter().map(|report| &report.commits));
+        self.directive.borrow_mut().commits = Some(commits);
         let site_watermark = &mut self.directive.borrow_mut().site_watermark;
         *site_watermark = reports.iter().map(|report| report.watermark).min()?.max(*site_watermark);
         let restored_sites = BTreeSet::from_iter(reports.iter().flat_map(|report| &report.restored_sites).copied());

@@ -18,10 +18,7 @@ impl Client {
         if let Some(cache) = self.shared.connection.cache.get().filter(|_| self.shared.connection.is_split(inode)) {
             return self.fetch_split_attributes(cache, inode).await;
         }
-        match (
-            self.fetch_attributes(self.shared.files.resolve_inode(inode), true).await,
-            self.shared.files.get_state(inode),
-        ) {
+        match (self.fetch_attributes(inode, true).await, self.shared.files.get_state(inode)) {
             (Ok(attributes), _) => Ok(Attributes { inode, ..attributes }),
             // The record has been purged, but the file is still open.
             (Err(error), Some(state)) if error.is_not_found() => {
@@ -49,6 +46,7 @@ impl Client {
         }
         let is_superseded =
             attributes.version.is_some() && self.shared.files.has_changed_since(attributes.inode, epoch);
+        self.shared.files.observe_version(&attributes);
         match self.shared.files.get_state(attributes.inode) {
             Some(state) => {
                 state.record_observer(self.thread);
@@ -67,7 +65,7 @@ impl Client {
     }
 
     /// Commits this client's writes to `inode` first. Committed later, they would reset the mtime and the set-id bits.
-    pub async fn set_attributes(&self, inode: Inode, changes: AttributeChanges) -> Result<Attributes, Error> {
+    pub async fn set_attributes(&self, mut inode: Inode, changes: AttributeChanges) -> Result<Attributes, Error> {
         if [changes.atime, changes.mtime].into_iter().flatten().any(|update| !update.is_valid()) {
             return Err(NamespaceError::InvalidArgument.into());
         }
@@ -85,12 +83,14 @@ impl Client {
                 let result = self.commit_edits(&state, Trigger::Call).await;
                 state.pending_atime.take();
                 result.map_err(|error| self.mark_outcome_unknown(inode, error))?;
-                return Ok(Attributes { inode, ..state.get_attributes() });
+                return Ok(state.get_attributes());
             }
             self.commit_edits(&state, Trigger::Call).await?;
+            // The commit can have revived the file.
+            inode = state.get_inode();
         }
         let epoch = self.shared.files.get_epoch();
-        let result = self.send_attribute_changes(self.shared.files.resolve_inode(inode), changes).await;
+        let result = self.send_attribute_changes(inode, changes).await;
         let attributes = match (result, self.shared.files.get_state(inode)) {
             (Err(error), Some(state)) if error.is_not_found() => self.change_purged_attributes(&state, changes)?,
             (result, _) => result?,
@@ -129,27 +129,25 @@ impl Client {
     }
 
     pub async fn check_access(&self, inode: Inode, mask: AccessMask) -> Result<(), Error> {
-        let inode = self.shared.files.resolve_inode(inode);
         expect_reply!(self.send_call(Call::CheckAccess { inode, mask }).await?, Done)
     }
 
     pub async fn get_xattr(&self, inode: Inode, name: &[u8]) -> Result<Bytes, Error> {
-        let (inode, name) = (self.shared.files.resolve_inode(inode), Bytes::copy_from_slice(name));
+        let name = Bytes::copy_from_slice(name);
         expect_reply!(self.send_call(Call::GetXattr { inode, name }).await?, Xattr)
     }
 
     pub async fn list_xattrs(&self, inode: Inode) -> Result<Vec<Bytes>, Error> {
-        let inode = self.shared.files.resolve_inode(inode);
         expect_reply!(self.send_call(Call::ListXattrs { inode }).await?, XattrNames)
     }
 
     pub async fn set_xattr(&self, inode: Inode, name: &[u8], value: Bytes, mode: XattrMode) -> Result<(), Error> {
-        let (inode, name) = (self.shared.files.resolve_inode(inode), Bytes::copy_from_slice(name));
+        let name = Bytes::copy_from_slice(name);
         expect_reply!(self.send_call(Call::SetXattr { inode, name, value, mode }).await?, Done)
     }
 
     pub async fn remove_xattr(&self, inode: Inode, name: &[u8]) -> Result<(), Error> {
-        let (inode, name) = (self.shared.files.resolve_inode(inode), Bytes::copy_from_slice(name));
+        let name = Bytes::copy_from_slice(name);
         expect_reply!(self.send_call(Call::RemoveXattr { inode, name }).await?, Done)
     }
 }

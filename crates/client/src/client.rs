@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
-use pandofs_protocol::{Call, ClaimTicket, Reply, ShardMap};
+use pandofs_protocol::{Call, ClaimTicket, HandleTicket, Reply, ShardMap};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::{ShardRouter, SiteId};
 
@@ -12,6 +12,7 @@ use crate::connection::{Connection, PendingCall};
 use crate::dependencies::{ProcessModel, ThreadId, Trigger};
 use crate::entries::KnownDirectory;
 use crate::file_table::FileTable;
+use crate::handle_leases::HandleLeases;
 use crate::hints::InodeCache;
 use crate::mapping_claim::Claims;
 use crate::{Credentials, Error, Inode};
@@ -23,8 +24,8 @@ const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
 pub struct Client {
     pub(crate) shared: Rc<Shared>,
     pub(crate) credentials: Credentials,
-    /// See [`PendingCall::recalls_own_cache`].
-    pub(crate) recalls_own_cache: bool,
+    /// Set in the clone that sends an open for writing.
+    pub(crate) handle_ticket: Option<HandleTicket>,
     pub(crate) thread: ThreadId,
 }
 
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     pub files: Rc<FileTable>,
     pub process_model: OnceCell<Box<dyn ProcessModel>>,
     pub claims: Claims,
+    pub handle_leases: RefCell<HandleLeases>,
     pub directories: RefCell<InodeCache<KnownDirectory>>,
     /// The number of this client's renames that changed a parent.
     pub move_count: Cell<u64>,
@@ -49,23 +51,19 @@ impl Client {
             files: Rc::default(),
             process_model: OnceCell::new(),
             claims: Claims::default(),
+            handle_leases: RefCell::default(),
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
             move_count: Cell::new(0),
         };
         shared.chunks.set_outage_detector(shared.connection.outage_detector.clone());
         let files = shared.files.clone();
         shared.connection.tokens.add_use_check(move |inode| files.get_state(inode).is_some());
-        Self { shared: Rc::new(shared), credentials, recalls_own_cache: false, thread: ThreadId::UNKNOWN }
+        Self { shared: Rc::new(shared), credentials, handle_ticket: None, thread: ThreadId::UNKNOWN }
     }
 
     /// A clone whose calls are made as another user.
     pub fn with_credentials(&self, credentials: Credentials) -> Self {
-        Self {
-            shared: self.shared.clone(),
-            credentials,
-            recalls_own_cache: self.recalls_own_cache,
-            thread: self.thread,
-        }
+        Self { shared: self.shared.clone(), credentials, handle_ticket: None, thread: self.thread }
     }
 
     pub fn get_credentials(&self) -> &Credentials {
@@ -97,8 +95,7 @@ impl Client {
 
     /// Commits the edits on which `call` depends.
     pub(crate) async fn prepare_call(&self, call: Call, ticket: Option<ClaimTicket>) -> Result<PendingCall, Error> {
-        // The calls of a revival are steps of a commit.
-        if call.is_mutation() && !self.recalls_own_cache {
+        if call.is_mutation() {
             let trigger = match call {
                 Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. } => Trigger::Removal,
                 _ => Trigger::Call,
@@ -106,7 +103,7 @@ impl Client {
             self.commit_earlier_edits(trigger).await?;
         }
         let mut call = PendingCall::new(self.credentials.clone(), call);
-        call.recalls_own_cache = self.recalls_own_cache;
+        call.set_handle_ticket(self.handle_ticket);
         call.set_claimant(self.shared.claims.claimant.get().copied(), ticket);
         Ok(call)
     }

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_chunks::Manifest;
-use pandofs_protocol::{Call, Commit, CommitOutcome, FileLocation, NewContent, OpenFile, Reply, Truncation};
+use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, OpenFile, Reply, Revive, Truncation};
 use pandofs_runtime::probe;
 
 use crate::commit_group::GroupCall;
@@ -33,7 +33,7 @@ pub(crate) enum CommitCall {
     Single(PendingCall),
     /// A [`Call::CommitGroup`], and the index of this file in it.
     Member(Rc<GroupCall>, usize),
-    /// The [`Call::Create`] that has replaced the commit of a deleted file.
+    /// The [`Call::Revive`] that has replaced the commit of a deleted file.
     Revival(PendingCall, Revival),
 }
 
@@ -55,26 +55,17 @@ pub(crate) struct Flush {
 }
 
 /// `manifest` is the result of the last flush of `state`.
-fn describe_content(state: &FileState, manifest: &Manifest, mark: EditMark) -> NewContent {
-    let epochs = state.editor.get_flushed_epochs();
-    NewContent { manifest: manifest.to_bytes(), mtime: TimeUpdate::At(mark.mtime), epochs }
-}
-
-/// The last known location of a file whose record is purged. One whose name was never seen comes back in the root.
-fn get_purged_location(state: &FileState) -> FileLocation {
-    let (inode, known) = (state.get_inode(), state.known_path.borrow().location.clone());
-    let (parent, name) =
-        known.map_or_else(|| (Inode::ROOT, format!("recovered-{inode}").into()), |known| (known.parent, known.name));
-    FileLocation { inode, parent, name, is_deleted: true, is_local_unlink: state.is_unlinked.get() }
-}
-
 pub(crate) fn describe_commit(state: &FileState, manifest: &Manifest, mark: EditMark) -> Commit {
     Commit {
         inode: state.get_inode(),
         base: state.get_base_version(),
-        content: describe_content(state, manifest, mark),
+        content: NewContent {
+            manifest: manifest.to_bytes(),
+            mtime: TimeUpdate::At(mark.mtime),
+            epochs: state.editor.get_flushed_epochs(),
+        },
         rebase_on_remote: false,
-        opened_at: state.opened_at.get(),
+        opened_at: state.opened_at,
         lock_holder: state.locks.get_registration(),
         stale_count: state.stale_count.get(),
         atime: state.pending_atime.get(),
@@ -137,7 +128,7 @@ impl Client {
         state: &Rc<FileState>,
         unresolved: &mut Option<PendingCommit>,
     ) -> Result<bool, Error> {
-        let (writer, connection) = (self.with_credentials(state.writer.borrow().clone()), &self.shared.connection);
+        let connection = &self.shared.connection;
         while let Some(pending) = unresolved {
             let result = match &mut pending.call {
                 CommitCall::Single(call) | CommitCall::Revival(call, _) => Some(connection.send_call(call).await),
@@ -152,36 +143,40 @@ impl Client {
                 return Err(error);
             }
             let PendingCommit { call, flush } = unresolved.take().expect("the loop has matched it");
-            let outcome = match (call, result) {
-                (_, None) => break,
-                (CommitCall::Revival(_, revival), Some(result)) => {
-                    writer.finish_revival(revival, result).await.map(CommitOutcome::Committed)
-                }
-                (_, Some(Err(Error::Namespace(NamespaceError::StaleInode)))) => {
-                    Ok(CommitOutcome::Deleted(get_purged_location(state)))
-                }
-                (_, Some(result)) => result.and_then(|reply| expect_reply!(reply, Commit)),
-            };
-            match outcome {
+            let Some(result) = result else { break };
+            let previous = if let CommitCall::Revival(_, revival) = call { Some(revival) } else { None };
+            if let Some(revival) = Revival::find_next_call(state, previous, &result) {
+                let revive = Revive {
+                    commit: describe_commit(state, &flush.manifest, flush.mark),
+                    purged: revival.purged.clone(),
+                };
+                let mut call = PendingCall::new(state.writer.borrow().clone(), Call::Revive(Box::new(revive)));
+                // The application knows nothing of a revival, so its caches are recalled like those of any other client.
+                call.recalls_own_cache = true;
+                *unresolved = Some(PendingCommit { call: CommitCall::Revival(call, revival), flush });
+                continue;
+            }
+            match result.and_then(|reply| expect_reply!(reply, Commit)) {
                 Ok(CommitOutcome::Committed(attributes)) => {
                     return state
                         .mark_committed(attributes, flush.manifest, flush.mark, flush.last_number)
                         .map(|()| true);
                 }
+                // A rebase would lose those edits.
+                Ok(CommitOutcome::Stale { .. }) if state.has_edits_in_base.get() => state.detach_base(),
                 Ok(CommitOutcome::Stale { attributes, content }) => {
                     probe!("client.commit_rebased");
                     state.stale_count.update(|count| count.saturating_add(1));
                     self.rebase_state(state, attributes, content).await?;
                 }
                 Ok(CommitOutcome::Truncated) => self.clear_base(state).await,
-                Ok(CommitOutcome::Deleted(location)) if location.is_local_unlink => state.is_unlinked.set(true),
-                Ok(CommitOutcome::Deleted(location)) => {
-                    let content = describe_content(state, &flush.manifest, flush.mark);
-                    let (call, revival) = writer.prepare_revival(state, location, content).await?;
-                    *unresolved = Some(PendingCommit { call: CommitCall::Revival(call, revival), flush });
+                Ok(CommitOutcome::Deleted(_)) => state.is_unlinked.set(true),
+                Err(Error::Namespace(NamespaceError::StaleInode)) if state.is_unlinked.get() => {}
+                Err(Error::Namespace(NamespaceError::AlreadyRevived)) => {
+                    self.check_location(&Rc::downgrade(state)).await?
                 }
-                // Another writer has brought the file back first, or its parent has just been deleted.
-                Err(Error::Namespace(NamespaceError::AlreadyRevived | NamespaceError::NotFound)) => {}
+                // The parent for a revival has just been deleted.
+                Err(Error::Namespace(NamespaceError::NotFound)) => {}
                 Err(Error::Namespace(NamespaceError::OutdatedChunks { required })) => {
                     probe!("client.commit_outdated");
                     state.editor.require_epochs(required);
@@ -206,19 +201,20 @@ impl Client {
 
     async fn move_base(&self, state: &Rc<FileState>, mask: AccessMask) -> Result<Option<OpenFile>, Error> {
         let mut unresolved = state.version_lock.lock().await;
-        let mut current = self.fetch_file(state.get_inode(), mask, true).await?;
+        let mut current = self.fetch_open_file(state, mask).await?;
         if current.content.version != state.get_base_version() && state.is_dirty() {
             drop(unresolved);
             self.commit_edits(state, Trigger::Edit).await?;
             unresolved = state.version_lock.lock().await;
             self.send_commit(state, &mut unresolved).await?;
-            current = self.fetch_file(state.get_inode(), mask, true).await?;
+            current = self.fetch_open_file(state, mask).await?;
         }
         state.is_outdated.set(false);
         if current.content.version == state.get_base_version() {
+            state.observe_attributes(current.attributes, false);
             return Ok(None);
         }
-        if state.is_unlinked.get() {
+        if state.is_unlinked.get() && state.is_dirty() || state.has_edits_in_base.get() {
             return Ok(Some(current));
         }
         state.pages.reads.wait_for_pause(self.get_runtime(), self.thread).await;
@@ -228,6 +224,34 @@ impl Client {
         let is_current = content.version >= current.content.version;
         self.rebase_state(state, attributes, content).await?;
         Ok((!is_current).then_some(current))
+    }
+
+    /// The current version of the file in which `state` continues.
+    async fn fetch_open_file(&self, state: &Rc<FileState>, mask: AccessMask) -> Result<OpenFile, Error> {
+        loop {
+            let (inode, opened_at) = (state.get_inode(), state.opened_at);
+            let file = expect_reply!(self.send_call(Call::RefreshFile { inode, mask, opened_at }).await?, File)?;
+            if state.get_inode() == inode {
+                state.follow_revival(file.attributes);
+                self.shared.files.observe_version(&file.attributes);
+                state.may_be_revived.set(false);
+                return Ok(file);
+            }
+        }
+    }
+
+    /// Saves the edits that this client has made to the same file through other states, unless `state` is on another line.
+    pub(crate) async fn commit_sibling_edits(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        for sibling in self.shared.files.list_states(state.get_inode()) {
+            if sibling.id != state.id
+                && sibling.is_savable()
+                && sibling.writer_count.get() > 0
+                && !state.is_diverged.get()
+            {
+                Box::pin(self.commit_edits(&sibling, Trigger::Edit)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The version with which a writer of this site has replaced the base of `state`, if there is one.

@@ -75,7 +75,10 @@ impl Client {
         if !state.is_dirty() {
             return Ok(());
         }
-        self.confirm_unlink(state).await?;
+        if state.is_unlinked.get() {
+            // A merge can have given the file a name again.
+            self.check_location(&Rc::downgrade(state)).await?;
+        }
         self.wait_for_barrier(trigger, Some(state)).await?;
         state.check_not_fenced()?;
         if state.is_unlinked.get() && state.editor.needs_commit() {
@@ -83,6 +86,7 @@ impl Client {
             let mut unresolved = state.version_lock.lock().await;
             self.send_commit(state, &mut unresolved).await?;
             state.editor.mark_committed(state.editor.flush().await?);
+            state.has_edits_in_base.set(true);
         }
         Ok(())
     }
@@ -157,9 +161,7 @@ impl Client {
         dependencies.sort_by_key(|state| (barrier.is_target(state), state.origins.first_number.get()));
         let mut group: Vec<Rc<FileState>> = Vec::new();
         for state in dependencies {
-            let is_same_file = |other: &Rc<FileState>| {
-                other.get_inode() == state.get_inode() || other.opened_inode == state.opened_inode
-            };
+            let is_same_file = |other: &Rc<FileState>| other.get_inode() == state.get_inode();
             if group.len() == MAX_GROUP_COMMIT_COUNT || group.iter().any(is_same_file) {
                 break;
             }

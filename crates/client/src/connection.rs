@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    Call, ClaimSession, ClaimTicket, Claimant, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
+    Call, ClaimSession, ClaimTicket, Claimant, HandleTicket, Redirect, Reply, Request, Response, ShardMap,
+    is_directory_inode,
 };
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
@@ -67,6 +68,10 @@ impl PendingCall {
 
     pub fn set_claimant(&mut self, claimant: Option<Claimant>, ticket: Option<ClaimTicket>) {
         (self.request.claimant, self.request.claim_ticket) = (claimant, ticket);
+    }
+
+    pub fn set_handle_ticket(&mut self, ticket: Option<HandleTicket>) {
+        self.request.handle_ticket = ticket;
     }
 
     fn create_timeout_error(&self, shard: ShardId) -> Error {

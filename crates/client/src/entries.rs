@@ -117,8 +117,7 @@ impl Client {
         file: NewFile,
         open_existing: Option<AccessMask>,
     ) -> Result<OpenFile, Error> {
-        let mut create =
-            Create { parent, name: Bytes::copy_from_slice(name), mode, file, open_existing, revives: None };
+        let mut create = Create { parent, name: Bytes::copy_from_slice(name), mode, file, open_existing };
         loop {
             match (self.send_call(Call::Create(create.clone())).await, &mut create.file) {
                 (Err(Error::Namespace(NamespaceError::OutdatedChunks { required })), NewFile::Regular(content)) => {
@@ -145,7 +144,7 @@ impl Client {
     }
 
     pub async fn create_link(&self, inode: Inode, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
-        let (inode, name) = (self.shared.files.resolve_inode(inode), Bytes::copy_from_slice(name));
+        let name = Bytes::copy_from_slice(name);
         let epoch = self.shared.files.get_epoch();
         let attributes = expect_reply!(self.send_call(Call::Link { inode, parent, name }).await?, Attributes)?;
         Ok(self.complete_attributes(attributes, epoch).await)
@@ -157,7 +156,7 @@ impl Client {
 
     /// Fails with [`NamespaceError::FileChanged`] unless `name` is still as it was in the attributes behind `expected`.
     pub async fn remove_unchanged_file(&self, parent: Inode, name: &[u8], expected: ChangeToken) -> Result<(), Error> {
-        if self.shared.files.get_state(expected.inode).is_some_and(|state| state.writer_count.get() > 0) {
+        if self.shared.files.list_states(expected.inode).iter().any(|state| state.writer_count.get() > 0) {
             return Err(NamespaceError::FileChanged.into());
         }
         self.remove_link(Call::UnlinkUnchanged { parent, name: Bytes::copy_from_slice(name), expected }).await
@@ -186,10 +185,8 @@ impl Client {
 
     async fn remove_link(&self, call: Call) -> Result<(), Error> {
         let removed = expect_reply!(self.send_call(call).await?, Removed)?;
-        if let Some(RemovedLink { inode, remaining_link_count: 0 }) = removed
-            && let Some(state) = self.shared.files.get_state(inode)
-        {
-            state.is_unlinked.set(true);
+        if let Some(RemovedLink { inode, remaining_link_count: 0 }) = removed {
+            self.shared.files.list_states(inode).iter().for_each(|state| state.is_unlinked.set(true));
         }
         Ok(())
     }

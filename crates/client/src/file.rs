@@ -42,6 +42,10 @@ impl OpenOptions {
     pub fn get_required_access(self) -> AccessMask {
         AccessMask(self.access.0 | if self.truncate { AccessMask::WRITE.0 } else { 0 })
     }
+
+    fn is_writable(self) -> bool {
+        self.get_required_access().0 & AccessMask::WRITE.0 != 0
+    }
 }
 
 /// A handle of a regular file. Dropping it commits in the background, where an error can only be logged.
@@ -63,8 +67,12 @@ impl Client {
     /// As in POSIX, this succeeds if the file has lost its last name since `inode` was looked up.
     pub async fn open_file(&self, inode: Inode, options: OpenOptions) -> Result<File, Error> {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
-        let inode = self.shared.files.resolve_inode(inode);
-        let (file, claim) = self.fetch_permitted_file(inode, access, options.claims_mapping).await?;
+        let open = options.is_writable().then(|| self.start_open(self.get_home_shard(inode)));
+        let opener = open.as_ref().map_or(self, |open| &open.client);
+        let (file, claim) = opener.fetch_permitted_file(inode, access, options.claims_mapping).await?;
+        if file.content.is_copy && options.is_writable() {
+            Box::pin(self.send_call(Call::PinCopy { inode })).await?;
+        }
         let mut file = File::new(self.clone(), self.join_state(file, access, epoch).await?, access);
         file.early_claim = claim.map(Box::new);
         if options.truncate {
@@ -98,10 +106,12 @@ impl Client {
         options: OpenOptions,
     ) -> Result<File, Error> {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
+        let open = options.is_writable().then(|| self.start_open(self.shared.connection.get_entry_shard(parent, name)));
         let open_existing = (!options.exclusive).then_some(access);
         let (name, file) = (Bytes::copy_from_slice(name), NewFile::Regular(NewContent::EMPTY));
-        let create = Call::Create(Create { parent, name, mode, file, open_existing, revives: None });
-        let (file, claim) = self.send_open(create, options.claims_mapping).await?;
+        let create = Call::Create(Create { parent, name, mode, file, open_existing });
+        let opener = open.as_ref().map_or(self, |open| &open.client);
+        let (file, claim) = opener.send_open(create, options.claims_mapping).await?;
         let state = match self.join_state(file.clone(), access, epoch).await {
             // The file exists now, so the call must succeed. Its first use repeats the refresh.
             Err(_) if file.is_created => {
@@ -144,9 +154,12 @@ impl Client {
             FileKind::Directory => return Err(NamespaceError::IsDirectory.into()),
             _ => return Err(NamespaceError::InvalidArgument.into()),
         }
-        let (table, inode) = (&self.shared.files, file.attributes.inode);
+        let (table, mut diverged_ids) = (&self.shared.files, Vec::new());
         loop {
-            let Some(state) = table.get_state(inode) else {
+            let inode = file.attributes.inode;
+            table.observe_version(&file.attributes);
+            let is_candidate = |state: &Rc<FileState>| state.can_become_current() && !diverged_ids.contains(&state.id);
+            let Some(state) = table.list_states(inode).into_iter().find(is_candidate) else {
                 if !table.has_changed_since(inode, epoch) {
                     return FileState::register(self, file);
                 }
@@ -154,20 +167,19 @@ impl Client {
                 file = self.fetch_file(inode, mask, true).await?;
                 continue;
             };
-            if state.get_base_version() == file.content.version {
+            if state.get_base_version() == file.content.version && !state.may_be_revived.get() {
                 state.observe_attributes(file.attributes, false);
                 return Ok(state);
             }
             match self.refresh_state(&state, mask).await {
-                // The state has just left the table.
-                _ if state.check_not_fenced().is_err() => {}
+                // The state is no longer listed under `inode`.
+                _ if state.check_not_fenced().is_err() || state.get_inode() != inode => {}
                 Err(error) => return Err(error),
                 Ok(None) => return Ok(state),
-                Ok(Some(current)) if table.get_state(inode).is_some_and(|listed| Rc::ptr_eq(&listed, &state)) => {
-                    return FileState::register(self, current);
+                Ok(Some(current)) => {
+                    diverged_ids.push(state.id);
+                    (file, epoch) = (current, table.get_epoch());
                 }
-                // A concurrent open has already registered the new state.
-                Ok(Some(_)) => {}
             }
         }
     }
@@ -189,12 +201,10 @@ impl File {
         };
         file.state.record_observer(file.client.thread);
         file.state.handle_count.update(|count| count + 1);
-        file.state.opened_at.set(file.client.get_router().clock.get_highest_timestamp());
         file.state.reader_count.update(|count| count + usize::from(file.is_readable()));
         if file.is_writable() {
             file.state.writer_count.update(|count| count + 1);
             file.state.writer.replace(file.client.credentials.clone());
-            file.client.start_tracking_locations();
         }
         file
     }
@@ -247,14 +257,15 @@ impl File {
         self.state.editor.get_size()
     }
 
-    /// The attributes as of the last call, with the edits of this client. Sends nothing.
+    /// The attributes as of the last call, with the edits of this client. Sends nothing. A revival changes the inode.
     pub fn get_known_attributes(&self) -> Attributes {
-        Attributes { inode: self.state.opened_inode, ..self.state.get_attributes() }
+        self.state.get_attributes()
     }
 
     /// The current attributes. Later reads see the version that they describe.
     pub async fn get_attributes(&self) -> Result<Attributes, Error> {
         let caller = self.get_caller();
+        caller.commit_sibling_edits(&self.state).await?;
         let current = match caller.fetch_attributes(self.state.get_inode(), false).await {
             Err(error) if error.is_not_found() => Attributes { link_count: 0, ..self.get_known_attributes() },
             result => result?,
@@ -269,12 +280,24 @@ impl File {
     }
 
     async fn follow_attributes_as(&self, caller: &Client, current: Attributes) -> Result<Attributes, Error> {
-        if current.version != Some(self.state.get_base_version()) && self.state.check_not_fenced().is_ok() {
-            self.refresh_base(caller).await?;
+        let state = &self.state;
+        let is_outdated = current.version != Some(state.get_base_version());
+        let may_be_revived = state.may_be_revived.get() || current.link_count == 0 && !state.is_unlinked.get();
+        if (is_outdated || may_be_revived) && state.check_not_fenced().is_ok() {
+            match self.refresh_base(caller).await {
+                // A handle keeps its access to the version that it has.
+                Err(Error::Namespace(NamespaceError::AccessDenied)) if !is_outdated => {}
+                result => result?,
+            }
         }
-        caller.commit_appends(&self.state).await?;
-        let Attributes { inode, size, allocated_bytes, mtime, ctime, version, .. } = self.get_known_attributes();
-        Ok(Attributes { inode, size, allocated_bytes, mtime, ctime: ctime.max(current.ctime), version, ..current })
+        caller.commit_appends(state).await?;
+        let known @ Attributes { inode, size, allocated_bytes, mtime, version, .. } = self.get_known_attributes();
+        let ctime = known.ctime.max(current.ctime);
+        Ok(if inode == current.inode {
+            Attributes { size, allocated_bytes, mtime, ctime, version, ..current }
+        } else {
+            known
+        })
     }
 
     /// Reads `length` bytes, or fewer at the end of the file.
@@ -422,6 +445,7 @@ impl File {
         }
         let (caller, state) = (self.get_caller(), &self.state);
         state.check_not_fenced()?;
+        caller.commit_sibling_edits(state).await?;
         self.refresh_if_outdated().await?;
         let result = async {
             if state.editor.needs_commit() {

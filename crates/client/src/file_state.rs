@@ -9,13 +9,13 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use pandofs_chunks::{FileEditor, Manifest};
-use pandofs_protocol::{OpenFile, VersionId};
+use pandofs_protocol::{Location, OpenFile, VersionId};
+use pandofs_transport::SiteId;
 use tokio::sync::Mutex;
 
 use crate::commit::PendingCommit;
 use crate::dependencies::{EditOrigins, ThreadId};
 use crate::file_table::FileTable;
-use crate::location::KnownPath;
 use crate::locks::LockState;
 use crate::mapping_claim::HeldClaim;
 use crate::page_cache::Pages;
@@ -36,10 +36,8 @@ pub(crate) struct FileState {
     table: Rc<FileTable>,
     /// Orders the version locks of a client.
     pub id: u64,
-    /// The inode under which the file was opened.
-    pub opened_inode: Inode,
-    /// The client's highest timestamp after the last open.
-    pub opened_at: Cell<u64>,
+    /// See [`pandofs_protocol::Commit::opened_at`]. A later handle joins only after the state has followed any revival.
+    pub opened_at: u64,
     pub editor: FileEditor,
     /// The attributes of the base version, as last seen.
     base: Cell<Attributes>,
@@ -62,12 +60,20 @@ pub(crate) struct FileState {
     pub handle_count: Cell<usize>,
     pub reader_count: Cell<usize>,
     pub writer_count: Cell<usize>,
-    /// The last name was removed at this site, so edits are visible only to the remaining handles.
+    /// This site has removed the last name, as of the last reply. Edits are then visible only to the remaining handles.
     pub is_unlinked: Cell<bool>,
+    /// The base of the editor has edits that no version holds.
+    pub has_edits_in_base: Cell<bool>,
+    /// Since the last refresh, the record has changed in a way that can include its deletion and return.
+    pub may_be_revived: Cell<bool>,
+    /// The visible version in the last reply.
+    reported_version: Cell<Option<VersionId>>,
     /// A node has reported another version than the base.
     pub is_outdated: Cell<bool>,
     pub has_background_commit: Cell<bool>,
-    pub known_path: RefCell<KnownPath>,
+    pub last_location: RefCell<Option<Location>>,
+    /// Its age, in the ticks of [`crate::handle_leases`].
+    pub tick_count: Cell<u64>,
     pub has_commit_timer: Cell<bool>,
     pub locks: LockState,
     /// The locks under which the file was used are gone, so its bytes can be neither trusted nor saved.
@@ -79,7 +85,6 @@ pub(crate) struct FileState {
 }
 
 impl FileState {
-    /// Creates the state that new handles of the inode join from now on.
     pub fn register(client: &Client, file: OpenFile) -> Result<Rc<Self>, Error> {
         let (table, inode) = (&client.shared.files, file.attributes.inode);
         let editor = FileEditor::new(client.shared.chunks.clone(), Manifest::decode(file.content.manifest)?);
@@ -90,8 +95,7 @@ impl FileState {
         let state = Rc::new(Self {
             table: table.clone(),
             id: table.allocate_number(),
-            opened_inode: inode,
-            opened_at: Cell::new(0),
+            opened_at: client.get_router().clock.get_highest_timestamp(),
             editor,
             base: Cell::new(file.attributes),
             base_version: Cell::new(file.content.version),
@@ -108,9 +112,13 @@ impl FileState {
             reader_count: Cell::new(0),
             writer_count: Cell::new(0),
             is_unlinked: Cell::new(false),
+            has_edits_in_base: Cell::new(false),
+            may_be_revived: Cell::new(false),
+            reported_version: Cell::new(Some(file.content.version)),
             is_outdated: Cell::new(false),
             has_background_commit: Cell::new(false),
-            known_path: RefCell::default(),
+            last_location: RefCell::default(),
+            tick_count: Cell::new(0),
             has_commit_timer: Cell::new(false),
             locks: LockState::default(),
             is_fenced: Cell::new(false),
@@ -119,6 +127,7 @@ impl FileState {
             claim: RefCell::default(),
         });
         table.insert_state(inode, &state);
+        client.start_lease_renewals();
         Ok(state)
     }
 
@@ -136,8 +145,19 @@ impl FileState {
 
     /// Whether a new handle of the file would get this state, as far as is known.
     pub fn is_joinable(self: &Rc<Self>) -> bool {
-        !self.is_diverged.get()
+        self.can_become_current()
             && self.table.get_state(self.get_inode()).is_some_and(|listed| Rc::ptr_eq(&listed, self))
+    }
+
+    /// Whether a refresh can end on the visible version. A commit makes its version the visible one.
+    pub fn can_become_current(&self) -> bool {
+        !self.is_diverged.get() || self.is_savable()
+    }
+
+    /// New handles try the states of an inode from the highest priority, so that they share the bytes of its writers.
+    pub fn get_priority(&self) -> impl Ord + use<> {
+        let is_current = self.reported_version.get() == Some(self.get_base_version());
+        (self.can_become_current(), self.is_savable(), self.writer_count.get() > 0, is_current, self.id)
     }
 
     /// Whether the file has bytes or an mtime that no version holds.
@@ -230,11 +250,19 @@ impl FileState {
         Attributes { size, allocated_bytes, mtime, ctime: ctime.max(attributes.ctime), ..attributes }
     }
 
+    /// A node has reported `current` for the inode.
+    pub fn observe_version(&self, current: &Attributes) {
+        // A concurrent rename, link or write at another site can undo the unlink.
+        self.is_unlinked.update(|is_unlinked| is_unlinked && current.link_count == 0);
+        self.may_be_revived.update(|may_be_revived| may_be_revived || current.ctime != self.base.get().ctime);
+        if self.reported_version.replace(current.version) != current.version {
+            self.is_diverged.set(false);
+        }
+    }
+
     /// Adds the uncommitted edits to `attributes` from a node. If they can predate the base, `is_superseded` is set,
     /// and the result is `None` unless they are still usable.
     pub fn observe_attributes(&self, attributes: Attributes, is_superseded: bool) -> Option<Attributes> {
-        // A concurrent rename, link or write at another site can undo the unlink.
-        self.is_unlinked.update(|is_unlinked| is_unlinked && attributes.link_count == 0);
         if attributes.version == Some(self.get_base_version()) {
             self.base.set(attributes);
             self.is_diverged.set(false);
@@ -270,7 +298,6 @@ impl FileState {
     }
 
     fn unregister(&self) {
-        self.table.remove_state(self.opened_inode, self);
         self.table.remove_state(self.get_inode(), self);
     }
 
@@ -284,7 +311,9 @@ impl FileState {
         last_number: u64,
     ) -> Result<(), Error> {
         self.set_base(attributes, attributes.version.ok_or(Error::UnexpectedReply)?);
+        self.table.observe_version(&attributes);
         self.editor.mark_committed(manifest);
+        self.has_edits_in_base.set(false);
         self.committed_number.set(mark.number);
         self.stale_count.set(0);
         self.origins.mark_saved(last_number);
@@ -295,20 +324,31 @@ impl FileState {
     }
 
     pub fn set_base(self: &Rc<Self>, attributes: Attributes, version: VersionId) {
-        let previous_inode = self.base.replace(attributes).inode;
+        self.follow_revival(attributes);
+        self.base.set(attributes);
         self.base_version.set(version);
         self.table.record_change(attributes.inode);
-        if previous_inode == attributes.inode {
+    }
+
+    /// Makes the next commit a concurrent version, by a base that no version has or descends from.
+    pub fn detach_base(&self) {
+        self.base_version.set(VersionId { time: self.opened_at, origin: SiteId(u16::MAX), sequence: self.id as u32 });
+    }
+
+    /// Continues in the inode of `current`, with the same bytes, if this client or another has brought the file back there.
+    pub fn follow_revival(self: &Rc<Self>, current: Attributes) {
+        let Attributes { inode: previous, size, allocated_bytes, mtime, version, .. } = self.base.get();
+        if previous == current.inode {
             return;
         }
-        // The file has been brought back, by this client or by another.
-        self.known_path.take();
-        if previous_inode != self.opened_inode {
-            self.table.remove_state(previous_inode, self);
+        self.unregister();
+        self.table.record_change(previous);
+        self.base.set(Attributes { size, allocated_bytes, mtime, version, ..current });
+        self.is_unlinked.set(false);
+        if !self.is_fenced.get() {
+            self.table.insert_state(current.inode, self);
         }
-        if self.table.get_state(attributes.inode).is_none() {
-            self.table.insert_state(attributes.inode, self);
-        }
+        self.pages.list_caches().iter().for_each(|cache| cache.change_inode(current.inode));
     }
 }
 

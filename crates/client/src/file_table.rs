@@ -1,14 +1,15 @@
 //! The open files of one client.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 
 use pandofs_runtime::HashMap;
 
-use crate::Inode;
 use crate::file_state::FileState;
+use crate::{Attributes, Inode};
 
 const CHANGE_BUCKET_COUNT: usize = 1024;
 
@@ -20,8 +21,8 @@ const CHANGE_BUCKET_COUNT: usize = 1024;
 pub(crate) struct Epoch(u64);
 
 pub(crate) struct FileTable {
-    /// The state that a new handle of each inode joins. A revived file is listed under its old and its new inode.
-    states: RefCell<HashMap<Inode, Weak<FileState>>>,
+    /// Each state that is not fenced, under its current inode. An inode has several if its versions are concurrent.
+    states: RefCell<HashMap<Inode, Vec<Weak<FileState>>>>,
     /// The states with unsaved edits, by their ids.
     dirty_states: RefCell<BTreeMap<u64, Weak<FileState>>>,
     /// Numbers the edits, and the states.
@@ -29,7 +30,6 @@ pub(crate) struct FileTable {
     epoch: Cell<Epoch>,
     /// The last change of any inode with this hash. A collision costs one repeated request.
     last_changes: Box<[Cell<Epoch>]>,
-    pub is_tracking_locations: Cell<bool>,
 }
 
 impl Default for FileTable {
@@ -40,44 +40,44 @@ impl Default for FileTable {
             last_number: Cell::new(0),
             epoch: Cell::default(),
             last_changes: vec![Cell::default(); CHANGE_BUCKET_COUNT].into(),
-            is_tracking_locations: Cell::new(false),
         }
     }
-}
-
-fn is_listed(states: &HashMap<Inode, Weak<FileState>>, inode: Inode, state: &FileState) -> bool {
-    states.get(&inode).is_some_and(|listed| std::ptr::eq(listed.as_ptr(), state))
 }
 
 impl FileTable {
+    /// The state that a new handle of `inode` would try first.
     pub fn get_state(&self, inode: Inode) -> Option<Rc<FileState>> {
-        self.states.borrow().get(&inode)?.upgrade()
+        self.states.borrow().get(&inode)?.iter().filter_map(Weak::upgrade).max_by_key(|state| state.get_priority())
     }
 
-    /// Each state once.
-    pub fn list_states(&self) -> Vec<Rc<FileState>> {
-        let states = self.states.borrow();
-        let is_last_key = |inode: Inode, state: &FileState| {
-            inode == state.get_inode() || !is_listed(&states, state.get_inode(), state)
-        };
-        states.iter().filter_map(|(inode, state)| state.upgrade().filter(|state| is_last_key(*inode, state))).collect()
+    /// In the order in which a new handle tries them.
+    pub fn list_states(&self, inode: Inode) -> Vec<Rc<FileState>> {
+        let mut states =
+            Vec::from_iter(self.states.borrow().get(&inode).into_iter().flatten().filter_map(Weak::upgrade));
+        states.sort_by_key(|state| Reverse(state.get_priority()));
+        states
+    }
+
+    pub fn list_all_states(&self) -> Vec<Rc<FileState>> {
+        self.states.borrow().values().flatten().filter_map(Weak::upgrade).collect()
     }
 
     pub fn insert_state(&self, inode: Inode, state: &Rc<FileState>) {
-        self.states.borrow_mut().insert(inode, Rc::downgrade(state));
+        self.states.borrow_mut().entry(inode).or_default().push(Rc::downgrade(state));
     }
 
-    /// Removes the entry of `inode`, unless another state has replaced `state` there.
     pub fn remove_state(&self, inode: Inode, state: &FileState) {
-        let mut states = self.states.borrow_mut();
-        if is_listed(&states, inode, state) {
-            states.remove(&inode);
+        let mut table = self.states.borrow_mut();
+        let Some(states) = table.get_mut(&inode) else { return };
+        states.retain(|listed| !std::ptr::eq(listed.as_ptr(), state));
+        if states.is_empty() {
+            table.remove(&inode);
         }
     }
 
-    /// The inode that holds the file which was opened as `inode`. It differs after a revival.
-    pub fn resolve_inode(&self, inode: Inode) -> Inode {
-        self.get_state(inode).map_or(inode, |state| state.get_inode())
+    /// Tells all states of an inode that a node has reported `current` for it.
+    pub fn observe_version(&self, current: &Attributes) {
+        self.list_states(current.inode).iter().for_each(|state| state.observe_version(current));
     }
 
     pub fn list_dirty_states(&self) -> Vec<Rc<FileState>> {

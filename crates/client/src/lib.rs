@@ -32,6 +32,7 @@ mod fallback;
 mod file;
 mod file_state;
 mod file_table;
+mod handle_leases;
 mod hints;
 mod incomplete_files;
 mod listing;

@@ -135,7 +135,12 @@ impl Client {
         loop {
             let registration = state.locks.get_registration();
             let inode = registration.map_or(state.get_inode(), |each| each.inode);
-            let call = Call::TestLock { inode, holder: registration.map(|each| each.holder), lock };
+            let call = Call::TestLock {
+                inode,
+                holder: registration.map(|each| each.holder),
+                lock,
+                opened_at: state.opened_at,
+            };
             match expect_reply!(self.send_call(call).await?, ConflictingLock)? {
                 Some(conflict) if conflict.is_delegation() && self.get_runtime().get_monotonic_time() < deadline => {
                     self.get_runtime().sleep(RECALL_INTERVAL).await;

@@ -350,7 +350,7 @@ impl Client {
             state.locks.registration.take();
             state.locks.held.take();
         }
-        let request = SetLocks { inode, holder, is_new_holder: current.is_none(), locks };
+        let request = SetLocks { inode, holder, is_new_holder: current.is_none(), opened_at: state.opened_at, locks };
         let mut call = PendingCall::new(self.credentials.clone(), Call::SetLocks(request));
         let reply = self.repeat_call(state, async || self.shared.connection.send_call(&mut call).await).await?;
         let outcome = expect_reply!(reply, Locks)?;

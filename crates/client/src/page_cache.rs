@@ -17,7 +17,7 @@ use tokio::sync::Mutex;
 
 use crate::file_state::FileState;
 use crate::page_reads::PageReads;
-use crate::{Attributes, ChunkError, Client, Error, File, FileTime};
+use crate::{Attributes, ChunkError, Client, Error, File, FileTime, Inode};
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -31,6 +31,9 @@ pub trait PageCache {
 
     /// Completes once the client has the pages of the mappings that have been removed.
     fn wait_for_write_back(&self) -> LocalBoxFuture<'_, ()>;
+
+    /// The file has been revived as `inode`, and its former inode is another file from now on. It must not call the client.
+    fn change_inode(&self, _inode: Inode) {}
 }
 
 /// A change of the content that cached pages can lack.

@@ -168,9 +168,11 @@ impl SiteChecker {
                     .stored
                     .extend(decode::<Vec<Inode>>(value)?.iter().map(|&inode| (inode, changed_at, shard)));
             }
-            RowKey::Revival(_) => {
-                tables.index_rows.stored.insert((shard, key.to_vec(), Vec::new()));
+            RowKey::Revival { inode, .. } => {
+                let key = RowKey::Revival { inode, successor: None }.encode();
+                tables.index_rows.stored.insert((shard, key.into(), Vec::new()));
             }
+            RowKey::RemoteUnlink(_) | RowKey::Lineage(_) => {}
             RowKey::Alias(_)
             | RowKey::AccessRace(_)
             | RowKey::LinkIndex { .. }
@@ -205,8 +207,9 @@ impl SiteChecker {
         if is_tombstone {
             self.expiries.expected.push((inode, record.changed_at, shard));
         }
-        for &predecessor in &record.predecessors {
-            self.tables.index_rows.expected.insert((shard, RowKey::Revival(predecessor).encode().into(), Vec::new()));
+        for &inode in &record.predecessors {
+            let key = RowKey::Revival { inode, successor: None }.encode();
+            self.tables.index_rows.expected.insert((shard, key.into(), Vec::new()));
         }
         let visible_files = resolve_file(inode, record, &mut self.file_claims);
         if is_tombstone != visible_files.is_empty() {

@@ -17,7 +17,7 @@ impl Context {
         self.mount.kernel_cache.wait_for_barriers(node.0).await;
         let inode = resolve_file_alias(self.resolve_node(node));
         let attributes = match self.get_open_attributes(node.0).await? {
-            Some(attributes) => Attributes { inode, ..attributes },
+            Some(attributes) => attributes,
             None => self.client.get_attributes(inode).await?,
         };
         Ok(self.create_attribute_reply(node.0, attributes))
@@ -73,7 +73,7 @@ impl Context {
             Some(handle) => {
                 let file = self.mount.files.get(handle)?;
                 self.use_file(&file).set_size(size).await?;
-                Attributes { inode, ..file.get_known_attributes() }
+                file.get_known_attributes()
             }
             None => self.client.truncate_file(inode, size).await?,
         };

@@ -70,7 +70,10 @@ impl Context {
 
     pub async fn create_link(&self, node: INodeNo, parent: INodeNo, name: Bytes) -> Result<TimedAttributes, Failure> {
         let attributes = self.client.create_link(self.resolve_node(node), self.resolve_node(parent), &name).await?;
-        Ok(self.mount.lease_entry((parent.0, name), attributes.inode.0, attributes, self.thread_id))
+        // The link exists, so the call must succeed.
+        let attributes = self.mount.follow_lookup(self.thread_id, attributes).await.unwrap_or(attributes);
+        let node = self.mount.file_nodes.look_up_node(attributes.inode);
+        Ok(self.mount.lease_entry((parent.0, name), node, attributes, self.thread_id))
     }
 
     pub async fn remove_file(&self, node: INodeNo, name: Bytes) -> Result<(), Failure> {

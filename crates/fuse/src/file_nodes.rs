@@ -2,6 +2,9 @@
 //!
 //! The kernel has one size and one page cache for each node. A writer keeps its own bytes if another site replaces them,
 //! so a lookup then returns another node, an *alias*, and new handles use that. Otherwise the id is the inode number.
+//!
+//! If the handles of a node continue in a revived file, the node becomes an alias of that. So they share its pages with new
+//! handles, and their former inode gets another node if it becomes visible again.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -17,6 +20,8 @@ use crate::open_node::OpenNode;
 
 /// Odd, like the aliases of directories, and far above them.
 const FIRST_ALIAS_ID: NodeId = (3 << 62) + 1;
+/// The lookups of a node with the id of an inode are not counted, so as an alias it is never forgotten.
+const UNKNOWN_LOOKUP_COUNT: u64 = 1 << 62;
 /// A prime. A size is needed only from a lookup to the open of the same system call.
 const SIZE_SLOT_COUNT: usize = 4093;
 
@@ -107,14 +112,30 @@ impl FileNodes {
     }
 
     pub fn forget_node(&self, id: NodeId, lookup_count: u64) {
-        let (mut aliases, mut alias_ids) = (self.aliases.borrow_mut(), self.alias_ids.borrow_mut());
-        let Some((inode, count)) = aliases.remove(&id) else { return };
-        if count > lookup_count {
-            aliases.insert(id, (inode, count - lookup_count));
-        } else if let Some(mut ids) = alias_ids.remove(&inode).filter(|ids| ids.len() > 1) {
+        if let Some((_, count)) = self.aliases.borrow_mut().get_mut(&id).filter(|(_, count)| *count > lookup_count) {
+            *count -= lookup_count;
+        } else {
+            self.remove_alias(id);
+        }
+    }
+
+    /// Makes `id` a node of `inode`, in which its handles continue.
+    pub fn bind_node(&self, id: NodeId, inode: Inode) {
+        if self.find_inode(id).unwrap_or(Inode(id)) != inode {
+            let count = self.remove_alias(id).unwrap_or(if id < FIRST_ALIAS_ID { UNKNOWN_LOOKUP_COUNT } else { 0 });
+            self.aliases.borrow_mut().insert(id, (inode, count));
+            self.alias_ids.borrow_mut().entry(inode).or_default().push(id);
+        }
+    }
+
+    /// Returns its lookup count.
+    fn remove_alias(&self, id: NodeId) -> Option<u64> {
+        let ((inode, count), mut alias_ids) = (self.aliases.borrow_mut().remove(&id)?, self.alias_ids.borrow_mut());
+        if let Some(mut ids) = alias_ids.remove(&inode).filter(|ids| ids.len() > 1) {
             ids.retain(|other| *other != id);
             alias_ids.insert(inode, ids);
         }
+        Some(count)
     }
 
     pub fn record_size(&self, id: NodeId, size: u64) {
@@ -127,7 +148,8 @@ impl FileNodes {
     }
 
     fn list_nodes(&self, inode: Inode) -> impl Iterator<Item = NodeId> + Clone + use<> {
-        std::iter::once(inode.0).chain(self.alias_ids.borrow().get(&inode).cloned().unwrap_or_default())
+        let own_id = self.find_inode(inode.0).is_none().then_some(inode.0);
+        own_id.into_iter().chain(self.alias_ids.borrow().get(&inode).cloned().unwrap_or_default())
     }
 
     pub fn find_open_node(&self, id: NodeId) -> Option<Rc<OpenNode>> {
@@ -138,11 +160,17 @@ impl FileNodes {
 impl MountState {
     /// Moves the handles of a file that a lookup has found to its current version, if they can follow it.
     pub async fn follow_lookup(&self, thread: u32, found: Attributes) -> Result<Attributes, Failure> {
-        let mut files = self.file_nodes.list_nodes(found.inode).filter_map(|id| self.file_nodes.find_handle(id));
-        let Some(file) = files.find(|file| file.is_joinable()) else { return Ok(found) };
-        file.set_thread(ThreadId(thread));
-        let followed = file.node.refresh_attributes(thread, &file, file.follow_attributes(found)).await?;
-        Ok(if file.is_joinable() { Attributes { inode: found.inode, ..followed } } else { found })
+        let mut files =
+            Vec::from_iter(self.file_nodes.list_nodes(found.inode).filter_map(|id| self.file_nodes.find_handle(id)));
+        while let Some(index) = files.iter().position(|file| file.is_joinable()) {
+            let file = files.swap_remove(index);
+            file.set_thread(ThreadId(thread));
+            let followed = file.node.refresh_attributes(thread, &file, file.follow_attributes(found)).await?;
+            if file.is_joinable() && followed.inode == found.inode {
+                return Ok(followed);
+            }
+        }
+        Ok(found)
     }
 }
 

@@ -98,6 +98,7 @@ impl Context {
         let is_direct = if is_read_write { !is_mappable } else { file.is_writable() && flags.0 & libc::O_APPEND != 0 };
         let node = self.mount.file_nodes.get_open_node(&self.mount, id, is_mappable);
         file.attach_cache(node.clone(), !is_direct);
+        node.change_inode(file.get_known_attributes().inode);
         let page_version = file.get_known_attributes().version.filter(|_| !file.has_writers());
         let file = Rc::new(OpenFile {
             file,

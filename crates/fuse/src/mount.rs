@@ -97,7 +97,9 @@ pub async fn serve_mount(
             result
         }
     };
-    result.and(state.sync_open_files().await.map_err(io::Error::other))
+    let saved = state.sync_open_files().await.map_err(io::Error::other);
+    state.client.release_handle_leases().await;
+    result.and(saved)
 }
 
 fn create_config(client: &Client, flags: MountFlags) -> Config {

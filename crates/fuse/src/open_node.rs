@@ -10,7 +10,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pandofs_client::{Error, PageCache};
+use pandofs_client::{Error, Inode, PageCache};
 use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::{RwLock, watch};
 
@@ -169,6 +169,10 @@ impl OpenNode {
 }
 
 impl PageCache for OpenNode {
+    fn change_inode(&self, inode: Inode) {
+        self.mount.file_nodes.bind_node(self.id, inode);
+    }
+
     fn start_invalidation(self: Rc<Self>, offset: u64, size: u64) {
         self.failed_page.take();
         self.mount.page_versions.borrow_mut().remove(self.id);

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::iter;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -189,10 +188,6 @@ impl NodeState {
 
     pub fn get_stable_timestamps(&self, shard: ShardId) -> StableTimestamps {
         self.store.upgrade().map(|store| store.shards.get_stable_timestamps(shard)).unwrap_or_default()
-    }
-
-    pub fn get_monotonic_time(&self) -> Duration {
-        self.store.upgrade().map(|store| store.router.runtime.get_monotonic_time()).unwrap_or_default()
     }
 
     /// The stamp of a change at this site with the timestamp `time`.

@@ -12,6 +12,7 @@ use pandofs_store::{Interrupt, LockId, LockMode, ReadView, Row, Transaction};
 use pandofs_transport::{ShardId, SiteId};
 use serde::de::DeserializeOwned;
 
+use crate::lineage::Lineage;
 use crate::locks::get_file_lock;
 use crate::overflow::{load_copy_version, load_versions};
 use crate::rows::{RowKey, decode_stored};
@@ -136,12 +137,6 @@ impl File {
         Ok(record.get_copy_version(inode).is_some().then_some(Self { inode, record, is_copy: true }))
     }
 
-    /// Loads what [`Self::find_successor`] reads for `base`.
-    pub fn load_base<S: RowSource>(&mut self, base: VersionId, source: &mut S) -> Result<(), S::Error> {
-        let is_visible = self.is_copy || self.get_version().timestamp == base;
-        if is_visible { Ok(()) } else { load_versions(self.inode, &mut self.record, source) }
-    }
-
     pub fn get_version(&self) -> &Version {
         let version =
             if self.is_copy { self.record.get_copy_version(self.inode) } else { self.record.get_head_version() };
@@ -188,32 +183,43 @@ impl File {
         }
     }
 
-    /// The version that a handle at `site` must continue from instead of `base`, if any: one that was written at `site`
-    /// in place of `base`, or with `follows_remote` whichever is visible. Requires [`Self::load_base`].
-    pub fn find_successor(&self, base: VersionId, site: SiteId, follows_remote: bool) -> Option<&Version> {
-        let visible = self.get_version();
-        if visible.timestamp == base {
+    /// The version that a handle must continue from instead of `base`, if any: its newest descendant in `lineage`, or with
+    /// `follows_remote` whichever is visible. Loads all versions unless `base` is visible.
+    pub fn find_successor<S: RowSource>(
+        &mut self,
+        base: VersionId,
+        lineage: &Lineage,
+        follows_remote: bool,
+        source: &mut S,
+    ) -> Result<Option<(Attributes, Content)>, S::Error> {
+        let successor = if self.get_version().timestamp == base {
             None
         } else if follows_remote || self.is_copy {
-            Some(visible)
-        } else if self.record.get_version(base).is_some() {
-            None
+            Some(self.get_version())
         } else {
-            self.record.versions.iter().rfind(|version| version.timestamp.origin == site && version.timestamp > base)
-        }
+            load_versions(self.inode, &mut self.record, source)?;
+            self.record.versions.iter().rfind(|version| lineage.is_descendant(version.timestamp, base))
+        };
+        Ok(successor.map(|version| (self.get_version_attributes(version), self.get_content(version))))
     }
 
-    /// The unlink is local if `site` removed the file's last link, even if another site removed it too.
-    pub fn get_location(&self, site: SiteId) -> FileLocation {
-        let FileRecord { tombstones, .. } = &self.record;
+    /// One name of the file, or the last one if it is deleted.
+    pub fn get_last_location(&self) -> &Location {
         let visible_link = self.record.list_visible_links().first().copied();
-        let link =
-            visible_link.or(tombstones.last().map(|each| &each.link)).expect("a record has a link or a tombstone");
-        let is_deleted = visible_link.is_none();
+        let link = visible_link.or(self.record.tombstones.last().map(|each| &each.link));
+        &link.expect("a record has a link or a tombstone").location
+    }
+
+    /// The unlink is local if a call at `site` removed the last name that the file had there, even if another site removed
+    /// it too.
+    pub fn load_location<S: RowSource>(&self, site: SiteId, source: &mut S) -> Result<FileLocation, S::Error> {
+        let (inode, tombstones, is_deleted) = (self.inode, &self.record.tombstones, self.record.is_deleted());
+        let key = RowKey::RemoteUnlink(inode).encode_inline();
         let is_local_unlink = is_deleted
-            && tombstones.iter().any(|each| each.removed_at.origin == site && each.link.link_id == link.link_id);
-        let Location { parent, name } = link.location.clone();
-        FileLocation { inode: self.inode, parent, name, is_deleted, is_local_unlink }
+            && tombstones.iter().any(|each| each.removed_at.origin == site)
+            && (tombstones.len() == 1 || source.get_row(get_file_lock(inode), &key)?.is_none());
+        let Location { parent, name } = self.get_last_location().clone();
+        Ok(FileLocation { inode, parent, name, is_deleted, is_local_unlink })
     }
 
     pub fn to_open_file(&self, is_created: bool) -> OpenFile {
@@ -221,7 +227,7 @@ impl File {
     }
 
     pub fn get_content(&self, version: &Version) -> Content {
-        let is_copy = version.copy_inode == Some(self.inode);
+        let is_copy = version.copy_inode == Some(self.inode) || self.record.materialized.contains(&version.timestamp);
         Content { version: version.timestamp, manifest: version.content.data.clone(), is_copy }
     }
 }

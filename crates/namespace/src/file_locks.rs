@@ -1,23 +1,26 @@
 //! The `flock` and `fcntl` locks of a file, and their leases.
 //!
 //! A file with locks has one row on its home shard, under the file's lock. The key is [`SITE_LOCAL_TAG`], `01` and the
-//! inode; the value is a list of [`Holding`]. Raft replicates it within the site, and it never leaves the site.
+//! inode; the value is a list of [`Holding`]. Raft replicates it within the site, and it never leaves the site. A revival
+//! moves it to the new inode.
 //!
 //! Leases live only in the leader's memory, so renewing one writes nothing, and a new leader restarts them all.
 //! They decide only when a holder may be evicted. Safety rests on the row: a commit that names an absent holder fails.
 
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use pandofs_protocol::limits::{MAX_LOCKS_PER_FILE, MAX_LOCKS_PER_HOLDER};
 use pandofs_protocol::{Error, FileLock, Inode, LOCK_LEASE, LockHolder, SetLocks};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, probe};
-use pandofs_store::{LockId, SITE_LOCAL_TAG, Write};
+use pandofs_store::{SITE_LOCAL_TAG, Write};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
+use crate::file::RowSource;
 use crate::locks::get_file_lock;
+use crate::revival::list_revivals;
 use crate::rows::decode_stored;
 use crate::service::NamespaceService;
 
@@ -37,14 +40,13 @@ impl Holding {
 }
 
 pub(crate) struct FileLocks {
-    inode: Inode,
+    pub inode: Inode,
     holdings: Vec<Holding>,
 }
 
 impl FileLocks {
-    /// `read_row` reads a key of the inode's home shard under a lock.
-    pub fn load<E>(inode: Inode, read_row: impl FnOnce(LockId, &[u8]) -> Result<Option<Bytes>, E>) -> Result<Self, E> {
-        let value = read_row(get_file_lock(inode), &encode_key(inode))?;
+    pub fn load<S: RowSource>(inode: Inode, source: &mut S) -> Result<Self, S::Error> {
+        let value = source.get_row(get_file_lock(inode), &encode_key(inode))?;
         Ok(Self { inode, holdings: value.map(|value| decode_stored(&value)).unwrap_or_default() })
     }
 
@@ -52,8 +54,30 @@ impl FileLocks {
         self.holdings.is_empty()
     }
 
-    pub fn check_holder(&self, holder: LockHolder) -> Result<(), Error> {
-        self.holdings.iter().any(|each| each.holder == holder).then_some(()).ok_or(Error::LocksLost)
+    /// The locks of the file in which `holder` has registered as one of `inode`. `None` if it has none left.
+    pub fn load_for_holder<S: RowSource>(
+        inode: Inode,
+        holder: LockHolder,
+        source: &mut S,
+    ) -> Result<Option<Self>, S::Error> {
+        let mut inodes = vec![inode];
+        while let Some(inode) = inodes.pop() {
+            let locks = Self::load(inode, source)?;
+            if locks.holdings.iter().any(|each| each.holder == holder) {
+                return Ok(Some(locks));
+            }
+            inodes.extend(list_revivals(inode, source)?.iter().map(|revival| revival.inode));
+        }
+        Ok(None)
+    }
+
+    /// The writes that give all locks to the new inode `successor`.
+    pub fn transfer_locks(self, successor: Inode) -> Vec<Write> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let (key, value) = (encode_key(successor).into(), encode(&self.holdings));
+        vec![Write::Delete { key: encode_key(self.inode).into() }, Write::Put { key, value }]
     }
 
     /// A lock that excludes one of `requested`, and whose holder is neither `requester` nor expired.

@@ -8,7 +8,10 @@ use crate::stream::attach_manifest;
 /// File locks are outside the copied key range. `Displaced` rows are copied, because the new site lacks at least the data
 /// that its source lacks, and needs the same versions to fall back to.
 pub(crate) fn is_site_local(key: &[u8]) -> bool {
-    matches!(RowKey::decode(key), Some(RowKey::SplitRequest(_) | RowKey::TokenSecret))
+    matches!(
+        RowKey::decode(key),
+        Some(RowKey::SplitRequest(_) | RowKey::TokenSecret | RowKey::RemoteUnlink(_) | RowKey::Lineage(_))
+    )
 }
 
 /// Includes the data of a deleted file, because a concurrent rename can revive it until it is purged.

@@ -23,6 +23,7 @@ mod file;
 mod file_locks;
 mod import;
 mod latency;
+mod lineage;
 mod locks;
 mod maintenance;
 mod mapping_claims;

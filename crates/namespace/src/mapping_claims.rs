@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 
 use crate::file_locks::FileLocks;
 use crate::permissions::User;
-use crate::revival::HandleTarget;
+use crate::revival::{OPENED_NOW, load_handle_target};
 use crate::service::{Failure, NamespaceService};
 
 /// Bounds the claims, and the sessions, of each metadata loop of a node.
@@ -71,11 +71,17 @@ impl NamespaceService {
         if action == ClaimAction::Acquire {
             self.wait_for_claimant(inode, Some(claimant)).await;
         }
-        let read = self.store.reads.read(shard, |view| {
-            Ok((HandleTarget::load(inode, view)?, FileLocks::load(inode, |lock, key| view.get(lock, key))?))
-        });
+        let read = self
+            .store
+            .reads
+            .read(shard, |view| Ok((load_handle_target(inode, OPENED_NOW, view)?, FileLocks::load(inode, view)?)));
         let (target, locks) = read.await?;
-        user.check_handle_access(target.ok_or(Error::StaleInode)?.file.get_ownership(), AccessMask::READ_WRITE)?;
+        match target {
+            Some(file) => user.check_handle_access(file.get_ownership(), AccessMask::READ_WRITE)?,
+            // No other client can acquire the claim on a purged file.
+            None if action == ClaimAction::Restore => {}
+            None => return Err(Error::StaleInode.into()),
+        }
         let session = self.open_session(shard, claimant)?;
         let is_free = match self.find_claimant(inode) {
             Some(holder) => holder.id == session.id,
@@ -181,7 +187,8 @@ impl NamespaceService {
 
     /// Delays a read of a file that another client has claimed.
     pub async fn wait_for_mapped_writes(&self, request: &Request) {
-        if let Call::Open { inode, .. } | Call::GetAttributes { inode, .. } = request.call
+        if let Call::Open { inode, .. } | Call::RefreshFile { inode, .. } | Call::GetAttributes { inode, .. } =
+            request.call
             && self.find_claimant(inode).is_some()
         {
             Box::pin(self.wait_for_claimant(inode, request.claimant)).await;

@@ -2,17 +2,21 @@
 //!
 //! The new inode has the home shard of the deleted one, where a `Revival` row links them. Its record lists all its
 //! predecessors, so their rows outlast their own records, and are deleted with that of the last inode.
+//!
+//! A call that was concurrent with the delete can make the old inode visible again. The two are then separate files: only
+//! the handles from before the revival continue in the new one.
 
-use bytes::Bytes;
-use pandofs_crdt::{Inode, Version};
-use pandofs_protocol::{Commit, VersionId};
+use pandofs_crdt::Inode;
+use pandofs_protocol::VersionId;
 use pandofs_runtime::probe;
-use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{File, RowSource};
 use crate::locks::get_file_lock;
 use crate::rows::{RowKey, decode_stored};
+
+/// The `opened_at` of a call without a handle from an earlier time.
+pub(crate) const OPENED_NOW: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Revival {
@@ -22,58 +26,31 @@ pub(crate) struct Revival {
     pub timestamp: u64,
 }
 
-fn read_revival_row<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<Bytes>, S::Error> {
-    source.get_row(get_file_lock(inode), &RowKey::Revival(inode).encode_inline())
+/// Oldest first.
+pub(crate) fn list_revivals<S: RowSource>(inode: Inode, source: &mut S) -> Result<Vec<Revival>, S::Error> {
+    let rows = source.scan_rows(get_file_lock(inode), &RowKey::Revival { inode, successor: None }.encode_inline())?;
+    let mut revivals = Vec::from_iter(rows.iter().map(|(_, value)| decode_stored::<Revival>(value)));
+    revivals.sort_by_key(|revival| revival.timestamp);
+    Ok(revivals)
 }
 
-/// The file on which the calls of an open handle act.
-pub(crate) struct HandleTarget {
-    pub file: File,
-    /// That of the handle's inode, if `file` has another.
-    revival: Option<Revival>,
-}
-
-impl HandleTarget {
-    pub fn load<S: RowSource>(mut inode: Inode, source: &mut S) -> Result<Option<Self>, S::Error> {
-        let mut revival = None;
-        loop {
-            let file = File::load(inode, source)?;
-            let value = match file.as_ref().is_some_and(|file| file.get_link_count() > 0) {
-                true => None,
-                false => read_revival_row(inode, source)?,
-            };
-            let Some(next) = value.map(|value| decode_stored::<Revival>(&value)) else {
-                return Ok(file.map(|file| Self { file, revival }));
-            };
-            probe!("namespace.revival_followed");
-            (inode, revival) = (next.inode, revival.or(Some(next)));
-        }
-    }
-
-    /// A call that was concurrent with the delete can make the old inode visible again. The handles from before the
-    /// revival then still save to the new one, and only later ones to the old.
-    pub fn load_for_commit<S: RowSource>(commit: &Commit, source: &mut S) -> Result<Option<Self>, S::Error> {
-        let target = Self::load(commit.inode, source)?;
-        if target.as_ref().is_some_and(|target| target.revival.is_none() && !target.file.record.tombstones.is_empty())
-            && let Some(revival) = read_revival_row(commit.inode, source)?.map(|row| decode_stored::<Revival>(&row))
-            && commit.opened_at < revival.timestamp
-            && commit.base <= revival.base
-            && let Some(Self { file, .. }) = Self::load(revival.inode, source)?
-            && file.get_link_count() > 0
-        {
-            return Ok(Some(Self { file, revival: Some(revival) }));
-        }
-        Ok(target)
-    }
-
-    /// Like [`File::find_successor`]. A `base` that the revived file does not include has none: its bytes would be lost.
-    pub fn find_successor(&self, base: VersionId, site: SiteId, follows_remote: bool) -> Option<&Version> {
-        let is_included = self.revival.is_none_or(|revival| base <= revival.base);
-        self.file.find_successor(base, site, follows_remote).filter(|_| is_included)
-    }
-
-    /// The inode under which new holders register their locks, so that they exclude those of any predecessor.
-    pub fn get_lock_inode(&self) -> Inode {
-        self.file.record.predecessors.first().copied().filter(|_| !self.file.is_copy).unwrap_or(self.file.inode)
+/// The file on which the calls of a handle act that has opened `inode` at the timestamp `opened_at`.
+pub(crate) fn load_handle_target<S: RowSource>(
+    mut inode: Inode,
+    opened_at: u64,
+    source: &mut S,
+) -> Result<Option<File>, S::Error> {
+    loop {
+        let file = File::load(inode, source)?;
+        let linked_at = match file.as_ref().map(|file| &file.record) {
+            Some(record) if record.tombstones.is_empty() => return Ok(file),
+            // A handle that was opened after the delete has found its name before it.
+            Some(record) if record.is_deleted() => opened_at.min(record.changed_at.saturating_sub(1)),
+            _ => opened_at,
+        };
+        let revivals = list_revivals(inode, source)?;
+        let Some(next) = revivals.iter().find(|revival| revival.timestamp > linked_at) else { return Ok(file) };
+        probe!("namespace.revival_followed");
+        inode = next.inode;
     }
 }

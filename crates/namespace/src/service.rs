@@ -131,6 +131,9 @@ impl NamespaceService {
             self.state.latencies.borrow_mut().record_call(body.call.is_mutation(), latency);
         }
         let mut response = response?;
+        if let Some(ticket) = body.handle_ticket {
+            self.lease_opened_file(shard, ticket, &response);
+        }
         let claim = match body.claim_ticket {
             Some(ticket) => Box::pin(self.serve_ticket(shard, &user, ticket, &response)).await,
             None => None,
@@ -182,6 +185,10 @@ impl NamespaceService {
                 return Err(Error::InvalidArgument);
             }
             Call::LeaseNames { parent, names } => names.iter().try_for_each(|name| validate_location(parent, name))?,
+            Call::Revive(revive) => {
+                let location = revive.purged.as_ref().and_then(|purged| purged.location.as_ref());
+                location.map_or(Ok(()), |location| validate_location(&location.parent, &location.name))?;
+            }
             Call::CommitGroup(commits) => validate_group(commits)?,
             Call::SetLocks(request) => validate_locks(&request.locks)?,
             Call::Peer { .. } if !matches!(role, Role::Node(_)) => return Err(Error::NotPermitted),

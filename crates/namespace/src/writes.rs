@@ -14,6 +14,8 @@ use crate::rows::{AccessRace, Counts, Header, HeaderDelta, InlineKey, RowKey};
 pub(crate) struct FileSummary {
     /// For a deleted file, the timestamp of its last change.
     deleted_at: Option<u64>,
+    /// Only such a file can have a `RemoteUnlink` row. Otherwise its tombstone tells who deleted it.
+    has_several_tombstones: bool,
     /// Sorted.
     copies: Vec<Inode>,
     rows: OverflowRows,
@@ -35,7 +37,14 @@ impl FileSummary {
             Some(AccessRace { overridden_at, location: Some(record.list_visible_links().first()?.location.clone()) })
         });
         let deleted_at = record.is_deleted().then_some(record.changed_at);
-        Self { deleted_at, copies, rows, predecessors, access_race }
+        Self {
+            deleted_at,
+            has_several_tombstones: record.tombstones.len() > 1,
+            copies,
+            rows,
+            predecessors,
+            access_race,
+        }
     }
 
     fn is_deleted(&self) -> bool {
@@ -112,6 +121,12 @@ pub(crate) fn write_file(
         }
     }
     deleted.extend(after.is_deleted().then_some(inode));
+    if after.has_several_tombstones && before.as_ref().is_some_and(FileSummary::is_deleted) != after.is_deleted() {
+        let key = &RowKey::RemoteUnlink(inode).encode_inline()[..];
+        // Only the operations of a local call have the timestamp of their transaction.
+        let is_merge = record.tombstones.iter().all(|each| each.removed_at.time != *timestamp);
+        write(if after.is_deleted() && is_merge { Write::Put { key, value: &[] } } else { Write::Delete { key } });
+    }
     let old_race = before.as_ref().and_then(|before| before.access_race.as_ref());
     write_access_race(inode, old_race, after.access_race.as_ref(), write);
     let (old_copies, old_rows) = before.map(|before| (before.copies, before.rows)).unwrap_or_default();
@@ -137,9 +152,16 @@ pub(crate) fn delete_file(
 ) {
     write(Write::Delete { key: &summary.encode_key(inode) });
     OverflowRows::default().write_changes(inode, &summary.rows, write);
-    for &predecessor in &summary.predecessors {
-        write(Write::Delete { key: &RowKey::Revival(predecessor).encode_inline() });
+    let successors = summary.predecessors.iter().skip(1).chain([&inode]);
+    for (&inode, &successor) in summary.predecessors.iter().zip(successors) {
+        for successor in [None, Some(successor)] {
+            write(Write::Delete { key: &RowKey::Revival { inode, successor }.encode_inline() });
+        }
     }
+    if summary.has_several_tombstones {
+        write(Write::Delete { key: &RowKey::RemoteUnlink(inode).encode_inline() });
+    }
+    write(Write::Delete { key: &RowKey::Lineage(inode).encode_inline() });
     totals.counts.add_records(true, -1);
 }
 

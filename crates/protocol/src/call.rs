@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::cache::CacheRequest;
 use crate::{
     AccessMask, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, Credentials, DisplacementFilter,
-    FileKind, FileLock, Inode, InodeToken, ListingId, LockHolder, LockRegistration, MappingClaim, NameHash,
-    PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
+    FileKind, FileLock, HandleRenewal, HandleTicket, Inode, InodeToken, ListingId, Location, LockHolder,
+    LockRegistration, MappingClaim, NameHash, Ownership, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate,
+    VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Request {
     /// A read does not wait for the claims of its own client.
     pub claimant: Option<Claimant>,
     pub claim_ticket: Option<ClaimTicket>,
+    /// Leases the file of the reply.
+    pub handle_ticket: Option<HandleTicket>,
 }
 
 impl Request {
@@ -39,6 +42,7 @@ impl Request {
             cache: None,
             claimant: None,
             claim_ticket: None,
+            handle_ticket: None,
         }
     }
 }
@@ -60,8 +64,16 @@ pub enum Call {
     /// `File` with the version for which a [`Commit`] on `base` without `rebase_on_remote` would be stale, else `Done`.
     /// Permissions are checked as for `Open` with `is_open`.
     CheckVersion { inode: Inode, base: VersionId },
+    /// `File`. Like `Open` with `is_open`, for the inode in which a handle with this [`Commit::opened_at`] continues.
+    RefreshFile { inode: Inode, mask: AccessMask, opened_at: u64 },
     /// `File`.
     Create(Create),
+    /// `Commit`, or `Done` if the call has only recreated an ancestor, and must be sent again.
+    Revive(Box<Revive>),
+    /// `Done`. Makes a conflict copy an independent file. Needs write permission.
+    PinCopy { inode: Inode },
+    /// `Done`.
+    RenewHandles(HandleRenewal),
     /// `Attributes`.
     MakeDirectory { parent: Inode, name: Bytes, mode: u16 },
     /// `Removed(Some(_))`.
@@ -92,7 +104,7 @@ pub enum Call {
     /// `Locks`.
     SetLocks(SetLocks),
     /// `ConflictingLock`, of a holder other than `holder`.
-    TestLock { inode: Inode, holder: Option<LockHolder>, lock: FileLock },
+    TestLock { inode: Inode, holder: Option<LockHolder>, lock: FileLock, opened_at: u64 },
     /// `Done`. Renews the lease of `holder`.
     RenewLocks { inode: Inode, holder: LockHolder },
     /// `Claim`.
@@ -108,9 +120,8 @@ pub enum Call {
     GetParent { directory: Inode },
     /// `Conflicts`: those in the subtree of `directory` that the user may see. The first cursor is empty.
     ListConflicts { directory: Inode, cursor: Bytes },
-    /// `Location`. Unless the file is deleted already, its record is not purged for [`crate::limits::HANDLE_LEASE_TIME`],
-    /// as long as the shard keeps its leader.
-    LocateFile { inode: Inode },
+    /// `Location`, of the inode in which a handle with this [`Commit::opened_at`] continues.
+    LocateFile { inode: Inode, opened_at: u64 },
     /// `Displacements`: those that `filter` selects, and whose content the user may read. The first cursor is empty.
     ListDisplacements { shard: ShardId, filter: DisplacementFilter, cursor: Bytes },
     /// `PendingFiles`: those with versions from `origin`. The first cursor is 0.
@@ -141,16 +152,23 @@ pub struct Create {
     pub file: NewFile,
     /// If set, an existing file is opened with these permissions and left unchanged. If not, it is an error.
     pub open_existing: Option<AccessMask>,
-    /// If set, the open handles of this file continue in the new one, which gets a conflict name if `name` is taken.
-    pub revives: Option<DeletedFile>,
 }
 
-/// A file that another site has deleted while it was open for writing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DeletedFile {
-    pub inode: Inode,
-    /// The version from which the new content is derived.
-    pub base: VersionId,
+/// Saves `commit`, whose file another site has deleted, in a new inode with the last path and the attributes of that file.
+/// It needs only the permissions of `commit`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revive {
+    pub commit: Commit,
+    /// Used only if the record is purged. Without it, the call then fails with [`Error::StaleInode`](crate::Error::StaleInode).
+    pub purged: Option<PurgedFile>,
+}
+
+/// What a client last knew of a file. It can be outdated, so the new inode gets only the permissions of its owner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgedFile {
+    /// The user must be permitted to create it. `None` selects `/recovered-INODE`.
+    pub location: Option<Location>,
+    pub ownership: Ownership,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -214,7 +232,7 @@ pub struct Commit {
     /// Whether the commit is stale if a version from another site has superseded `base`. If not, it becomes a
     /// concurrent version. It is always stale if a write at this site has replaced `base`.
     pub rebase_on_remote: bool,
-    /// The client's highest timestamp after it opened the file.
+    /// The client's highest timestamp after it opened the file. The call follows only the revivals since then.
     pub opened_at: u64,
     /// If set, the commit fails with [`Error::LocksLost`](crate::Error::LocksLost) unless this holder still has locks.
     pub lock_holder: Option<LockRegistration>,
@@ -273,6 +291,8 @@ impl Call {
                 | Self::SetXattr { .. }
                 | Self::RemoveXattr { .. }
                 | Self::Commit(_)
+                | Self::Revive(_)
+                | Self::PinCopy { .. }
                 | Self::CommitGroup(_)
                 | Self::SetLocks(_)
         )
@@ -359,7 +379,9 @@ impl Call {
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
+            Self::Revive(revive) => shards.get_home_shard(revive.commit.inode),
             Self::PollLease { shard, .. }
+            | Self::RenewHandles(HandleRenewal { shard, .. })
             | Self::WatchClaims(ClaimWatch { shard, .. })
             | Self::LeasePartition { shard, .. } => *shard,
             Self::CommitGroup(commits) => {
@@ -369,7 +391,9 @@ impl Call {
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }
             | Self::CheckVersion { inode, .. }
-            | Self::LocateFile { inode }
+            | Self::LocateFile { inode, .. }
+            | Self::RefreshFile { inode, .. }
+            | Self::PinCopy { inode }
             | Self::RequestToken { inode }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }

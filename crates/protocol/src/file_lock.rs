@@ -90,6 +90,8 @@ pub struct SetLocks {
     pub holder: LockHolder,
     /// If not set, the call fails with [`Error::LocksLost`](crate::Error::LocksLost) unless `holder` has locks.
     pub is_new_holder: bool,
+    /// See [`Commit::opened_at`](crate::Commit::opened_at).
+    pub opened_at: u64,
     pub locks: Vec<FileLock>,
 }
 

@@ -12,6 +12,7 @@ mod directory_times;
 mod error;
 mod fallback;
 mod file_lock;
+mod handle_lease;
 pub mod limits;
 mod mapping_claim;
 mod reply;
@@ -22,7 +23,8 @@ pub use attributes::{
     AccessMask, AttributeChanges, Attributes, ChangeToken, Content, TimeUpdate, VersionId, mode_bits,
 };
 pub use call::{
-    Call, Commit, Create, DeletedFile, ListDirectory, NewContent, NewFile, Rename, Request, Truncation, XattrMode,
+    Call, Commit, Create, ListDirectory, NewContent, NewFile, PurgedFile, Rename, Request, Revive, Truncation,
+    XattrMode,
 };
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use directory_times::DirectoryTimes;
@@ -33,6 +35,7 @@ pub use fallback::{
 pub use file_lock::{
     DELEGATION_TIME, FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks,
 };
+pub use handle_lease::{HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket};
 pub use mapping_claim::{
     CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant,
     MappingClaim,

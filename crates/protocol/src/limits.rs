@@ -40,6 +40,3 @@ pub fn validate_name(name: &[u8]) -> Result<(), Error> {
         Ok(())
     }
 }
-
-/// How long [`crate::Call::LocateFile`] delays the purge of a file.
-pub const HANDLE_LEASE_TIME: std::time::Duration = std::time::Duration::from_secs(8);

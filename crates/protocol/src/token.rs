@@ -18,6 +18,7 @@ impl Call {
         let mut inodes = match self {
             Self::Lookup { parent: inode, .. }
             | Self::LeaseNames { parent: inode, .. }
+            | Self::Create(Create { parent: inode, .. })
             | Self::MakeDirectory { parent: inode, .. }
             | Self::Unlink { parent: inode, .. }
             | Self::UnlinkUnchanged { parent: inode, .. }
@@ -26,7 +27,9 @@ impl Call {
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }
             | Self::CheckVersion { inode, .. }
-            | Self::LocateFile { inode }
+            | Self::LocateFile { inode, .. }
+            | Self::RefreshFile { inode, .. }
+            | Self::PinCopy { inode }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }
             | Self::ListXattrs { inode }
@@ -43,8 +46,9 @@ impl Call {
             | Self::GuessPath { directory: inode }
             | Self::GetParent { directory: inode }
             | Self::ListConflicts { directory: inode, .. } => vec![*inode],
-            Self::Create(Create { parent, revives, .. }) => {
-                [*parent].into_iter().chain(revives.map(|deleted| deleted.inode)).collect()
+            Self::Revive(revive) => {
+                let parent = revive.purged.as_ref().and_then(|purged| Some(purged.location.as_ref()?.parent));
+                [revive.commit.inode].into_iter().chain(parent).collect()
             }
             Self::CommitGroup(commits) => commits.iter().map(|(_, commit)| commit.inode).collect(),
             Self::Link { inode, parent, .. } => vec![*inode, *parent],
@@ -55,6 +59,7 @@ impl Call {
             | Self::GetStatistics { .. }
             | Self::PollLease { .. }
             | Self::WatchClaims(_)
+            | Self::RenewHandles(_)
             | Self::Peer { .. } => Vec::new(),
         };
         inodes.retain(|&inode| inode != Inode::ROOT);

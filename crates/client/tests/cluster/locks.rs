@@ -56,7 +56,7 @@ impl Fixture {
         join_all(self.cluster.layout.list_nodes(AUSTIN).map(count_at_node)).await.into_iter().sum()
     }
 
-    async fn sleep(&self, duration: Duration) {
+    pub async fn sleep(&self, duration: Duration) {
         self.cluster.administrator.runtime.sleep(duration).await;
     }
 }

@@ -1,21 +1,30 @@
-//! Handles that outlive the record of their file.
+//! Handles that outlive the record of their file, because their client was paused for longer than its leases.
 
 use std::time::Duration;
 
 use pandofs_client::{AttributeChanges, Client, File, Inode, OpenOptions};
+use pandofs_protocol::HANDLE_LEASE_TIME;
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, read_whole_file, run_test};
+use crate::revival::append_and_sync;
 
 /// Opens `private/log` at Austin, has it deleted by `remover` with its directory, and waits until both are purged.
 async fn open_and_purge(fixture: &Fixture, remover: &Client, content: &[u8]) -> (Client, File) {
-    let client = fixture.create_client(AUSTIN);
+    let (process, client) = fixture.create_pausable_client();
     let directory = client.create_directory(Inode::ROOT, b"private", 0o750).await.unwrap().inode;
     client.create_file(directory, b"log", 0o640, content).await.unwrap();
     let file = open_path(&client, "private/log", OpenOptions::READ_WRITE).await;
     fixture.cluster.simulation.sleep(Duration::from_secs(30)).await;
+    process.pause();
     remover.remove_file(directory, b"log").await.unwrap();
     remover.remove_directory(Inode::ROOT, b"private").await.unwrap();
-    fixture.cluster.simulation.sleep(Duration::from_secs(40)).await;
+    if remover.get_site() == AUSTIN {
+        process.resume();
+        fixture.sleep(Duration::from_secs(5)).await;
+        process.pause();
+    }
+    fixture.sleep(HANDLE_LEASE_TIME + Duration::from_secs(40)).await;
+    process.resume();
     assert_eq!(client.get_statistics().await.unwrap().tombstone_count, 0);
     (client, file)
 }
@@ -23,7 +32,8 @@ async fn open_and_purge(fixture: &Fixture, remover: &Client, content: &[u8]) -> 
 #[test]
 fn file_that_another_client_of_the_site_unlinked_stays_usable_and_then_goes() {
     run_test(1, async |fixture| {
-        let content = generate_content(100_000);
+        // It is stored in the manifest, because the leases on chunks expire too.
+        let content = generate_content(1000);
         let (client, file) = open_and_purge(&fixture, &fixture.create_client(AUSTIN), &content).await;
         file.append(b"end").await.unwrap();
         file.sync().await.unwrap();
@@ -31,7 +41,7 @@ fn file_that_another_client_of_the_site_unlinked_stays_usable_and_then_goes() {
         let changes = AttributeChanges { mode: Some(0o600), ..AttributeChanges::default() };
         client.set_attributes(file.get_known_attributes().inode, changes).await.unwrap();
         let attributes = file.get_attributes().await.unwrap();
-        assert_eq!((attributes.link_count, attributes.mode, attributes.size), (0, 0o600, 100_003));
+        assert_eq!((attributes.link_count, attributes.mode, attributes.size), (0, 0o600, 1003));
         file.close().await.unwrap();
         assert_eq!(client.list_directory(Inode::ROOT).await.unwrap(), []);
     });
@@ -44,11 +54,33 @@ fn commit_to_a_file_that_another_site_deleted_brings_it_back_after_the_purge() {
         let old_inode = file.get_known_attributes().inode;
         file.append(b"new").await.unwrap();
         file.close().await.unwrap();
-        assert_eq!(fixture.read_converged_files("private").await, [("log".into(), "old new".into())]);
-        for (path, expected_mode) in [("private", 0o750), ("private/log", 0o640)] {
-            let inode = client.resolve_path(path.as_bytes()).await.unwrap();
-            assert_ne!(inode, old_inode);
-            assert_eq!(client.get_attributes(inode).await.unwrap().mode, expected_mode);
-        }
+        let name = format!("recovered-{old_inode}");
+        assert_eq!(fixture.read_converged_files("").await, [(name.clone(), "old new".into())]);
+        let attributes = client.lookup(Inode::ROOT, name.as_bytes()).await.unwrap();
+        assert_ne!(attributes.inode, old_inode);
+        assert_eq!(attributes.mode, 0o600);
+    });
+}
+
+#[test]
+fn writers_of_a_purged_file_keep_their_versions_at_its_last_path() {
+    run_test(3, async |fixture| {
+        let [(first_process, first_client), (second_process, second_client)] =
+            [(); 2].map(|()| fixture.create_pausable_client());
+        first_client.write_file(b"log", b"0").await.unwrap();
+        let first = open_path(&first_client, "log", OpenOptions::WRITE).await;
+        let second = open_path(&second_client, "log", OpenOptions::WRITE).await;
+        append_and_sync(&second, "1").await;
+        fixture.sleep(Duration::from_secs(5)).await;
+        [&first_process, &second_process].into_iter().for_each(|process| process.pause());
+        fixture.create_client(MUNICH).remove_file(Inode::ROOT, b"log").await.unwrap();
+        fixture.sleep(HANDLE_LEASE_TIME + Duration::from_secs(20)).await;
+        [&first_process, &second_process].into_iter().for_each(|process| process.resume());
+        assert_eq!(first_client.get_statistics().await.unwrap().tombstone_count, 0);
+        append_and_sync(&first, "2").await;
+        append_and_sync(&second, "3").await;
+        let files = fixture.read_converged_files("").await;
+        assert_eq!(files.iter().map(|(_, content)| content).collect::<Vec<_>>(), ["013", "02"]);
+        assert_eq!(first_client.lookup(Inode::ROOT, b"log").await.unwrap().mode, 0o600);
     });
 }

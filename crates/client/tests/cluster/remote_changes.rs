@@ -92,7 +92,7 @@ fn a_remotely_deleted_file_returns_with_its_ancestors() {
             file.sync().await.unwrap();
             expected.extend(suffix);
         }
-        assert_eq!(austin.get_attributes(old_inode).await.unwrap().link_count, 1);
+        assert_eq!(file.get_attributes().await.unwrap().link_count, 1);
         file.close().await.unwrap();
 
         assert!(fixture.read_converged_files("d/s").await == [("f".to_string(), expected.into())]);

@@ -9,7 +9,7 @@ use pandofs_transport::{NodeId, SiteId};
 use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, read_whole_file, rename_path, run_test};
 use crate::sites::run_on_sites;
 
-const LOCK: FileLock =
+pub const LOCK: FileLock =
     FileLock { owner: LockOwner::Flock(1), range: LockRange::WHOLE_FILE, is_exclusive: true, pid: 7 };
 
 async fn open_writer(fixture: &Fixture) -> File {
@@ -17,7 +17,7 @@ async fn open_writer(fixture: &Fixture) -> File {
 }
 
 /// Opens `log`, which holds `content`, through two clients.
-async fn open_writers(fixture: &Fixture, content: &[u8]) -> [File; 2] {
+pub async fn open_writers(fixture: &Fixture, content: &[u8]) -> [File; 2] {
     fixture.create_client(AUSTIN).write_file(b"log", content).await.unwrap();
     let files = [open_writer(fixture).await, open_writer(fixture).await];
     fixture.cluster.simulation.sleep(Duration::from_secs(1)).await;
@@ -30,11 +30,11 @@ async fn delete_remotely(fixture: &Fixture, waits_for_purge: bool) {
     fixture.cluster.wait_for_replication().await;
     if waits_for_purge {
         fixture.cluster.simulation.sleep(Duration::from_secs(40)).await;
-        assert_eq!(fixture.create_client(AUSTIN).get_statistics().await.unwrap().tombstone_count, 0);
+        assert_eq!(fixture.create_client(MUNICH).get_statistics().await.unwrap().tombstone_count, 0);
     }
 }
 
-async fn append_and_sync(file: &File, data: &str) {
+pub async fn append_and_sync(file: &File, data: &str) {
     file.append(data.as_bytes()).await.unwrap();
     file.sync().await.unwrap();
 }
@@ -74,7 +74,7 @@ fn a_writer_follows_repeated_revivals_and_a_rename() {
 
 #[test]
 fn a_revival_keeps_what_another_writer_had_saved() {
-    for (waits_for_purge, expected) in [(false, &["0123"][..]), (true, &["013", "02"])] {
+    for waits_for_purge in [false, true] {
         run_test(2, async |fixture| {
             let [first, second] = open_writers(&fixture, b"0").await;
             append_and_sync(&second, "1").await;
@@ -82,7 +82,7 @@ fn a_revival_keeps_what_another_writer_had_saved() {
             append_and_sync(&first, "2").await;
             append_and_sync(&second, "3").await;
             let files = fixture.read_converged_files("").await;
-            assert_eq!(files.iter().map(|(_, content)| content).collect::<Vec<_>>(), expected);
+            assert_eq!(files.iter().map(|(_, content)| content).collect::<Vec<_>>(), ["0123"]);
         });
     }
 }

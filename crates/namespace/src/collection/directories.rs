@@ -13,6 +13,7 @@ use pandofs_store::{JobAborted, JobStep, LockMode, Write};
 use pandofs_transport::ShardId;
 
 use super::DIRECTORY_GRACE_GENERATIONS;
+use super::leases::are_leases_restored;
 use crate::application::NodeState;
 use crate::locks::{get_directory_lock, get_header_lock};
 use crate::rows::{Counts, RowKey};
@@ -37,7 +38,18 @@ pub(crate) fn has_due_work(state: &NodeState) -> bool {
 
 fn list_purgeable(state: &NodeState, limit: usize) -> Vec<Inode> {
     let through = state.get_stable_timestamps(ShardId::TOPOLOGY).get_unchanged_before(DIRECTORY_GRACE_GENERATIONS);
-    state.topology.borrow_index().list_purgeable(through, limit)
+    let Some(store) = state.store.upgrade().filter(|store| are_leases_restored(store, ShardId::TOPOLOGY)) else {
+        return Vec::new();
+    };
+    let leases = &mut state.leases.borrow_mut();
+    leases.prune_sets(&store);
+    state
+        .topology
+        .borrow_index()
+        .list_purgeable(through)
+        .filter(|&inode| !leases.has_lease(inode))
+        .take(limit)
+        .collect()
 }
 
 /// The record of `inode` without the placements that can never be effective. If it has none, its pruning is deferred.

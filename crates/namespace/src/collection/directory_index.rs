@@ -30,8 +30,8 @@ impl Queue {
         }
     }
 
-    fn list_inodes_before(&self, end: u64, limit: usize) -> Vec<Inode> {
-        self.order.range(..(end, Inode(0))).take(limit).map(|(_, inode)| *inode).collect()
+    fn list_inodes_before(&self, end: u64) -> impl Iterator<Item = Inode> {
+        self.order.range(..(end, Inode(0))).map(|(_, inode)| *inode)
     }
 }
 
@@ -91,14 +91,14 @@ impl DirectoryIndex {
         mem::take(&mut self.new_garbage_count)
     }
 
-    /// At most `limit` directories that nothing refers to, and whose grace period started up to `through`.
-    pub fn list_purgeable(&self, through: u64, limit: usize) -> Vec<Inode> {
-        if through < self.loaded_at { Vec::new() } else { self.purge_queue.list_inodes_before(through + 1, limit) }
+    /// The directories that nothing refers to, and whose grace period started up to `through`.
+    pub fn list_purgeable(&self, through: u64) -> impl Iterator<Item = Inode> {
+        self.purge_queue.list_inodes_before(if through < self.loaded_at { 0 } else { through + 1 })
     }
 
     /// At most `limit` directories with several placements, all below `horizon`.
     pub fn list_prunable(&self, horizon: u64, limit: usize) -> Vec<Inode> {
-        self.prune_queue.list_inodes_before(horizon, limit)
+        self.prune_queue.list_inodes_before(horizon).take(limit).collect()
     }
 
     /// Hides `inode` from [`Self::list_prunable`] until the horizon exceeds `horizon`.

@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_crdt::Inode;
 use pandofs_runtime::codec::encode;
-use pandofs_runtime::probe;
+use pandofs_runtime::{HashSet, probe};
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{Store, StoreError, Write, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::FILE_GRACE_GENERATIONS;
+use super::leases::{ParentLeases, are_leases_restored};
 use crate::application::NodeState;
 use crate::file::complete_record;
 use crate::locks::get_file_lock;
@@ -36,22 +37,27 @@ struct ExpiryRow {
 /// Runs while this node leads `shard`.
 pub(crate) async fn purge_files(state: Rc<NodeState>, store: Rc<Store>, shard: ShardId) {
     let (runtime, table, mut batch_size) = (&store.router.runtime, state.get_table(shard), MAX_BATCH_SIZE);
+    let mut parent_leases = ParentLeases::default();
     loop {
         runtime.sleep(PASS_INTERVAL).await;
+        state.leases.borrow_mut().prune_sets(&store);
+        let mut parents = Vec::new();
         let through = state.get_stable_timestamps(shard).get_unchanged_before(FILE_GRACE_GENERATIONS);
         let mut range = ranges::get_expiry_range(through);
         while let rows = scan_batch(&table, &range, batch_size)
             && let Some(last) = rows.last()
         {
             range = range.start_after(&last.key);
-            if purge_batch(&state, &store, shard, rows).await.is_err() {
+            if purge_batch(&state, &store, shard, rows, &mut parents).await.is_err() {
                 // On a slow disk, the locks can expire while a large batch is read.
                 batch_size = batch_size.div_ceil(4);
+                parents.extend(&parent_leases.directories);
                 break;
             }
             batch_size = MAX_BATCH_SIZE.min(2 * batch_size);
             runtime.yield_now().await;
         }
+        parent_leases.replace_directories(&store, shard, parents).await;
     }
 }
 
@@ -73,40 +79,53 @@ fn scan_batch(table: &Table, range: &KeyRange, mut file_count: usize) -> Vec<Exp
     rows
 }
 
-/// A file that is locked or has a lease stays in its row, for a later pass.
-async fn purge_batch(state: &NodeState, store: &Store, shard: ShardId, rows: Vec<ExpiryRow>) -> Result<(), StoreError> {
+/// A file that is locked or has a lease stays in its row, for a later pass. Adds the last parent of each to `parents`.
+async fn purge_batch(
+    state: &NodeState,
+    store: &Store,
+    shard: ShardId,
+    rows: Vec<ExpiryRow>,
+    parents: &mut Vec<Inode>,
+) -> Result<(), StoreError> {
     let transaction = store.transactions.begin_shard_transaction(shard).await?;
-    let (mut table, now) = (transaction.get_table(), state.get_monotonic_time());
-    let (mut writes, mut files) = (WriteBatch::default(), Vec::new());
-    for ExpiryRow { key, changed_at, inodes } in rows {
-        let mut deferred = Vec::new();
-        for &inode in &inodes {
-            if !state.leases.borrow_mut().has_lease(inode, now) && transaction.try_lock(get_file_lock(inode))? {
-                files.push((inode, changed_at));
-            } else {
-                probe!("namespace.purge_deferred");
-                deferred.push(inode);
-            }
+    let (mut table, is_restored) = (transaction.get_table(), are_leases_restored(store, shard));
+    let has_lease = |inode: &Inode| state.leases.borrow().has_lease(*inode);
+    let mut files = Vec::new();
+    for row in &rows {
+        for inode in row.inodes.iter().filter(|inode| is_restored || has_lease(inode)) {
+            let is_locked = !has_lease(inode) && transaction.try_lock(get_file_lock(*inode))?;
+            files.push((*inode, row.changed_at, is_locked));
         }
+    }
+    files.sort_unstable();
+    let mut read = table.start_batch_read(files.len());
+    files.iter().for_each(|&(inode, ..)| read.add_key(RowKey::Tombstone(inode).encode()));
+    let (mut writes, mut totals, mut finished) = (WriteBatch::default(), FileTotals::default(), HashSet::default());
+    for ((inode, changed_at, is_locked), value) in files.into_iter().zip(read.finish().await) {
+        let Ok(record) = value.map(|value| complete_record(inode, &value, &mut table)).transpose();
+        // A later change has its own `Expiry` row.
+        if let Some(record) = record.filter(|record| record.changed_at == changed_at) {
+            // The handles of a predecessor continue in this file.
+            if !is_locked || record.predecessors.iter().any(has_lease) {
+                probe!("namespace.purge_deferred");
+                let parent = record.tombstones.last().map(|tombstone| tombstone.link.location.parent);
+                parents.extend(parent.filter(|&parent| parent != Inode::ROOT));
+                continue;
+            }
+            probe!("namespace.file_purged");
+            delete_file(inode, &FileSummary::new(&record), &mut totals, &mut |write| writes.push(write));
+        }
+        finished.insert((inode, changed_at));
+    }
+    if finished.is_empty() {
+        return Ok(());
+    }
+    for ExpiryRow { key, changed_at, inodes } in rows {
+        let deferred = Vec::from_iter(inodes.iter().filter(|&&inode| !finished.contains(&(inode, changed_at))));
         if deferred.is_empty() {
             writes.push(Write::Delete { key });
         } else if deferred.len() < inodes.len() {
             writes.push(Write::Put { key, value: encode(&deferred) });
-        }
-    }
-    if files.is_empty() {
-        return Ok(());
-    }
-    files.sort_unstable();
-    let mut read = table.start_batch_read(files.len());
-    files.iter().for_each(|&(inode, _)| read.add_key(RowKey::Tombstone(inode).encode()));
-    let mut totals = FileTotals::default();
-    for ((inode, changed_at), value) in files.into_iter().zip(read.finish().await) {
-        let Ok(record) = value.map(|value| complete_record(inode, &value, &mut table)).transpose();
-        // A later change has its own `Expiry` row.
-        if let Some(record) = record.filter(|record| record.changed_at == changed_at) {
-            probe!("namespace.file_purged");
-            delete_file(inode, &FileSummary::new(&record), &mut totals, &mut |write| writes.push(write));
         }
     }
     totals.write_rows(&mut |write| writes.push(write));

@@ -1,43 +1,169 @@
-//! The files that clients have recently reported as open for writing.
+//! The [leases](pandofs_protocol::HandleRenewal) that keep deleted inodes from being purged.
 //!
-//! A lease delays the purge of a file until its writer has learnt whether it was unlinked at this site or at another. It
-//! is only a hint: without it, the writer brings the file back, which loses nothing.
+//! Clients lease their open files. The leader of each data shard leases, on the topology shard, the last parents of those
+//! that are deleted. That keeps all their ancestors, from which a revival takes the path and its permissions.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use pandofs_crdt::Inode;
-use pandofs_protocol::limits::HANDLE_LEASE_TIME;
-use pandofs_runtime::HashSet;
+use pandofs_protocol::{
+    Call, Credentials, HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket, Reply, Request,
+    Response,
+};
+use pandofs_runtime::HashMap;
+use pandofs_store::{Store, StoreError};
+use pandofs_transport::{Service, ShardId};
 
-const MAX_LEASE_COUNT: usize = 1 << 18;
+use crate::service::NamespaceService;
 
-/// A lease lasts for the rest of its period of [`HANDLE_LEASE_TIME`], and for the next.
+/// Bounds the leases, and the sets, of each metadata loop of a node.
+const MAX_ENTRY_COUNT: usize = 1 << 21;
+/// The time in which all holders renew their sets at a new leader.
+const RESTORATION_TIME: Duration = HANDLE_RENEWAL_INTERVAL.saturating_mul(3);
+
+struct LeaseSet {
+    leading_since: Duration,
+    renewed_at: Duration,
+    complete_before: u64,
+    /// The number of the newest ticket of each inode.
+    numbers: HashMap<Inode, u64>,
+}
+
+/// The number of sets that contain each inode.
+#[derive(Default)]
+struct LeaseCounts {
+    by_inode: HashMap<Inode, usize>,
+    total: usize,
+}
+
+impl LeaseCounts {
+    fn remove_lease(&mut self, inode: Inode) {
+        let Entry::Occupied(mut count) = self.by_inode.entry(inode) else { unreachable!("each lease is counted") };
+        self.total -= 1;
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Leases {
-    period: u128,
-    current: HashSet<Inode>,
-    previous: HashSet<Inode>,
+    /// By shard and holder.
+    sets: HashMap<(ShardId, u64), LeaseSet>,
+    counts: LeaseCounts,
+    pruned_at: Duration,
 }
 
 impl Leases {
-    pub fn renew_lease(&mut self, inode: Inode, now: Duration) {
-        self.expire_leases(now);
-        if self.current.len() < MAX_LEASE_COUNT {
-            self.current.insert(inode);
+    pub fn has_lease(&self, inode: Inode) -> bool {
+        self.counts.by_inode.contains_key(&inode)
+    }
+
+    /// Drops the sets that have expired, or are from an earlier leadership.
+    pub fn prune_sets(&mut self, store: &Store) {
+        let now = store.router.runtime.get_monotonic_time();
+        if now < self.pruned_at + HANDLE_RENEWAL_INTERVAL {
+            return;
+        }
+        self.pruned_at = now;
+        let has_ended = |&(shard, _): &(ShardId, u64), set: &mut LeaseSet| {
+            now > set.renewed_at + HANDLE_LEASE_TIME
+                || store.shards.get_leadership_start(shard) != Some(set.leading_since)
+        };
+        for (_, set) in self.sets.extract_if(has_ended) {
+            set.numbers.into_keys().for_each(|inode| self.counts.remove_lease(inode));
         }
     }
 
-    pub fn has_lease(&mut self, inode: Inode, now: Duration) -> bool {
-        self.expire_leases(now);
-        self.current.contains(&inode) || self.previous.contains(&inode)
+    fn apply_renewal(&mut self, store: &Store, renewal: &HandleRenewal) {
+        self.prune_sets(store);
+        let (key, number) = ((renewal.shard, renewal.ticket.holder), renewal.ticket.number);
+        let has_space = self.sets.len() < MAX_ENTRY_COUNT || self.sets.contains_key(&key);
+        let Some(leading_since) = store.shards.get_leadership_start(renewal.shard).filter(|_| has_space) else {
+            return;
+        };
+        let renewed_at = store.router.runtime.get_monotonic_time();
+        let create_set = || LeaseSet { leading_since, renewed_at, complete_before: 0, numbers: HashMap::default() };
+        let set = self.sets.entry(key).or_insert_with(create_set);
+        (set.leading_since, set.renewed_at) = (leading_since, renewed_at);
+        if number < set.complete_before {
+            return;
+        }
+        for &inode in &renewal.inodes {
+            match set.numbers.entry(inode) {
+                Entry::Occupied(mut lease) => *lease.get_mut() = number.max(*lease.get()),
+                Entry::Vacant(_) if self.counts.total >= MAX_ENTRY_COUNT => {}
+                Entry::Vacant(lease) => {
+                    lease.insert(number);
+                    *self.counts.by_inode.entry(inode).or_default() += 1;
+                    self.counts.total += 1;
+                }
+            }
+        }
+        if renewal.complete_before > set.complete_before {
+            set.complete_before = renewal.complete_before;
+            let released = set.numbers.extract_if(|_, number| *number < renewal.complete_before);
+            released.for_each(|(inode, _)| self.counts.remove_lease(inode));
+        }
+    }
+}
+
+/// Whether this node has led `shard` for long enough to know its leases.
+pub(crate) fn are_leases_restored(store: &Store, shard: ShardId) -> bool {
+    let now = store.router.runtime.get_monotonic_time();
+    store.shards.get_leadership_start(shard).is_some_and(|start| now >= start + RESTORATION_TIME)
+}
+
+impl NamespaceService {
+    pub async fn renew_handles(&self, renewal: &HandleRenewal) -> Result<(), StoreError> {
+        // After a change of leader, the holder must go on to the new one.
+        self.store.reads.read(renewal.shard, |_| Ok(())).await?;
+        self.state.leases.borrow_mut().apply_renewal(&self.store, renewal);
+        Ok(())
     }
 
-    fn expire_leases(&mut self, now: Duration) {
-        let period = now.as_millis() / HANDLE_LEASE_TIME.as_millis();
-        if period > self.period {
-            let ended = std::mem::take(&mut self.current);
-            self.previous = if period == self.period + 1 { ended } else { HashSet::default() };
-            self.period = period;
+    /// Leases the file of `response`, if its home is `shard`. Any other is left to the client's next renewal.
+    pub fn lease_opened_file(&self, shard: ShardId, ticket: HandleTicket, response: &Response) {
+        if let Response::Reply(Reply::File(file)) | Response::Leased(Ok(Reply::File(file)), _) = response
+            && self.state.shards.get_home_shard(file.attributes.inode) == shard
+        {
+            let renewal = HandleRenewal { shard, ticket, complete_before: 0, inodes: vec![file.attributes.inode] };
+            self.state.leases.borrow_mut().apply_renewal(&self.store, &renewal);
         }
+    }
+}
+
+/// The set that the leader of one data shard has on the topology shard.
+#[derive(Default)]
+pub(super) struct ParentLeases {
+    /// Sorted.
+    pub directories: Vec<Inode>,
+    /// `None` if there is nothing to renew or to release.
+    next_renewal: Option<Duration>,
+}
+
+impl ParentLeases {
+    pub async fn replace_directories(&mut self, store: &Store, shard: ShardId, mut inodes: Vec<Inode>) {
+        let (router, now) = (&store.router, store.router.runtime.get_monotonic_time());
+        inodes.sort_unstable();
+        inodes.dedup();
+        if inodes == self.directories && self.next_renewal.is_none_or(|time| now < time) {
+            return;
+        }
+        self.directories.clone_from(&inodes);
+        let ticket = HandleTicket { holder: shard.0.into(), number: router.clock.generate_timestamp() };
+        let is_complete = are_leases_restored(store, shard);
+        let complete_before = if is_complete { ticket.number } else { 0 };
+        let renewal = HandleRenewal { shard: ShardId::TOPOLOGY, ticket, complete_before, inodes };
+        let request = Request::new(Credentials::ROOT, None, Call::RenewHandles(renewal));
+        let response =
+            router.call_leader(store.site, ShardId::TOPOLOGY, Service::Namespace, &request, HANDLE_RENEWAL_INTERVAL);
+        self.next_renewal = match response.await {
+            Ok(Response::Reply(_)) if is_complete && self.directories.is_empty() => None,
+            Ok(Response::Reply(_)) => Some(now + HANDLE_RENEWAL_INTERVAL),
+            _ => Some(now),
+        };
     }
 }

@@ -8,7 +8,7 @@ use pandofs_protocol::limits::{MAX_GROUP_COMMIT_COUNT, MAX_GROUP_COUNT};
 use pandofs_protocol::{Commit, Credentials, Error, GroupOutcome, Truncation};
 use pandofs_transport::Role;
 
-use super::attributes::take_file;
+use super::content::CheckedCommit;
 use super::{CallResult, Mutation};
 use crate::permissions::User;
 use crate::service::Failure;
@@ -24,7 +24,7 @@ pub(crate) fn validate_group(commits: &[(Credentials, Commit)]) -> Result<(), Er
 impl Mutation<'_, '_> {
     pub(super) fn commit_group(&mut self, commits: &[(Credentials, Commit)]) -> CallResult<GroupOutcome> {
         let role = Role::Client { is_root_trusted: self.user.is_root_trusted };
-        let (mut calls, mut refusals, mut interruption) = (Vec::new(), Vec::new(), Ok(()));
+        let (mut calls, mut refusals, mut interruption) = (Vec::<CheckedCommit>::new(), Vec::new(), Ok(()));
         self.copy_inodes.resize(commits.len(), None);
         for (index, (credentials, commit)) in commits.iter().enumerate() {
             *self.new_inode = self.copy_inodes[index];
@@ -32,8 +32,12 @@ impl Mutation<'_, '_> {
             self.copy_inodes[index] = self.new_inode.take();
             match result {
                 // A transaction does not read its own writes, so it can change a file only once.
-                Ok(ControlFlow::Continue((inode, ..))) if calls.iter().any(|(other, _, _)| *other == inode) => {
-                    refusals.push((index, Err(Error::InvalidArgument)));
+                Ok(ControlFlow::Continue(checked)) if calls.iter().any(|other| other.inode == checked.inode) => {
+                    if commits[..index].iter().any(|(_, other)| other.inode == commit.inode) {
+                        refusals.push((index, Err(Error::InvalidArgument)));
+                    } else {
+                        refusals.extend((0..=index).map(|index| (index, Err(Error::AlreadyRevived))));
+                    }
                 }
                 Ok(ControlFlow::Continue(call)) => calls.push(call),
                 Ok(ControlFlow::Break(outcome)) => refusals.push((index, Ok(outcome))),
@@ -47,20 +51,21 @@ impl Mutation<'_, '_> {
         }
         // Planning can fail, so all of it precedes the first write.
         let plans = Vec::from_iter(
-            calls.iter().map(|(_, call, ctime)| self.run_at_time(*ctime, |each| each.create_plan(call))),
+            calls.iter().map(|checked| self.run_at_time(checked.ctime, |each| each.create_plan(&checked.call))),
         );
         let plans = plans.into_iter().collect::<Result<Vec<_>, _>>()?;
         let with_entries = calls.iter().zip(&plans).filter(|(_, plan)| !plan.entries.is_empty());
-        let pins = self.plan_disjoint_pins(with_entries.map(|((inode, ..), _)| *inode))?;
+        let pins = self.plan_disjoint_pins(with_entries.map(|(checked, _)| checked.inode))?;
         if !pins.is_empty() {
             pins.iter().map(|plan| self.apply_plan(plan)).fold(Ok(()), Result::and)?;
             return Ok(GroupOutcome::Refused(Vec::new()));
         }
         plans.iter().map(|plan| self.apply_plan(plan)).fold(Ok(()), Result::and)?;
-        for ((inode, ..), (_, commit)) in calls.iter().zip(commits) {
-            self.update_truncation_mark(*inode, commit);
-        }
-        let files = plans.into_iter().zip(calls).map(|(plan, (inode, ..))| take_file(plan, inode).get_attributes());
+        let files = plans
+            .into_iter()
+            .zip(calls)
+            .zip(commits)
+            .map(|((plan, checked), (_, commit))| self.finish_commit(commit, checked, plan));
         Ok(GroupOutcome::Committed(files.collect()))
     }
 

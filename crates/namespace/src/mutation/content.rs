@@ -7,40 +7,35 @@ use pandofs_chunks::{ChunkEpochs, Manifest};
 use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, FileTime, Inode, Location, Plan, Stamp};
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
-    AccessMask, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewContent, NewFile, OpenFile, TimeUpdate,
-    is_directory_inode,
+    AccessMask, Attributes, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewContent, NewFile, OpenFile,
+    TimeUpdate, is_directory_inode,
 };
+use pandofs_store::Write;
 use pandofs_transport::ShardId;
 
 use super::attributes::{append_file_update, take_file};
-use super::entries::Slot;
 use super::{CallResult, Mutation};
+use crate::file_locks::FileLocks;
+use crate::lineage::Lineage;
 use crate::permissions::{User, resolve_time};
-use crate::revival::HandleTarget;
+use crate::revival::load_handle_target;
+
+/// A commit that can take effect.
+pub(super) struct CheckedCommit {
+    /// Differs from that of the request after a revival.
+    pub inode: Inode,
+    pub call: Call,
+    pub ctime: FileTime,
+    pub lineage_write: Option<Write>,
+}
 
 impl Mutation<'_, '_> {
     pub(super) fn create_file(&mut self, create: &Create) -> CallResult<OpenFile> {
-        if let Some(deleted) = create.revives {
-            return self.revive_file(create, deleted);
-        }
         let location = Location::new(create.parent, create.name.clone());
         let slot = self.look_up_slot(&location)?;
         if let Some(entry) = &slot.entry {
             return self.open_existing_file(entry.claim.inode, create.open_existing.ok_or(Error::AlreadyExists)?);
         }
-        let (plan, inode) = self.plan_creation(create, location, &slot, None)?;
-        self.apply_plan(&plan)?;
-        Ok(take_file(plan, inode).to_open_file(true))
-    }
-
-    /// Also returns the new inode. Its `home` shard defaults to that of its entry.
-    pub(super) fn plan_creation(
-        &mut self,
-        create: &Create,
-        location: Location,
-        slot: &Slot,
-        home: Option<ShardId>,
-    ) -> CallResult<(Plan, Inode)> {
         let (kind, device_number, content) = validate_new_file(&create.file)?;
         slot.check_writable(self.user)?;
         if matches!(kind, FileKind::BlockDevice | FileKind::CharacterDevice)
@@ -48,7 +43,7 @@ impl Mutation<'_, '_> {
         {
             return Err(Error::NotPermitted.into());
         }
-        let home = home.unwrap_or(self.lock_partition(location.parent, NameHash::compute(&location.name))?.shard);
+        let home = self.lock_partition(location.parent, NameHash::compute(&location.name))?.shard;
         if let NewFile::Regular(content) = &create.file {
             self.check_chunk_epochs(home, content, content.epochs.all)?;
         }
@@ -62,7 +57,8 @@ impl Mutation<'_, '_> {
             let (stamp, mtime) = (get_next_stamp(&plan), Some(resolve_time(content.mtime, self.now)?));
             append_file_update(&mut plan, inode, stamp, AttributeUpdate { mtime, ..AttributeUpdate::default() });
         }
-        Ok((plan, inode))
+        self.apply_plan(&plan)?;
+        Ok(take_file(plan, inode).to_open_file(true))
     }
 
     /// Refuses `content` if a collection after `chunk_epoch` has started, or the site's chunk nodes have changed since its
@@ -83,22 +79,25 @@ impl Mutation<'_, '_> {
         Ok(())
     }
 
-    fn open_existing_file(&mut self, inode: Inode, mask: AccessMask) -> CallResult<OpenFile> {
+    /// A conflict copy can disappear without a tombstone, so one that is opened for writing becomes an independent file.
+    pub(super) fn open_existing_file(&mut self, inode: Inode, mask: AccessMask) -> CallResult<OpenFile> {
         if is_directory_inode(inode) {
             return Err(Error::IsDirectory.into());
         }
         let file = self.lock_file(inode)?;
         self.user.check_open(file.get_ownership(), file.record.kind, mask)?;
+        if file.is_copy && mask.0 & AccessMask::WRITE.0 != 0 {
+            self.execute_call(&Call::PinFile { inode })?;
+        }
         Ok(file.to_open_file(false))
     }
 
     pub(super) fn commit_content(&mut self, commit: &Commit) -> CallResult<CommitOutcome> {
         match self.check_commit(commit, self.user)? {
             ControlFlow::Break(outcome) => Ok(outcome),
-            ControlFlow::Continue((inode, call, ctime)) => {
-                let plan = self.run_at_time(ctime, |mutation| mutation.execute_call(&call))?;
-                self.update_truncation_mark(inode, commit);
-                Ok(CommitOutcome::Committed(take_file(plan, inode).get_attributes()))
+            ControlFlow::Continue(checked) => {
+                let plan = self.run_at_time(checked.ctime, |mutation| mutation.execute_call(&checked.call))?;
+                Ok(CommitOutcome::Committed(self.finish_commit(commit, checked, plan)))
             }
         }
     }
@@ -111,13 +110,21 @@ impl Mutation<'_, '_> {
         output
     }
 
+    /// Call after `plan` is applied. Returns the attributes of the new version.
+    pub(super) fn finish_commit(&mut self, commit: &Commit, checked: CheckedCommit, plan: Plan) -> Attributes {
+        if let Some(write) = checked.lineage_write {
+            self.transaction.write(self.state.shards.get_home_shard(checked.inode), write);
+        }
+        self.update_truncation_mark(checked.inode, commit);
+        take_file(plan, checked.inode).get_attributes()
+    }
+
     /// Writes only the mark of a truncation.
-    /// Continues with the inode that `commit` changes, the call that does so, and its ctime.
     pub(super) fn check_commit(
         &mut self,
         commit: &Commit,
         user: &User,
-    ) -> CallResult<ControlFlow<CommitOutcome, (Inode, Call, FileTime)>> {
+    ) -> CallResult<ControlFlow<CommitOutcome, CheckedCommit>> {
         if is_directory_inode(commit.inode) {
             return Err(Error::IsDirectory.into());
         }
@@ -125,18 +132,22 @@ impl Mutation<'_, '_> {
             (validate_manifest(&commit.content.manifest)?, resolve_time(commit.content.mtime, self.now)?);
         let atime = commit.atime.map(|update| resolve_time(update, self.now)).transpose()?;
         if let Some(registration) = commit.lock_holder {
-            self.load_file_locks(registration.inode)?.check_holder(registration.holder)?;
+            let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(registration.inode));
+            FileLocks::load_for_holder(registration.inode, registration.holder, source)?.ok_or(Error::LocksLost)?;
         }
         let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(commit.inode));
-        let mut target = HandleTarget::load_for_commit(commit, source)?.ok_or(Error::StaleInode)?;
-        target.file.load_base(commit.base, source)?;
-        let (file, inode, site) = (&target.file, target.file.inode, self.service.store.site);
+        let site = self.service.store.site;
+        let target = load_handle_target(commit.inode, commit.opened_at, source);
+        let inode = if let Ok(Some(file)) = &target { file.inode } else { commit.inode };
+        let lineage = Lineage::load(inode, site, source);
+        let (target, lineage) = (target?, lineage?);
+        let mut file = target.ok_or(Error::StaleInode)?;
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());
         }
         user.check_handle_access(file.get_ownership(), AccessMask::WRITE)?;
-        let deletion = file.record.is_deleted().then(|| file.get_location(site));
-        let successor = target.find_successor(commit.base, site, commit.rebase_on_remote);
+        let deletion = file.record.is_deleted().then(|| file.load_location(site, source)).transpose()?;
+        let successor = file.find_successor(commit.base, &lineage, commit.rebase_on_remote, source)?;
         if !deletion.as_ref().is_some_and(|location| location.is_local_unlink)
             && self.check_truncation(inode, commit, successor.is_some())?
         {
@@ -148,8 +159,7 @@ impl Mutation<'_, '_> {
             (Some(location), successor) if location.is_local_unlink || successor.is_none() => {
                 return Ok(ControlFlow::Break(CommitOutcome::Deleted(location)));
             }
-            (_, Some(version)) => {
-                let (attributes, content) = (file.get_version_attributes(version), file.get_content(version));
+            (_, Some((attributes, content))) => {
                 return Ok(ControlFlow::Break(CommitOutcome::Stale { attributes, content }));
             }
             (_, None) => {}
@@ -169,11 +179,9 @@ impl Mutation<'_, '_> {
         let lowers_mtime = !commit.is_mtime_explicit && mtime < file.get_version().mtime.value;
         let ctime = if is_overtaken { self.now.max(stored_ctime.add_nanoseconds(1)) } else { edit_time };
         let mtime = if is_overtaken && lowers_mtime { self.now } else { mtime };
-        Ok(ControlFlow::Continue((
-            inode,
-            Call::WriteFile { inode, base, content, mtime, copy_inode, attributes },
-            ctime,
-        )))
+        let call = Call::WriteFile { inode, base, content, mtime, copy_inode, attributes };
+        let lineage_write = lineage.record_commit(&file, commit.base, self.transaction.get_timestamp());
+        Ok(ControlFlow::Continue(CheckedCommit { inode, call, ctime, lineage_write }))
     }
 }
 

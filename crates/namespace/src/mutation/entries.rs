@@ -46,6 +46,11 @@ impl Mutation<'_, '_> {
     pub(super) fn make_directory(&mut self, location: Location, mode: u16) -> CallResult<Attributes> {
         let slot = self.look_up_slot(&location)?;
         slot.check_insertable(self.user)?;
+        self.insert_directory(location, self.user.create_ownership(slot.directory, FileKind::Directory, mode))
+    }
+
+    /// Checks no permission.
+    pub(super) fn insert_directory(&mut self, location: Location, ownership: Ownership) -> CallResult<Attributes> {
         let parent = self.choose_parent(&location, None)?;
         let inode = self.allocate_inode(self.state.shards.choose_directory_shard(parent, &location.name), true)?;
         let header_lock = self.lock_home_header(inode, LockMode::Exclusive).map(drop);
@@ -54,7 +59,6 @@ impl Mutation<'_, '_> {
         self.fetch_excerpt(ExcerptRequest { directory: inode, source_parent: None, target_parent: Some(parent) })?;
         own_locks?;
         self.check_depth(parent)?;
-        let ownership = self.user.create_ownership(slot.directory, FileKind::Directory, mode);
         let plan = self.execute_call(&Call::MakeDirectory { location, inode, ownership })?;
         let mut header = Header { state: DirectoryState::Live, ..Header::default() };
         list_own_deltas(&plan, inode).for_each(|delta| header.apply_delta(&delta));

@@ -1,10 +1,11 @@
 //! Changes of `flock` and `fcntl` locks. They publish nothing.
 
-use pandofs_protocol::{AccessMask, Error, FileLock, Inode, LockOutcome, SetLocks};
-use pandofs_store::{Interrupt, LockMode};
+use pandofs_protocol::{AccessMask, Error, FileLock, LockOutcome, SetLocks};
 
 use super::{CallResult, Mutation};
+use crate::file::File;
 use crate::file_locks::FileLocks;
+use crate::revival::load_handle_target;
 
 impl Mutation<'_, '_> {
     pub(super) fn set_locks(&mut self, request: &SetLocks) -> CallResult<LockOutcome> {
@@ -12,17 +13,17 @@ impl Mutation<'_, '_> {
         if self.shard != self.state.shards.get_home_shard(request.inode) {
             return Err(Error::WrongShard.into());
         }
-        let target = self.lock_handle_target(request.inode)?;
-        let mut inode = request.inode;
-        if request.is_new_holder {
-            let target = target.as_ref().ok_or(Error::StaleInode)?;
-            self.user.check_handle_access(target.file.get_ownership(), AccessMask::NONE)?;
-            inode = target.get_lock_inode();
-        }
-        let locks = self.load_file_locks(inode)?;
-        if !request.is_new_holder {
-            locks.check_holder(request.holder)?;
-        }
+        let source = &mut (&mut *self.transaction, self.shard);
+        let (file, locks) = if request.is_new_holder {
+            let file = load_handle_target(request.inode, request.opened_at, source)?.ok_or(Error::StaleInode)?;
+            self.user.check_handle_access(file.get_ownership(), AccessMask::NONE)?;
+            let locks = FileLocks::load(file.inode, source)?;
+            (Some(file), locks)
+        } else {
+            let locks = FileLocks::load_for_holder(request.inode, request.holder, source)?.ok_or(Error::LocksLost)?;
+            (File::load(locks.inode, source)?, locks)
+        };
+        let inode = locks.inode;
         // A delegation is only an optimization, and evicts nobody.
         let (has_expired, may_evict) =
             (self.service.create_expiry_check(self.shard), request.locks != FileLock::DELEGATION);
@@ -31,11 +32,6 @@ impl Mutation<'_, '_> {
             return Ok(LockOutcome::Conflict(conflict));
         }
         self.transaction.write(self.shard, locks.replace_locks(request, is_expired)?);
-        Ok(LockOutcome::Granted { inode, version: target.map(|target| target.file.get_version().timestamp) })
-    }
-
-    pub(super) fn load_file_locks(&mut self, inode: Inode) -> Result<FileLocks, Interrupt> {
-        let shard = self.state.shards.get_home_shard(inode);
-        FileLocks::load(inode, |lock, key| self.transaction.get(shard, lock, LockMode::Exclusive, key))
+        Ok(LockOutcome::Granted { inode, version: file.map(|file| file.get_version().timestamp) })
     }
 }

@@ -21,8 +21,8 @@ use bytes::Bytes;
 use pandofs_crdt::{CallContext, Entry, FileRecord, FileTime, Inode, Location, Plan, PlanError, plan_call};
 use pandofs_protocol::cache::{CacheRequest, get_access_key, get_inode_key};
 use pandofs_protocol::{
-    Call, Create, Credentials, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
-    get_inode_origin,
+    AccessMask, Call, Create, Credentials, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode,
+    compose_inode, get_inode_origin, is_directory_inode,
 };
 use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
 use pandofs_transport::{Role, ShardId};
@@ -168,6 +168,8 @@ impl Mutation<'_, '_> {
             Call::Link { inode, parent, name } => self.link_file(*inode, locate(parent, name)).map(Reply::Attributes),
             Call::Rename(rename) => self.rename_entry(rename).map(Reply::Removed),
             Call::Commit(commit) => self.commit_content(commit).map(Reply::Commit),
+            Call::Revive(revive) => Ok(self.revive_file(revive)?.map_or(Reply::Done, Reply::Commit)),
+            Call::PinCopy { inode } => self.open_existing_file(*inode, AccessMask::WRITE).map(|_| Reply::Done),
             Call::CommitGroup(commits) => self.commit_group(commits).map(Reply::CommitGroup),
             Call::SetLocks(request) => self.set_locks(request).map(Reply::Locks),
             Call::SetAttributes { inode, changes } => {
@@ -224,7 +226,10 @@ impl Mutation<'_, '_> {
 
     /// A call allocates at most one inode.
     fn allocate_inode(&mut self, home: ShardId, is_directory: bool) -> CallResult<Inode> {
-        if let Some(inode) = *self.new_inode {
+        let is_match = |&inode: &Inode| {
+            (self.state.shards.get_home_shard(inode), is_directory_inode(inode)) == (home, is_directory)
+        };
+        if let Some(inode) = self.new_inode.filter(is_match) {
             return Ok(inode);
         }
         let inode = self.generate_inode(home, is_directory)?;

@@ -17,7 +17,6 @@ use super::{CallResult, Mutation};
 use crate::file::{File, load_copy_owner, load_partial_record};
 use crate::locks::{get_directory_lock, get_group_lock, get_header_lock, get_token_lock};
 use crate::overflow::Selection;
-use crate::revival::HandleTarget;
 use crate::rows::{Header, RowKey, decode_entry, decode_name_group, decode_stored, ranges};
 use crate::service::Failure;
 
@@ -147,10 +146,6 @@ impl Mutation<'_, '_> {
         let shard = self.state.shards.get_home_shard(inode);
         let file = File::load(inode, &mut (&mut *self.transaction, shard))?;
         Ok(file.ok_or(Error::StaleInode)?)
-    }
-
-    pub(super) fn lock_handle_target(&mut self, inode: Inode) -> Result<Option<HandleTarget>, Interrupt> {
-        HandleTarget::load(inode, &mut (&mut *self.transaction, self.state.shards.get_home_shard(inode)))
     }
 
     fn read_entry_on(

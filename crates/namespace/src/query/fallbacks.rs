@@ -35,8 +35,8 @@ impl NamespaceService {
             let copies = file.iter().flat_map(|file| file.record.list_copies()).map(|(inode, _)| inode);
             for inode in [source].into_iter().chain(subject.related_id.map(Inode)).chain(copies) {
                 if let Ok(Some(file)) = File::load(inode, &mut &table)
-                    && let location = file.get_location(self.store.site)
-                    && !location.is_deleted
+                    && let location = file.get_last_location()
+                    && !file.record.is_deleted()
                 {
                     let other_links = self.list_other_links(shard, user, &file).await?;
                     files.push(PendingFile { inode, source, parent: location.parent, other_links });

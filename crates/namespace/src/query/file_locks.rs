@@ -1,12 +1,12 @@
 //! Reads of `flock` and `fcntl` locks.
 
-use pandofs_protocol::{FileLock, Inode, LockHolder, Reply};
-use pandofs_store::StoreError;
+use pandofs_protocol::{Error, FileLock, Inode, LockHolder, Reply};
+use pandofs_store::ReadView;
 use pandofs_transport::ShardId;
 
 use super::QueryResult;
 use crate::file_locks::FileLocks;
-use crate::revival::HandleTarget;
+use crate::revival::load_handle_target;
 use crate::service::NamespaceService;
 
 impl NamespaceService {
@@ -16,11 +16,13 @@ impl NamespaceService {
         inode: Inode,
         holder: Option<LockHolder>,
         lock: FileLock,
+        opened_at: u64,
     ) -> QueryResult<Reply> {
-        let target = self.store.reads.read(shard, |view| HandleTarget::load(inode, view)).await?;
-        let lock_inode = target.filter(|_| holder.is_none()).map_or(inode, |target| target.get_lock_inode());
+        let load_locks = |view: &mut ReadView| {
+            FileLocks::load(load_handle_target(inode, opened_at, view)?.map_or(inode, |file| file.inode), view)
+        };
         let find_conflict = async || {
-            let locks = self.read_file_locks(shard, lock_inode).await;
+            let locks = self.store.reads.read(shard, load_locks).await;
             locks.map(|locks| locks.find_conflict(holder, &[lock], self.create_expiry_check(shard)))
         };
         let mut conflict = find_conflict().await?;
@@ -32,12 +34,9 @@ impl NamespaceService {
     }
 
     pub(super) async fn renew_locks(&self, shard: ShardId, inode: Inode, holder: LockHolder) -> QueryResult<Reply> {
-        self.read_file_locks(shard, inode).await?.check_holder(holder)?;
+        let locks = self.store.reads.read(shard, |view| FileLocks::load_for_holder(inode, holder, view)).await?;
+        locks.ok_or(Error::LocksLost)?;
         self.renew_lease(holder);
         Ok(Reply::Done)
-    }
-
-    async fn read_file_locks(&self, shard: ShardId, inode: Inode) -> Result<FileLocks, StoreError> {
-        self.store.reads.read(shard, |view| FileLocks::load(inode, |lock, key| view.get(lock, key))).await
     }
 }

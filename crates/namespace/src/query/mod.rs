@@ -48,7 +48,13 @@ impl NamespaceService {
             Call::ListPendingFiles { origin, cursor, .. } => {
                 Ok(Reply::PendingFiles(Box::pin(self.list_pending_files(shard, user, *origin, *cursor)).await?))
             }
-            Call::TestLock { inode, holder, lock } => Box::pin(self.test_lock(shard, *inode, *holder, *lock)).await,
+            Call::TestLock { inode, holder, lock, opened_at } => {
+                Box::pin(self.test_lock(shard, *inode, *holder, *lock, *opened_at)).await
+            }
+            Call::RenewHandles(renewal) => {
+                Box::pin(self.renew_handles(renewal)).await?;
+                Ok(Reply::Done)
+            }
             Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,
             Call::ClaimMapping(claim) => Box::pin(self.serve_claim(shard, user, *claim)).await.map(Reply::Claim),
             Call::WatchClaims(watch) => Box::pin(self.watch_claims(*watch)).await.map(Reply::ClaimRequests),
@@ -62,16 +68,7 @@ impl NamespaceService {
                 let response = self.store.reads.read(shard, |view| {
                     create_response(PointReader { view, state, shard }.serve_call(self.store.site, user, call))
                 });
-                let response = response.await?;
-                if let Response::Reply(Reply::Location(location)) = &response
-                    && !location.is_deleted
-                {
-                    self.state
-                        .leases
-                        .borrow_mut()
-                        .renew_lease(location.inode, self.store.router.runtime.get_monotonic_time());
-                }
-                return Ok(response);
+                return response.await;
             }
         };
         create_response(result)

@@ -12,9 +12,10 @@ use pandofs_transport::{ShardId, SiteId};
 
 use crate::application::NodeState;
 use crate::file::File;
+use crate::lineage::Lineage;
 use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
 use crate::permissions::User;
-use crate::revival::HandleTarget;
+use crate::revival::{OPENED_NOW, load_handle_target};
 use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
 use crate::service::Failure;
 use crate::union::StoredEntries;
@@ -43,16 +44,18 @@ impl PointReader<'_, '_> {
                 Reply::Done
             }
             Call::Open { inode, mask, is_open } => {
-                Reply::File(self.open_file(user, *inode, *mask, *is_open)?.file.to_open_file(false))
+                Reply::File(self.open_file(user, *inode, *mask, is_open.then_some(OPENED_NOW))?.to_open_file(false))
+            }
+            Call::RefreshFile { inode, mask, opened_at } => {
+                Reply::File(self.open_file(user, *inode, *mask, Some(*opened_at))?.to_open_file(false))
             }
             Call::CheckVersion { inode, base } => {
-                let mut target = self.open_file(user, *inode, AccessMask::NONE, true)?;
-                target.file.load_base(*base, self.view)?;
-                let file = &target.file;
-                target.find_successor(*base, site, false).map_or(Reply::Done, |version| {
-                    let (attributes, content) = (file.get_version_attributes(version), file.get_content(version));
-                    Reply::File(OpenFile { attributes, content, is_created: false })
-                })
+                let mut file = self.open_file(user, *inode, AccessMask::NONE, Some(OPENED_NOW))?;
+                let lineage = Lineage::load(file.inode, site, self.view)?;
+                match file.find_successor(*base, &lineage, false, self.view)? {
+                    Some((attributes, content)) => Reply::File(OpenFile { attributes, content, is_created: false }),
+                    None => Reply::Done,
+                }
             }
             Call::GetXattr { inode, name } => {
                 let (kind, attributes) = self.read_stored_attributes(*inode)?;
@@ -61,7 +64,9 @@ impl PointReader<'_, '_> {
             Call::ListXattrs { inode } => {
                 Reply::XattrNames(list_xattr_names(user, &self.read_stored_attributes(*inode)?.1))
             }
-            Call::LocateFile { inode } => Reply::Location(self.read_handle_target(*inode)?.file.get_location(site)),
+            Call::LocateFile { inode, opened_at } => {
+                Reply::Location(self.read_handle_target(*inode, *opened_at)?.load_location(site, self.view)?)
+            }
             Call::LeaseNames { .. } | Call::LeasePartition { .. } => Reply::Done,
             Call::GetStatistics { .. } => Reply::Statistics(self.read_statistics()?),
             _ => unreachable!("{call:?} is not a point read"),
@@ -110,24 +115,24 @@ impl PointReader<'_, '_> {
         Ok(Entry { inode, kind: claim.kind, attributes: self.read_attributes(inode)? })
     }
 
-    fn open_file(&mut self, user: &User, inode: Inode, mask: AccessMask, is_open: bool) -> ReadResult<HandleTarget> {
+    /// `opened_at` is set if the caller has a handle.
+    fn open_file(&mut self, user: &User, inode: Inode, mask: AccessMask, opened_at: Option<u64>) -> ReadResult<File> {
         if is_directory_inode(inode) {
             return Err(Error::IsDirectory.into());
         }
-        let target = self.read_handle_target(inode)?;
-        let file = &target.file;
-        if is_open {
+        let file = self.read_handle_target(inode, opened_at.unwrap_or(OPENED_NOW))?;
+        if opened_at.is_some() {
             user.check_handle_access(file.get_ownership(), mask)?;
         } else if file.inode != inode || file.get_link_count() == 0 {
             return Err(Error::StaleInode.into());
         } else {
             user.check_open(file.get_ownership(), file.record.kind, mask)?;
         }
-        Ok(target)
+        Ok(file)
     }
 
-    fn read_handle_target(&mut self, inode: Inode) -> ReadResult<HandleTarget> {
-        Ok(HandleTarget::load(inode, self.view)?.ok_or(Error::StaleInode)?)
+    fn read_handle_target(&mut self, inode: Inode, opened_at: u64) -> ReadResult<File> {
+        Ok(load_handle_target(inode, opened_at, self.view)?.ok_or(Error::StaleInode)?)
     }
 
     fn read_statistics(&mut self) -> Result<Statistics, Interrupt> {

@@ -5,7 +5,8 @@
 use pandofs_crdt::Link;
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    AccessMask, Call, CommitOutcome, Error, FileKind, Inode, InodeToken, Reply, Request, Response, is_directory_inode,
+    AccessMask, Call, CommitOutcome, Error, FileKind, Inode, InodeToken, LockOutcome, Reply, Request, Response,
+    is_directory_inode,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_store::{StoreError, Write, WriteBatch};
@@ -47,6 +48,7 @@ pub(crate) fn attach_tokens(secret: &TokenSecret, call: &Call, response: Respons
     let replied = reply.and_then(|reply| match (call, reply) {
         (Call::RequestToken { inode }, _) => Some(*inode),
         (_, Reply::Entry(entry)) => Some(entry.inode),
+        (_, Reply::Locks(LockOutcome::Granted { inode, .. })) => Some(*inode),
         (_, Reply::File(file)) => Some(file.attributes.inode),
         (_, Reply::Location(location) | Reply::Commit(CommitOutcome::Deleted(location))) => Some(location.inode),
         (
@@ -125,6 +127,6 @@ impl NamespaceService {
             links.extend(rows.iter().take(link_count).filter_map(|(_, value)| decode_stored::<Vec<Link>>(value).pop()));
         }
         let others = links.into_iter().take(link_count).skip(1).map(|link| link.location.parent);
-        Ok([file.get_location(self.store.site).parent].into_iter().chain(others).collect())
+        Ok([file.get_last_location().parent].into_iter().chain(others).collect())
     }
 }

@@ -24,6 +24,8 @@ const MOVE_COUNT: u8 = 15;
 /// The engine compacts tags with different first four bits separately, so deleted entries soon cease to slow down listings.
 const PARTITION: u8 = 16;
 const REVIVAL: u8 = 17;
+const REMOTE_UNLINK: u8 = 18;
+const LINEAGE: u8 = 19;
 const ACCESS_RACE: u8 = 24;
 const LINK: u8 = 25;
 const LINK_INDEX: u8 = 26;
@@ -69,7 +71,9 @@ pub enum RowKey {
     LoggedMoveCount,
     TokenSecret,
     Inactive(Inode),
-    Revival(Inode),
+    Revival { inode: Inode, successor: Option<Inode> },
+    RemoteUnlink(Inode),
+    Lineage(Inode),
     AccessRace(Inode),
     Link { inode: Inode, link_id: LinkId },
     LinkIndex { inode: Inode, timestamp: Timestamp },
@@ -119,7 +123,10 @@ impl RowKey {
             Self::TokenSecret => join_fields([&[TOKEN_SECRET]]),
             Self::LoggedMoveCount => join_fields([&[MOVE_COUNT]]),
             Self::Inactive(inode) => encode_prefix(&[INACTIVE], *inode, &[]),
-            Self::Revival(inode) => encode_prefix(&[REVIVAL], *inode, &[]),
+            Self::Revival { inode, successor: None } => encode_prefix(&[REVIVAL], *inode, &[]),
+            Self::Revival { inode, successor: Some(new) } => encode_prefix(&[REVIVAL], *inode, &new.0.to_be_bytes()),
+            Self::RemoteUnlink(inode) => encode_prefix(&[REMOTE_UNLINK], *inode, &[]),
+            Self::Lineage(inode) => encode_prefix(&[LINEAGE], *inode, &[]),
             Self::AccessRace(inode) => encode_prefix(&[ACCESS_RACE], *inode, &[]),
             Self::Link { inode, link_id } => encode_prefix(&[LINK], *inode, &encode_link_id(*link_id)),
             Self::LinkIndex { inode, timestamp } => encode_prefix(&[LINK_INDEX], *inode, &encode_timestamp(*timestamp)),
@@ -174,7 +181,10 @@ impl RowKey {
             (UNION_SCAN, []) => Some(Self::UnionScan(inode)),
             (SPLIT, []) => Some(Self::Split(inode)),
             (INACTIVE, []) => Some(Self::Inactive(inode)),
-            (REVIVAL, []) => Some(Self::Revival(inode)),
+            (REVIVAL, []) => Some(Self::Revival { inode, successor: None }),
+            (REVIVAL, rest) => Some(Self::Revival { inode, successor: Some(decode_inode(rest)?) }),
+            (REMOTE_UNLINK, []) => Some(Self::RemoteUnlink(inode)),
+            (LINEAGE, []) => Some(Self::Lineage(inode)),
             (ACCESS_RACE, []) => Some(Self::AccessRace(inode)),
             (LINK, []) => Some(Self::Link { inode, link_id: LinkId::Initial }),
             (LINK, rest) => {
@@ -395,7 +405,10 @@ mod tests {
             RowKey::Counts,
             RowKey::SplitRequest(inode),
             RowKey::Inactive(inode),
-            RowKey::Revival(inode),
+            RowKey::Revival { inode, successor: None },
+            RowKey::Revival { inode, successor: Some(Inode(9)) },
+            RowKey::RemoteUnlink(inode),
+            RowKey::Lineage(inode),
             RowKey::AccessRace(inode),
             RowKey::Link { inode, link_id: LinkId::Derived { timestamp, inode: Inode(9) } },
             RowKey::LinkIndex { inode, timestamp },

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use pandofs_namespace::rows::RowKey;
 use pandofs_progress::get_site_position;
-use pandofs_protocol::{Call, ConflictKind, Error, Inode, NewFile, Response, XattrMode};
+use pandofs_protocol::{
+    Call, ConflictKind, Error, HandleRenewal, HandleTicket, Inode, NewFile, Response, ShardMap, XattrMode,
+};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_storage::KeyRange;
@@ -196,13 +198,19 @@ fn attribute_changes_of_a_file_that_another_site_has_purged_leave_nothing_behind
         let session = Session::open(&cluster, 0);
         let inode = session.create_file(Inode::ROOT, "f", "text").await.unwrap();
         // The lease keeps the record at this site only.
-        session.call(Call::LocateFile { inode }).await.unwrap();
+        let shard = ShardMap::new(&cluster.administrator.layout).get_home_shard(inode);
+        let renew_handles = |number, inodes| {
+            let ticket = HandleTicket { holder: 1, number };
+            session.call(Call::RenewHandles(HandleRenewal { shard, ticket, complete_before: number, inodes }))
+        };
+        renew_handles(1, vec![inode]).await.unwrap();
         session.remove(Inode::ROOT, "f", false).await.unwrap();
         simulation.sleep(Duration::from_secs(6)).await;
         assert_eq!(Session::open(&cluster, 1).get_attributes(inode).await, Err(Error::StaleInode));
         session.set_mode(inode, 0o600).await.unwrap();
         merge_sites(&cluster).await;
         assert_eq!(list_variable_keys(&cluster, SiteId(1)).await, []);
+        renew_handles(2, Vec::new()).await.unwrap();
         assert_collected(&cluster).await;
     });
 }

@@ -1,0 +1,151 @@
+//! Holds the [leases](HandleRenewal) that keep the records of this client's open files from being purged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pandofs_protocol::{Call, HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket, ShardMap};
+use pandofs_transport::ShardId;
+
+use crate::{Client, Inode};
+
+/// A file that is opened for reading is leased one to two intervals later, well before a deleted file is purged. So most
+/// such handles cost nothing.
+const TICK_INTERVAL: Duration = Duration::from_millis(150);
+const FIRST_CHECK_TICK: u64 = 2;
+/// The ticks between two checks of the location of a file that is open for writing.
+const LOCATION_TICK_COUNT: u64 = 26;
+
+#[derive(Default)]
+pub(crate) struct HandleLeases {
+    last_ticket: Option<HandleTicket>,
+    /// The ticket numbers of the opens that have no state yet.
+    running_opens: BTreeSet<u64>,
+    /// The shards on which this client can have leases.
+    shards: BTreeMap<ShardId, ShardLeases>,
+    has_task: bool,
+}
+
+#[derive(Default)]
+struct ShardLeases {
+    /// Those of the last renewal.
+    inodes: BTreeSet<Inode>,
+    /// The number of the last ticket.
+    last_number: u64,
+    needed_at: Duration,
+    next_renewal: Duration,
+    is_renewing: bool,
+}
+
+/// An open for writing, until its file has a state.
+pub(crate) struct RunningOpen {
+    /// Its calls lease the file of their reply.
+    pub client: Client,
+    number: u64,
+}
+
+impl Drop for RunningOpen {
+    fn drop(&mut self) {
+        self.client.shared.handle_leases.borrow_mut().running_opens.remove(&self.number);
+    }
+}
+
+impl Client {
+    /// Call before an open for writing is sent to `shard`.
+    pub(crate) fn start_open(&self, shard: ShardId) -> RunningOpen {
+        let ticket = self.create_handle_ticket(shard, true);
+        self.shared.handle_leases.borrow_mut().running_opens.insert(ticket.number);
+        self.start_lease_renewals();
+        RunningOpen { client: Self { handle_ticket: Some(ticket), ..self.clone() }, number: ticket.number }
+    }
+
+    pub(crate) fn start_lease_renewals(&self) {
+        if !std::mem::replace(&mut self.shared.handle_leases.borrow_mut().has_task, true) {
+            self.get_runtime().spawn(self.with_credentials(self.credentials.clone()).renew_handle_leases());
+        }
+    }
+
+    /// Call before the program exits. Otherwise the site keeps the files that this client has recently had open for another
+    /// two minutes if they are deleted.
+    pub async fn release_handle_leases(&self) {
+        let shards = Vec::from_iter(self.shared.handle_leases.borrow().shards.keys().copied());
+        let releases = shards.into_iter().map(|shard| self.start_renewal(shard, BTreeSet::new()));
+        let _ = self.get_runtime().run_with_timeout(HANDLE_RENEWAL_INTERVAL, join_all(releases)).await;
+    }
+
+    pub(crate) fn get_home_shard(&self, inode: Inode) -> ShardId {
+        ShardMap::new(&self.get_router().layout).get_home_shard(inode)
+    }
+
+    fn create_handle_ticket(&self, shard: ShardId, needs_leases: bool) -> HandleTicket {
+        let (runtime, leases) = (self.get_runtime(), &mut *self.shared.handle_leases.borrow_mut());
+        let ticket =
+            leases.last_ticket.get_or_insert_with(|| HandleTicket { holder: runtime.generate_random(), number: 0 });
+        ticket.number += 1;
+        let now = runtime.get_monotonic_time();
+        let create_entry = || ShardLeases { next_renewal: now + HANDLE_RENEWAL_INTERVAL, ..ShardLeases::default() };
+        let entry = leases.shards.entry(shard).or_insert_with(create_entry);
+        entry.last_number = ticket.number;
+        entry.needed_at = if needs_leases { now } else { entry.needed_at };
+        *ticket
+    }
+
+    async fn renew_handle_leases(self) {
+        loop {
+            self.get_runtime().sleep(TICK_INTERVAL).await;
+            let states = self.shared.files.list_all_states();
+            if states.is_empty() && self.shared.handle_leases.borrow().shards.is_empty() {
+                self.shared.handle_leases.borrow_mut().has_task = false;
+                return;
+            }
+            let (now, leases) = (self.get_runtime().get_monotonic_time(), self.shared.handle_leases.borrow());
+            let due = leases.shards.iter().filter(|(_, entry)| now >= entry.next_renewal);
+            let mut due_shards = BTreeSet::from_iter(due.map(|(shard, _)| *shard));
+            let mut open_inodes = BTreeMap::<_, BTreeSet<_>>::new();
+            for state in states {
+                let (inode, tick_count) = (state.get_inode(), state.tick_count.get() + 1);
+                let shard = self.get_home_shard(inode);
+                state.tick_count.set(tick_count);
+                open_inodes.entry(shard).or_default().insert(inode);
+                if tick_count >= FIRST_CHECK_TICK
+                    && leases.shards.get(&shard).is_none_or(|entry| !entry.inodes.contains(&inode))
+                {
+                    due_shards.insert(shard);
+                }
+                if tick_count % LOCATION_TICK_COUNT == FIRST_CHECK_TICK && state.writer_count.get() > 0 {
+                    self.start_location_check(&state);
+                }
+            }
+            due_shards.retain(|shard| leases.shards.get(shard).is_none_or(|entry| !entry.is_renewing));
+            drop(leases);
+            for shard in due_shards {
+                self.get_runtime().spawn(self.start_renewal(shard, open_inodes.remove(&shard).unwrap_or_default()));
+            }
+        }
+    }
+
+    /// `inodes` are all files of `shard` that are open now.
+    fn start_renewal(&self, shard: ShardId, inodes: BTreeSet<Inode>) -> impl Future<Output = ()> + use<> {
+        let ticket = self.create_handle_ticket(shard, !inodes.is_empty());
+        let leases = &mut *self.shared.handle_leases.borrow_mut();
+        let complete_before = leases.running_opens.first().copied().unwrap_or(ticket.number);
+        let renewal = HandleRenewal { shard, ticket, complete_before, inodes: inodes.iter().copied().collect() };
+        let entry = leases.shards.entry(shard).or_default();
+        entry.next_renewal = self.get_runtime().get_monotonic_time() + HANDLE_RENEWAL_INTERVAL;
+        (entry.inodes, entry.is_renewing) = (inodes, true);
+        self.clone().send_renewal(renewal)
+    }
+
+    async fn send_renewal(self, renewal: HandleRenewal) {
+        let (shard, number) = (renewal.shard, renewal.ticket.number);
+        let is_release = renewal.inodes.is_empty() && renewal.complete_before == number;
+        let result = self.send_call(Call::RenewHandles(renewal)).await;
+        let shards = &mut self.shared.handle_leases.borrow_mut().shards;
+        let Some(entry) = shards.get_mut(&shard) else { return };
+        entry.is_renewing = false;
+        let has_expired = self.get_runtime().get_monotonic_time() > entry.needed_at + HANDLE_LEASE_TIME;
+        if is_release && entry.last_number == number && (result.is_ok() || has_expired) {
+            shards.remove(&shard);
+        }
+    }
+}

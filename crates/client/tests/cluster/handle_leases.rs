@@ -1,0 +1,104 @@
+//! The record of a deleted file lasts as long as its handles.
+
+use std::time::Duration;
+
+use pandofs_client::{AttributeChanges, Client, Inode, OpenOptions, XattrMode};
+use pandofs_protocol::HANDLE_LEASE_TIME;
+use pandofs_transport::NodeId;
+
+use crate::fixture::{AUSTIN, MUNICH, generate_content, open_path, read_whole_file, rename_path, run_test};
+use crate::revival::{LOCK, append_and_sync};
+
+async fn get_tombstone_count(client: &Client) -> u64 {
+    client.get_statistics().await.unwrap().tombstone_count
+}
+
+#[test]
+fn a_reader_keeps_its_record_through_leader_changes_and_releases_it_at_its_close() {
+    run_test(1, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        let directory = other.create_directory(Inode::ROOT, b"d", 0o755).await.unwrap().inode;
+        let inode = other.create_file(directory, b"log", 0o644, b"first").await.unwrap().inode;
+        other.set_xattr(inode, b"user.tag", "value".into(), XattrMode::Create).await.unwrap();
+        let reader = client.open_file(inode, OpenOptions::READ).await.unwrap();
+        other.write_file(b"d/log", b"last").await.unwrap();
+        other.remove_file(directory, b"log").await.unwrap();
+        other.remove_directory(Inode::ROOT, b"d").await.unwrap();
+        for index in 0..3 {
+            let node = fixture.cluster.get_process(NodeId { site: AUSTIN, index });
+            fixture.sleep(HANDLE_LEASE_TIME / 2).await;
+            node.pause();
+            fixture.sleep(Duration::from_secs(15)).await;
+            node.resume();
+        }
+        assert_eq!(get_tombstone_count(&client).await, 2);
+        assert_eq!(reader.get_attributes().await.unwrap().link_count, 0);
+        assert_eq!(read_whole_file(&reader).await, "last");
+        assert_eq!(client.get_xattr(inode, b"user.tag").await.unwrap(), "value");
+        reader.try_lock(LOCK).await.unwrap();
+        reader.close().await.unwrap();
+        fixture.sleep(Duration::from_secs(20)).await;
+        assert_eq!(get_tombstone_count(&client).await, 0);
+    });
+}
+
+#[test]
+fn a_file_that_another_client_has_unlinked_stays_writable_and_then_goes() {
+    run_test(4, async |fixture| {
+        let (client, content) = (fixture.create_client(AUSTIN), generate_content(100_000));
+        let inode = client.create_file(Inode::ROOT, b"f", 0o640, &content).await.unwrap().inode;
+        let file = client.open_file(inode, OpenOptions::READ_WRITE).await.unwrap();
+        fixture.create_client(AUSTIN).remove_file(Inode::ROOT, b"f").await.unwrap();
+        fixture.sleep(HANDLE_LEASE_TIME * 2).await;
+        append_and_sync(&file, "end").await;
+        assert_eq!(read_whole_file(&file).await, [&content[..], b"end"].concat());
+        client
+            .set_attributes(inode, AttributeChanges { mode: Some(0o600), ..AttributeChanges::default() })
+            .await
+            .unwrap();
+        let attributes = file.get_attributes().await.unwrap();
+        assert_eq!((attributes.link_count, attributes.mode, attributes.size), (0, 0o600, 100_003));
+        file.close().await.unwrap();
+        fixture.sleep(Duration::from_secs(10)).await;
+        assert_eq!((get_tombstone_count(&client).await, fixture.read_converged_files("").await), (0, Vec::new()));
+    });
+}
+
+#[test]
+fn a_local_unlink_holds_if_the_writer_is_paused_from_its_open() {
+    run_test(2, async |fixture| {
+        let (process, client) = fixture.create_pausable_client();
+        let file = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::WRITE).await.unwrap();
+        process.pause();
+        fixture.create_client(AUSTIN).remove_file(Inode::ROOT, b"f").await.unwrap();
+        fixture.sleep(HANDLE_LEASE_TIME / 2).await;
+        process.resume();
+        append_and_sync(&file, "1").await;
+        assert_eq!(fixture.read_converged_files("").await, []);
+    });
+}
+
+#[test]
+fn an_overruled_local_unlink_drops_no_save() {
+    for is_deleted_again in [false, true] {
+        run_test(3, async |fixture| {
+            let (client, remote) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+            client.write_file(b"f", b"0").await.unwrap();
+            let file = open_path(&client, "f", OpenOptions::WRITE).await;
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+            client.remove_file(Inode::ROOT, b"f").await.unwrap();
+            rename_path(&remote, "f", "g").await;
+            append_and_sync(&file, "1").await;
+            fixture.cluster.simulation.heal_network();
+            fixture.sleep(Duration::from_secs(20)).await;
+            assert_eq!(fixture.read_converged_files("").await, [("g".into(), "01".into())]);
+            if is_deleted_again {
+                remote.remove_file(Inode::ROOT, b"g").await.unwrap();
+                fixture.cluster.wait_for_replication().await;
+            }
+            append_and_sync(&file, "2").await;
+            assert_eq!(fixture.read_converged_files("").await, [("g".into(), "012".into())]);
+        });
+    }
+}

@@ -1,0 +1,64 @@
+//! Edits are applied only to a version that descends from their base by the writes of their own site.
+
+use bytes::Bytes;
+use pandofs_client::OpenOptions;
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, run_test};
+use crate::revival::{append_and_sync, open_writers};
+
+async fn overwrite_remotely(fixture: &Fixture, content: &str) {
+    fixture.cluster.wait_for_replication().await;
+    fixture.create_client(MUNICH).write_file(b"log", content.as_bytes()).await.unwrap();
+    fixture.cluster.wait_for_replication().await;
+}
+
+async fn list_contents(fixture: &Fixture) -> Vec<Bytes> {
+    let mut contents = Vec::from_iter(fixture.read_converged_files("").await.into_iter().map(|(_, content)| content));
+    contents.sort();
+    contents
+}
+
+#[test]
+fn two_interleaved_lines_of_one_site_stay_apart() {
+    run_test(1, async |fixture| {
+        let old_handles = open_writers(&fixture, b"old").await;
+        overwrite_remotely(&fixture, "new").await;
+        let open = async || open_path(&fixture.create_client(AUSTIN), "log", OpenOptions::READ_WRITE).await;
+        let new_handles = [open().await, open().await];
+        for index in [0, 0, 1, 0] {
+            append_and_sync(&new_handles[index], &format!(" n{index}")).await;
+            append_and_sync(&old_handles[index], &format!(" o{index}")).await;
+        }
+        assert_eq!(list_contents(&fixture).await, ["new n0 n0 n1 n0", "old o0 o0 o1 o0"]);
+    });
+}
+
+#[test]
+fn a_version_does_not_continue_in_a_later_fork_of_its_own_base() {
+    run_test(2, async |fixture| {
+        let [first, second] = open_writers(&fixture, b"0").await;
+        append_and_sync(&first, "1").await;
+        overwrite_remotely(&fixture, "remote").await;
+        append_and_sync(&second, "2").await;
+        append_and_sync(&first, "3").await;
+        assert_eq!(list_contents(&fixture).await, ["013", "02", "remote"]);
+    });
+}
+
+#[test]
+fn all_handles_of_a_client_see_its_writes_once_they_are_on_one_line_again() {
+    run_test(3, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        client.write_file(b"log", b"0").await.unwrap();
+        let writer = open_path(&client, "log", OpenOptions::READ_WRITE).await;
+        overwrite_remotely(&fixture, "remote").await;
+        let reader = open_path(&client, "log", OpenOptions::READ).await;
+        assert_eq!(read_whole_file(&reader).await, "remote");
+        append_and_sync(&writer, "1").await;
+        reader.get_attributes().await.unwrap();
+        writer.append(b"2").await.unwrap();
+        assert_eq!(client.read_file(b"log").await.unwrap(), "012");
+        reader.get_attributes().await.unwrap();
+        assert_eq!(read_whole_file(&reader).await, "012");
+    });
+}

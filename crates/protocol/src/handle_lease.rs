@@ -1,0 +1,33 @@
+//! Leases that keep the record of a deleted file while a handle of it is open.
+//!
+//! A client has one set of inodes on each shard. An open for writing adds to it, and a renewal replaces it. The sets live in
+//! the memory of the shard's leader, so a new leader purges nothing until the clients can have sent theirs.
+
+use std::time::Duration;
+
+use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::Inode;
+
+/// How long a set outlasts the last call of its holder.
+pub const HANDLE_LEASE_TIME: Duration = Duration::from_secs(120);
+pub const HANDLE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Identifies one request for leases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandleTicket {
+    pub holder: u64,
+    /// Increases with each request of `holder`.
+    pub number: u64,
+}
+
+/// Replaces the set of `ticket.holder` on `shard`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandleRenewal {
+    pub shard: ShardId,
+    pub ticket: HandleTicket,
+    /// `inodes` reflects the result of each ticket with a lower number. The leases of the other tickets remain.
+    pub complete_before: u64,
+    pub inodes: Vec<Inode>,
+}

@@ -133,6 +133,11 @@ impl File {
         self.write_through_cache = is_write_through.then_some(cache);
     }
 
+    /// Call when the cache starts a read, so that no other thread replaces its pages meanwhile.
+    pub fn record_cached_read(&self) {
+        drop(self.state.pages.reads.start_read(self.client.get_runtime(), self.get_caller().thread));
+    }
+
     /// Writes pages of a shared mapping. They never extend the file. After an error, each [`Self::sync`] of the writable
     /// handles that are open now fails.
     pub async fn write_back_pages(&self, offset: u64, mut data: Vec<u8>) -> Result<(), Error> {

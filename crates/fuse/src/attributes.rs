@@ -10,7 +10,8 @@ use crate::nodes::resolve_file_alias;
 use crate::timeouts::TimedAttributes;
 
 impl Context {
-    pub async fn get_attributes(&self, node: INodeNo) -> Result<TimedAttributes, Failure> {
+    /// The kernel names a `handle` at the start of a `read`.
+    pub async fn get_attributes(&self, node: INodeNo, handle: Option<FileHandle>) -> Result<TimedAttributes, Failure> {
         self.keep_previous_lookup();
         self.check_denial(node)?;
         self.request.record_caller(self.thread_id);
@@ -20,6 +21,11 @@ impl Context {
             Some(attributes) => attributes,
             None => self.client.get_attributes(inode).await?,
         };
+        if let Some(file) =
+            handle.and_then(|handle| self.mount.files.get(handle).ok()).filter(|file| file.node.id == node.0)
+        {
+            self.use_file(&file).record_cached_read();
+        }
         Ok(self.create_attribute_reply(node.0, attributes))
     }
 

@@ -130,8 +130,8 @@ impl Context {
         flags: OpenFlags,
     ) -> Result<Bytes, Failure> {
         let file = self.mount.files.get(handle)?;
-        // For the page cache, the kernel asks for the size before a read past the end.
-        if file.is_direct && offset.saturating_add(length.into()) > file.get_size() {
+        // For the page cache, the kernel has asked for the attributes itself.
+        if file.is_direct {
             self.use_file(&file).get_attributes().await?;
         }
         let (runtime, range) = (self.client.get_runtime(), offset..offset.saturating_add(length.into()));
@@ -154,6 +154,7 @@ impl Context {
 
     pub async fn seek_file(&self, handle: FileHandle, offset: u64, whence: Whence) -> Result<u64, Failure> {
         let (file, is_hole) = (self.mount.files.get(handle)?, whence == Whence::Hole);
+        self.use_file(&file).get_attributes().await?;
         // The kernel does not write back first, so the stores to a mapping can be in any hole.
         let found = match file.node.find_handle(|file| file.is_mappable) {
             Some(_) if is_hole => file.get_size(),

@@ -49,8 +49,10 @@ impl Filesystem for Adapter {
         self.forget_nodes(nodes.iter().map(|node| (node.ino().0, node.nlookup())).collect());
     }
 
-    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.serve_request(Caller::new(request), reply, async move |context| context.get_attributes(node).await);
+    fn getattr(&self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        self.serve_request(Caller::new(request), reply, async move |context| {
+            context.get_attributes(node, handle).await
+        });
     }
 
     fn setattr(

@@ -12,6 +12,8 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) {
     let capabilities = InitFlags::FUSE_HANDLE_KILLPRIV
         | InitFlags::FUSE_HANDLE_KILLPRIV_V2
         | InitFlags::FUSE_ATOMIC_O_TRUNC
+        // Each `read` first asks for the attributes, and so moves the file to its current version.
+        | InitFlags::FUSE_AUTO_INVAL_DATA
         | InitFlags::FUSE_POSIX_LOCKS
         | InitFlags::FUSE_FLOCK_LOCKS
         | InitFlags::FUSE_DO_READDIRPLUS

@@ -1,0 +1,12 @@
+# An open handle read old bytes after its process had seen their effect
+
+Found by a model tester.
+
+- **Symptom.** A reader saw the marker `done`, and then read the earlier content of the result through a descriptor that it
+  held.
+- **Cause.** The kernel served cached pages without a request, and a handle moved only at an `open`, `stat` or lock.
+- **Fix.** The mount negotiates `FUSE_AUTO_INVAL_DATA`, so each `read` asks for the attributes first. So do direct reads and
+  `SEEK_HOLE`. The kernel sends nothing before an access to a mapping, `splice` or `sendfile`, which stay close-to-open.
+- **Cost.** One request to the mount for each `read`, which needs a node unless the mount has a lease. So cached pages fail
+  in an outage, and the kernel drops a file's pages after each write to it.
+- **Test.** `tests/cases/held_reader_misses_cause.py`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_client::OpenOptions;
+use pandofs_client::{OpenOptions, ThreadId};
 use pandofs_transport::NodeId;
 
 use crate::fixture::{AUSTIN, open_path, run_test};
@@ -56,5 +56,16 @@ fn the_truncation_of_a_stopped_client_expires_with_an_error() {
         process.resume();
         assert!(file.close().await.is_err());
         assert_eq!(client.read_file(b"f").await.unwrap(), "old+");
+    });
+}
+
+#[test]
+fn the_change_of_another_thread_publishes_no_half_of_a_rewrite() {
+    run_test(4, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.write_file(b"f", b"old").await.unwrap();
+        let _file = open_path(&client.with_thread(ThreadId(1)), "f", TRUNCATE).await;
+        client.with_thread(ThreadId(2)).write_file(b"unrelated", b"x").await.unwrap();
+        assert_eq!(other.read_file(b"f").await.unwrap(), "old");
     });
 }

@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use pandofs_storage::Table;
 use pandofs_transport::{NodeState, ShardId, SiteMap};
 
 use crate::group::{Event, Group, GroupLog};
@@ -45,17 +44,16 @@ impl Node {
         let durable_position = self.wal.durable_position;
         let cleared: Vec<_> =
             self.dropped_tables.extract_if(.., |(_, position)| *position <= durable_position).collect();
-        for &(shard, _) in &cleared {
-            self.clear_table(&self.database.get_table(shard));
+        for (shard, _) in cleared {
+            self.clear_table(shard);
             self.dropped_group_events.push((shard, Event::Load));
-        }
-        if !cleared.is_empty() {
-            self.create_groups();
         }
     }
 
-    pub fn clear_table(&mut self, table: &Table) {
-        table.clear();
+    /// `shard` gets no group before the next checkpoint, because a crash would combine its new log with the old table.
+    pub fn clear_table(&mut self, shard: ShardId) {
+        self.database.get_table(shard).clear();
+        self.cleared_tables.insert(shard, false);
         self.needs_checkpoint = true;
     }
 
@@ -66,6 +64,7 @@ impl Node {
             if let Some(rank) = placement.find_rank(self.own_index)
                 && let Err(position) = self.groups.binary_search_by_key(&shard, |group| group.shard)
                 && !self.dropped_tables.iter().any(|&(dropped, _)| dropped == shard)
+                && !self.cleared_tables.contains_key(&shard)
             {
                 let state = (self.database.get_table(shard), EntryId::default(), GroupLog::default());
                 let group = Group::recover(shard, placement, rank, state, &mut self.wal);

@@ -55,6 +55,8 @@ pub struct Node {
     pub groups: Vec<Group>,
     /// The tables to clear, each once a log position is durable.
     pub dropped_tables: Vec<(ShardId, u64)>,
+    /// The tables whose clearing is not durable, each with whether the checkpoint in progress includes it.
+    pub cleared_tables: BTreeMap<ShardId, bool>,
     pub dropped_group_events: Vec<(ShardId, Event)>,
     pub wal: Wal,
     pub peers: Peers,
@@ -109,6 +111,7 @@ impl Node {
             map,
             groups: Vec::new(),
             dropped_tables: Vec::new(),
+            cleared_tables: BTreeMap::new(),
             dropped_group_events: Vec::new(),
             peers: Peers::new(router.runtime.generate_random()),
             recovered_position: Some(wal.durable_position),
@@ -134,7 +137,7 @@ impl Node {
                     this.groups.push(Group::recover_without_table(shard, placement, rank, state, &mut this.wal));
                 }
                 Some(rank) => this.groups.push(Group::recover(shard, placement, rank, state, &mut this.wal)?),
-                None if state.1.index > 0 || state.0.is_damaged() => this.clear_table(&state.0),
+                None if state.1.index > 0 || state.0.is_damaged() => this.clear_table(shard),
                 None => {}
             }
         }
@@ -288,6 +291,7 @@ impl Node {
         for group in &mut self.groups {
             group.prepare_checkpoint(stale_segment, &mut self.wal);
         }
+        self.cleared_tables.values_mut().for_each(|is_included| *is_included = true);
         (self.is_checkpointing, self.needs_checkpoint) = (true, false);
         (self.checkpoint_written_bytes, self.checkpoint_segment) =
             (self.wal.written_bytes, self.wal.get_current_segment());
@@ -304,6 +308,9 @@ impl Node {
         self.checkpoint_count += 1;
         for group in &mut self.groups {
             self.installed_snapshot_count += u64::from(group.complete_checkpoint());
+        }
+        if self.cleared_tables.extract_if(.., |_, is_included| *is_included).count() > 0 {
+            self.create_groups();
         }
     }
 

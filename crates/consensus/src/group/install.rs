@@ -144,14 +144,14 @@ impl Group {
         true
     }
 
-    /// Prepares for a leader that sends its log from the start. Returns false if that is not possible yet.
+    /// Prepares for a leader that sends its log from the start. Returns false if that is not possible yet: the cleared
+    /// table must be durable first, like an empty snapshot, or a crash would discard the new log with the old table.
     pub(super) fn abort_install(&mut self) -> bool {
-        let has_no_log = |install: &mut Install| {
-            matches!(install.phase, Phase::Receiving { .. } | Phase::Damaged { discard_position: None })
-        };
-        if self.install.take_if(has_no_log).is_some() {
+        if let Some(install) = &mut self.install
+            && matches!(install.phase, Phase::Receiving { .. } | Phase::Damaged { discard_position: None })
+        {
+            *install = Install { transfer_id: 0, applied: EntryId::default(), phase: Phase::Finishing };
             self.table.clear();
-            self.needs_load = true;
         }
         self.install.is_none()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use pandofs_client::{Client, Credentials};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::{SimulatedDisk, Simulation};
-use pandofs_server::{NodeOptions, SimulatedCluster, get_node_status};
+use pandofs_server::{NodeOptions, SimulatedCluster, accept_loss, get_node_status};
 use pandofs_transport::{Layout, NodeId, SiteId};
 
 const SITE: SiteId = SiteId(0);
@@ -122,6 +122,36 @@ fn a_corrupt_chunk_index_is_rebuilt_from_the_segments() {
         let processes = [0, 1, 2].map(|index| cluster.get_process(get_node(index)));
         simulation.sleep(SCRUB_TIME).await;
         assert!(processes.iter().all(|process| !process.is_alive()));
+        assert_files_intact(&cluster).await;
+    });
+}
+
+#[test]
+fn a_table_that_is_rebuilt_from_the_log_survives_the_next_crash() {
+    Simulation::run(5, async |simulation| {
+        let layout = Layout::create_uniform(&["austin"], 3, 2);
+        let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+        create_client(&cluster).write_file(b"file", b"content").await.unwrap();
+        for index in 0..3 {
+            cluster.kill_node(get_node(index));
+            get_metadata_disk(&cluster, index).corrupt_byte("manifest", 5).unwrap();
+            cluster.restart_node(get_node(index));
+            cluster.wait_for_voters().await;
+        }
+        (0..3).for_each(|index| cluster.restart_node(get_node(index)));
+        assert_eq!(create_client(&cluster).read_file(b"file").await.unwrap(), &b"content"[..]);
+    });
+}
+
+#[test]
+fn a_damaged_replica_continues_once_the_loss_of_the_third_is_accepted() {
+    Simulation::run(6, async |simulation| {
+        let cluster = start_cluster_with_files(simulation).await;
+        (0..3).for_each(|index| cluster.kill_node_with_power_loss(get_node(index)));
+        get_metadata_disk(&cluster, 0).corrupt_byte("manifest", 5).unwrap();
+        (0..2).for_each(|index| cluster.restart_node(get_node(index)));
+        simulation.sleep(3 * SECOND).await;
+        accept_loss(&cluster.administrator, get_node(2), SECOND).await;
         assert_files_intact(&cluster).await;
     });
 }

@@ -91,6 +91,7 @@ impl Group {
 
     /// Forgets the answers of an earlier generation.
     pub(super) fn restart_queries(&mut self) {
+        self.last_candidate = None;
         if let Admission::Querying { answers } = &mut self.admission {
             *answers = Default::default();
         }
@@ -114,15 +115,35 @@ impl Group {
         }
     }
 
+    /// Whether the admission needs an answer of the peer `id`, or entries that the other peer lacks.
     pub(super) fn is_admission_blocked_by(&self, id: u64) -> bool {
-        matches!(self.admission, Admission::Querying { answers } if self.raft.id != EXTRA_ID && answers[get_rank(id)].is_none())
+        match self.admission {
+            _ if self.raft.id == EXTRA_ID => false,
+            Admission::Querying { answers } => answers[get_rank(id)].is_none(),
+            // A successor can get those entries from its predecessor.
+            Admission::CatchingUp { target, is_incomplete } if !self.is_successor(self.raft.id) => self
+                .last_candidate
+                .is_some_and(|(other, last)| other != id && (last < target || is_incomplete[get_rank(id)])),
+            _ => false,
+        }
     }
 
-    /// Whether a peer other than `id` has answered that it has lost nothing.
-    pub(super) fn has_complete_answer_without(&self, id: u64) -> bool {
-        let Admission::Querying { answers } = self.admission else { return false };
+    /// Whether a peer other than `id` has shown that it has lost nothing.
+    pub(super) fn has_complete_peer_without(&self, id: u64) -> bool {
+        let Admission::Querying { answers } = self.admission else {
+            return self.last_candidate.is_some_and(|(other, _)| other != id);
+        };
         self.list_peer_ids()
             .any(|other| other != id && answers[get_rank(other)].is_some_and(|answer| answer.is_complete))
+    }
+
+    /// Gives up the entries that the only remaining peer lacks.
+    pub(super) fn lower_target_to_candidate(&mut self) {
+        if !self.is_successor(self.raft.id)
+            && let (Admission::CatchingUp { target, .. }, Some((_, last))) = (&mut self.admission, self.last_candidate)
+        {
+            *target = last.min(*target);
+        }
     }
 
     pub(super) fn is_successor(&self, id: u64) -> bool {

@@ -21,6 +21,7 @@ impl Group {
     /// The peer has restarted, perhaps with another disk, so nothing that it acknowledged earlier counts any more.
     pub fn handle_new_session(&mut self, node_index: u16, peers: &Peers) {
         let Some(id) = self.find_peer_id(node_index) else { return };
+        self.last_candidate.take_if(|(candidate_id, _)| *candidate_id == id);
         self.raft.msgs.retain(|message| message.to != id);
         self.release_deferred_messages();
         self.outbox.retain(|(to, _)| *to != id);
@@ -44,6 +45,10 @@ impl Group {
             (self.learner_session, self.verification) = (Some(own_session), None);
         }
         self.coverage.unseal(uptime_ticks);
+        self.highest_peer_term = self.highest_peer_term.max(message.term);
+        if let Body::VoteRequest { last, .. } = message.body {
+            self.last_candidate = Some((from, last));
+        }
         let (term, log) = (message.term, &self.raft.raft_log);
         let (last_index, is_durable) = (log.last_index(), log.persisted == log.last_index());
         match message.body {

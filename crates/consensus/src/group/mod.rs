@@ -94,6 +94,11 @@ pub struct Group {
     /// Messages that are not part of Raft, with the Raft ids of their receivers.
     outbox: Vec<(u64, Message)>,
     admission: Admission,
+    /// The id and the last entry of the last peer that has asked for a vote, until a leader is known. Only an intact
+    /// replica campaigns.
+    last_candidate: Option<(u64, EntryId)>,
+    /// Also of the messages that Raft does not see.
+    highest_peer_term: u64,
     /// `Some` from a restart until the log is known to be complete.
     verification: Option<Verification>,
     coverage: Coverage,
@@ -199,6 +204,8 @@ impl Group {
             admission: if state.is_voter { Admission::Voter } else { Admission::default() },
             verification: (state.is_voter || state.learner_session.is_some()).then(Verification::default),
             coverage: Coverage::default(),
+            last_candidate: None,
+            highest_peer_term: 0,
             is_given_up: false,
             learner_session: state.learner_session,
             is_started: false,
@@ -311,6 +318,7 @@ impl Group {
         let term = self.raft.term;
         self.raft.step(message).expect("only proposals can fail");
         self.is_rebuilding &= !self.is_raft_leader();
+        self.last_candidate.take_if(|_| self.raft.leader_id != INVALID_ID);
         self.has_seen_leader |= self.raft.leader_id != INVALID_ID;
         self.is_campaigning &= self.raft.leader_id == INVALID_ID && self.raft.term == term;
     }

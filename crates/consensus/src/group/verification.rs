@@ -134,12 +134,13 @@ impl Group {
 
     /// Whether the verification needs an answer of the peer `id`, or entries that only this peer has.
     pub(super) fn is_verification_blocked_by(&self, id: u64) -> bool {
-        let Some(verification) = self.verification.as_ref().filter(|_| self.raft.id != EXTRA_ID) else { return false };
+        let Some(verification) = self.verification.as_ref().filter(|_| !self.is_learner()) else { return false };
         let get_answer = |id| verification.last_entries[get_rank(id)];
         match self.find_floor() {
             None => get_answer(id).is_none(),
             Some(floor) => {
                 self.raft.leader_id == INVALID_ID
+                    && get_answer(id).is_none_or(|last| last >= floor)
                     && self.list_required_ids().all(|other| other == id || get_answer(other) < Some(floor))
             }
         }

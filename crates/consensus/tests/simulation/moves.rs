@@ -353,3 +353,32 @@ fn a_wiped_successor_does_not_rely_on_its_predecessor() {
         cluster.check_convergence().await;
     });
 }
+
+#[test]
+fn a_predecessor_passes_on_its_entries_once_the_loss_of_the_leader_is_accepted() {
+    for (seed, indexes) in (0..).zip([[1, 2, 3], [3, 2, 1], [2, 1, 3]]) {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = start_cluster(simulation).await;
+            cluster.add_learner().await;
+            // Only the leader and the outgoing node have the last entries.
+            [1, 3].into_iter().for_each(|index| simulation.isolate_node(get_node_id(index)));
+            cluster.commit_command(0, 8).await;
+            cluster.commit_placement(|placement| placement.promote_learner(cluster.get_status(3).sessions[0])).await;
+            let (map, command_count) = (cluster.get_map(), cluster.get_command_count());
+            (0..4).for_each(|index| cluster.cut_power(index));
+            simulation.heal_network();
+            for index in indexes {
+                cluster.start_node(index);
+                cluster.publish_map(index, map.clone());
+            }
+            for index in indexes.repeat(2) {
+                simulation.sleep(from_millis(1500)).await;
+                cluster.get_machine(index).consensus.accept_loss(0);
+            }
+            cluster.run_load(8, from_millis(3000)).await;
+            assert!(cluster.get_command_count() > command_count, "{indexes:?}");
+            cluster.start_node(0);
+            cluster.check_convergence().await;
+        });
+    }
+}

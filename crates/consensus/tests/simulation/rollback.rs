@@ -136,6 +136,27 @@ fn an_old_disk_is_harmless_if_no_peer_has_logged_its_position() {
 }
 
 #[test]
+fn a_copy_of_a_running_node_that_is_restored_at_once_waits_for_the_third_replica() {
+    for (seed, [old, stale]) in (0..).zip([[1, 2], [2, 1]]) {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            simulation.sleep(from_millis(500)).await;
+            cluster.begin_absence(stale, Absence::Isolated);
+            let old_storage = cluster.storages[old].create_copy();
+            cluster.commit_command(0, 100).await;
+            cluster.kill_node(0);
+            cluster.replace_storage(old, old_storage);
+            simulation.sleep(from_millis(10)).await;
+            cluster.start_node(old);
+            cluster.end_absence(stale);
+            cluster.assert_no_commit().await;
+            cluster.start_node(0);
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+#[test]
 fn a_restart_beside_a_running_peer_does_not_wait_for_the_third_replica() {
     for (seed, [restarted, running, third]) in (0..).zip(ROLE_ORDERS) {
         for absence in ABSENCES {
@@ -227,6 +248,11 @@ fn a_replica_whose_loss_was_accepted_discards_its_diverged_history() {
             assert_ne!(cluster.get_machine(third).read_commands(SHARD), commands[&SHARD]);
             cluster.history.borrow_mut().commands = commands;
             simulation.heal_network();
+            // Until a checkpoint has removed the old table, a crash would pair that table with the new log.
+            cluster.storages[third].engine.set_full(true);
+            simulation.sleep(from_millis(3000)).await;
+            assert!(cluster.get_status(third).groups.iter().all(|group| group.shard != SHARD));
+            cluster.storages[third].engine.set_full(false);
             cluster.check_convergence().await;
         });
     }
@@ -246,5 +272,48 @@ fn an_empty_disk_copies_the_only_remaining_replica_once_the_loss_of_the_third_is
         cluster.commit_on_any([0, 1], 5000).await;
         cluster.start_node(2);
         cluster.check_convergence().await;
+    });
+}
+
+#[test]
+fn an_empty_disk_starts_a_new_epoch_for_a_second_accepted_loss() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, create_tiny_options()).await;
+        for _ in 0..2 {
+            let term = cluster.get_group_status(2).term;
+            cluster.kill_node(2);
+            cluster.wipe_node(1);
+            cluster.start_node(1);
+            simulation.sleep(from_millis(3000)).await;
+            assert_eq!(cluster.get_machine(1).consensus.accept_loss(2).len(), 3);
+            cluster.commit_on_any([0, 1], 5000).await;
+            assert!(cluster.get_group_status(0).term >> 32 > term >> 32);
+            cluster.start_node(2);
+            cluster.check_convergence().await;
+        }
+    });
+}
+
+#[test]
+fn an_empty_disk_continues_once_the_loss_of_the_only_holder_of_its_target_is_accepted() {
+    Simulation::run(1, async |simulation| {
+        let options = ConsensusOptions { snapshot_bytes_per_second: 64 << 10, ..create_tiny_options() };
+        let mut cluster = Cluster::start(simulation, options).await;
+        cluster.run_load(1000, from_millis(2000)).await;
+        cluster.check_convergence().await;
+        let commands = cluster.history.borrow().commands[&SHARD].clone();
+        cluster.begin_absence(2, Absence::Isolated);
+        cluster.commit_command(0, 100).await;
+        cluster.wipe_node(1);
+        simulation.heal_network();
+        simulation.cut_link(get_node_id(0), get_node_id(2));
+        cluster.start_node(1);
+        simulation.wait_until(from_millis(1000), || cluster.get_group_status(1).term > 0).await;
+        cluster.kill_node(0);
+        cluster.assert_no_commit().await;
+        assert_eq!(cluster.get_group_status(1).awaited_nodes, [0]);
+        cluster.history.borrow_mut().commands.insert(SHARD, commands);
+        assert!(cluster.get_machine(1).consensus.accept_loss(0).contains(&SHARD));
+        cluster.commit_on_any([1, 2], 30_000).await;
     });
 }

@@ -72,8 +72,6 @@ pub struct Packet {
     pub map_version: u64,
     /// Whether the sender may skip ticks before its next packet.
     pub is_quiet: bool,
-    /// The peers whose packets are overdue at the sender, each with the ticks since its last one.
-    pub silent_peers: Vec<(u16, usize)>,
     pub messages: Vec<Message>,
 }
 
@@ -92,6 +90,15 @@ pub enum VoteKind {
     Election,
     /// An election at the leader's request, which overrides the lease of that leader.
     Transfer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProcessState {
+    Running,
+    /// With `is_only_witness`, the receiver alone may verify the next process.
+    Stopped {
+        is_only_witness: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -156,13 +163,9 @@ pub enum Body {
         entries: Vec<Entry>,
     },
     WitnessRequest {
-        /// Of the sender's process.
-        uptime_ticks: u64,
         last: EntryId,
     },
     WitnessReply {
-        /// The `uptime_ticks` of the request.
-        request_ticks: u64,
         /// The sender's last entry that is durable or committed.
         last: EntryId,
         /// Whether the sender is known to have everything that its rank has acknowledged.
@@ -170,6 +173,17 @@ pub enum Body {
         /// An entry that is not before any that was committed when the requesting process started.
         witnessed_entry: Option<EntryId>,
     },
+    /// From a witness. Only an intact replica answers.
+    EvidenceRequest {
+        round: u64,
+    },
+    EvidenceReply {
+        round: u64,
+        last: EntryId,
+        state: ProcessState,
+    },
+    /// The sender's process takes no further part, and waits for an [`Body::EvidenceRequest`] before it exits.
+    Stopped,
 }
 
 impl Body {

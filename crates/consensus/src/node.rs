@@ -26,7 +26,7 @@ const CATCH_UP_FACTOR: u64 = 16;
 /// A node is idle if its log grows by less than `checkpoint_log_bytes` divided by this in an interval. It then divides
 /// `checkpoint_dirty_bytes` by this.
 const IDLE_DIVISOR: u64 = 64;
-/// A node hands over its leaderships to faster nodes when a log write takes this long.
+/// A node hands over its leaderships to faster nodes when its disk delays new entries for this long.
 const DISK_STALL_TICKS: usize = 30;
 
 /// The reasons for which the disk counts as full.
@@ -157,9 +157,13 @@ impl Node {
         self.groups.iter().map(|group| group.get_log().cache_bytes).sum()
     }
 
+    fn is_write_buffer_full(&self) -> bool {
+        self.database.get_dirty_bytes() as u64 >= DIRTY_BYTES_FACTOR * self.options.checkpoint_dirty_bytes
+    }
+
     /// Whether the log and the checkpoints keep up with their input.
     fn is_disk_keeping_up(&self) -> bool {
-        (self.database.get_dirty_bytes() as u64) < DIRTY_BYTES_FACTOR * self.options.checkpoint_dirty_bytes
+        !self.is_write_buffer_full()
             && !self.disk_space.is_checkpoint_refused
             && self.wal.buffered_bytes < 2 * self.options.max_uncommitted_bytes
     }
@@ -174,7 +178,7 @@ impl Node {
         if !is_current || packet.receiver_session != self.peers.own_session || packet.position >= NUMBER_LIMIT {
             return;
         }
-        self.peers.observe_packet(node_index, packet.is_quiet, packet.silent_peers);
+        self.peers.observe_packet(node_index, packet.is_quiet);
         self.wal.observe_peer_position(node_index, packet.position);
         let is_disk_keeping_up = self.is_disk_keeping_up();
         for message in packet.messages {
@@ -219,7 +223,7 @@ impl Node {
         }
         for group in &mut self.groups {
             if change != SessionChange::Unchanged {
-                group.handle_new_session(node_index, &self.peers);
+                group.handle_new_session(node_index);
             }
             if change == SessionChange::Replaced {
                 group.handle_peer_exit(node_index);
@@ -234,17 +238,21 @@ impl Node {
         self.groups[index].handle_snapshot_request(node_index, request, has_capacity, &mut self.wal)
     }
 
+    pub fn announce_stop(&mut self) {
+        self.groups.iter_mut().for_each(|group| group.announce_stop(&self.peers));
+    }
+
     pub fn handle_tick(&mut self) {
         self.peers.handle_tick(self.wal.get_position());
-        self.write_latency.handle_tick(self.wal.is_writing);
-        let disk_state = match self.write_latency.current_ticks {
+        self.write_latency.handle_tick(self.wal.is_writing, self.is_write_buffer_full());
+        let disk_state = match self.write_latency.get_delay_ticks() {
             _ if self.disk_space.is_full() => DiskState::Full,
             _ if self.is_resigning => DiskState::Resigning,
             DISK_STALL_TICKS.. => DiskState::Stalled,
             _ => DiskState::Healthy,
         };
         let write_ticks = self.write_latency.get_peak_ticks();
-        self.groups.iter_mut().for_each(|group| group.handle_tick(disk_state, write_ticks, &self.peers));
+        self.groups.iter_mut().for_each(|group| group.handle_tick(disk_state, write_ticks));
         while let Some(group) = self.groups.iter().find(|group| group.is_given_up) {
             tracing::warn!("{} has continued without this node, which therefore copies it again", group.shard);
             self.discard_group(group.shard);

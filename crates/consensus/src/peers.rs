@@ -40,10 +40,6 @@ struct Peer {
     /// The ticks since the last message of the current session.
     silent_ticks: usize,
     is_quiet: bool,
-    /// From its last packet.
-    silent_peers: Vec<(u16, usize)>,
-    /// Whether its machine refuses connections.
-    is_refusing: bool,
     outbox: Vec<Message>,
     /// Whether the next turn sends a packet even without an urgent message.
     is_packet_due: bool,
@@ -86,8 +82,6 @@ pub enum SessionChange {
 
 pub struct Peers {
     pub own_session: u64,
-    /// The age of this process, in tick intervals. Unlike a count of ticks, it includes pauses.
-    pub uptime_ticks: u64,
     peers: Vec<Peer>,
     /// This node's log position at the last tick, and the ticks for which it has had that value.
     last_position: u64,
@@ -96,7 +90,7 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(own_session: u64) -> Self {
-        Self { own_session, uptime_ticks: 0, peers: Vec::new(), last_position: 0, unchanged_ticks: 0 }
+        Self { own_session, peers: Vec::new(), last_position: 0, unchanged_ticks: 0 }
     }
 
     pub fn add_peer(&mut self, node_index: u16) {
@@ -136,33 +130,10 @@ impl Peers {
         peer.session == Some(session)
     }
 
-    pub fn observe_packet(&mut self, node_index: u16, is_quiet: bool, silent_peers: Vec<(u16, usize)>) {
+    pub fn observe_packet(&mut self, node_index: u16, is_quiet: bool) {
         if let Some(peer) = self.find_peer(node_index) {
-            (peer.is_quiet, peer.silent_peers) = (is_quiet, silent_peers);
+            peer.is_quiet = is_quiet;
         }
-    }
-
-    pub fn observe_refusals(&mut self, is_refusing: impl Fn(u16) -> bool) {
-        self.peers.iter_mut().for_each(|peer| peer.is_refusing = is_refusing(peer.node_index));
-    }
-
-    pub fn is_refusing(&self, node_index: u16) -> bool {
-        self.peers.iter().any(|peer| peer.node_index == node_index && peer.is_refusing)
-    }
-
-    fn list_silent_peers(&self) -> impl Iterator<Item = (u16, usize)> {
-        let overdue = self.peers.iter().filter(|peer| peer.count_overdue_ticks().is_some());
-        overdue.map(|peer| (peer.node_index, peer.silent_ticks))
-    }
-
-    /// The ticks without a packet of `node_index`, at this node and in the last packet of `reporter_index`. Each is 0
-    /// unless a packet is overdue.
-    pub fn get_silent_ticks(&self, node_index: u16, reporter_index: u16) -> [usize; 2] {
-        let reporter = self.peers.iter().find(|peer| peer.node_index == reporter_index);
-        let mut reported = reporter.into_iter().flat_map(|peer| peer.silent_peers.iter().copied());
-        let is_requested = |&(index, _): &(u16, usize)| index == node_index;
-        [self.list_silent_peers().find(is_requested), reported.find(is_requested)]
-            .map(|found| found.map_or(0, |(_, ticks)| ticks))
     }
 
     /// A peer that has just become silent is greeted too, which reveals whether its process has ended.
@@ -181,7 +152,7 @@ impl Peers {
     }
 
     pub fn is_silent(&self, node_index: u16) -> bool {
-        self.list_silent_peers().any(|(index, _)| index == node_index)
+        self.peers.iter().any(|peer| peer.node_index == node_index && peer.count_overdue_ticks().is_some())
     }
 
     /// A peer to greet now. The caller passes the outcome to [`Self::complete_greeting`].
@@ -231,7 +202,6 @@ impl Peers {
         include_idle: bool,
         mut send: impl FnMut(u16, &Packet),
     ) {
-        let silent_peers = Vec::from_iter(self.list_silent_peers());
         for peer in &mut self.peers {
             let is_due =
                 mem::take(&mut peer.is_packet_due) || include_idle || peer.outbox.iter().any(Message::is_urgent);
@@ -242,7 +212,6 @@ impl Peers {
                 position,
                 map_version,
                 is_quiet: self.unchanged_ticks + 1 >= QUIET_TICKS,
-                silent_peers: silent_peers.clone(),
                 messages: Vec::new(),
             };
             let mut entry_bytes = 0;

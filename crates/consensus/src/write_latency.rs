@@ -1,4 +1,4 @@
-//! How long this node's log writes take, in ticks.
+//! How long this node's disk delays new entries, in ticks: by a log write, or by a checkpoint that a full write buffer waits for.
 
 /// A write counts for one to two times this long.
 const WINDOW_TICKS: usize = 100;
@@ -7,20 +7,27 @@ const WINDOW_TICKS: usize = 100;
 pub struct WriteLatency {
     /// The age of the write that is in progress.
     pub current_ticks: usize,
+    /// How long the write buffer has been full.
+    full_buffer_ticks: usize,
     /// The longest write of the previous window, and of this one.
     peak_ticks: [usize; 2],
     window_ticks: usize,
 }
 
 impl WriteLatency {
-    pub fn handle_tick(&mut self, is_writing: bool) {
+    pub fn handle_tick(&mut self, is_writing: bool, is_buffer_full: bool) {
+        self.full_buffer_ticks = if is_buffer_full { self.full_buffer_ticks + 1 } else { 0 };
         self.current_ticks += usize::from(is_writing);
         self.window_ticks += 1;
         // A slow disk must complete a few writes in each window.
         if self.window_ticks >= WINDOW_TICKS.max(4 * self.peak_ticks[1]) {
             (self.peak_ticks, self.window_ticks) = ([self.peak_ticks[1], 0], 0);
         }
-        self.peak_ticks[1] = self.peak_ticks[1].max(self.current_ticks);
+        self.peak_ticks[1] = self.peak_ticks[1].max(self.get_delay_ticks());
+    }
+
+    pub fn get_delay_ticks(&self) -> usize {
+        self.current_ticks.max(self.full_buffer_ticks)
     }
 
     /// The longest recent write.

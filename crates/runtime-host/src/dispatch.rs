@@ -7,12 +7,10 @@ use pandofs_runtime::{HashMap, count};
 use pandofs_transport::{CallError, Caller, Handler, MAX_MESSAGE_BYTES, Request, Responder, Role, Service};
 
 use crate::frame::Reply;
-use crate::return_path::ReturnPaths;
 
 #[derive(Default)]
 pub(crate) struct Dispatcher {
     handlers: RefCell<HashMap<Service, Handler>>,
-    pub return_paths: ReturnPaths,
 }
 
 impl Dispatcher {

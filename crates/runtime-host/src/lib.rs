@@ -27,7 +27,6 @@ mod peer;
 mod peer_certificate;
 mod rejection_log;
 mod reloading_key;
-mod return_path;
 mod revocation;
 mod runtime;
 mod send_queue;

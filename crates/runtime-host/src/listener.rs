@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use pandofs_transport::{CallError, Role, Service};
+use pandofs_transport::CallError;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::mpsc;
@@ -115,9 +115,6 @@ async fn serve_connection(
         match frame {
             Frame::Ping => {}
             Frame::Request { call, service, payload } => {
-                if let (Service::Raft, Role::Node(sender)) = (service, role) {
-                    dispatcher.return_paths.record_packet(sender, &queue);
-                }
                 let send_reply = call.map(|call| {
                     let queue = Rc::downgrade(&queue);
                     move |reply| {

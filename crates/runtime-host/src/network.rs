@@ -230,8 +230,8 @@ impl HostNetwork {
         };
 
         let (peer, handshaker) = (Rc::new(Peer::default()), self.handshaker.clone());
-        let (connector, timer, dispatcher) = (peer.clone(), peer.clone(), self.dispatcher.clone());
-        self.spawn_task(async move { connector.maintain_connection(handshaker, route, &dispatcher).await });
+        let (connector, timer) = (peer.clone(), peer.clone());
+        self.spawn_task(async move { connector.maintain_connection(handshaker, route).await });
         self.spawn_task(async move { timer.calls.expire_calls().await });
         self.peers.borrow_mut().insert(key, peer.clone());
         Some(peer)
@@ -247,12 +247,6 @@ impl HostNetwork {
     ) -> Result<(), CallError> {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(CallError::Rejected);
-        }
-        if let (Service::Raft, None, Identity::Node(node)) = (service, &call, self.identity)
-            && let Some(queue) = self.dispatcher.return_paths.find_queue(node, destination.node)
-        {
-            queue.push_frame(Frame::Request { call: None, service, payload });
-            return Ok(());
         }
         let register_call = |calls: &PendingCalls| match call {
             None => Ok(None),
@@ -316,12 +310,6 @@ impl Network for HostNetwork {
             Some(nodes.map(|(node, config)| (node, config.get_addresses())).collect())
         };
         Box::pin(async { tokio::task::spawn_blocking(load_nodes).await.ok().flatten().unwrap_or_default() })
-    }
-
-    fn is_refusing(&self, destination: LoopAddress) -> bool {
-        let is_refusing =
-            |channel| self.peers.borrow().get(&(destination, channel)).is_some_and(|peer| peer.is_refusing());
-        is_refusing(Channel::Metadata) || is_refusing(Channel::RaftTransfer)
     }
 
     fn get_certificate_expiry(&self) -> Option<u64> {

@@ -9,10 +9,10 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use pandofs_transport::{CallError, LoopAddress, NodeId, Role, Service};
+use pandofs_transport::{CallError, LoopAddress};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -21,16 +21,13 @@ use crate::GatewayPreamble;
 use crate::calls::PendingCalls;
 use crate::connect_limit::ConnectLimit;
 use crate::connection::{Side, run_connection};
-use crate::dispatch::Dispatcher;
-use crate::frame::{Frame, Reply, create_protocol_error};
+use crate::frame::{Frame, create_protocol_error};
 use crate::handshake::{Handshaker, Stream};
 use crate::send_queue::SendQueue;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const MINIMUM_BACKOFF: Duration = Duration::from_millis(10);
 const MAXIMUM_BACKOFF: Duration = Duration::from_millis(200);
-/// A refused connection counts until the next attempt should have ended.
-const REFUSAL_LIFETIME: Duration = MAXIMUM_BACKOFF.saturating_add(Duration::from_millis(100));
 
 pub(crate) struct Route {
     pub destination: LoopAddress,
@@ -52,8 +49,6 @@ pub(crate) struct Peer {
     is_unreachable: Cell<bool>,
     has_refused_request: Cell<bool>,
     was_used: Cell<bool>,
-    /// When the last attempt to connect ended, if the machine refused it.
-    refusal_time: Cell<Option<Instant>>,
 }
 
 impl Peer {
@@ -62,10 +57,6 @@ impl Peer {
         self.was_used.set(true);
         self.has_refused_request.set(self.is_unreachable.get());
         !self.is_unreachable.get() && !self.queue.is_full()
-    }
-
-    pub fn is_refusing(&self) -> bool {
-        self.refusal_time.get().is_some_and(|time| time.elapsed() <= REFUSAL_LIFETIME)
     }
 
     pub fn is_connected(&self) -> bool {
@@ -80,7 +71,7 @@ impl Peer {
     }
 
     /// Never returns.
-    pub async fn maintain_connection(&self, handshaker: Rc<Handshaker>, route: Route, dispatcher: &Dispatcher) {
+    pub async fn maintain_connection(&self, handshaker: Rc<Handshaker>, route: Route) {
         let mut backoff = MINIMUM_BACKOFF;
         // Retries log a cause only once.
         let mut last_error_kind = None;
@@ -91,15 +82,13 @@ impl Peer {
             }
             let attempt = async { timeout(CONNECT_TIMEOUT, open_stream(&handshaker, &route)).await? };
             let attempt = route.connect_limit.run_attempt(attempt).await;
-            let is_refused = matches!(&attempt, Err(error) if error.kind() == io::ErrorKind::ConnectionRefused);
-            self.refusal_time.set(is_refused.then(Instant::now));
             match attempt {
                 Ok(stream) => {
                     (backoff, last_error_kind) = (MINIMUM_BACKOFF, None);
                     self.set_unreachable(false);
                     let certificate = handshaker.get_peer_certificate(&stream);
                     let connection = run_connection(stream, Side::Dialer(&self.calls), &self.queue, |frame| {
-                        self.handle_frame(frame, route.destination.node, dispatcher)
+                        self.handle_frame(frame)
                     });
                     let connection =
                         pin!(route.connect_limit.run_connection(certificate.run_until_revoked(connection)));
@@ -140,14 +129,10 @@ impl Peer {
         self.has_refused_request.set(is_unreachable);
     }
 
-    /// The handshake has verified that `node` is the other end.
-    fn handle_frame(&self, frame: Frame, node: NodeId, dispatcher: &Dispatcher) -> io::Result<()> {
+    fn handle_frame(&self, frame: Frame) -> io::Result<()> {
         match frame {
             Frame::Ping => {}
             Frame::Reply { call, reply } => self.calls.complete_call(call, reply),
-            Frame::Request { call: None, service: Service::Raft, payload } => {
-                dispatcher.dispatch_request(Role::Node(node), Service::Raft, payload, None::<fn(Reply)>);
-            }
             Frame::Request { .. } => return Err(create_protocol_error("the acceptor sent a request".into())),
         }
         Ok(())

@@ -97,7 +97,7 @@ fn payloads_of_all_sizes_are_multiplexed() {
 }
 
 #[test]
-fn raft_packets_return_on_the_connection_of_the_lower_node() {
+fn raft_packets_do_not_reach_a_node_that_accepts_no_connections() {
     run_test(async |cluster| {
         // This node does not listen, so no other connection can reach it.
         let lower = HostNetwork::new(&cluster.directory, Identity::Node(LOCAL)).unwrap();
@@ -105,6 +105,7 @@ fn raft_packets_return_on_the_connection_of_the_lower_node() {
         let (responder, caller_role) = (Rc::downgrade(&higher), Rc::new(RefCell::new(None)));
         let send_back = move |request: Request| {
             responder.upgrade().unwrap().send_message(LOCAL.into(), Service::Raft, request.payload);
+            (request.responder)(Ok(Bytes::new()));
         };
         higher.register_handler(Service::Raft, Rc::new(send_back));
         let recorded_role = caller_role.clone();
@@ -112,11 +113,9 @@ fn raft_packets_return_on_the_connection_of_the_lower_node() {
             Service::Raft,
             Rc::new(move |request| _ = recorded_role.replace(Some(request.caller.role))),
         );
-        while caller_role.borrow().is_none() {
-            lower.send_message(NEIGHBOR.into(), Service::Raft, "packet".into());
-            sleep(Duration::from_millis(5)).await;
-        }
-        assert_eq!(caller_role.take(), Some(Role::Node(NEIGHBOR)));
+        // On the same connection, the packet would arrive before the reply.
+        call_node(&lower, NEIGHBOR, Service::Raft).await.unwrap();
+        assert_eq!(caller_role.take(), None);
     });
 }
 

@@ -23,6 +23,7 @@
 mod disk;
 mod executor;
 mod file;
+mod gated_runtime;
 mod links;
 mod meter;
 mod network;
@@ -33,6 +34,7 @@ mod simulation;
 
 pub use disk::SimulatedDisk;
 pub use executor::request_restart;
+pub use gated_runtime::GatedRuntime;
 pub use links::{Endpoint, LinkConditions, WanTraffic};
 pub use meter::RunTimes;
 pub use process::Process;

@@ -40,6 +40,7 @@ pub enum Endpoint {
     Any,
     /// The nodes and clients of a site.
     Site(SiteId),
+    Clients(SiteId),
     Node(NodeId),
 }
 
@@ -59,7 +60,7 @@ impl Endpoint {
     fn get_site(self) -> Option<SiteId> {
         match self {
             Self::Any => None,
-            Self::Site(site) | Self::Node(NodeId { site, .. }) => Some(site),
+            Self::Site(site) | Self::Clients(site) | Self::Node(NodeId { site, .. }) => Some(site),
         }
     }
 
@@ -67,7 +68,7 @@ impl Endpoint {
         match self {
             Self::Any => true,
             Self::Site(site) => other.get_site() == Some(site),
-            Self::Node(_) => self == other,
+            Self::Clients(_) | Self::Node(_) => self == other,
         }
     }
 }
@@ -160,7 +161,8 @@ impl Links {
     }
 
     pub fn is_request_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {
-        self.blocked_requests.iter().any(|blocked| blocked.0.contains(source) && blocked.1.contains(destination))
+        !is_loopback(source, destination)
+            && self.blocked_requests.iter().any(|blocked| blocked.0.contains(source) && blocked.1.contains(destination))
     }
 
     pub fn is_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {

@@ -100,14 +100,6 @@ impl Network for LoopNetwork {
         }
     }
 
-    fn is_refusing(&self, destination: LoopAddress) -> bool {
-        let (world, own, other) = (&self.process.0.world, self.process.0.endpoint, destination.node.into());
-        let links = world.links.borrow();
-        !links.is_blocked(own, other)
-            && !links.is_blocked(other, own)
-            && world.nodes.borrow().get(&destination.node).is_none_or(|process| !process.is_alive())
-    }
-
     fn get_map_cache(&self) -> &MapCache {
         &self.map_cache
     }

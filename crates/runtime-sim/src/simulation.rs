@@ -145,7 +145,7 @@ impl Simulation {
     }
 
     pub fn start_client(&self, site: SiteId, is_root_trusted: bool) -> Process {
-        Process::start(&self.0.world, Role::Client { is_root_trusted }, site.into())
+        Process::start(&self.0.world, Role::Client { is_root_trusted }, Endpoint::Clients(site))
     }
 
     /// Starts a process that belongs to no site, so partitions between sites do not affect it.
@@ -155,8 +155,7 @@ impl Simulation {
 
     /// While `is_frozen`, the existing clients of `site` get no answer when they ask for a map.
     pub fn set_client_maps_frozen(&self, site: SiteId, is_frozen: bool) {
-        let is_client =
-            |process: &&Process| matches!(process.0.role, Role::Client { .. }) && process.0.endpoint == site.into();
+        let is_client = |process: &&Process| process.0.endpoint == Endpoint::Clients(site);
         self.0
             .world
             .processes
@@ -202,7 +201,7 @@ impl Simulation {
         self.0.world.links.borrow_mut().blocked.push((source.into(), destination.into()));
     }
 
-    /// Like [`Self::block_link`], but `source` can still reply to the calls of `destination`.
+    /// Refuses the connections of `source` to `destination`, like a rejecting firewall. It can still reply to calls.
     pub fn block_requests(&self, source: impl Into<Endpoint>, destination: impl Into<Endpoint>) {
         self.0.world.links.borrow_mut().blocked_requests.push((source.into(), destination.into()));
     }
@@ -216,6 +215,12 @@ impl Simulation {
 
     pub fn isolate_node(&self, node: NodeId) {
         self.cut_link(node, Endpoint::Any);
+    }
+
+    /// Like [`Self::isolate_node`], but each connection is refused at once, as if its other end had no process.
+    pub fn reject_connections(&self, node: NodeId) {
+        self.block_requests(node, Endpoint::Any);
+        self.block_requests(Endpoint::Any, node);
     }
 
     /// Cuts the links between sites of different `groups`, in addition to the links that are already cut.

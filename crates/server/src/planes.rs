@@ -22,6 +22,8 @@ pub struct LoopResources {
     pub address: LoopAddress,
     pub layout: Rc<Layout>,
     pub runtime: SharedRuntime,
+    /// Runs the checkpoints and background reads of `engine`.
+    pub engine_runtime: SharedRuntime,
     pub network: SharedNetwork,
     pub disk: Arc<dyn Disk>,
     pub engine: Arc<LsmEngine>,
@@ -47,8 +49,8 @@ pub(crate) fn list_tables(layout: &Layout, plane: Plane, loop_index: u8) -> Vec<
 
 /// Recovers the shards of one event loop and serves them for as long as the runtime runs.
 pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Result<Rc<Consensus>, ServerError> {
-    let LoopResources { address, layout, runtime, network, disk, engine, disk_monitor } = resources;
-    let database = Database::new(runtime.clone(), engine.clone());
+    let LoopResources { address, layout, runtime, engine_runtime, network, disk, engine, disk_monitor } = resources;
+    let database = Database::new(engine_runtime, engine.clone());
     let site = address.node.site;
     let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());
     let consensus = Consensus::open(router.clone(), address, disk.clone(), database.clone(), options.consensus)?;
@@ -68,8 +70,8 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
 
 /// Recovers the chunks of the node and serves them for as long as the runtime runs.
 pub async fn start_data_plane(resources: LoopResources) -> Result<Rc<ChunkServer>, ServerError> {
-    let LoopResources { address, layout, runtime, network, disk, engine, .. } = resources;
-    let database = Database::new(runtime.clone(), engine.clone());
+    let LoopResources { address, layout, runtime, engine_runtime, network, disk, engine, .. } = resources;
+    let database = Database::new(engine_runtime, engine.clone());
     runtime.spawn(run_scrub(runtime.clone(), engine, ScrubbedTables::ChunkIndex));
     let (router, site) = (ShardRouter::new(runtime.clone(), network.clone(), layout.clone()), address.node.site);
     let epoch_source: EpochSource = Rc::new(move |epoch| Box::pin(find_attachment_epoch(router.clone(), site, epoch)));

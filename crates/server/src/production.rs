@@ -117,6 +117,7 @@ impl NodeHost<'_> {
         Ok(LoopResources {
             address: LoopAddress { node: self.node, loop_index: queues.loop_index },
             layout: Rc::new(self.cluster.get_layout().clone()),
+            engine_runtime: runtime.clone(),
             runtime,
             disk_monitor: self.disk_monitor.clone(),
             disk: open_disk(disk_role, &disk_path).map_err(attach_path(&disk_path))?,

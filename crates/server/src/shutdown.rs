@@ -9,9 +9,7 @@ use tokio::sync::Barrier;
 
 use crate::ServerError;
 
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
-/// For this long after the handover, the node sends its last replies and names the new leaders to its callers.
-const REDIRECT_PERIOD: Duration = Duration::from_millis(200);
+pub(crate) const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns after SIGTERM, when the process can exit without causing an election. Each metadata event loop calls it,
 /// and waits for the others at `handover_ended`.
@@ -30,6 +28,6 @@ pub(crate) async fn shut_down_on_sigterm(
         Ok(()) => tracing::info!("stopping after the handover of all leaderships"),
         Err(_) => tracing::warn!("stopping as a leader: no other replica was ready within {HANDOVER_TIMEOUT:?}"),
     }
-    runtime.sleep(REDIRECT_PERIOD).await;
+    consensus.announce_stop().await;
     Ok(())
 }

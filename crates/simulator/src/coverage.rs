@@ -28,7 +28,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("consensus.snapshot_restarted", 2000),
     ("consensus.successor_admitted_by_one_peer", 2000),
     ("consensus.voter_readmitted", 200),
-    ("consensus.witness_refused_after_gap", 200),
+    ("consensus.witness_lacks_evidence", 200),
     ("crdt.conflict_copy_named", 200),
     ("crdt.conflict_copy_pinned", 200),
     ("crdt.cycle_popped", 200),

@@ -43,6 +43,11 @@ enum Fault {
     /// As above, after a pause in which the peers elect another leader.
     DeposeNode,
     BlockNodeLink,
+    /// A firewall refuses the inbound or outbound connections of a node, or both.
+    RejectConnections,
+    CutClientLink,
+    /// Between one node and one or all nodes of another site.
+    CutNodeWanLink,
     IsolateSite,
     CutSiteLink,
     BlockSiteLink,
@@ -52,6 +57,7 @@ enum Fault {
     /// The clients of a site keep the maps that they have.
     FreezeClientMaps,
     SlowDisk,
+    BlockCheckpoints,
     FillDisk,
     WipeDisks,
     RollBackDisks,
@@ -73,6 +79,9 @@ const FAULT_WEIGHTS: &[(Fault, usize)] = &[
     (Fault::CutNodeFromPeers, 3),
     (Fault::DeposeNode, 1),
     (Fault::BlockNodeLink, 3),
+    (Fault::RejectConnections, 2),
+    (Fault::CutClientLink, 2),
+    (Fault::CutNodeWanLink, 2),
     (Fault::IsolateSite, 2),
     (Fault::CutSiteLink, 3),
     (Fault::BlockSiteLink, 2),
@@ -81,6 +90,7 @@ const FAULT_WEIGHTS: &[(Fault, usize)] = &[
     (Fault::SetClock, 3),
     (Fault::FreezeClientMaps, 2),
     (Fault::SlowDisk, 2),
+    (Fault::BlockCheckpoints, 1),
     (Fault::FillDisk, 1),
     (Fault::WipeDisks, 2),
     (Fault::RollBackDisks, 1),
@@ -188,6 +198,15 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::BlockNodeLink if simulation.generate_bool(20) => simulation.block_link(node, Endpoint::Any),
             Fault::BlockNodeLink => simulation.block_link(node, self.choose_node(site)),
+            Fault::RejectConnections => match simulation.generate_index(3) {
+                0 => simulation.block_requests(node, Endpoint::Any),
+                1 => simulation.block_requests(Endpoint::Any, node),
+                _ => simulation.reject_connections(node),
+            },
+            Fault::CutClientLink => simulation.cut_link(Endpoint::Clients(site), node),
+            Fault::CutNodeWanLink if simulation.generate_bool(50) => simulation.cut_link(node, other_site),
+            Fault::CutNodeWanLink => simulation.cut_link(node, self.choose_node(other_site)),
+            Fault::BlockCheckpoints => cluster.get_engine_runtime(node).hold_jobs(),
             Fault::IsolateSite => {
                 self.block_site_links(cluster.layout.list_sites().flat_map(|other| [(site, other), (other, site)]));
             }
@@ -304,6 +323,7 @@ impl<'a> FaultInjector<'a> {
         let process = self.cluster.get_process(node);
         process.resume();
         process.set_blocking_delay(self.scenario.disk_delay);
+        self.cluster.get_engine_runtime(node).release_jobs();
     }
 
     fn repair_nodes(&self, site: SiteId) {

@@ -43,9 +43,7 @@ impl Consensus {
         if packet.map_version > self.node.borrow().map.version {
             self.router.membership.request_map(self.get_peer_address(node_index));
         }
-        let node = &mut *self.node.borrow_mut();
-        self.update_uptime(node);
-        node.handle_packet(node_index, packet);
+        self.node.borrow_mut().handle_packet(node_index, packet);
         Some(Bytes::new())
     }
 

@@ -33,8 +33,6 @@ pub struct Consensus {
     options: ConsensusOptions,
     disk: Arc<dyn Disk>,
     node: RefCell<Node>,
-    /// When this process began its recovery.
-    start_time: Duration,
     next_page_time: Cell<Duration>,
     pacing: Pacing,
     is_turn_scheduled: Cell<bool>,
@@ -53,13 +51,11 @@ impl Consensus {
         database: Rc<Database>,
         options: ConsensusOptions,
     ) -> Result<Rc<Self>, ConsensusError> {
-        let start_time = router.runtime.get_monotonic_time();
         let recovered = Node::recover(&router, address, disk.clone(), database, options.clone())?;
         router.membership.publish_map(address.node.site, recovered.map.clone());
         Ok(Rc::new(Self {
             node: RefCell::new(recovered),
             disk,
-            start_time,
             next_page_time: Cell::default(),
             pacing: Pacing::default(),
             router,
@@ -192,16 +188,6 @@ impl Consensus {
 
     fn get_peer_address(&self, node_index: u16) -> LoopAddress {
         LoopAddress { node: NodeId { site: self.site, index: node_index }, loop_index: self.loop_index }
-    }
-
-    fn update_uptime(&self, node: &mut Node) {
-        let uptime = self.router.runtime.get_monotonic_time() - self.start_time;
-        node.peers.uptime_ticks = uptime.div_duration_f64(self.options.tick_interval) as u64;
-    }
-
-    fn observe_refusals(&self, node: &mut Node) {
-        self.update_uptime(node);
-        node.peers.observe_refusals(|index| self.router.network.is_refusing(self.get_peer_address(index)));
     }
 
     fn schedule_turn(&self) {

@@ -1,6 +1,9 @@
-//! The handover of all leaderships before a planned stop. The node keeps voting and following until it exits.
+//! A planned stop: the handover of all leaderships, and then the end of voting and following.
 
 use super::Consensus;
+
+/// A stop is announced in this many ticks, because a log write can be in progress.
+const ANNOUNCEMENT_TICKS: usize = 3;
 
 impl Consensus {
     /// Returns when other nodes lead all local shards, which is never if a shard has no follower that is ready to lead.
@@ -14,6 +17,16 @@ impl Consensus {
             if self.get_status().groups.iter().all(|group| group.leader_index != own_index) {
                 return;
             }
+        }
+    }
+
+    /// Ends this process's part in all groups, and makes its peers witnesses of that. Until it returns, the node still
+    /// names the leaders to its callers.
+    pub async fn announce_stop(&self) {
+        for _ in 0..ANNOUNCEMENT_TICKS {
+            self.node.borrow_mut().announce_stop();
+            self.schedule_turn();
+            self.router.runtime.sleep(self.options.tick_interval).await;
         }
     }
 }

@@ -64,7 +64,6 @@ impl Consensus {
             node.apply_map(map);
         }
         if is_tick {
-            self.observe_refusals(node);
             node.handle_tick();
             let led_shards = node.groups.iter().filter(|group| group.is_leading()).map(|group| group.shard).collect();
             node.load_meter.handle_tick(now, self.router.runtime.get_busy_time(), led_shards);
@@ -184,9 +183,7 @@ impl Consensus {
             let payload = encode_versioned(&Call::Greeting { session: node.peers.own_session });
             let timeout = self.options.tick_interval * GREETING_TIMEOUT_TICKS;
             let reply = self.router.network.call(self.get_peer_address(index), Service::RaftTransfer, payload, timeout);
-            let consensus = self.clone();
             self.spawn_task(reply, move |node, reply| {
-                consensus.observe_refusals(node);
                 if reply == Err(CallError::NotSent) {
                     node.handle_refused_greeting(index);
                 }

@@ -3,24 +3,25 @@
 use raft::eraftpb::MessageType;
 
 use super::admission::Answer;
+use super::witness::Evidence;
 use super::{DiskState, EXTRA_ID, Group, get_rank};
 use crate::message::{Body, EntryId, Message, NUMBER_LIMIT, VoteKind};
 use crate::peers::Peers;
 
 impl Group {
-    pub fn handle_tick(&mut self, disk_state: DiskState, write_ticks: usize, peers: &Peers) {
+    pub fn handle_tick(&mut self, disk_state: DiskState, write_ticks: usize) {
         (self.disk_state, self.write_ticks) = (disk_state, write_ticks);
         self.query_peers();
-        self.continue_verification(peers);
-        self.tick_coverage(peers);
+        self.continue_verification();
         self.tick_election();
         self.tick_followers();
         self.tick_leadership();
     }
 
     /// The peer has restarted, perhaps with another disk, so nothing that it acknowledged earlier counts any more.
-    pub fn handle_new_session(&mut self, node_index: u16, peers: &Peers) {
+    pub fn handle_new_session(&mut self, node_index: u16) {
         let Some(id) = self.find_peer_id(node_index) else { return };
+        self.witness.handle_restart(id);
         self.last_candidate.take_if(|(candidate_id, _)| *candidate_id == id);
         self.raft.msgs.retain(|message| message.to != id);
         self.release_deferred_messages();
@@ -30,7 +31,7 @@ impl Group {
             self.raft.send_append(id);
         }
         self.query_peers();
-        self.continue_verification(peers);
+        self.continue_verification();
     }
 
     pub fn handle_message(&mut self, node_index: u16, peers: &Peers, message: Message) {
@@ -40,11 +41,10 @@ impl Group {
         if self.is_given_up {
             return;
         }
-        let &Peers { own_session, uptime_ticks, .. } = peers;
+        let own_session = peers.own_session;
         if self.is_learner() {
             (self.learner_session, self.verification) = (Some(own_session), None);
         }
-        self.coverage.unseal(uptime_ticks);
         self.highest_peer_term = self.highest_peer_term.max(message.term);
         if let Body::VoteRequest { last, .. } = message.body {
             self.last_candidate = Some((from, last));
@@ -56,26 +56,25 @@ impl Group {
             Body::LastEntryReply { last, is_complete, learner_session } if last.is_valid() => {
                 return self.handle_query_reply(from, Answer { term, last, is_complete }, learner_session);
             }
-            Body::WitnessRequest { uptime_ticks: request_ticks, last } => {
-                self.answer_witness_request(from, request_ticks, uptime_ticks);
+            Body::WitnessRequest { last } => {
+                self.answer_witness_request(from);
                 return self.campaign_if_ahead(last);
             }
             Body::WitnessReply { last, .. } if self.find_required_predecessor_id() == Some(from) && last.is_valid() => {
                 return self.record_answer(from, term, last, None);
             }
-            Body::WitnessReply { request_ticks, last, is_intact, witnessed_entry }
-                if from != EXTRA_ID
-                    && request_ticks <= uptime_ticks
-                    && last.is_valid()
-                    && witnessed_entry.is_none_or(EntryId::is_valid) =>
+            Body::WitnessReply { last, is_intact, witnessed_entry }
+                if from != EXTRA_ID && last.is_valid() && witnessed_entry.is_none_or(EntryId::is_valid) =>
             {
-                if is_intact {
-                    self.cover_by_answer(from, request_ticks, last, peers);
-                }
                 if is_intact && self.is_successor(from) {
                     self.record_answer(EXTRA_ID, term, last, None);
                 }
                 return self.record_answer(from, term, last, witnessed_entry);
+            }
+            Body::Stopped => return self.request_evidence(from),
+            Body::EvidenceRequest { round } => return self.answer_evidence_request(from, round),
+            Body::EvidenceReply { round, last, state } if last.is_valid() => {
+                return self.witness.store_evidence(from, round, Evidence { term, last, state });
             }
             Body::PredecessorReply { last, previous, entries } if from == EXTRA_ID && last.is_valid() => {
                 let answer = Answer { term, last, is_complete: true };
@@ -101,7 +100,6 @@ impl Group {
             Body::Heartbeat { replicated_index, committed, .. } => {
                 self.replicated_index = replicated_index;
                 if let Some(committed) = committed.filter(|committed| term >= self.raft.term && committed.is_valid()) {
-                    self.cover_by_heartbeat(from, committed, peers);
                     self.is_rebuilding &= self.get_last_entry() < committed;
                     self.record_promotion_if(term == self.raft.term && self.get_last_entry() >= committed);
                 }
@@ -109,7 +107,6 @@ impl Group {
             Body::HeartbeatReply { can_lead, is_disk_full, write_ticks } => {
                 self.followers[get_rank(from)].handle_heartbeat_reply(can_lead, is_disk_full, write_ticks);
                 if self.is_raft_leader() && term == self.raft.term && from != EXTRA_ID {
-                    self.cover_by_heartbeat(from, self.find_committed_entry().unwrap_or_default(), peers);
                     self.record_promotion_if(!self.is_successor(from));
                 }
             }

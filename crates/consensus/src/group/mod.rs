@@ -41,7 +41,7 @@ use raft::{INVALID_ID, Raft, StateRole};
 pub use retention::{get_replicated_keys, load_applied_entry};
 use succession::get_election_ticks;
 use verification::Verification;
-use witness::Coverage;
+use witness::{Stop, Witness};
 
 use crate::message::{Body, Entry, EntryId, Message};
 use crate::peers::Peers;
@@ -101,7 +101,8 @@ pub struct Group {
     highest_peer_term: u64,
     /// `Some` from a restart until the log is known to be complete.
     verification: Option<Verification>,
-    coverage: Coverage,
+    witness: Witness,
+    stop: Option<Stop>,
     /// Set when the peers have continued without this replica's history, which the node must then discard.
     pub is_given_up: bool,
     /// See [`HardState::learner_session`].
@@ -203,7 +204,8 @@ impl Group {
             outbox: Vec::new(),
             admission: if state.is_voter { Admission::Voter } else { Admission::default() },
             verification: (state.is_voter || state.learner_session.is_some()).then(Verification::default),
-            coverage: Coverage::default(),
+            witness: Witness::default(),
+            stop: None,
             last_candidate: None,
             highest_peer_term: 0,
             is_given_up: false,
@@ -249,6 +251,11 @@ impl Group {
         (1..EXTRA_ID).filter(move |&id| id != own_id)
     }
 
+    /// The rank holder that is neither this replica nor `peer_id`.
+    fn get_third_id(&self, peer_id: u64) -> u64 {
+        self.list_peer_ids().find(|&id| id != peer_id).expect("a replica has two peers")
+    }
+
     fn find_peer_id(&self, node_index: u16) -> Option<u64> {
         self.placement.find_rank(node_index).map(get_id).filter(|&id| id != self.raft.id)
     }
@@ -265,6 +272,7 @@ impl Group {
     /// Whether the replica processes Raft messages and snapshots.
     fn is_participating(&self) -> bool {
         match self.raft.id {
+            _ if self.stop.is_some() => false,
             EXTRA_ID => self.has_learner(),
             _ => {
                 self.is_started && !matches!(self.admission, Admission::Querying { .. }) && self.find_floor().is_some()
@@ -273,7 +281,7 @@ impl Group {
     }
 
     fn can_campaign(&self) -> bool {
-        self.is_started && self.is_intact() && self.install.is_none()
+        self.is_started && self.is_intact() && self.install.is_none() && self.stop.is_none()
     }
 
     pub fn get_leader_index(&self) -> Option<u16> {

@@ -90,6 +90,7 @@ impl Group {
             self.restart_queries();
             self.forget_promotion();
             self.forget_predecessor_answer();
+            self.witness.forget_evidence();
         }
         for id in (1..=EXTRA_ID).filter(|&id| id != get_id(rank) && is_replaced(id)) {
             self.reset_follower(id);

@@ -9,7 +9,7 @@ use pandofs_transport::{Layout, SiteId};
 
 use super::*;
 use crate::ConsensusOptions;
-use crate::message::VoteKind;
+use crate::message::{ProcessState, VoteKind};
 use crate::message::{SnapshotReply, SnapshotRequest, SnapshotStep};
 
 const SHARD: ShardId = ShardId(1);
@@ -125,7 +125,7 @@ fn generate_entry_id(simulation: &Simulation, last: EntryId) -> EntryId {
 fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
     let (id, index) = (generate_entry_id(simulation, last), generate_number(simulation, last.index));
     let generate_bool = || simulation.generate_random_below(2) == 0;
-    match simulation.generate_random_below(17) {
+    match simulation.generate_random_below(20) {
         0..3 => {
             let entry = Entry { term: generate_number(simulation, term), data: Bytes::from_static(b"invalid") };
             let entries = vec![entry; simulation.generate_random_below(3) as usize];
@@ -144,13 +144,11 @@ fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
         11 => Body::BarrierRequest { round: index },
         12 => Body::BarrierReply { round: index },
         13 => Body::VotePending,
-        14 => Body::WitnessRequest { uptime_ticks: index, last: id },
-        15 => Body::WitnessReply {
-            request_ticks: index,
-            last: id,
-            is_intact: generate_bool(),
-            witnessed_entry: Some(last),
-        },
+        14 => Body::WitnessRequest { last: id },
+        15 => Body::WitnessReply { last: id, is_intact: generate_bool(), witnessed_entry: Some(last) },
+        16 => Body::Stopped,
+        17 => Body::EvidenceRequest { round: index },
+        18 => Body::EvidenceReply { round: index, last: id, state: ProcessState::Running },
         _ => Body::LastEntryReply { last: id, is_complete: generate_bool(), learner_session: None },
     }
 }
@@ -161,15 +159,12 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
     for seed in 0..500 {
         let simulation = &Simulation::new(seed);
         let Replica { mut group, mut wal, .. } = Replica::create(simulation);
-        let mut peers = Peers::new(0);
+        let peers = Peers::new(0);
         for _ in 0..1000 {
             let node_index = simulation.generate_random_below(4) as u16;
             let (term, last) = (generate_number(simulation, group.raft.term), group.get_last_entry());
             match simulation.generate_random_below(40) {
-                0 => {
-                    peers.uptime_ticks += 1;
-                    group.handle_tick(DiskState::Healthy, 0, &peers);
-                }
+                0 => group.handle_tick(DiskState::Healthy, 0),
                 1 => _ = group.propose(Bytes::new()),
                 2 => {
                     let applied = generate_entry_id(simulation, last);

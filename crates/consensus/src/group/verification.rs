@@ -10,7 +10,7 @@
 //! From then on the replica follows a leader, and votes for a candidate that has reached the floor. It is verified, and
 //! may campaign, once its own log has. It keeps asking until then, because a peer can lose an uncommitted entry.
 //!
-//! So a restart beside a running peer takes one round trip, and two restarted replicas wait for the third.
+//! So a restart beside two running peers takes one round trip, and a crashed replica waits for a third that has crashed too.
 //!
 //! A successor that is not admitted can lack entries that its rank has acknowledged. Its predecessor then counts as a third
 //! peer, unless this replica has stored that it has all entries of earlier generations (see `admission`).
@@ -19,14 +19,8 @@ use pandofs_runtime::probe;
 use pandofs_transport::REPLICA_COUNT;
 use raft::INVALID_ID;
 
-use super::witness::MAX_GAP_TICKS;
 use super::{EXTRA_ID, Group, get_rank};
 use crate::message::{Body, EntryId};
-use crate::peers::Peers;
-
-/// Until this uptime, a witness suffices only if the other peer has no process. So a process that commits without a
-/// running peer lives longer than the gap that this peer tolerates as a witness. The margin covers rounding to ticks.
-const MIN_UPTIME_TICKS: u64 = MAX_GAP_TICKS + 4;
 
 #[derive(Default)]
 pub struct Verification {
@@ -34,7 +28,6 @@ pub struct Verification {
     last_entries: [Option<EntryId>; REPLICA_COUNT + 1],
     /// The lowest answer of a witness.
     witnessed_entry: Option<EntryId>,
-    may_use_witness: bool,
 }
 
 fn lower_entry(lowest: &mut Option<EntryId>, entry: Option<EntryId>) {
@@ -74,24 +67,16 @@ impl Group {
         let Some(verification) = &self.verification else { return Some(EntryId::default()) };
         let mut answers = self.list_required_ids().map(|id| verification.last_entries[get_rank(id)]);
         let latest_answer = answers.try_fold(EntryId::default(), |latest, answer| Some(latest.max(answer?)));
-        latest_answer.into_iter().chain(verification.witnessed_entry.filter(|_| verification.may_use_witness)).min()
+        latest_answer.into_iter().chain(verification.witnessed_entry).min()
     }
 
-    /// Asks the peers on behalf of the verification, or of the witness.
-    pub(super) fn request_last_entries(&mut self, uptime_ticks: u64) {
-        for id in self.list_peer_ids().chain(self.find_required_predecessor_id()) {
-            self.send_message(id, self.raft.term, Body::WitnessRequest { uptime_ticks, last: self.get_last_entry() });
-        }
-    }
-
-    pub fn continue_verification(&mut self, peers: &Peers) {
+    pub fn continue_verification(&mut self) {
         if self.is_verified() || self.is_learner() {
             return;
         }
-        let may_use_witness = peers.uptime_ticks >= MIN_UPTIME_TICKS
-            || self.list_quorum_peer_ids().any(|id| peers.is_refusing(self.get_holder_index(id)));
-        self.verification.iter_mut().for_each(|verification| verification.may_use_witness |= may_use_witness);
-        self.request_last_entries(peers.uptime_ticks);
+        for id in self.list_peer_ids().chain(self.find_required_predecessor_id()) {
+            self.send_message(id, self.raft.term, Body::WitnessRequest { last: self.get_last_entry() });
+        }
         if self.needs_predecessor_entries() {
             self.send_query(EXTRA_ID);
         }

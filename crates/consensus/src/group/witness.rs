@@ -1,66 +1,77 @@
-//! What a running replica can tell a restarted peer about the entries that were committed without it.
+//! What a running replica can tell a restarted peer that does not hear the third replica.
 //!
-//! A replica *covers* a time if it knows an entry that is not before any that was committed until then. It is a witness
-//! for a process whose start it covers. Coverage advances to the present in three ways:
+//! Each committed entry is on this replica or on the third one. So this replica is a *witness* if it knows the third one's
+//! log as of a time after the restart, or knows that no entry can have been committed without itself. There are three
+//! kinds of *evidence*:
 //!
-//! | Evidence | Reason |
+//! | Evidence | Valid until |
 //! |---|---|
-//! | A verified peer answers a request | Each committed entry is on that peer or on this replica |
-//! | A heartbeat, or the reply to one | The leader knows all committed entries |
-//! | A peer's machine refuses connections | That peer has no process, so each commit needs this replica |
+//! | The third replica has answered a request | A peer restarts |
+//! | The third replica has stopped, and has reported its final entry | It restarts |
+//! | The restarted peer itself had stopped, and had named this replica as its only witness | It restarts again |
 //!
-//! The last two only continue a coverage without a gap: a heartbeat can be arbitrarily old after a pause or a partition,
-//! and a refusal says nothing about the past. So a replica that was paused or cut off is no witness until it has asked.
+//! A stopped replica commits nothing until a new process of it is verified, which always needs an answer of this replica:
+//! to that process, or to its witness. So answering a witness also ends the last two kinds.
 //!
-//! Evidence is periodic, so a short gap is tolerated. An entry that was committed in it can be missing only from a copy
-//! of a disk that was made in it too, because this replica detects an earlier copy by its log position. That fails for a
-//! peer which only the third replica hears, so this replica is no witness for such a peer.
-//!
-//! The coverage is *sealed* if one peer has no process, and the other one has none either or has long been out of contact
-//! with both. A new process then finds no other witness, so nothing is committed until this replica takes part.
+//! Nothing here depends on time, or on the failure of a connection. A silent or refusing peer can be running behind a
+//! firewall, and this replica can be suspended with its clocks.
 
 use pandofs_runtime::probe;
+use pandofs_transport::REPLICA_COUNT;
+use raft::{INVALID_ID, StateRole};
 
-use super::{EXTRA_ID, Group, LEASE_TICKS};
-use crate::message::{Body, EntryId};
-use crate::peers::{Peers, QUIET_HEARTBEAT_TICKS};
+use super::{EXTRA_ID, Group, get_rank};
+use crate::message::{Body, EntryId, ProcessState};
+use crate::peers::Peers;
 
-/// The longest time without evidence that counts as covered. It spans a request after a missed heartbeat.
-pub const MAX_GAP_TICKS: u64 = LEASE_TICKS as u64 + 2;
-/// A replica that no peer has heard for this long has a gap: a leader sends it evidence for only one more lease.
-const ABSENT_TICKS: usize = 4 * LEASE_TICKS;
-
-#[derive(Default)]
-pub struct Coverage {
-    /// The latest covered time, as an uptime of this process.
-    end_ticks: Option<u64>,
-    /// The last entry that a peer has reported for that time.
-    reported_entry: EntryId,
-    /// A peer that the other one heard at that time, while this replica did not.
-    unheard_id: Option<u64>,
-    is_sealed: bool,
+#[derive(Clone, Copy)]
+pub struct Evidence {
+    pub term: u64,
+    pub last: EntryId,
+    pub state: ProcessState,
 }
 
-impl Coverage {
-    fn has_gap(&self, uptime_ticks: u64) -> bool {
-        self.end_ticks.is_none_or(|end_ticks| !self.is_sealed && uptime_ticks > end_ticks + MAX_GAP_TICKS)
+#[derive(Default)]
+pub struct Witness {
+    /// Increases whenever evidence expires, so that a late reply cannot restore it.
+    round: u64,
+    /// By rank, from the current process of that peer, and from the one before it.
+    current: [Option<Evidence>; REPLICA_COUNT],
+    previous: [Option<Evidence>; REPLICA_COUNT],
+}
+
+impl Witness {
+    pub fn forget_evidence(&mut self) {
+        *self = Self { round: self.round + 1, ..Self::default() };
     }
 
-    /// Returns false if there is a gap before `uptime_ticks`.
-    fn extend_to(&mut self, uptime_ticks: u64) -> bool {
-        let is_continuous = !self.has_gap(uptime_ticks);
-        if is_continuous {
-            self.end_ticks = Some(uptime_ticks);
+    pub fn handle_restart(&mut self, id: u64) {
+        self.round += 1;
+        for evidence in &mut self.current {
+            evidence.take_if(|evidence| evidence.state == ProcessState::Running);
         }
-        is_continuous
+        if id != EXTRA_ID {
+            let is_usable = |evidence: &Evidence| evidence.state == ProcessState::Stopped { is_only_witness: true };
+            self.previous[get_rank(id)] = self.current[get_rank(id)].take().filter(is_usable);
+        }
     }
 
-    /// Any message of a peer ends the seal.
-    pub fn unseal(&mut self, uptime_ticks: u64) {
-        if self.is_sealed {
-            (self.end_ticks, self.is_sealed) = (Some(uptime_ticks), false);
+    pub fn store_evidence(&mut self, from: u64, round: u64, evidence: Evidence) {
+        if round == self.round && from != EXTRA_ID {
+            self.current[get_rank(from)] = Some(evidence);
         }
     }
+
+    fn find_evidence(&self, requester_id: u64) -> Option<Evidence> {
+        let get_evidence = |rank| if rank == get_rank(requester_id) { self.previous[rank] } else { self.current[rank] };
+        (0..REPLICA_COUNT).filter_map(get_evidence).min_by_key(|evidence| evidence.last)
+    }
+}
+
+/// The end of this process's part in a group.
+pub struct Stop {
+    /// The only peer that it heard. Two such witnesses could each verify one copy of its disk.
+    witness_id: Option<u64>,
 }
 
 impl Group {
@@ -69,53 +80,47 @@ impl Group {
         self.is_voter() && self.is_verified() && self.raft.id != EXTRA_ID
     }
 
-    /// The rank holder that is neither this replica nor `peer_id`.
-    pub(super) fn get_third_id(&self, peer_id: u64) -> u64 {
-        self.list_peer_ids().find(|&id| id != peer_id).expect("a replica has two peers")
-    }
-
-    /// `from` has sent a heartbeat or replied to one, and `committed` is the leader's last committed entry.
-    pub(super) fn cover_by_heartbeat(&mut self, from: u64, committed: EntryId, peers: &Peers) {
-        if self.coverage.extend_to(peers.uptime_ticks) {
-            self.store_evidence(from, committed, peers);
+    /// From now on, this process neither leads nor votes, and acknowledges no further entry. Each call tells the peers.
+    pub fn announce_stop(&mut self, peers: &Peers) {
+        let heard_ids = Vec::from_iter(self.list_peer_ids().filter(|&id| !peers.is_silent(self.get_holder_index(id))));
+        self.stop.get_or_insert(Stop { witness_id: heard_ids.first().copied().filter(|_| heard_ids.len() == 1) });
+        if self.raft.state != StateRole::Follower {
+            self.raft.become_follower(self.raft.term, INVALID_ID);
         }
+        self.list_peer_ids().for_each(|id| self.send_message(id, self.raft.term, Body::Stopped));
     }
 
-    /// `last` is the answer of the intact peer `from` to the request that was sent at `request_ticks`.
-    pub(super) fn cover_by_answer(&mut self, from: u64, request_ticks: u64, last: EntryId, peers: &Peers) {
-        if self.coverage.end_ticks <= Some(request_ticks) {
-            self.coverage.end_ticks = Some(request_ticks);
-            self.store_evidence(from, last, peers);
-        }
+    pub(super) fn request_evidence(&mut self, id: u64) {
+        self.send_message(id, self.raft.term, Body::EvidenceRequest { round: self.witness.round });
     }
 
-    fn store_evidence(&mut self, from: u64, entry: EntryId, peers: &Peers) {
-        let third_id = self.get_third_id(from);
-        let third_index = self.get_holder_index(third_id);
-        let [own_ticks, reported_ticks] = peers.get_silent_ticks(third_index, self.get_holder_index(from));
-        let is_unheard = own_ticks as u64 > MAX_GAP_TICKS && reported_ticks == 0 && !peers.is_refusing(third_index);
-        (self.coverage.reported_entry, self.coverage.unheard_id) = (entry, is_unheard.then_some(third_id));
+    pub(super) fn answer_evidence_request(&mut self, from: u64, round: u64) {
+        // An entry that is not durable here can still be committed with an acknowledgement of the restarted peer.
+        let last = self.get_last_entry();
+        let state = match self.stop {
+            _ if !self.is_intact() => return,
+            None => ProcessState::Running,
+            // No replica could reach a final entry that this process takes with it.
+            Some(_) if self.raft.raft_log.persisted < last.index => return,
+            Some(Stop { witness_id }) => ProcessState::Stopped { is_only_witness: witness_id == Some(from) },
+        };
+        self.witness.forget_evidence();
+        self.send_message(from, self.raft.term, Body::EvidenceReply { round, last, state });
     }
 
-    pub(super) fn tick_coverage(&mut self, peers: &Peers) {
-        if !self.is_intact() {
+    pub(super) fn answer_witness_request(&mut self, from: u64) {
+        if self.is_learner() {
             return;
         }
-        for id in self.list_peer_ids() {
-            let other_id = self.get_third_id(id);
-            let (index, other_index) = (self.get_holder_index(id), self.get_holder_index(other_id));
-            // The predecessor can still act for a successor that has no process.
-            if peers.is_refusing(index) && !self.is_successor(id) && self.coverage.extend_to(peers.uptime_ticks) {
-                let is_other_absent =
-                    peers.get_silent_ticks(other_index, index).iter().all(|&ticks| ticks >= ABSENT_TICKS);
-                self.coverage.is_sealed |=
-                    !self.is_successor(other_id) && (peers.is_refusing(other_index) || is_other_absent);
-            }
-        }
-        let is_due = |end_ticks| peers.uptime_ticks > end_ticks + QUIET_HEARTBEAT_TICKS as u64;
-        if self.coverage.end_ticks.is_none_or(is_due) {
-            self.request_last_entries(peers.uptime_ticks);
-        }
+        let (log, is_intact) = (&self.raft.raft_log, self.is_intact());
+        let last = self.get_entry_id(log.persisted.max(log.committed));
+        let evidence = self.witness.find_evidence(from).filter(|_| is_intact);
+        probe!("consensus.witness_lacks_evidence" if is_intact && evidence.is_none());
+        let term = self.raft.term.max(evidence.map_or(0, |evidence| evidence.term));
+        let witnessed_entry = evidence.map(|evidence| last.max(evidence.last));
+        self.send_message(from, term, Body::WitnessReply { last, is_intact, witnessed_entry });
+        // The third replica can lose an uncommitted entry, so it is asked for as long as `from` asks.
+        self.list_peer_ids().filter(|&id| is_intact && id != from).for_each(|id| self.request_evidence(id));
     }
 
     fn get_entry_id(&self, index: u64) -> EntryId {
@@ -130,21 +135,5 @@ impl Group {
     /// For a leader, the last committed entry of the group, if it knows that.
     pub(super) fn find_committed_entry(&self) -> Option<EntryId> {
         Some(self.get_entry_id(self.raft.raft_log.committed)).filter(|entry| entry.term == self.raft.term)
-    }
-
-    /// The process of `from` had the uptime `request_ticks` when it sent its request.
-    pub(super) fn answer_witness_request(&mut self, from: u64, request_ticks: u64, uptime_ticks: u64) {
-        if self.is_learner() {
-            return;
-        }
-        let log = &self.raft.raft_log;
-        let last = self.get_entry_id(log.persisted.max(log.committed));
-        let is_witness = self.is_intact()
-            && self.coverage.unheard_id != Some(from)
-            && !self.coverage.has_gap(uptime_ticks.saturating_sub(request_ticks));
-        probe!("consensus.witness_refused_after_gap" if self.is_intact() && !is_witness);
-        let witnessed_entry = is_witness.then(|| last.max(self.coverage.reported_entry));
-        let body = Body::WitnessReply { request_ticks, last, is_intact: self.is_intact(), witnessed_entry };
-        self.send_message(from, self.raft.term, body);
     }
 }

@@ -139,6 +139,12 @@ impl<'a> Cluster<'a> {
         self.nodes[index].take().inspect(|(process, _)| process.kill());
     }
 
+    /// A planned stop.
+    pub async fn stop_node(&mut self, index: usize) {
+        self.get_machine(index).consensus.announce_stop().await;
+        self.cut_power(index);
+    }
+
     pub fn cut_power(&mut self, index: usize) {
         let disk = &self.storages[index].disk;
         match self.nodes[index].take() {

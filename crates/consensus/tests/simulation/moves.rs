@@ -131,7 +131,7 @@ fn an_old_disk_with_an_old_map_forms_no_quorum_with_a_replaced_node() {
         let mut cluster = start_cluster(simulation).await;
         cluster.kill_node(1);
         let old_storage = cluster.storages[1].create_copy();
-        cluster.kill_node(2);
+        cluster.stop_node(2).await;
         cluster.start_node(1);
         cluster.commit_command(0, 8).await;
         cluster.add_learner().await;
@@ -192,7 +192,8 @@ async fn roll_back_during_promotion(cluster: &mut Cluster<'_>) {
     cluster.commit_command(0, 8).await;
     cluster.simulation.sleep(from_millis(500)).await;
     let session = cluster.get_status(3).sessions[0];
-    [1, 3, 0].into_iter().for_each(|index| cluster.kill_node(index));
+    cluster.stop_node(1).await;
+    [3, 0].into_iter().for_each(|index| cluster.kill_node(index));
     let old_storage = cluster.storages[0].create_copy();
     cluster.start_node(0);
     cluster.run_load(8, from_millis(3000)).await;

@@ -112,7 +112,7 @@ fn a_follower_that_needs_a_snapshot_restores_the_quorum() {
         let mut cluster = Cluster::start(simulation, create_tiny_options()).await;
         cluster.cut_power(2);
         cluster.run_load(200, from_millis(10_000)).await;
-        cluster.cut_power(0);
+        cluster.stop_node(0).await;
         simulation.sleep(from_millis(3000)).await;
         cluster.start_node(2);
         cluster.commit_command(1, 100).await;
@@ -249,10 +249,10 @@ fn an_old_disk_is_detected_and_stays_out_of_elections_across_restarts() {
 fn a_power_loss_is_not_mistaken_for_an_old_disk() {
     Simulation::run(1, async |simulation| {
         let mut cluster = Cluster::start(simulation, create_tiny_options()).await;
-        // Without node 2, a revoked admission would be permanent.
-        cluster.cut_power(2);
         cluster.load_bytes.set(200);
         for _ in 0..50 {
+            // Without node 2, a revoked admission would be permanent.
+            cluster.stop_node(2).await;
             simulation.sleep(from_millis(simulation.generate_random_below(1500))).await;
             assert!((0..2).all(|index| cluster.get_group_status(index).is_voter));
             let index = simulation.generate_random_below(2) as usize;
@@ -261,6 +261,8 @@ fn a_power_loss_is_not_mistaken_for_an_old_disk() {
             // Two restarted replicas would wait for node 2 as well.
             let is_verified = || cluster.get_status(index).groups.iter().all(|group| group.is_voter);
             simulation.wait_until(from_millis(1000), is_verified).await;
+            cluster.start_node(2);
+            simulation.wait_until(from_millis(10_000), || cluster.are_all_voters()).await;
         }
     });
 }

@@ -219,7 +219,7 @@ fn nothing_commits_with_two_nodes_down() {
     Simulation::run(1, async |simulation| {
         let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
         let count = cluster.get_command_count();
-        cluster.cut_power(1);
+        cluster.stop_node(1).await;
         cluster.cut_power(2);
         assert!(cluster.get_machine(0).propose_command(SHARD, 100));
         assert!(!cluster.get_machine(0).check_barrier(SHARD).await);

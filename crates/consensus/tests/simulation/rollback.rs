@@ -11,11 +11,14 @@ enum Absence {
     Stopped,
     Paused,
     Isolated,
+    /// A firewall refuses its connections in both directions.
+    Rejected,
     /// It is stopped, and its machine does not answer.
     Destroyed,
 }
 
-const ABSENCES: [Absence; 4] = [Absence::Stopped, Absence::Paused, Absence::Isolated, Absence::Destroyed];
+const ABSENCES: [Absence; 5] =
+    [Absence::Stopped, Absence::Paused, Absence::Isolated, Absence::Rejected, Absence::Destroyed];
 
 impl Cluster<'_> {
     fn begin_absence(&mut self, index: usize, absence: Absence) {
@@ -25,6 +28,7 @@ impl Cluster<'_> {
         match absence {
             Absence::Stopped | Absence::Destroyed => self.cut_power(index),
             Absence::Paused => self.get_process(index).pause(),
+            Absence::Rejected => self.simulation.reject_connections(get_node_id(index)),
             Absence::Isolated => {}
         }
     }
@@ -50,9 +54,10 @@ impl Cluster<'_> {
 
     /// While `stale` is absent, `old` and `third` commit. Then `third` stops, and `old` restarts from an earlier copy.
     async fn roll_back_beside(&mut self, [old, stale, third]: [usize; 3], absence: Absence) {
-        self.kill_node(old);
-        let old_storage = self.storages[old].create_copy();
         self.begin_absence(stale, absence);
+        self.simulation.sleep(from_millis(600)).await;
+        self.stop_node(old).await;
+        let old_storage = self.storages[old].create_copy();
         self.start_node(old);
         self.commit_on_any([old, third], 5000).await;
         self.kill_node(third);
@@ -157,17 +162,18 @@ fn a_copy_of_a_running_node_that_is_restored_at_once_waits_for_the_third_replica
 }
 
 #[test]
-fn a_restart_beside_a_running_peer_does_not_wait_for_the_third_replica() {
+fn a_planned_restart_beside_a_running_peer_does_not_wait_for_the_third_replica() {
     for (seed, [restarted, running, third]) in (0..).zip(ROLE_ORDERS) {
         for absence in ABSENCES {
             for downtime_millis in [0, 400, 5000] {
                 Simulation::run(seed, async |simulation| {
                     let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
                     cluster.begin_absence(third, absence);
+                    simulation.sleep(from_millis(600)).await;
                     // The pair may be in an election, busy or quiet.
                     for uptime_millis in [0, 300, 600, 900, 3000] {
                         simulation.sleep(from_millis(uptime_millis)).await;
-                        cluster.cut_power(restarted);
+                        cluster.stop_node(restarted).await;
                         simulation.sleep(from_millis(downtime_millis)).await;
                         cluster.start_node(restarted);
                         let timeout_millis = if absence == Absence::Stopped { 1200 } else { 2500 };
@@ -180,6 +186,54 @@ fn a_restart_beside_a_running_peer_does_not_wait_for_the_third_replica() {
 }
 
 #[test]
+fn a_crash_does_not_wait_for_a_third_replica_that_has_announced_its_stop() {
+    for (seed, [restarted, running, third]) in (0..).zip(ROLE_ORDERS) {
+        for downtime_millis in [0, 400, 5000] {
+            Simulation::run(seed, async |simulation| {
+                let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+                cluster.stop_node(third).await;
+                for uptime_millis in [0, 300, 600, 900, 3000] {
+                    simulation.sleep(from_millis(uptime_millis)).await;
+                    cluster.cut_power(restarted);
+                    simulation.sleep(from_millis(downtime_millis)).await;
+                    cluster.start_node(restarted);
+                    cluster.commit_on_any([restarted, running], 1200).await;
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn an_announced_stop_is_no_evidence_once_a_later_process_has_committed() {
+    for (seed, roles @ [old, stale, third]) in (0..).zip(ROLE_ORDERS) {
+        for stopped in [old, third] {
+            Simulation::run(seed, async |simulation| {
+                let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+                simulation.cut_link(get_node_id(old), get_node_id(third));
+                simulation.sleep(from_millis(2000)).await;
+                cluster.stop_node(stopped).await;
+                let old_storage = cluster.storages[old].create_copy();
+                // `stale` never hears the next process, which the other peer verifies.
+                simulation.heal_network();
+                simulation.cut_link(get_node_id(stopped), get_node_id(stale));
+                cluster.start_node(stopped);
+                let has_floor = || cluster.get_group_status(stopped).awaited_nodes.is_empty();
+                simulation.wait_until(from_millis(2000), has_floor).await;
+                cluster.begin_absence(stale, Absence::Rejected);
+                cluster.commit_on_any([old, third], 5000).await;
+                cluster.kill_node(third);
+                cluster.replace_storage(old, old_storage);
+                cluster.start_node(old);
+                cluster.end_absence(stale);
+                cluster.assert_no_commit().await;
+                assert_eq!(cluster.get_group_status(old).awaited_nodes, [third as u16], "{roles:?}");
+            });
+        }
+    }
+}
+
+#[test]
 fn a_reboot_does_not_wait_for_a_long_absent_replica() {
     for (seed, [rebooted, running, third]) in (0..).zip(ROLE_ORDERS) {
         for absence in ABSENCES {
@@ -187,7 +241,7 @@ fn a_reboot_does_not_wait_for_a_long_absent_replica() {
                 let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
                 cluster.begin_absence(third, absence);
                 simulation.sleep(from_millis(5000)).await;
-                cluster.kill_node(rebooted);
+                cluster.stop_node(rebooted).await;
                 simulation.sleep(from_millis(1000)).await;
                 simulation.cut_link(get_node_id(rebooted), get_node_id(running));
                 cluster.get_process(running).pause();

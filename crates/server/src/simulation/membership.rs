@@ -36,6 +36,8 @@ impl SimulatedCluster {
         layout.sites.push(SiteLayout { is_added: true, ..SiteLayout::create_uniform(name, node_count) });
         let layout = Rc::new(layout);
         let cluster = Rc::new_cyclic(|this| Self {
+            engine_runtimes: self.engine_runtimes.clone(),
+            loops: self.loops.clone(),
             simulation: self.simulation.clone(),
             administrator: self.simulation.start_administrator().create_router(layout.clone()),
             layout,

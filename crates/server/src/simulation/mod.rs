@@ -9,14 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
-use pandofs_consensus::ConsensusError;
+use pandofs_consensus::{Consensus, ConsensusError};
 use pandofs_progress::wait_for_replication;
-use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation, request_restart};
+use pandofs_runtime_sim::{GatedRuntime, Process, SimulatedDisk, Simulation, request_restart};
 use pandofs_storage::{LsmEngine, LsmOptions};
 use pandofs_store::wait_for_verification;
 use pandofs_transport::{Layout, LoopAddress, NodeId, NodeState, Plane, ShardId, ShardRouter, SiteId};
 
 use crate::planes::list_tables;
+use crate::shutdown::HANDOVER_TIMEOUT;
 use crate::{
     LoopResources, NodeOptions, NodeStatus, ServerError, get_node_status, start_data_plane, start_metadata_loop,
 };
@@ -80,6 +81,9 @@ pub struct SimulatedCluster {
     pub administrator: Rc<ShardRouter>,
     options: NodeOptions,
     nodes: RefCell<BTreeMap<NodeId, (Process, NodeStorage)>>,
+    /// The metadata event loops of the last process of each node that has started them.
+    loops: Rc<RefCell<BTreeMap<NodeId, Vec<Weak<Consensus>>>>>,
+    engine_runtimes: Rc<RefCell<BTreeMap<NodeId, Rc<GatedRuntime>>>>,
     this: Weak<Self>,
 }
 
@@ -88,9 +92,17 @@ impl SimulatedCluster {
     pub async fn start(simulation: &Simulation, layout: Layout, options: NodeOptions) -> Rc<Self> {
         let layout = Rc::new(layout);
         let administrator = simulation.start_administrator().create_router(layout.clone());
-        let (simulation, nodes) = (simulation.clone(), RefCell::default());
-        let cluster =
-            Rc::new_cyclic(|this| Self { simulation, layout, administrator, options, nodes, this: this.clone() });
+        let (simulation, nodes, loops) = (simulation.clone(), RefCell::default(), Rc::default());
+        let cluster = Rc::new_cyclic(|this| Self {
+            simulation,
+            layout,
+            administrator,
+            options,
+            nodes,
+            loops,
+            engine_runtimes: Rc::default(),
+            this: this.clone(),
+        });
         let nodes = cluster.layout.list_sites().flat_map(|site| cluster.layout.list_nodes(site));
         nodes.for_each(|node| cluster.wipe_and_restart_node(node));
         cluster.wait_for_voters().await;
@@ -122,12 +134,27 @@ impl SimulatedCluster {
         self.nodes.borrow()[&node].0.clone()
     }
 
+    /// Runs the checkpoints of the shards in the most recently started process of `node`.
+    pub fn get_engine_runtime(&self, node: NodeId) -> Rc<GatedRuntime> {
+        self.engine_runtimes.borrow()[&node].clone()
+    }
+
     pub fn get_storage(&self, node: NodeId) -> NodeStorage {
         self.nodes.borrow()[&node].1.clone()
     }
 
     pub fn kill_node(&self, node: NodeId) {
         self.get_process(node).kill();
+    }
+
+    /// Ends the process as SIGTERM does.
+    pub async fn stop_node(&self, node: NodeId) {
+        let loops = self.loops.borrow_mut().remove(&node).unwrap_or_default();
+        let loops = Vec::from_iter(loops.iter().filter_map(Weak::upgrade));
+        let handover = join_all(loops.iter().map(|consensus| consensus.resign_leaderships()));
+        let _ = self.simulation.get_runtime().run_with_timeout(HANDOVER_TIMEOUT, handover).await;
+        join_all(loops.iter().map(|consensus| consensus.announce_stop())).await;
+        self.kill_node(node);
     }
 
     pub fn kill_node_with_power_loss(&self, node: NodeId) {
@@ -158,6 +185,8 @@ impl SimulatedCluster {
         process
             .set_restart_handler(move || cluster.upgrade().into_iter().for_each(|cluster| cluster.restart_node(node)));
         let (layout, own_process) = (self.layout.clone(), process.clone());
+        let engine_runtime = GatedRuntime::new(process.get_runtime());
+        self.engine_runtimes.borrow_mut().insert(node, engine_runtime.clone());
         let open_resources = move |plane, loop_index, storage: &LoopStorage| {
             let shards = list_tables(&layout, plane, loop_index);
             let options =
@@ -167,6 +196,11 @@ impl SimulatedCluster {
                 address: LoopAddress { node, loop_index },
                 layout: layout.clone(),
                 runtime: own_process.get_runtime(),
+                engine_runtime: if plane == Plane::Metadata {
+                    engine_runtime.clone()
+                } else {
+                    own_process.get_runtime()
+                },
                 network: own_process.get_loop_network(loop_index),
                 disk: storage.disk.to_shared(),
                 // It reads the real clock, so it watches no simulated disk.
@@ -175,7 +209,7 @@ impl SimulatedCluster {
             })
         };
         let (options, own_process, own_storage) = (self.options.clone(), process.clone(), storage.clone());
-        let is_log_corrupted = storage.has_corrupted_log();
+        let (is_log_corrupted, started_loops) = (storage.has_corrupted_log(), self.loops.clone());
         process.get_runtime().spawn(async move {
             let result = async {
                 let _chunk_server = start_data_plane(open_resources(Plane::Data, 0, &own_storage.chunks)?).await?;
@@ -183,6 +217,7 @@ impl SimulatedCluster {
                     start_metadata_loop(open_resources(Plane::Metadata, loop_index, storage)?, options.clone())
                 });
                 let loops = loops.collect::<Result<Vec<_>, _>>()?;
+                started_loops.borrow_mut().insert(node, loops.iter().map(Rc::downgrade).collect());
                 Ok(select_all(loops.iter().map(|consensus| Box::pin(consensus.wait_for_failure()))).await.0)
             };
             match result.await {

@@ -11,6 +11,7 @@ use crate::random::Random;
 
 /// Enough for a restarted node to be verified beside a silent peer, and for an election.
 const RESTART_TIMEOUT: Duration = Duration::from_millis(3000);
+const SILENCE_DETECTION_TIME: Duration = Duration::from_millis(600);
 const SLOW_DISK_DELAYS: [Duration; 2] = [Duration::from_millis(1500), Duration::from_millis(4000)];
 /// The log writes that an election can wait for: two votes and an entry, each after a write that was in progress.
 const ELECTION_WRITE_COUNT: u32 = 6;
@@ -26,10 +27,11 @@ impl FaultInjector<'_> {
         simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT / 4)).await;
         cluster.kill_node(node);
         let backup = cluster.get_storage(node).create_copy();
-        match simulation.generate_index(4) {
+        match simulation.generate_index(5) {
             0 => cluster.get_process(stale_peer).pause(),
             1 => simulation.isolate_node(stale_peer),
             2 => simulation.cut_link(node, stale_peer),
+            3 => simulation.reject_connections(stale_peer),
             _ => cluster.kill_node(stale_peer),
         }
         self.repair_node(node);
@@ -43,13 +45,18 @@ impl FaultInjector<'_> {
         simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT / 2)).await;
     }
 
-    /// With `stopped` down, a restart of another node must not wait for it.
+    /// With `stopped` down, a restart of another node must not wait for it if either has announced its stop.
     pub(super) async fn check_restart_beside_running_peer(&mut self, stopped: NodeId) {
         let (cluster, simulation) = (self.cluster, self.simulation);
         if self.prepare_availability_check(stopped.site).await {
             let restarted =
                 simulation.choose(&Vec::from_iter(self.list_nodes(stopped.site).filter(|&node| node != stopped)));
+            let announcing_node = simulation.choose(&[stopped, restarted]);
             for node in [stopped, restarted] {
+                if node == announcing_node {
+                    simulation.sleep(SILENCE_DETECTION_TIME).await;
+                    cluster.stop_node(node).await;
+                }
                 cluster.kill_node_with_power_loss(node);
                 simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT / 3)).await;
             }

@@ -107,6 +107,7 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new(router: Rc<ShardRouter>, site: SiteId) -> Self {
+        router.use_forwarders();
         Self {
             site,
             cache: OnceCell::new(),

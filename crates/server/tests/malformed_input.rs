@@ -21,7 +21,7 @@ use pandofs_runtime::{LocalBoxFuture, Runtime};
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{
-    CallError, Envelope, Handler, Layout, LoopAddress, MapCache, Network, NodeId, Role, Service, ShardRouter,
+    CallError, Envelope, Handler, Layout, LoopAddress, MapCache, Network, NodeId, Role, Service, ShardId, ShardRouter,
     SharedNetwork, SiteId,
 };
 
@@ -212,6 +212,7 @@ fn a_client_reaches_only_the_client_services() {
         Service::SiteMap,
         Service::Leadership,
         Service::Revocation,
+        Service::Forward,
     ];
     for is_root_trusted in [false, true] {
         for service in list_services() {
@@ -219,6 +220,28 @@ fn a_client_reaches_only_the_client_services() {
             assert_eq!(is_allowed, client_services.contains(&service), "{service:?}");
         }
     }
+}
+
+#[test]
+fn a_forwarded_call_gives_a_client_no_further_rights() {
+    run_test(1, async |cluster| {
+        let (router, node) = (cluster.create_client_router(AUSTIN, false), NodeId { site: AUSTIN, index: 0 });
+        let forward_call = |site, service, claimed_role: Option<Role>| {
+            let payload = encode(&Envelope::new(ShardId::TOPOLOGY, 0, ()));
+            let call = (NodeId { site, index: 1 }, 0_u8, service, TIMEOUT, claimed_role, payload);
+            router.network.call(node.into(), Service::Forward, encode(&call), TIMEOUT)
+        };
+        assert!(forward_call(AUSTIN, Service::Leadership, None).await.is_ok());
+        assert_eq!(forward_call(SiteId(1), Service::Leadership, None).await, Err(CallError::Rejected));
+        for role in [Role::Client { is_root_trusted: true }, Role::Node(node), Role::Administrator] {
+            assert_eq!(forward_call(AUSTIN, Service::Leadership, Some(role)).await, Err(CallError::Rejected));
+        }
+        for service in
+            list_services().filter(|service| !service.is_allowed_for(Role::Client { is_root_trusted: false }))
+        {
+            assert_eq!(forward_call(AUSTIN, service, None).await, Err(CallError::Rejected), "{service:?}");
+        }
+    });
 }
 
 #[test]

@@ -119,7 +119,7 @@ impl Store {
         service: Service,
         serve: impl Fn(Rc<Self>, Rc<Leader>, Q) -> F + 'static,
     ) where
-        Q: DeserializeOwned,
+        Q: DeserializeOwned + 'static,
         R: Serialize + 'static,
         F: Future<Output = Result<R, StoreError>> + 'static,
     {

@@ -42,7 +42,7 @@ impl ShardRouter {
         used_forwarder: Option<NodeId>,
     ) -> NodeId {
         let start = self.runtime.get_monotonic_time();
-        let is_remote = self.forwarding.own_site.get().is_some_and(|site| site != node.site);
+        let is_remote = self.find_wan_source(node).is_some();
         self.runtime.sleep(if is_remote { REMOTE_PROBE_DELAY } else { PROBE_INTERVAL }).await;
         loop {
             let now = self.runtime.get_monotonic_time();
@@ -50,7 +50,10 @@ impl ShardRouter {
             if let Some((leader, _)) = probe.leader.filter(|&(leader, asked_at)| leader != node && asked_at >= start) {
                 return leader;
             }
-            if self.forwarding.find_forwarder(node, service).is_some_and(|current| Some(current) != used_forwarder) {
+            // A call to another site can be waiting in the queue of a slow link, which a repetition would lengthen.
+            if !is_remote
+                && self.forwarding.find_forwarder(node, service).is_some_and(|current| Some(current) != used_forwarder)
+            {
                 return node;
             }
             let is_silent =
@@ -70,7 +73,7 @@ impl ShardRouter {
     }
 
     async fn probe_replica(self: Rc<Self>, shard: ShardId, replica: NodeId, now: Duration) {
-        let payload = encode(&Envelope { shard, timestamp: 0, body: () });
+        let payload = encode(&Envelope::new(shard, 0, ()));
         let forwarder = self.forwarding.find_forwarder(replica, Service::Leadership);
         let destination = self.layout.get_shard_address(replica, shard);
         let reply = self.call_through(forwarder, destination, Service::Leadership, payload, PROBE_TIMEOUT);

@@ -1,12 +1,16 @@
-//! Calls between two nodes of one site that cannot reach each other, through a third node that reaches both.
+//! Calls to a node that the caller cannot reach, through another node that reaches both.
 //!
-//! Raft keeps a leader for as long as one follower hears it, so a broken link between the leaders of two shards causes
-//! no election. After a failed or overdue call, a node therefore pings the callee through the other replicas of the
-//! shard, and then directly. It uses a forwarder for as long as only the first kind of ping is answered.
+//! Raft keeps a leader for as long as one follower hears it. So no election repairs a broken link from that leader to a
+//! client, to the leader of another shard, or to another site. After a failed or overdue call, the caller therefore pings the
+//! callee through the other replicas of the shard, and then directly. It uses a forwarder for as long as only the first kind
+//! of ping is answered. Between sites, the forwarder can be at either one.
+//!
+//! A forwarder names the role of a client or of another site's node to the callee, which trusts the nodes of its site.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::mem;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,60 +19,120 @@ use pandofs_runtime::codec::{decode_shared, encode, share_bytes};
 use pandofs_runtime::{LocalBoxFuture, probe};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallError, LoopAddress, NodeId, Request, RequestLimit, Role, Service, ShardId, ShardRouter, SiteId};
+use crate::{
+    CallError, Caller, Handler, LoopAddress, NodeId, Request, RequestLimit, Role, Service, ShardId, ShardRouter, SiteId,
+};
 
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
 /// The pause after each check of the routes to one node.
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// Both durations are this many times longer between sites.
+const REMOTE_FACTOR: u32 = 7;
 
 #[derive(Serialize, Deserialize)]
 struct ForwardedCall {
-    node_index: u16,
+    node: NodeId,
     loop_index: u8,
     service: Service,
     timeout: Duration,
+    /// Set from a forwarder to the callee, which serves the call with this role.
+    caller_role: Option<Role>,
     #[serde(deserialize_with = "share_bytes")]
     payload: Bytes,
+}
+
+#[derive(Default)]
+struct Route {
+    forwarder: Option<NodeId>,
+    /// Since the last check. A ping can time out behind the calls of a connection that works.
+    has_direct_reply: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Forwarding {
     /// Set only in a node.
     pub own_site: Cell<Option<SiteId>>,
-    /// The nodes whose routes are being checked, each with the forwarder that is in use.
-    forwarders: RefCell<BTreeMap<NodeId, Option<NodeId>>>,
+    uses_forwarders: Cell<bool>,
+    /// The nodes whose routes are being checked.
+    routes: RefCell<BTreeMap<NodeId, Route>>,
+    /// For the calls with a [`ForwardedCall::caller_role`].
+    handlers: RefCell<BTreeMap<Service, Weak<dyn Fn(Request)>>>,
 }
 
 impl Forwarding {
     pub fn find_forwarder(&self, node: NodeId, service: Service) -> Option<NodeId> {
-        *self.forwarders.borrow().get(&node).filter(|_| service.can_be_forwarded())?
+        self.routes.borrow().get(&node).filter(|_| service.can_be_forwarded())?.forwarder
+    }
+
+    pub fn record_direct_reply(&self, node: NodeId) {
+        if let Some(route) = self.routes.borrow_mut().get_mut(&node) {
+            route.has_direct_reply = true;
+        }
     }
 }
 
 impl ShardRouter {
+    /// For a node or a client. No node forwards the calls of an administrator.
+    pub fn use_forwarders(&self) {
+        self.forwarding.uses_forwarders.set(true);
+    }
+
     /// Lets this node, which belongs to `site`, use forwarders and serve as one.
     pub fn enable_forwarding(self: &Rc<Self>, site: SiteId) {
         self.forwarding.own_site.set(Some(site));
+        self.use_forwarders();
         let (router, limit) = (Rc::downgrade(self), RequestLimit::default());
-        let handler = move |Request { caller, payload, responder }| {
-            let Some(router) = router.upgrade() else { return };
-            let is_local = matches!(caller.role, Role::Node(node) if node.site == site);
-            let call = decode_shared::<ForwardedCall>(&payload).ok();
-            let Some(call) = call.filter(|call| is_local && call.service.can_be_forwarded()) else {
-                return responder(Err(CallError::Rejected));
-            };
-            let Some(permit) = limit.try_admit_request(caller.role, payload.len()) else {
-                return responder(Err(CallError::NotSent));
-            };
-            let destination =
-                LoopAddress { node: NodeId { site, index: call.node_index }, loop_index: call.loop_index };
-            let reply = router.network.call(destination, call.service, call.payload, call.timeout);
-            router.runtime.spawn(async move {
-                responder(reply.await);
-                drop(permit);
-            });
+        let handler = move |request| {
+            if let Some(router) = router.upgrade() {
+                router.forward_call(request, &limit);
+            }
         };
         self.network.register_handler(Service::Forward, Rc::new(handler));
+    }
+
+    /// The nodes that this process reaches only through another.
+    pub fn list_forwarded_nodes(&self) -> Vec<NodeId> {
+        self.forwarding.routes.borrow().iter().filter_map(|(&node, route)| route.forwarder.map(|_| node)).collect()
+    }
+
+    pub(crate) fn register_forwardable_handler(&self, service: Service, handler: Handler) {
+        self.forwarding.handlers.borrow_mut().insert(service, Rc::downgrade(&handler));
+        self.network.register_handler(service, handler);
+    }
+
+    fn forward_call(&self, Request { caller, payload, responder }: Request, limit: &RequestLimit) {
+        let is_local = |node: NodeId| self.forwarding.own_site.get() == Some(node.site);
+        let is_from_peer = matches!(caller.role, Role::Node(node) if is_local(node));
+        let is_allowed = |call: &ForwardedCall| {
+            let role = call.caller_role.unwrap_or(caller.role);
+            (is_from_peer || call.caller_role.is_none() && is_local(call.node))
+                && role != Role::Administrator
+                && call.service.can_be_forwarded()
+                && call.service.is_allowed_for(role)
+                && call.loop_index < self.layout.event_loop_count
+        };
+        let Some(call) = decode_shared(&payload).ok().filter(is_allowed) else {
+            return responder(Err(CallError::Rejected));
+        };
+        let handler = self.forwarding.handlers.borrow().get(&call.service).and_then(Weak::upgrade);
+        if let (Some(role), Some(handler)) = (call.caller_role, &handler) {
+            return handler(Request { caller: Caller { role }, payload: call.payload, responder });
+        }
+        let Some(permit) = limit.try_admit_request(caller.role, payload.len()) else {
+            return responder(Err(CallError::NotSent));
+        };
+        let (destination, timeout) = (LoopAddress { node: call.node, loop_index: call.loop_index }, call.timeout);
+        let (service, payload) = match handler {
+            // Every role may read the map.
+            _ if is_from_peer || call.service == Service::SiteMap => (call.service, call.payload),
+            Some(_) => (Service::Forward, encode(&ForwardedCall { caller_role: Some(caller.role), ..call })),
+            None => return responder(Err(CallError::Rejected)),
+        };
+        let reply = self.network.call(destination, service, payload, timeout);
+        self.runtime.spawn(async move {
+            responder(reply.await);
+            drop(permit);
+        });
     }
 
     pub(crate) fn call_through(
@@ -81,7 +145,7 @@ impl ShardRouter {
     ) -> LocalBoxFuture<'static, Result<Bytes, CallError>> {
         let Some(forwarder) = forwarder else { return self.network.call(destination, service, payload, timeout) };
         let LoopAddress { node, loop_index } = destination;
-        let call = ForwardedCall { node_index: node.index, loop_index, service, timeout, payload };
+        let call = ForwardedCall { node, loop_index, service, timeout, caller_role: None, payload };
         self.network.call(LoopAddress { node: forwarder, loop_index }, Service::Forward, encode(&call), timeout)
     }
 
@@ -91,46 +155,68 @@ impl ShardRouter {
             return self.network.send_message(destination, service, payload);
         };
         let LoopAddress { node, loop_index } = destination;
-        let call = ForwardedCall { node_index: node.index, loop_index, service, timeout: PING_TIMEOUT, payload };
+        let call = ForwardedCall { node, loop_index, service, timeout: PING_TIMEOUT, caller_role: None, payload };
         self.network.send_message(LoopAddress { node: forwarder, loop_index }, Service::Forward, encode(&call));
     }
 
     /// Looks for another route to `node`, a replica of `shard`, in the background.
     pub(crate) fn check_route(self: &Rc<Self>, shard: ShardId, node: NodeId) {
-        let mut forwarders = self.forwarding.forwarders.borrow_mut();
-        if self.forwarding.own_site.get() == Some(node.site) && !forwarders.contains_key(&node) {
-            forwarders.insert(node, None);
+        let mut routes = self.forwarding.routes.borrow_mut();
+        if self.forwarding.uses_forwarders.get() && !routes.contains_key(&node) {
+            routes.insert(node, Route::default());
             self.runtime.spawn(self.clone().maintain_route(shard, node));
         }
+    }
+
+    /// This node's site, if `node` is at another one.
+    pub(crate) fn find_wan_source(&self, node: NodeId) -> Option<SiteId> {
+        self.forwarding.own_site.get().filter(|&site| site != node.site)
+    }
+
+    fn scale_duration(&self, node: NodeId, duration: Duration) -> Duration {
+        if self.find_wan_source(node).is_some() { duration * REMOTE_FACTOR } else { duration }
     }
 
     async fn maintain_route(self: Rc<Self>, shard: ShardId, node: NodeId) {
         loop {
             let forwarder = self.select_forwarder(shard, node).await;
-            let previous = self.forwarding.forwarders.borrow_mut().insert(node, forwarder).flatten();
-            if let (None, Some(forwarder)) = (previous, forwarder) {
-                probe!("transport.calls_forwarded");
-                tracing::warn!("node {} is reachable only through node {}", node.index, forwarder.index);
-            }
-            self.runtime.sleep(CHECK_INTERVAL).await;
-            if forwarder.is_none() {
-                self.forwarding.forwarders.borrow_mut().remove(&node);
+            let has_forwarder = self.store_forwarder(node, forwarder);
+            self.runtime.sleep(self.scale_duration(node, CHECK_INTERVAL)).await;
+            if !has_forwarder {
+                self.forwarding.routes.borrow_mut().remove(&node);
                 return;
             }
         }
     }
 
+    /// Returns whether `node` now has a forwarder.
+    fn store_forwarder(&self, node: NodeId, forwarder: Option<NodeId>) -> bool {
+        let mut routes = self.forwarding.routes.borrow_mut();
+        let route = routes.entry(node).or_default();
+        let previous = mem::take(route);
+        route.forwarder = forwarder.filter(|_| !previous.has_direct_reply);
+        if let (None, Some(forwarder)) = (previous.forwarder, route.forwarder) {
+            probe!("transport.calls_forwarded");
+            tracing::warn!("{node:?} is reachable only through {forwarder:?}");
+        }
+        route.forwarder.is_some()
+    }
+
     /// `None` if `node` answers directly, or not at all. The current forwarder is kept while it works.
     async fn select_forwarder(&self, shard: ShardId, node: NodeId) -> Option<NodeId> {
-        let destination = self.layout.get_shard_address(node, shard);
+        let (destination, timeout) =
+            (self.layout.get_shard_address(node, shard), self.scale_duration(node, PING_TIMEOUT));
         // No map has a higher version, so the reply is empty.
         let ping = |forwarder| {
-            self.call_through(forwarder, destination, Service::SiteMap, encode(&(node.site, u64::MAX)), PING_TIMEOUT)
+            self.call_through(forwarder, destination, Service::SiteMap, encode(&(node.site, u64::MAX)), timeout)
         };
         let forwarder = match self.forwarding.find_forwarder(node, Service::SiteMap) {
             Some(current) if ping(Some(current)).await.is_ok() => current,
+            // The calls of clients and other sites are often overdue without a fault.
+            None if self.forwarding.own_site.get() != Some(node.site) && ping(None).await.is_ok() => return None,
             _ => {
-                let others = self.list_replicas(node.site, shard).into_iter().filter(|&replica| replica != node);
+                let sites = self.find_wan_source(node).into_iter().chain([node.site]);
+                let others = sites.flat_map(|site| self.list_replicas(site, shard)).filter(|&replica| replica != node);
                 let pings = others.map(|other| Box::pin(async move { ping(Some(other)).await.map(|_| other) }));
                 select_ok(pings).await.ok()?.0
             }

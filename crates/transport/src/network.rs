@@ -61,7 +61,7 @@ pub enum Service {
     Revocation,
     /// The totals of the work that a process has done.
     Counters,
-    /// A call that the receiver passes on to another node of its site.
+    /// A call that the receiver passes on to another node, with the rights of the caller.
     Forward,
     /// The decision to continue without a node. The request is its index, and the reply lists the shards that continue.
     LossAcceptance,
@@ -79,7 +79,7 @@ impl Service {
         }
     }
 
-    /// The handler of a forwarded call sees the forwarder as its caller, so it must treat all nodes of a site alike.
+    /// The handler of a node's forwarded call can see the forwarder as its caller, so it must treat all nodes of a site alike.
     pub(crate) fn can_be_forwarded(self) -> bool {
         self.get_plane() == Plane::Metadata
             && !matches!(self, Self::Raft | Self::RaftTransfer | Self::Membership | Self::Forward)
@@ -87,11 +87,11 @@ impl Service {
 
     pub fn is_allowed_for(self, role: Role) -> bool {
         match self {
-            Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap | Self::Leadership => true,
+            Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap | Self::Leadership | Self::Forward => true,
             // A list carries the signature of the authority.
             Self::Revocation => true,
             Self::Retirement | Self::Import | Self::LossAcceptance => role == Role::Administrator,
-            Self::AttachmentEpoch | Self::Forward | Self::ChunkTransfer => matches!(role, Role::Node(_)),
+            Self::AttachmentEpoch | Self::ChunkTransfer => matches!(role, Role::Node(_)),
             Self::Snapshot | Self::Counters | Self::NodeStatus | Self::Membership | Self::History => {
                 !matches!(role, Role::Client { .. })
             }
@@ -133,9 +133,8 @@ pub type Handler = Rc<dyn Fn(Request)>;
 
 /// Authenticated, multiplexed RPC. Messages can be lost, delayed, duplicated or reordered; between failures, those
 /// from one sender to one event loop arrive in order. The exceptions have their own connections:
-/// [`Service::RaftTransfer`] is ordered only with itself, [`Service::ChunkTransfer`] is unordered, and [`Service::Raft`] can
-/// change its connection. A handler is never invoked from within `call` or `send_message`, even if the destination is the
-/// sender.
+/// [`Service::RaftTransfer`] is ordered only with itself, and [`Service::ChunkTransfer`] is unordered. A handler is never
+/// invoked from within `call` or `send_message`, even if the destination is the sender.
 pub trait Network {
     /// Queues the request at once, before the returned future is polled.
     fn call(
@@ -161,12 +160,6 @@ pub trait Network {
     /// Reads the cluster file again, which can list nodes that were added since this process started.
     fn load_listed_nodes(&self) -> LocalBoxFuture<'static, Vec<(NodeId, NodeAddresses)>> {
         Box::pin(std::future::ready(Vec::new()))
-    }
-
-    /// Whether the machine of `destination` has just refused a connection. Unlike a timeout, that proves that the node has
-    /// no process. The answer is current only while requests are being sent to `destination`.
-    fn is_refusing(&self, _destination: LoopAddress) -> bool {
-        false
     }
 
     /// When the certificate that this network presents expires, in seconds since the Unix epoch.

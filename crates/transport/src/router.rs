@@ -24,6 +24,7 @@ use crate::{
 const TIMESTAMP_LIMIT: u64 = 1 << 63;
 /// How far a client's timestamp may raise a node's clock above its wall time, in nanoseconds.
 const MAX_CLIENT_LEAD: u64 = 10_000_000_000;
+const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_millis(300);
 const OVERLOAD_DELAY: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 
@@ -32,7 +33,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(40);
 pub struct Envelope<T> {
     pub shard: ShardId,
     pub timestamp: u64,
+    /// In a request, the shard whose reply has carried `timestamp`.
+    pub source_shard: Option<ShardId>,
     pub body: T,
+}
+
+impl<T> Envelope<T> {
+    pub fn new(shard: ShardId, timestamp: u64, body: T) -> Self {
+        Self { shard, timestamp, source_shard: None, body }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -58,6 +67,8 @@ pub struct ShardRouter {
     pub clock: Rc<HybridClock>,
     /// Set when a node has refused to raise its clock to this one's, which only happens to a client.
     pub is_timestamp_refused: Cell<bool>,
+    /// The shard of the last reply that has reached the clock's timestamp.
+    source_shard: Cell<Option<ShardId>>,
     pub(crate) probes: Probes,
     pub(crate) forwarding: Forwarding,
     leaders: RefCell<HashMap<(SiteId, ShardId), NodeId>>,
@@ -74,6 +85,7 @@ impl ShardRouter {
             membership,
             clock,
             is_timestamp_refused: Cell::new(false),
+            source_shard: Cell::default(),
             probes: Probes::default(),
             forwarding: Forwarding::default(),
             leaders: RefCell::default(),
@@ -105,7 +117,7 @@ impl ShardRouter {
         timeout: Duration,
     ) -> impl Future<Output = Result<R, RouteError>> + use<Q, R> {
         let (node, timestamp) = (self.get_leader(site, shard), self.clock.get_highest_timestamp());
-        let payload = encode(&Envelope { shard, timestamp, body });
+        let payload = encode(&Envelope { shard, timestamp, source_shard: self.source_shard.get(), body });
         let forwarder = self.forwarding.find_forwarder(node, service);
         let reply = self.call_through(forwarder, self.layout.get_shard_address(node, shard), service, payload, timeout);
         let router = self.clone();
@@ -122,10 +134,15 @@ impl ShardRouter {
             };
             if reply.is_err() {
                 router.check_route(shard, node);
+            } else if forwarder.is_none() {
+                router.forwarding.record_direct_reply(node);
             }
             let result = match reply.map(|payload| decode_shared::<Envelope<Result<R, RouteError>>>(&payload)) {
                 Ok(Ok(envelope)) => {
                     router.clock.observe_timestamp(envelope.timestamp);
+                    if envelope.timestamp == router.clock.get_highest_timestamp() {
+                        router.source_shard.set(Some(shard));
+                    }
                     router.is_timestamp_refused.set(envelope.timestamp < timestamp);
                     envelope.body
                 }
@@ -149,7 +166,7 @@ impl ShardRouter {
         self.send_routed(
             self.layout.get_shard_address(node, shard),
             service,
-            encode(&Envelope { shard, timestamp, body }),
+            encode(&Envelope::new(shard, timestamp, body)),
         );
     }
 
@@ -198,6 +215,19 @@ impl ShardRouter {
         }
     }
 
+    /// Whether only another node may raise the clock to `timestamp`.
+    fn exceeds_client_lead(&self, timestamp: u64) -> bool {
+        timestamp > self.clock.get_highest_timestamp() && timestamp > self.runtime.get_wall_time() + MAX_CLIENT_LEAD
+    }
+
+    /// Raises the clock to that of the leader of `shard` at this node's site, if it answers.
+    async fn query_clock(self: &Rc<Self>, shard: Option<ShardId>) {
+        let shard = shard.filter(|shard| shard.0 <= self.layout.data_shard_count);
+        if let Some((site, shard)) = self.forwarding.own_site.get().zip(shard) {
+            let _: Result<(), _> = self.call_leader(site, shard, Service::Leadership, &(), CLOCK_QUERY_TIMEOUT).await;
+        }
+    }
+
     /// The other shards of a silent node have probably failed over too. If not, their replicas point back to it.
     fn replace_silent_node(&self, silent: NodeId, successor: NodeId) {
         for shard in self.layout.list_shards().filter(|&shard| self.get_leader(silent.site, shard) == silent) {
@@ -237,7 +267,7 @@ pub fn register_shard_service<Q, R, F>(
     service: Service,
     handle: impl Fn(ShardRequest<Q>) -> F + 'static,
 ) where
-    Q: DeserializeOwned,
+    Q: DeserializeOwned + 'static,
     R: Serialize,
     F: Future<Output = Result<R, RouteError>> + 'static,
 {
@@ -251,43 +281,51 @@ pub fn register_shard_service_with_polls<Q, R, F>(
     is_poll: impl Fn(&Q) -> bool + 'static,
     handle: impl Fn(ShardRequest<Q>) -> F + 'static,
 ) where
-    Q: DeserializeOwned,
+    Q: DeserializeOwned + 'static,
     R: Serialize,
     F: Future<Output = Result<R, RouteError>> + 'static,
 {
     let (call_limit, poll_limit) = (RequestLimit::default(), RequestLimit::default());
-    let (runtime, clock, last_shard) = (router.runtime.clone(), router.clock.clone(), router.layout.data_shard_count);
+    let (weak_router, handle, last_shard) = (Rc::downgrade(router), Rc::new(handle), router.layout.data_shard_count);
     let handler = move |Request { caller, payload, responder }| {
-        let Envelope { shard, timestamp, body } = match decode_shared::<Envelope<Q>>(&payload) {
+        let Some(router) = weak_router.upgrade() else { return };
+        let Envelope { shard, timestamp, source_shard, body } = match decode_shared::<Envelope<Q>>(&payload) {
             Ok(envelope) if envelope.shard.0 <= last_shard && envelope.timestamp < TIMESTAMP_LIMIT => envelope,
             _ => return responder(Err(CallError::Rejected)),
         };
-        let encode_error = |error| {
-            encode(&Envelope { shard, timestamp: clock.get_highest_timestamp(), body: Err::<R, RouteError>(error) })
-        };
-        // A correct client has its timestamp from a node, so this one will learn it from its peers. Serving the request
-        // at a lower timestamp instead would break the client's causal order.
-        if matches!(caller.role, Role::Client { .. })
-            && timestamp > clock.get_highest_timestamp()
-            && timestamp > runtime.get_wall_time() + MAX_CLIENT_LEAD
-        {
-            return responder(Ok(encode_error(RouteError::NotLeader { leader_index: None })));
-        }
-        clock.observe_timestamp(timestamp);
         let limit = if is_poll(&body) { &poll_limit } else { &call_limit };
-        let Some(permit) = limit.try_admit_request(caller.role, payload.len()) else {
-            return responder(Ok(encode_error(RouteError::Overloaded)));
-        };
-        let (reply, clock) = (handle(ShardRequest { caller, shard, body }), clock.clone());
-        // An `async` block would hold `reply` twice: as a capture, and as the awaited future.
-        let mut task = Box::pin(reply.map(move |body| {
+        let (permit, clock) = (limit.try_admit_request(caller.role, payload.len()), router.clock.clone());
+        let is_admitted = permit.is_some();
+        let send_reply = move |body: Result<R, RouteError>| {
             drop(permit);
-            responder(Ok(encode(&Envelope { shard, timestamp: clock.get_highest_timestamp(), body })));
-        }));
+            responder(Ok(encode(&Envelope::new(shard, clock.get_highest_timestamp(), body))));
+        };
+        let is_unconfirmed = matches!(caller.role, Role::Client { .. }) && router.exceeds_client_lead(timestamp);
+        if !is_unconfirmed {
+            router.clock.observe_timestamp(timestamp);
+        }
+        let request = ShardRequest { caller, shard, body };
+        if !is_admitted {
+            return send_reply(Err(RouteError::Overloaded));
+        }
+        // A correct client has its timestamp from a node, which can confirm it. Serving the request at a lower timestamp
+        // instead would break the client's causal order.
+        if is_unconfirmed {
+            let handle = handle.clone();
+            return router.runtime.clone().spawn(async move {
+                router.query_clock(source_shard).await;
+                send_reply(match router.exceeds_client_lead(timestamp) {
+                    true => Err(RouteError::NotLeader { leader_index: None }),
+                    false => handle(request).await,
+                });
+            });
+        }
+        // An `async` block would hold the future twice: as a capture, and as the awaited one.
+        let mut task = Box::pin(handle(request).map(send_reply));
         // Most requests of a transaction complete at once, and a task would cost as much as they do.
         if service != Service::Transaction || task.as_mut().now_or_never().is_none() {
-            runtime.spawn_boxed(task);
+            router.runtime.spawn_boxed(task);
         }
     };
-    router.network.register_handler(service, Rc::new(handler));
+    router.register_forwardable_handler(service, Rc::new(handler));
 }

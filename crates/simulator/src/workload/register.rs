@@ -90,7 +90,7 @@ impl Register {
     async fn read_node(&self, node: NodeId) {
         let (least_value, call) =
             (self.known_value.get(), Call::GetAttributes { inode: self.inode, combine_partitions: false });
-        let request = Envelope { shard: self.shard, timestamp: 0, body: Request::new(Credentials::ROOT, None, call) };
+        let request = Envelope::new(self.shard, 0, Request::new(Credentials::ROOT, None, call));
         let router = self.reader.get_router();
         let destination = router.layout.get_shard_address(node, self.shard);
         let reply = router.network.call(destination, Service::Namespace, encode(&request), READ_TIMEOUT);

@@ -89,7 +89,7 @@ impl Replication {
     async fn sample_round_trip(self: Rc<Self>, peer: SiteId) {
         let (router, runtime, shard) = (&self.shards.router, &self.shards.router.runtime, ShardId::TOPOLOGY);
         let node = router.list_replicas(peer, shard)[runtime.generate_random() as usize % REPLICA_COUNT];
-        let (start, payload) = (runtime.get_monotonic_time(), encode(&Envelope { shard, timestamp: 0, body: () }));
+        let (start, payload) = (runtime.get_monotonic_time(), encode(&Envelope::new(shard, 0, ())));
         if router.network.call(node.into(), Service::Leadership, payload, MAX_ROUND_TRIP).await.is_ok() {
             self.round_trips[peer.to_index()].record_reply(start, runtime.get_monotonic_time());
             self.follow_long_round_trip(peer);

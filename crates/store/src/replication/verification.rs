@@ -100,7 +100,7 @@ pub async fn wait_for_verification(router: &ShardRouter, sites: impl Iterator<It
 /// Returns when the replica `index` of the topology shard of `site` has the result of the verification.
 async fn poll_replica(router: &ShardRouter, site: SiteId, index: usize) {
     let shard = ShardId::TOPOLOGY;
-    let payload = encode(&Envelope { shard, timestamp: 0, body: Request::IsVerified });
+    let payload = encode(&Envelope::new(shard, 0, Request::IsVerified));
     loop {
         let address = router.layout.get_shard_address(router.list_replicas(site, shard)[index], shard);
         let reply = router.network.call(address, Service::History, payload.clone(), MAX_RETRY_DELAY).await.ok();

@@ -1,0 +1,117 @@
+//! A fault of one node or link that leaves its process running fails no call, and stops no replication.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pandofs_client::{Client, Credentials, Inode, NamespaceError};
+use pandofs_runtime_sim::{Endpoint, Simulation};
+use pandofs_server::{NodeOptions, SimulatedCluster};
+use pandofs_transport::{Layout, NodeId, SiteId};
+
+const SITE: SiteId = SiteId(0);
+const REMOTE_SITE: SiteId = SiteId(1);
+const SECOND: Duration = Duration::from_secs(1);
+const WRITER_COUNT: usize = 12;
+
+fn get_node(index: u16) -> NodeId {
+    NodeId { site: SITE, index }
+}
+
+fn create_client(cluster: &SimulatedCluster, site: SiteId) -> Client {
+    Client::new(cluster.create_client_router(site, true), site, Credentials::ROOT)
+}
+
+async fn start_site(simulation: &Simulation, options: NodeOptions) -> Rc<SimulatedCluster> {
+    SimulatedCluster::start(simulation, Layout::create_uniform(&["austin"], 3, 6), options).await
+}
+
+/// Concurrent writers each create `file_count` files in a directory of their own. Returns the longest call.
+async fn create_files(simulation: &Simulation, client: &Client, file_count: usize) -> Duration {
+    let run_writer = async |index: usize| {
+        let directory = client.create_directories(index.to_string().as_bytes(), 0o755).await.unwrap();
+        let mut longest = Duration::ZERO;
+        for name in 0..file_count {
+            let start = simulation.get_time();
+            client.create_file(directory, name.to_string().as_bytes(), 0o644, &[0; 500]).await.unwrap();
+            longest = longest.max(simulation.get_time() - start);
+        }
+        longest
+    };
+    join_all((0..WRITER_COUNT).map(run_writer)).await.into_iter().max().unwrap()
+}
+
+#[test]
+fn leaderships_leave_a_node_whose_checkpoint_blocks() {
+    for index in 0..3 {
+        Simulation::run(index.into(), async |simulation| {
+            let mut options = NodeOptions::default();
+            options.consensus.checkpoint_dirty_bytes = 64 << 10;
+            let cluster = start_site(simulation, options).await;
+            cluster.get_engine_runtime(get_node(index)).hold_jobs();
+            let longest = create_files(simulation, &create_client(&cluster, SITE), 100).await;
+            assert!(longest < 5 * SECOND, "a call took {longest:?}");
+        });
+    }
+}
+
+#[test]
+fn a_skewed_clock_delays_no_call() {
+    for (seed, offset_seconds) in (0..).zip([60, -30, 3600]) {
+        Simulation::run(seed, async |simulation| {
+            let cluster = start_site(simulation, NodeOptions::default()).await;
+            cluster.get_process(get_node(1)).set_clock_offset(offset_seconds * 1_000_000_000);
+            let longest = create_files(simulation, &create_client(&cluster, SITE), 300).await;
+            assert!(longest < SECOND / 20, "a call took {longest:?} at an offset of {offset_seconds} s");
+        });
+    }
+}
+
+#[test]
+fn a_client_reaches_a_leader_through_another_node_with_its_own_rights() {
+    for index in 0..3 {
+        Simulation::run(index.into(), async |simulation| {
+            let cluster = start_site(simulation, NodeOptions::default()).await;
+            simulation.cut_link(Endpoint::Clients(SITE), get_node(index));
+            let client = create_client(&cluster, SITE);
+            let longest = create_files(simulation, &client, 10).await;
+            assert!(longest < SECOND, "a call took {longest:?}");
+
+            let squashed = Client::new(cluster.create_client_router(SITE, false), SITE, Credentials::ROOT);
+            for name in 0..WRITER_COUNT {
+                let directory = squashed.resolve_path(name.to_string().as_bytes()).await.unwrap();
+                let error = squashed.create_file(directory, b"denied", 0o644, b"").await.unwrap_err();
+                assert_eq!(error, NamespaceError::AccessDenied.into());
+            }
+        });
+    }
+}
+
+#[test]
+fn streams_avoid_a_broken_link_and_a_node_without_a_wan_route() {
+    let remote_node = NodeId { site: REMOTE_SITE, index: 1 };
+    let cuts: [(Endpoint, Endpoint); 3] = [
+        (get_node(1).into(), remote_node.into()),
+        (get_node(1).into(), REMOTE_SITE.into()),
+        (SITE.into(), remote_node.into()),
+    ];
+    for (seed, (first, second)) in (0..).zip(cuts) {
+        Simulation::run(seed, async |simulation| {
+            let layout = Layout::create_uniform(&["austin", "munich"], 3, 6);
+            let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+            simulation.cut_link(first, second);
+            let clients = [SITE, REMOTE_SITE].map(|site| create_client(&cluster, site));
+            // Only the first round includes the search for a route.
+            for (round, timeout) in [15 * SECOND, SECOND, SECOND].into_iter().enumerate() {
+                let names = [0, 1].map(|index| format!("{round}-{index}"));
+                for (client, name) in clients.iter().zip(&names) {
+                    client.create_directory(Inode::ROOT, name.as_bytes(), 0o755).await.unwrap();
+                }
+                simulation.sleep(timeout).await;
+                for (client, name) in clients.iter().rev().zip(&names) {
+                    assert!(client.resolve_path(name.as_bytes()).await.is_ok(), "{name}: {first:?} to {second:?}");
+                }
+            }
+        });
+    }
+}

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -36,6 +38,7 @@ pub struct LocalSite {
 pub struct LocalNode {
     pub name: String,
     pub data_directory: PathBuf,
+    pid: Option<i32>,
 }
 
 /// Runs `command`, and returns its standard error as an error unless it succeeds.
@@ -56,6 +59,21 @@ impl Cluster {
         let mut command = Command::new(&self.binary);
         command.args([subcommand, "--cluster"]).arg(&self.directory).stdin(Stdio::null());
         command
+    }
+
+    /// Sends SIGTERM to the node `name`, and waits until its process has ended.
+    pub fn terminate_node(&self, name: &str) -> Result<()> {
+        let mut nodes = self.read_local_sites()?.into_iter().flat_map(|site| site.nodes);
+        let pid = nodes.find(|node| node.name == name).and_then(|node| node.pid);
+        let pid = pid.with_context(|| format!("node {name} has no process"))?;
+        kill(Pid::from_raw(pid), Signal::SIGTERM)?;
+        let deadline = get_time() + 30 * SECOND;
+        while std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|arguments| !arguments.is_empty()) {
+            ensure!(get_time() < deadline, "node {name} still runs 30 s after SIGTERM");
+            sleep_until(get_time() + SECOND / 20);
+        }
+        // This waits for the last thread of the process.
+        self.run_dev_command(&["node", "kill"], &[name])
     }
 
     pub fn read_local_sites(&self) -> Result<Vec<LocalSite>> {

@@ -170,9 +170,11 @@ impl Injector<'_> {
     ) -> Result<()> {
         let (stop_action, repair_action) =
             if random.random_bool(0.5) { ("pause", "resume") } else { ("kill", "start") };
-        let start = self.control_nodes("kill", &[old])?;
+        let start = self.control_nodes(stop_action, &[stale])?;
+        // Only after a planned stop, and once it has missed `stale`, does `old` restart without waiting for that node.
+        sleep_until(get_time() + SECOND);
+        self.cluster.terminate_node(&old.name)?;
         self.copy_disk(old)?;
-        self.control_nodes(stop_action, &[stale])?;
         self.control_nodes("start", &[old])?;
         sleep_until(self.end.min(get_time() + random.random_range(3 * SECOND..6 * SECOND)));
         self.control_nodes("kill", &[third, old])?;

@@ -128,7 +128,8 @@ fn concurrent_writes_keep_both_versions() {
 fn site_without_a_majority_refuses_writes() {
     run_test(4, 3, async |cluster, clients @ [austin, munich]| {
         let nodes = [1, 2].map(|index| NodeId { site: AUSTIN, index });
-        nodes.into_iter().for_each(|node| cluster.kill_node(node));
+        cluster.stop_node(nodes[1]).await;
+        cluster.kill_node(nodes[0]);
         cluster.simulation.sleep(5 * SECOND).await;
         let result = austin.create_file(Inode::ROOT, b"refused", 0o644, b"").await;
         assert!(matches!(result, Err(Error::Unavailable { .. })), "{result:?}");

@@ -29,6 +29,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Both durations are this many times longer between sites.
 const REMOTE_FACTOR: u32 = 7;
 
+type WeakHandler = Weak<dyn Fn(Request)>;
+
 #[derive(Serialize, Deserialize)]
 struct ForwardedCall {
     node: NodeId,
@@ -56,7 +58,7 @@ pub(crate) struct Forwarding {
     /// The nodes whose routes are being checked.
     routes: RefCell<BTreeMap<NodeId, Route>>,
     /// For the calls with a [`ForwardedCall::caller_role`].
-    handlers: RefCell<BTreeMap<Service, Weak<dyn Fn(Request)>>>,
+    handlers: RefCell<BTreeMap<Service, WeakHandler>>,
 }
 
 impl Forwarding {

@@ -117,7 +117,8 @@ fn a_shard_without_a_quorum_fails_no_call_of_another() {
 fn a_client_that_retries_without_a_pause_notices_the_end_of_an_outage() {
     Simulation::run(3, async |simulation| {
         let (cluster, client, _) = start_site(simulation, 3).await;
-        [1, 2].into_iter().for_each(|index| cluster.kill_node(NodeId { site: AUSTIN, index }));
+        cluster.stop_node(NodeId { site: AUSTIN, index: 2 }).await;
+        cluster.kill_node(NodeId { site: AUSTIN, index: 1 });
         client.lookup(Inode::ROOT, b"0").await.unwrap_err();
         cluster.restart_node(NodeId { site: AUSTIN, index: 1 });
         let start = simulation.get_time();

@@ -101,6 +101,16 @@ fn killing_one_node_per_site_under_load_loses_no_acknowledged_write() {
     assert_eq!(tree.values().filter(|entry| entry.content.is_some()).count(), saved_counts.iter().sum::<usize>());
 }
 
+/// A planned stop of a node of the first site.
+fn stop_node(cluster: &TestCluster, index: usize) {
+    let node = &cluster.load_summary().sites[0].nodes[index];
+    kill(Pid::from_raw(node.pid.unwrap()), Signal::SIGTERM).unwrap();
+    let lock_file = File::open(node.data_directory.join("lock")).unwrap();
+    wait_until("the node exits", || lock_file.try_lock().is_ok());
+    // This waits for the last thread of the process.
+    cluster.run_command(&format!("dev node kill DIR {}", node.name));
+}
+
 #[test]
 fn nodes_restart_one_at_a_time_under_load_without_a_failed_call() {
     let cluster = TestCluster::start("--sites 1 --shards 6 --loops 3");
@@ -114,10 +124,7 @@ fn nodes_restart_one_at_a_time_under_load_without_a_failed_call() {
         for (index, node) in cluster.load_summary().sites[0].nodes.iter().enumerate() {
             let (name, next_name) = (&node.name, format!("austin-{}", (index + 1) % 3));
             cluster.run_command(&format!("node ok-to-stop --cluster DIR {name}"));
-            kill(Pid::from_raw(node.pid.unwrap()), Signal::SIGTERM).unwrap();
-            let lock_file = File::open(node.data_directory.join("lock")).unwrap();
-            wait_until("the node exits", || lock_file.try_lock().is_ok());
-            drop(lock_file);
+            stop_node(&cluster, index);
             let log = fs::read_to_string(directory.join(format!("logs/{name}.log"))).unwrap();
             assert!(log.contains("stopping after the handover of all leaderships"), "{log}");
             let command_line = format!("node ok-to-stop --cluster DIR {next_name} --timeout 0");
@@ -243,7 +250,7 @@ fn an_old_disk_and_a_stale_peer_wait_until_the_third_node_returns_or_its_loss_is
     let roll_back_write = |content: &[u8]| {
         control_nodes("kill", &[0]);
         assert!(create_shell(&directory, "cp -a data/austin-0 backup").status().unwrap().success());
-        control_nodes("kill", &[1]);
+        stop_node(&cluster, 1);
         control_nodes("start", &[0]);
         save_file(&path, content).unwrap();
         control_nodes("kill", &[0, 2]);

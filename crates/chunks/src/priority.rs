@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::{ChunkId, MAX_CHUNK_BYTES};
 
-/// A link carries bytes of a priority only while none of an earlier one wait. Within a priority, older requests go first.
+/// While bytes of one priority wait, the later ones get only a small share of a link. Within a priority, older requests go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Priority {
     /// A reader waits for a short chunk, so it is probably about to finish.

@@ -203,3 +203,19 @@ fn a_transfer_that_nobody_waits_for_stops() {
         assert!((MIB..12 * MIB).contains(&received_bytes), "{received_bytes} bytes");
     });
 }
+
+#[test]
+fn a_large_file_advances_on_a_link_that_small_files_fill() {
+    run_seeds(1, async |simulation| {
+        let cluster = start_cluster(simulation, 3, 20).await;
+        let ship_small_files = async |_| loop {
+            ship_file(&cluster, &write_file(&cluster, HOME, 200_000).await, HOME, REMOTE).await;
+        };
+        let ship_large_file = async {
+            simulation.sleep(5 * SECOND).await;
+            ship_file(&cluster, &write_file(&cluster, HOME, 6 * MIB).await, HOME, REMOTE).await;
+        };
+        let transfers = select(Box::pin(ship_large_file), join_all((0..100).map(ship_small_files)));
+        assert!(simulation.get_runtime().run_with_timeout(80 * SECOND, transfers).await.is_ok());
+    });
+}

@@ -18,12 +18,12 @@ use super::download::{Download, QueueKey};
 use super::relay::select_relay;
 use super::scheduler::REPORT_INTERVAL;
 use super::throughput::Throughput;
-use crate::LinkStatus;
 use crate::chunk::{ChunkId, MAX_CHUNK_BYTES};
 use crate::protocol::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH, Reply, Request, decode_message, encode_message};
 use crate::replicas::Replicas;
 use crate::rpc::REMOTE_OVERDUE_TIMEOUT;
 use crate::wan_protocol::{Demand, Grant, LinkEstimate, Report, Sample, WanReply, WanRequest};
+use crate::{LinkStatus, Priority};
 
 /// A report covers the front of the queue, up to this many downloads and demands.
 const MAX_REPORTED_DOWNLOAD_COUNT: usize = 1024;
@@ -33,6 +33,8 @@ const MAX_SAMPLE_COUNT: usize = 1024;
 const SILENCE_FACTOR: u32 = 4;
 /// The latency that is assumed until one has been measured. It includes opening a connection.
 const INITIAL_LATENCY: Duration = Duration::from_secs(1);
+/// The oldest download of the later priorities moves to the front once this many times its length has overtaken it.
+const PROMOTION_RATIO: usize = 8;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -50,6 +52,8 @@ pub struct Link {
 #[derive(Default)]
 struct LinkState {
     queue: BTreeMap<QueueKey, Rc<Download>>,
+    /// The bytes that have overtaken a waiting download since the last promotion.
+    overtaking_bytes: usize,
     sequence: u64,
     spent_bytes: u64,
     released_bytes: u64,
@@ -124,6 +128,7 @@ impl Link {
                 return;
             };
             state.spent_bytes += piece.byte_count as u64;
+            state.promote_starved_download(&piece);
             let in_flight_bytes = (grant.in_flight_bytes + piece.byte_count as u64).saturating_sub(credit);
             self.replicas.runtime.spawn(self.clone().fetch_piece(piece, in_flight_bytes));
         }
@@ -286,6 +291,25 @@ impl Link {
 impl LinkState {
     fn get_reply_time(&self, source: NodeId, send_time: Duration) -> Option<Duration> {
         self.clocks.get(&source)?.get_arrival_time(send_time)?.checked_add(self.estimate?.request_margin)
+    }
+
+    /// Gives the later priorities a share of a link that earlier ones fill. `piece` has just been taken from the queue.
+    fn promote_starved_download(&mut self, piece: &Piece) {
+        let priority = piece.ranges[0].0.key.get().0.max(Priority::Read);
+        let find_next_front =
+            |priority| self.queue.range((priority, Duration::MAX, u64::MAX)..).next().map(|(key, _)| *key);
+        let fronts = std::iter::successors(find_next_front(priority), |key| find_next_front(key.0));
+        let Some(key) = fronts.min_by_key(|key| key.1) else {
+            self.overtaking_bytes = 0;
+            return;
+        };
+        self.overtaking_bytes += piece.byte_count;
+        if self.overtaking_bytes >= PROMOTION_RATIO * self.queue[&key].chunk.get_length() {
+            self.overtaking_bytes = 0;
+            let download = self.queue.remove(&key).expect("the key is in the queue");
+            download.key.set((priority, Duration::ZERO, key.2));
+            self.queue.insert(download.key.get(), download);
+        }
     }
 
     fn remove_download(&mut self, download: &Download) {

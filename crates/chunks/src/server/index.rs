@@ -188,13 +188,13 @@ impl Index {
         self.get_row(&encode_record_key(chunk))
     }
 
-    /// Protects `chunk` from the sweeps up to this node's epoch, and returns whether it has a record.
-    pub fn retain_record(&self, chunk: &ChunkId) -> bool {
-        let (Some(row), epoch) = (self.find_record(chunk), self.get_epoch()) else { return false };
+    /// Stamps the record of `chunk` with this node's epoch, and returns its previous one.
+    pub fn retain_record(&self, chunk: &ChunkId) -> Option<u64> {
+        let (row, epoch) = (self.find_record(chunk)?, self.get_epoch());
         if row.epoch < epoch {
             self.put_row(&encode_record_key(chunk), &RecordRow { epoch, ..row });
         }
-        true
+        Some(row.epoch)
     }
 
     /// Adds durable records of one segment, which follow all indexed ones. Their chunks are distinct, and have no record.

@@ -235,7 +235,7 @@ impl ChunkServer {
                 for chunk in &chunks {
                     self.store.queue.wait_for_write(chunk).await;
                     flags.push(match retain_epoch {
-                        Some(_) => self.store.index.retain_record(chunk),
+                        Some(_) => self.store.retain_chunk(chunk),
                         None => self.store.index.find_record(chunk).is_some(),
                     });
                 }

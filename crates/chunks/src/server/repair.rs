@@ -4,6 +4,8 @@
 //! have not confirmed the chunk, and sends it to those, however long they are down. So a missed write does not depend on
 //! the writer staying alive. A node also replaces its own replica when a read finds it missing or corrupt.
 //!
+//! A write of a chunk that the node holds already only stamps it. The probes cover that too, and stamp the other replicas.
+//!
 //! The receiver of a chunk pulls it. A node misses writes when it is overloaded, and a push from each holder would then
 //! multiply its load.
 
@@ -24,7 +26,7 @@ use super::store::Store;
 use crate::ChunkError;
 use crate::chunk::ChunkId;
 use crate::placement::place_chunk;
-use crate::protocol::Request;
+use crate::protocol::{MAX_BATCH_LENGTH, Request};
 use crate::replicas::{RETRY_DELAY, Replicas};
 use crate::single_flight::SingleFlight;
 
@@ -113,7 +115,7 @@ impl Repair {
             repair.write_own_replica(chunk, data.ok_or(ChunkError::Unavailable)?).await
         };
         self.copies.start_task(chunk, copy).join().await?;
-        self.store.index.retain_record(&chunk).then_some(()).ok_or(ChunkError::Unavailable)
+        self.store.retain_chunk(&chunk).then_some(()).ok_or(ChunkError::Unavailable)
     }
 
     /// Returns whether `peer` now holds `chunk`. An unreadable replica is skipped, so that it does not block those after
@@ -145,33 +147,48 @@ impl Repair {
         self.peer_signals.borrow_mut().entry(peer).or_default().clone()
     }
 
-    /// Probes the peers once for each new record. One that is down does not hold back the others.
+    /// Probes the peers once for each new or restamped record.
     pub async fn run_first_probes(self: Rc<Self>) {
         let index = &self.store.index;
         loop {
             let (mut position, end) = (index.get_confirmed_position(), index.get_end());
-            if position >= end {
+            let restamped_chunks = self.store.restamped_chunks.take();
+            if position >= end && restamped_chunks.is_empty() {
                 self.store.records_added.notified().await;
                 continue;
             }
             self.replicas.runtime.sleep(REPAIR_DELAY).await;
             while position < end {
-                let (records, mut batches) = (index.list_records(position..end), BTreeMap::<_, Vec<_>>::new());
-                for record in &records {
-                    let nodes = place_chunk(&self.replicas.membership, self.node.site, &record.0);
-                    for peer in nodes.into_iter().filter(|&peer| peer != self.node) {
-                        batches.entry(peer).or_default().push(*record);
-                    }
-                }
-                let failures =
-                    join_all(batches.into_iter().map(|(peer, batch)| self.find_unconfirmed(peer, batch))).await;
-                for (peer, chunk, position) in failures.into_iter().flatten() {
-                    index.add_unconfirmed(peer, &chunk, position);
-                    self.get_peer_signal(peer).notify_one();
-                }
+                let records = index.list_records(position..end);
+                self.probe_peers(&records, None).await;
                 position = records.last().map_or(end, |(chunk, position)| position.skip_record(chunk));
                 index.set_confirmed_position(position);
             }
+            for chunks in restamped_chunks.chunks(MAX_BATCH_LENGTH) {
+                let records = chunks.iter().filter_map(|chunk| Some((*chunk, index.find_record(chunk)?)));
+                // A probe stamps with the current epoch. For an older record, the peers would restamp each other in turn.
+                let (current, older): (Vec<_>, Vec<_>) = records.partition(|(_, row)| row.epoch == index.get_epoch());
+                for (records, retain_epoch) in [(current, Some(index.get_epoch())), (older, None)] {
+                    let records = Vec::from_iter(records.into_iter().map(|(chunk, row)| (chunk, row.position)));
+                    self.probe_peers(&records, retain_epoch).await;
+                }
+            }
+        }
+    }
+
+    /// Records which peers fail to confirm `records`. One that is down does not hold back the others.
+    async fn probe_peers(&self, records: &[(ChunkId, Position)], retain_epoch: Option<u64>) {
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for record in records {
+            let nodes = place_chunk(&self.replicas.membership, self.node.site, &record.0);
+            for peer in nodes.into_iter().filter(|&peer| peer != self.node) {
+                batches.entry(peer).or_default().push(*record);
+            }
+        }
+        let probes = batches.into_iter().map(|(peer, batch)| self.find_unconfirmed(peer, batch, retain_epoch));
+        for (peer, chunk, position) in join_all(probes).await.into_iter().flatten() {
+            self.store.index.add_unconfirmed(peer, &chunk, position);
+            self.get_peer_signal(peer).notify_one();
         }
     }
 
@@ -179,10 +196,12 @@ impl Repair {
         &self,
         peer: NodeId,
         records: Vec<(ChunkId, Position)>,
+        retain_epoch: Option<u64>,
     ) -> Vec<(NodeId, ChunkId, Position)> {
+        let chunks = records.iter().map(|(chunk, _)| *chunk).collect();
         let flags = match self.replicas.rpc.check_suspect(peer) {
             true => None,
-            false => self.replicas.probe_node(peer, records.iter().map(|(chunk, _)| *chunk).collect()).await,
+            false => self.replicas.probe_and_retain(peer, chunks, retain_epoch, None).await,
         };
         let flags = flags.unwrap_or_else(|| vec![false; records.len()]);
         let missing = records.into_iter().zip(flags).filter(|(_, is_present)| !is_present);
@@ -193,9 +212,13 @@ impl Repair {
     pub async fn run_peer_repair(self: Rc<Self>, peer: NodeId) {
         let mut cursor = Position::default();
         loop {
-            let records = self.store.index.list_unconfirmed(peer, cursor..self.store.index.get_confirmed_position());
+            let records = self.store.index.list_unconfirmed(peer, cursor..self.store.index.get_end());
             match records.last() {
-                None => self.get_peer_signal(peer).notified().await,
+                None => {
+                    self.get_peer_signal(peer).notified().await;
+                    // A restamped record can be anywhere.
+                    cursor = Position::default();
+                }
                 Some((chunk, position)) if self.confirm_records(peer, &records).await.is_ok() => {
                     cursor = position.skip_record(chunk);
                 }
@@ -214,7 +237,8 @@ impl Repair {
             return Ok(());
         }
         let chunks = records.iter().map(|(chunk, _)| *chunk).collect();
-        let flags = self.replicas.probe_node(peer, chunks).await.ok_or(ChunkError::NoQuorum)?;
+        let flags = self.replicas.probe_and_retain(peer, chunks, Some(self.store.index.get_epoch()), None).await;
+        let flags = flags.ok_or(ChunkError::NoQuorum)?;
         let confirmations = records.iter().zip(flags).map(|(&(chunk, position), is_present)| async move {
             if !is_present {
                 probe!("chunks.missing_replica_sent");

@@ -204,7 +204,11 @@ impl Segments {
         load_record(position, chunk, range, read_bytes).ok()
     }
 
-    /// The intact records of one segment from `start` up to the first invalid record header.
+    pub fn get_segment_length(&self, segment: u64) -> io::Result<u64> {
+        self.open_segment(segment)?.get_length()
+    }
+
+    /// The intact records of one segment from `start` on.
     pub fn recover_records(&self, start: Position) -> io::Result<Vec<(ChunkId, Position)>> {
         let file = self.open_segment(start.segment)?;
         // After a process crash the records may be only in the page cache, and they are about to count as durable.
@@ -214,19 +218,40 @@ impl Segments {
             check_format_version(&*file, start.segment)?;
         }
         let mut position = Position { offset: start.offset.max(FILE_HEADER_BYTES as u64), ..start };
-        let (mut records, mut header) = (Vec::new(), [0; RECORD_HEADER_BYTES]);
-        while position.offset + header.len() as u64 <= length {
-            file.read_at(&mut header, position.offset)?;
-            let Some(chunk) = decode_record_header(&header) else { break };
+        let mut records = Vec::new();
+        while let Some((chunk, offset)) = find_record_header(&*file, position.offset..length)? {
+            position.offset = offset;
             match self.read_record(position, &chunk, &chunk.get_full_range()) {
-                Ok(_) => records.push((chunk, position)),
-                Err(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) => {}
+                Ok(_) => {
+                    records.push((chunk, position));
+                    position = position.skip_record(&chunk);
+                }
+                // The header can be part of a chunk's bytes, so its length does not tell where the next record is.
+                Err(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) => {
+                    position.offset += 1;
+                }
                 Err(error) => return Err(error),
             }
-            position = position.skip_record(&chunk);
         }
         Ok(records)
     }
+}
+
+/// The first valid record header within `offsets`, and its offset.
+fn find_record_header(file: &dyn File, mut offsets: Range<u64>) -> io::Result<Option<(ChunkId, u64)>> {
+    let mut byte_limit = RECORD_HEADER_BYTES;
+    while offsets.start + RECORD_HEADER_BYTES as u64 <= offsets.end {
+        let length = (offsets.end - offsets.start).min(byte_limit as u64) as usize;
+        let bytes = fill_buffer(length, |buffer| file.read_at(buffer, offsets.start))?;
+        for header in bytes.windows(RECORD_HEADER_BYTES) {
+            if let Some(chunk) = decode_record_header(header) {
+                return Ok(Some((chunk, offsets.start)));
+            }
+            offsets.start += 1;
+        }
+        byte_limit = MAX_CACHED_READ_BYTES;
+    }
+    Ok(None)
 }
 
 /// Accepts a torn header, which has zeros in place of some bytes.

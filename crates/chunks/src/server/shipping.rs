@@ -18,6 +18,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_runtime::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::segment::Record;
 use super::small_chunks::{ship_batch, split_into_batches};
 use super::store::Store;
 use super::wan::Wan;
@@ -183,7 +184,15 @@ impl Shipping {
             return Ok(());
         }
         let data = self.fetch_chunk(chunk, holder_count > 0, purpose).await?;
-        replicas.write_chunk(&PutMessage::new(chunk, &data, epoch, replicas.get_placement_epoch())).await
+        let message = PutMessage::new(chunk, &data, epoch, replicas.get_placement_epoch());
+        let result = replicas.write_chunk(&message).await;
+        if result.is_err()
+            && purpose.is_read()
+            && let Some(proof) = chunk.create_proof(&data)
+        {
+            self.store.cache_record(Record { chunk, proof: proof.into(), data: message.get_data() });
+        }
+        result
     }
 
     async fn fetch_chunk(&self, chunk: ChunkId, has_local_copy: bool, purpose: Purpose) -> Result<Bytes, ChunkError> {

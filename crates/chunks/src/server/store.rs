@@ -20,8 +20,9 @@ use super::index::{Index, RecordRow};
 use super::segment::{Position, Record, Segments, get_io_cost, get_record_bytes};
 use super::write_queue::WriteQueue;
 use crate::cache::Cache;
-use crate::chunk::ChunkId;
+use crate::chunk::{ChunkId, MAX_CHUNK_BYTES};
 use crate::placement::place_chunk;
+use crate::protocol::Subtree;
 use crate::{ChunkCounters, ChunkError};
 
 /// The reserve is one part in this many of the file system, up to [`MAX_RESERVE_BYTES`].
@@ -34,6 +35,7 @@ const BATCH_BYTES: u64 = 8 << 20;
 const READ_CONCURRENCY: u32 = 32;
 /// Holds the large chunks that were read last: each other site asks for a new chunk at about the same time.
 const CACHE_BYTES: usize = 128 << 20;
+const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Consecutive live records.
 #[derive(Default)]
@@ -51,7 +53,10 @@ pub struct Store {
     /// Set when a chunk may be missing from one of its nodes, or may not belong here.
     pub needs_balancing: Cell<bool>,
     pub queue: WriteQueue,
+    /// Also notified when `restamped_chunks` grows.
     pub records_added: Notify,
+    /// The chunks whose existing records were protected in a new epoch. A peer that has missed that can free its replica.
+    pub restamped_chunks: RefCell<Vec<ChunkId>>,
     membership: Membership,
     node: NodeId,
     segments: Arc<Segments>,
@@ -60,6 +65,7 @@ pub struct Store {
     cache: RefCell<Cache<ChunkId, Record>>,
     added_count: Cell<u64>,
     is_full: Cell<bool>,
+    disk_filled: Notify,
     /// A read holds a slot from its lookup in the index on. The removal of a segment holds all.
     read_slots: Semaphore,
 }
@@ -86,9 +92,11 @@ impl Store {
             tail: Mutex::default(),
             queue: WriteQueue::default(),
             records_added: Notify::new(),
+            restamped_chunks: RefCell::default(),
             cache: RefCell::new(Cache::new(CACHE_BYTES)),
             added_count: Cell::new(0),
             is_full: Cell::new(false),
+            disk_filled: Notify::new(),
             read_slots: Semaphore::new(READ_CONCURRENCY as usize),
             runtime,
             membership,
@@ -96,6 +104,7 @@ impl Store {
         });
         store.tail.lock().await.segment = store.recover_index().await? + 1;
         store.runtime.spawn(store.clone().run_group_commits());
+        store.runtime.spawn(store.clone().watch_free_space());
         let checkpointer = store.clone();
         store.runtime.spawn(async move { checkpointer.index.run_checkpoints(&checkpointer.runtime).await });
         Ok(store)
@@ -127,9 +136,25 @@ impl Store {
         }
         let record = self.read_from_disk(chunk, range).await?;
         if !chunk.is_small() && record.data.len() == chunk.get_length() && self.index.find_record(&chunk).is_some() {
-            self.cache.borrow_mut().insert(chunk, record.clone(), chunk.get_length());
+            self.cache_record(record.clone());
         }
         Some(record)
+    }
+
+    /// Serves the whole chunk of `record` to readers for a while, whether or not it is stored.
+    pub fn cache_record(&self, record: Record) {
+        let chunk = record.chunk;
+        self.cache.borrow_mut().insert(chunk, record, get_io_cost(&chunk) as usize);
+    }
+
+    /// Protects `chunk` from the sweeps up to this node's epoch, and returns whether it has a record.
+    pub fn retain_chunk(&self, chunk: &ChunkId) -> bool {
+        let Some(previous_epoch) = self.index.retain_record(chunk) else { return false };
+        if previous_epoch < self.index.get_epoch() {
+            self.restamped_chunks.borrow_mut().push(*chunk);
+            self.records_added.notify_one();
+        }
+        true
     }
 
     pub async fn read_from_disk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Record> {
@@ -183,6 +208,7 @@ impl Store {
         });
         if !self.is_full.replace(result == Err(ChunkError::NoSpace)) && self.is_full() {
             tracing::warn!("the disk is full, so new chunks are refused");
+            self.disk_filled.notify_one();
             self.compaction_requested.notify_one();
         }
         result
@@ -282,6 +308,7 @@ impl Store {
     async fn recover_index(&self) -> io::Result<u64> {
         let end = self.index.get_end();
         let mut segments = self.access_disk(Segments::list_segments).await?;
+        self.remove_lost_records(&segments).await?;
         segments.retain(|&segment| segment >= end.segment);
         for &segment in &segments {
             let start = end.max(Position { segment, offset: 0 });
@@ -293,6 +320,49 @@ impl Store {
         }
         let indexed = self.index.list_segments().last().map(|(segment, _)| *segment);
         Ok(indexed.unwrap_or(0).max(end.segment))
+    }
+
+    /// Removes the indexed records that are not within the existing `segments`, so that the peers send them again.
+    async fn remove_lost_records(&self, segments: &[u64]) -> io::Result<()> {
+        let mut lost_count = 0;
+        for (segment, _) in self.index.list_segments() {
+            let length = match segments.binary_search(&segment) {
+                Ok(_) => self.access_disk(move |segments| segments.get_segment_length(segment)).await?,
+                Err(_) => 0,
+            };
+            let mut start = Position { segment, offset: length.saturating_sub(2 * MAX_CHUNK_BYTES as u64) };
+            while let records = self.index.list_records(start..Position { segment: segment + 1, offset: 0 })
+                && !records.is_empty()
+            {
+                for (chunk, position) in records {
+                    start = position.skip_record(&chunk);
+                    if start.offset > length && self.index.remove_record(&chunk) {
+                        self.index.unmark_complete(&Subtree { chunk, height: 0 });
+                        lost_count += 1;
+                    }
+                }
+            }
+        }
+        if lost_count > 0 {
+            tracing::warn!("the segments of {lost_count} chunks are missing or truncated");
+        }
+        Ok(())
+    }
+
+    /// Clears `is_full` when anything frees space on the file system.
+    async fn watch_free_space(self: Rc<Self>) {
+        loop {
+            self.disk_filled.notified().await;
+            // A quota can refuse writes although space is available, so only growth counts.
+            let mut least_bytes = u64::MAX;
+            while self.is_full() {
+                if let Ok(DiskUsage { available_bytes, .. }) = self.get_usage().await {
+                    least_bytes = least_bytes.min(available_bytes);
+                    self.is_full.update(|is_full| is_full && available_bytes - least_bytes <= MAX_CHUNK_BYTES as u64);
+                }
+                self.runtime.sleep(SPACE_POLL_INTERVAL).await;
+            }
+        }
     }
 
     async fn access_disk<T: Send + 'static>(&self, job: impl FnOnce(&Segments) -> T + Send + 'static) -> T {

@@ -123,7 +123,7 @@ impl Store {
                     return Some(Err(error));
                 }
                 // A sweep can have freed the copy that the write has found.
-                existing_chunk.is_none_or(|chunk| self.index.retain_record(&chunk)).then_some(())?;
+                existing_chunk.is_none_or(|chunk| self.retain_chunk(&chunk)).then_some(())?;
             }
             Some(Ok(()))
         };

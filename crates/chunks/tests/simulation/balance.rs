@@ -190,3 +190,39 @@ fn a_site_is_not_balanced_until_every_node_knows_of_a_wiped_one() {
         }
     });
 }
+
+#[test]
+fn a_node_whose_segment_is_missing_or_truncated_is_refilled() {
+    for remaining_bytes in [None, Some(3 * MIB as u64)] {
+        Simulation::run(1, async |simulation| {
+            let (cluster, node) = (Cluster::start(simulation, 1, 3).await, get_home_node(0));
+            let (manifest, content) = cluster.write_file(8 * MIB, ChunkOptions::default()).await;
+            simulation.sleep(BALANCE_TIME).await;
+            cluster.get_process(node).kill();
+            let (disk, name) = (cluster.get_disk(node), &cluster.get_disk(node).list_files().unwrap()[0]);
+            match remaining_bytes {
+                None => disk.remove_file(name).unwrap(),
+                Some(length) => disk.open_file(name).unwrap().set_length(length).unwrap(),
+            }
+            cluster.start_node(node).await.unwrap();
+            simulation.sleep(BALANCE_TIME).await;
+            (1..3).for_each(|index| cluster.get_process(get_home_node(index)).kill());
+            cluster.assert_content(HOME, &manifest, &content).await;
+        });
+    }
+}
+
+#[test]
+fn recovery_finds_the_records_after_a_corrupt_header() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, node) = (Cluster::start(simulation, 1, 3).await, get_home_node(0));
+        cluster.write_file(200_000, ChunkOptions::default()).await;
+        let (manifest, content) = cluster.write_file(3000, create_tiny_options()).await;
+        simulation.sleep(BALANCE_TIME).await;
+        cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_process(node).kill());
+        let disk = cluster.get_disk(node);
+        disk.corrupt_byte(&disk.list_files().unwrap()[0], 20).unwrap();
+        cluster.start_with_engine(node, Default::default()).await.unwrap();
+        cluster.assert_content(HOME, &manifest, &content).await;
+    });
+}

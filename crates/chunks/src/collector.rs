@@ -14,8 +14,8 @@
 //! the collector matter for that.
 //!
 //! The leases of all sites are roots too. A round sweeps only after it has listed them, and has read each page or proved
-//! that no node of the site holds it. The children of such a page are left unmarked: the site does not count as holding
-//! that version, so its origin keeps them. Before that, every node stores `E` durably, so a fetch of the page that is in
+//! that no node of the site holds it. The children of such a page are left unmarked, if the site does not count as holding
+//! that version: its origin keeps them. Before that, every chunk node stores `E` durably, so a fetch of the page that is in
 //! progress protects the children in `E` or fetches them again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,7 +32,7 @@ use tokio::sync::OnceCell;
 use crate::chunk::{ChunkId, Fingerprint};
 use crate::lease::LEASE_DELAY;
 use crate::manifest::decode_page;
-use crate::placement::list_members;
+use crate::placement::{list_chunk_nodes, list_members};
 use crate::protocol::{NodeState, Reply, Request, Subtree, SweepBatch, encode_message, list_subtrees};
 use crate::replicas::Replicas;
 use crate::{ChunkClient, ChunkError, Manifest};
@@ -43,6 +43,14 @@ const PAGE_CONCURRENCY: usize = 32;
 /// Bounds memory. Beyond it, a traversal can read a page again.
 const MAX_VISITED_PAGE_COUNT: usize = 1 << 19;
 
+#[derive(Default)]
+pub struct ReferenceBatch {
+    pub manifests: Vec<Manifest>,
+    /// Further manifests, of which the site counts as holding all data. A missing page of theirs is lost, and can return with
+    /// a removed node, so the chunks below it must stay.
+    pub complete_manifests: Vec<Manifest>,
+}
+
 /// A snapshot of the manifests that a site refers to, which can be scanned repeatedly.
 pub trait References {
     type Error: From<ChunkError>;
@@ -50,7 +58,7 @@ pub trait References {
     fn restart_scan(&mut self);
 
     /// The next manifests, or `None` at the end.
-    fn scan_manifests(&mut self) -> impl Future<Output = Result<Option<Vec<Manifest>>, Self::Error>>;
+    fn scan_manifests(&mut self) -> impl Future<Output = Result<Option<ReferenceBatch>, Self::Error>>;
 }
 
 /// The nodes that have answered a poll. It differs from an earlier poll if a node can have new garbage.
@@ -70,6 +78,11 @@ impl NodePoll {
 
     pub fn has_full_disk(&self) -> bool {
         self.nodes.iter().any(|(_, state)| state.is_full)
+    }
+
+    /// Identifies the processes that have answered. While it stays the same, no disk has been replaced or lost.
+    pub fn list_incarnations(&self) -> Vec<u64> {
+        self.nodes.iter().map(|(_, state)| state.incarnation).collect()
     }
 
     /// Whether a round would free nothing, because the leases of another site are unknown.
@@ -119,11 +132,13 @@ struct Traversal<'a> {
 }
 
 impl Traversal<'_> {
-    /// Calls `mark_chunk` for each chunk of the subtrees `pending`, except below `visited_pages`, which it extends.
+    /// Calls `mark_chunk` for each chunk of the subtrees `pending`, except below `visited_pages`, which it extends. If
+    /// `is_complete`, every page must be readable.
     async fn mark_subtrees(
         &self,
         mut pending: Vec<Subtree>,
-        visited_pages: &mut HashSet<Subtree>,
+        is_complete: bool,
+        visited_pages: &mut HashSet<(Subtree, bool)>,
         mut mark_chunk: impl FnMut(Fingerprint),
     ) -> Result<(), ChunkError> {
         let mut reads = FuturesUnordered::new();
@@ -135,8 +150,8 @@ impl Traversal<'_> {
                 if visited_pages.len() >= MAX_VISITED_PAGE_COUNT {
                     visited_pages.clear();
                 }
-                if subtree.height > 0 && visited_pages.insert(subtree) {
-                    reads.push(self.list_children(subtree));
+                if subtree.height > 0 && visited_pages.insert((subtree, is_complete)) {
+                    reads.push(self.list_children(subtree, is_complete));
                 }
             }
             let Some(children) = reads.next().await else { return Ok(()) };
@@ -144,10 +159,14 @@ impl Traversal<'_> {
         }
     }
 
-    async fn list_children(&self, Subtree { chunk, height }: Subtree) -> Result<Vec<Subtree>, ChunkError> {
+    async fn list_children(
+        &self,
+        Subtree { chunk, height }: Subtree,
+        is_complete: bool,
+    ) -> Result<Vec<Subtree>, ChunkError> {
         let page = match self.replicas.read_local(chunk, chunk.get_full_range()).await {
             Some(page) => page,
-            None if self.confirm_absence(chunk).await => return Ok(Vec::new()),
+            None if !is_complete && self.confirm_absence(chunk).await => return Ok(Vec::new()),
             // The page is read without being stored: the disks can be full.
             None => self.replicas.read_from_holders(chunk, |node| !self.replicas.rpc.check_suspect(node)).await?,
         };
@@ -160,8 +179,9 @@ impl Traversal<'_> {
         let Replicas { membership, site, .. } = &**self.replicas;
         let store_epoch = async || {
             let payload = encode_message(&Request::StoreEpoch { epoch: self.epoch }, &[]);
-            let calls =
-                list_members(membership, *site).into_iter().map(|node| self.replicas.call_node(node, payload.clone()));
+            let calls = list_chunk_nodes(membership, *site)
+                .into_iter()
+                .map(|node| self.replicas.call_node(node, payload.clone()));
             join_all(calls).await.iter().all(|reply| matches!(reply, Ok(Reply::Done)))
         };
         *self.is_epoch_stored.get_or_init(store_epoch).await
@@ -223,14 +243,16 @@ impl Collector {
         let traversal = Traversal { replicas: &self.replicas, epoch, is_epoch_stored: OnceCell::new() };
         let mut leased = BTreeSet::new();
         let mark_leased = |fingerprint| leased.extend([fingerprint]);
-        traversal.mark_subtrees(Vec::from_iter(leases), &mut HashSet::default(), mark_leased).await?;
+        traversal.mark_subtrees(Vec::from_iter(leases), false, &mut HashSet::default(), mark_leased).await?;
         while let Some(start) = next_start {
             let mut set = MarkSet { range: start..=Fingerprint::MAX, marks: Vec::new(), capacity: self.mark_capacity };
             let mut visited_pages = HashSet::default();
             references.restart_scan();
-            while let Some(manifests) = references.scan_manifests().await? {
-                let roots = manifests.iter().flat_map(|each| list_subtrees(each.get_root())).collect();
-                traversal.mark_subtrees(roots, &mut visited_pages, |fingerprint| set.insert(fingerprint)).await?;
+            while let Some(batch) = references.scan_manifests().await? {
+                for (manifests, is_complete) in [(batch.manifests, false), (batch.complete_manifests, true)] {
+                    let roots = manifests.iter().flat_map(|each| list_subtrees(each.get_root())).collect();
+                    traversal.mark_subtrees(roots, is_complete, &mut visited_pages, |each| set.insert(each)).await?;
+                }
             }
             set.sort_and_trim();
             has_deferred |= self.sweep_range(&mut nodes, epoch, &set, &leased).await;

@@ -23,6 +23,7 @@ mod placement;
 mod priority;
 mod protocol;
 mod replicas;
+mod restoration;
 mod rpc;
 mod server;
 mod shipping_batcher;
@@ -34,7 +35,7 @@ mod wan_protocol;
 mod window;
 
 pub use client::{ChunkClient, ChunkOptions};
-pub use collector::{Collector, NodePoll, References};
+pub use collector::{Collector, NodePoll, ReferenceBatch, References};
 pub use editor::{ChunkEpochs, FileEditor, Snapshot, merge_bytes};
 pub use error::ChunkError;
 pub use manifest::{MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_MANIFEST_BYTES, Manifest};

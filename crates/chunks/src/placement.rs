@@ -4,6 +4,7 @@
 //! with a stale map misses and then asks all nodes. Writes are fenced: see `fence`.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use pandofs_runtime::hash::mix_bits;
 use pandofs_transport::{Membership, NodeId, REPLICA_COUNT, SiteId};
@@ -42,6 +43,12 @@ pub fn list_previous_nodes(membership: &Membership, site: SiteId, chunk: &ChunkI
 /// The nodes of `site` that are not removed.
 pub fn list_members(membership: &Membership, site: SiteId) -> Vec<NodeId> {
     membership.get_map(site).list_members().map(|index| NodeId { site, index }).collect()
+}
+
+/// The nodes of `site` on which chunks are placed, or were before a change that is still in progress.
+pub fn list_chunk_nodes(membership: &Membership, site: SiteId) -> BTreeSet<NodeId> {
+    let chunk_nodes = &membership.get_map(site).chunk_nodes;
+    chunk_nodes.previous.iter().flatten().chain(&chunk_nodes.current).map(|&index| NodeId { site, index }).collect()
 }
 
 #[cfg(test)]

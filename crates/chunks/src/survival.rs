@@ -1,13 +1,15 @@
-//! Whether file data still exists, after the loss of a site or when no fetch finds it.
+//! Whether file data still exists, after the loss of a site or of replicas.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use pandofs_transport::{NodeId, SiteId};
+use pandofs_transport::{NodeId, REPLICA_COUNT, SiteId};
 
 use crate::chunk::ChunkId;
-use crate::placement::list_members;
+use crate::placement::{list_chunk_nodes, list_members, place_chunk};
+use crate::protocol::MAX_BATCH_LENGTH;
 use crate::replicas::{QUORUM, Replicas};
 use crate::{ChunkClient, ChunkError, Manifest};
 
@@ -22,25 +24,10 @@ impl ChunkClient {
         manifest: &Manifest,
         survivors: &[SiteId],
     ) -> Result<bool, ChunkError> {
-        self.has_absent_chunk(manifest, survivors, QUORUM - 1).await
-    }
-
-    /// Like [`Self::is_content_lost`], but every node of `sites` must answer, so not even one replica exists.
-    pub async fn is_content_absent(self: &Rc<Self>, manifest: &Manifest, sites: &[SiteId]) -> Result<bool, ChunkError> {
-        self.has_absent_chunk(manifest, sites, 0).await
-    }
-
-    async fn has_absent_chunk(
-        self: &Rc<Self>,
-        manifest: &Manifest,
-        sites: &[SiteId],
-        max_silent_count: usize,
-    ) -> Result<bool, ChunkError> {
         let mut pending = vec![Rc::from(manifest.get_root())];
         while let Some(entries) = pending.pop() {
             let entries: Rc<[_]> = entries;
-            let probes =
-                entries.iter().map(|entry| self.replicas.is_chunk_absent(entry.chunk, sites, max_silent_count));
+            let probes = entries.iter().map(|entry| self.replicas.is_chunk_absent(entry.chunk, survivors, QUORUM - 1));
             let mut results = stream::iter(probes).buffered(PROBE_CONCURRENCY);
             while let Some(is_absent) = results.next().await {
                 if is_absent? {
@@ -59,8 +46,8 @@ impl ChunkClient {
 }
 
 impl Replicas {
-    /// Fails if no node has `chunk`, and more than `max_silent_count` nodes of one site do not answer. All nodes are
-    /// asked, because the chunk can be on its way to other nodes.
+    /// Fails if no node has `chunk`, and more than `max_silent_count` chunk nodes of one site do not answer. All nodes
+    /// are asked, because the chunk can be on its way to other nodes.
     pub async fn is_chunk_absent(
         &self,
         chunk: ChunkId,
@@ -73,14 +60,42 @@ impl Replicas {
         if probe_nodes(replicas.collect()).await.contains(&Some(true)) {
             return Ok(false);
         }
-        let answers = join_all(sites.iter().map(|&site| probe_nodes(list_members(&self.membership, site)))).await;
-        let count_silent = |answers: &Vec<Option<bool>>| answers.iter().filter(|answer| answer.is_none()).count();
-        if answers.iter().any(|site_answers| site_answers.contains(&Some(true))) {
-            Ok(false)
-        } else if answers.iter().all(|site_answers| count_silent(site_answers) <= max_silent_count) {
-            Ok(true)
-        } else {
-            Err(ChunkError::Unavailable)
+        // `None` if a node holds the chunk.
+        let count_silent = async |&site: &SiteId| {
+            let (nodes, chunk_nodes) = (list_members(&self.membership, site), list_chunk_nodes(&self.membership, site));
+            let nodes = Vec::from_iter(
+                nodes.into_iter().filter(|node| chunk_nodes.contains(node) || !self.rpc.check_suspect(*node)),
+            );
+            let answers = probe_nodes(nodes.clone()).await;
+            let silent =
+                nodes.iter().zip(&answers).filter(|(node, answer)| answer.is_none() && chunk_nodes.contains(node));
+            (!answers.contains(&Some(true))).then(|| silent.count())
+        };
+        match join_all(sites.iter().map(count_silent)).await.into_iter().collect::<Option<Vec<_>>>() {
+            None => Ok(false),
+            Some(silent_counts) if silent_counts.iter().all(|&count| count <= max_silent_count) => Ok(true),
+            Some(_) => Err(ChunkError::Unavailable),
         }
+    }
+
+    /// Those of `chunks` that none of their replicas at this site confirms. It protects no chunk from a sweep.
+    pub async fn list_unconfirmed_chunks(&self, mut chunks: Vec<ChunkId>) -> Vec<ChunkId> {
+        for rank in 0..REPLICA_COUNT {
+            let mut chunks_by_node = BTreeMap::<_, Vec<_>>::new();
+            for chunk in chunks {
+                chunks_by_node.entry(place_chunk(&self.membership, self.site, &chunk)[rank]).or_default().push(chunk);
+            }
+            let searches = chunks_by_node.into_iter().map(async |(node, chunks)| {
+                let mut flags = Vec::new();
+                for batch in chunks.chunks(MAX_BATCH_LENGTH).take_while(|_| !self.rpc.check_suspect(node)) {
+                    let Some(batch_flags) = self.probe_node(node, batch.to_vec()).await else { break };
+                    flags.extend(batch_flags);
+                }
+                flags.resize(chunks.len(), false);
+                chunks.into_iter().zip(flags).filter_map(|(chunk, is_present)| (!is_present).then_some(chunk))
+            });
+            chunks = join_all(searches).await.into_iter().flatten().collect();
+        }
+        chunks
     }
 }

@@ -105,7 +105,10 @@ impl Client {
         let (mut files, mut paths, site_count) =
             (Vec::new(), SubtreePaths::new(directory), self.list_site_names().await?.len());
         for shard in self.get_router().layout.list_shards() {
-            files.extend(self.list_shard_files(shard, site_count, &mut paths, &[self.get_site()]).await?);
+            files.extend(
+                self.list_shard_files(shard, (0..).map(SiteId).take(site_count), &mut paths, &[self.get_site()])
+                    .await?,
+            );
         }
         for file in &files {
             paths.load_path(self, file.parent).await?;
@@ -191,12 +194,12 @@ impl Client {
     pub(crate) async fn list_shard_files(
         &self,
         shard: ShardId,
-        site_count: usize,
+        origins: impl Iterator<Item = SiteId>,
         paths: &mut SubtreePaths,
         holders: &[SiteId],
     ) -> Result<Vec<IncompleteFile>, Error> {
         let mut candidates = BTreeMap::new();
-        for PendingFile { inode, source, parent, other_links } in self.list_pending_files(shard, site_count).await? {
+        for PendingFile { inode, source, parent, other_links } in self.list_pending_files(shard, origins).await? {
             let parents = Vec::from_iter([parent].into_iter().chain(other_links.iter().map(|link| link.parent)));
             for &parent in &parents {
                 paths.load_path(self, parent).await?;
@@ -217,9 +220,14 @@ impl Client {
         files.try_filter_map(async |file| Ok(file)).try_collect().await
     }
 
-    async fn list_pending_files(&self, shard: ShardId, site_count: usize) -> Result<BTreeSet<PendingFile>, Error> {
+    /// This site as an origin stands for the files with data of which it has lost all replicas.
+    async fn list_pending_files(
+        &self,
+        shard: ShardId,
+        origins: impl Iterator<Item = SiteId>,
+    ) -> Result<BTreeSet<PendingFile>, Error> {
         let mut files = BTreeSet::new();
-        for origin in (0..).map(SiteId).take(site_count).filter(|&origin| origin != self.get_site()) {
+        for origin in origins {
             let mut next_cursor = Some(0);
             while let Some(cursor) = next_cursor {
                 let reply = self.send_call(Call::ListPendingFiles { shard, origin, cursor }).await?;

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
 use pandofs_progress::{
-    Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, get_site_position, list_active_sites, wait_for_merges,
-    wait_for_replication,
+    Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, get_site_position, list_active_sites, wait_for_fetches,
+    wait_for_merges,
 };
 use pandofs_protocol::limits::MAX_NAME_BYTES;
 use pandofs_protocol::{Call, Commit, DisplacedVersion, Location, NewContent, NewFile, Ownership, VersionId};
@@ -86,7 +86,7 @@ pub async fn recover_lost_files(
         check_positions(router, &survivors, retirements, |position| &position.merged).await?;
         client.restore_files(&survivors, retirements, &progress, &report).await?;
         check_positions(router, &survivors, retirements, |position| &position.complete).await?;
-        wait_for_replication(router, &survivors, &survivors, ROUND_TIMEOUT).await?;
+        wait_for_fetches(router, &survivors, ROUND_TIMEOUT).await?;
         Ok(client.list_lost_and_found(retirements).await?)
     };
     loop {
@@ -127,7 +127,8 @@ impl Client {
             Vec::from_iter(survivors.iter().map(|&site| Client::new(router.clone(), site, Credentials::ROOT)));
         let (mut files, mut paths) = (Vec::new(), SubtreePaths::new(Inode::ROOT));
         for shard in router.layout.list_shards() {
-            files.extend(self.list_shard_files(shard, router.layout.sites.len(), &mut paths, survivors).await?);
+            let origins = router.layout.list_sites().filter(|&origin| origin != self.get_site());
+            files.extend(self.list_shard_files(shard, origins, &mut paths, survivors).await?);
         }
         let is_first_fill = !progress.has_filled_lost_and_found.get();
         if files.is_empty() && !is_first_fill {

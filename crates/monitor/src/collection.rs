@@ -149,6 +149,7 @@ impl SiteAnswers {
             silent_sites: list_names(|position| &position.silent_sites),
             blocking_sites: list_names(|position| &position.blocking_sites),
             awaited_sites: list_names(|position| &position.awaited_sites),
+            damaged_file_count: self.progress.position.as_ref().map(|position| position.damaged_file_count),
             job_failure: self.progress.position.as_ref().and_then(|position| position.job_failure.clone()),
             restored_sites: list_names(|position| &position.restored_sites),
             emptied_sites: emptied_sites.iter().copied().map(get_name).collect(),

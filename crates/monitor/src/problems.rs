@@ -214,6 +214,14 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         let action = "Check the logs, disks and network of the site's nodes. The job is repeated until it succeeds.";
         problems.push(Problem { effect: Effect::Lag, ..create_problem(Degraded, description, action) });
     }
+    if let Some(file_count @ 1..) = site.damaged_file_count {
+        let action = "`pandofs incomplete list` names them. Unless another site supplies the data, start the nodes that held it, or overwrite or delete the files.";
+        problems.push(create_problem(
+            Degraded,
+            format!("files with data that no running node holds: {file_count}"),
+            action,
+        ));
+    }
     for rule in &NODE_RULES {
         let names = format_names(site.nodes.iter().filter(|node| (rule.is_affected)(node, now)).map(|node| &node.name));
         if !names.is_empty() {
@@ -289,7 +297,7 @@ fn find_high_lag(site: &SiteReport, sites: &[SiteReport], links: &Links) -> Opti
     let seconds = high_lags.iter().filter_map(|lag| lag.data_seconds).reduce(f64::max)?;
     let names = format_names(high_lags.iter().map(|lag| &lag.to));
     let description = format!("writes of the last {} have not reached {names}", format_duration(seconds));
-    let action = "If the lag does not fall, check the bandwidth between the sites and the load of the receivers.";
+    let action = "If the lag does not fall, check the bandwidth between the sites and the load of the receivers. `pandofs incomplete list` there names the files that have not arrived.";
     Some(Problem { effect: Effect::Lag, ..Problem::new(Degraded, &site.name, description, action) })
 }
 
@@ -395,6 +403,13 @@ mod tests {
         let mut sites = create_sites(2, 3);
         sites[1].job_failure = Some("merges keep failing: shard 2: cause".into());
         assert_eq!(list_lines(&sites), ["Degraded munich: merges keep failing: shard 2: cause"]);
+    }
+
+    #[test]
+    fn files_without_replicas_are_a_problem() {
+        let mut sites = create_sites(2, 3);
+        sites[1].damaged_file_count = Some(2);
+        assert_eq!(list_lines(&sites), ["Degraded munich: files with data that no running node holds: 2"]);
     }
 
     #[test]

@@ -61,6 +61,8 @@ pub struct SiteReport {
     pub awaited_sites: Option<Vec<String>>,
     /// Set, with the cause, if all merges or all maintenance jobs have failed for some seconds.
     pub job_failure: Option<String>,
+    /// The files with data of which the site has lost all replicas.
+    pub damaged_file_count: Option<u64>,
     /// The added sites that have served calls, and have lost all their data since.
     pub emptied_sites: Vec<String>,
     /// The sites whose retirement has started, but is not finished at this site.

@@ -39,6 +39,7 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
             silent_sites: Some(Vec::new()),
             blocking_sites: Some(Vec::new()),
             job_failure: None,
+            damaged_file_count: Some(0),
             awaited_sites: Some(Vec::new()),
             restored_sites: Some(Vec::new()),
             emptied_sites: Vec::new(),

@@ -61,6 +61,7 @@ impl AttachmentData for FileData {
             let copy_inodes = record.versions.iter().filter_map(|version| version.copy_inode);
             needs.related_ids.extend(copy_inodes.map(|inode| inode.0).chain([id]));
             needs.versions.extend(list_needed_versions(&record, is_origin_retired).filter_map(describe_version));
+            needs.writes.extend(record.versions.iter().map(|each| (each.timestamp.origin, each.timestamp.time)));
             needs.deleted_at = needs.deleted_at.max(Some(record.changed_at));
             is_live |= !record.is_deleted();
         }
@@ -71,11 +72,6 @@ impl AttachmentData for FileData {
     fn is_attachment_missing(&self, descriptor: Bytes, site: SiteId) -> LocalBoxFuture<'static, bool> {
         let (chunks, manifest) = (self.chunks.clone(), Manifest::decode(descriptor));
         Box::pin(async move { async { chunks.is_content_lost(&manifest?, &[site]).await }.await == Ok(true) })
-    }
-
-    fn is_attachment_lost(&self, descriptor: Bytes, sites: Vec<SiteId>) -> LocalBoxFuture<'static, bool> {
-        let (chunks, manifest) = (self.chunks.clone(), Manifest::decode(descriptor));
-        Box::pin(async move { async { chunks.is_content_absent(&manifest?, &sites).await }.await == Ok(true) })
     }
 }
 

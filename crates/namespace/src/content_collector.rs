@@ -3,25 +3,29 @@
 //! The references are the manifests in the site's rows, and those of [`UnmergedOperations`]. The store's attachment epochs
 //! make commits refuse chunks that a round may have freed.
 
-use std::pin::pin;
+mod audit;
+mod fallbacks;
+mod scan;
+
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{Either, join_all, select};
-use pandofs_chunks::{ChunkClient, ChunkError, Collector, Manifest, NodePoll, References};
+use futures_util::future::join_all;
+use pandofs_chunks::{ChunkClient, ChunkError, Collector, Manifest, NodePoll, ReferenceBatch, References};
 use pandofs_runtime::probe;
-use pandofs_storage::KeyRange;
-use pandofs_store::{ShardEpoch, SiteSnapshot, SnapshotError, Store, StoreError, UnmergedOperations};
+use pandofs_store::{ShardEpoch, SiteSnapshot, SnapshotError, Store, StoreError, UnmergedOperations, VersionVector};
 use pandofs_transport::ShardId;
 
+use self::audit::ContentAudit;
+use self::fallbacks::NeededFallbacks;
+use self::scan::{RowScan, list_live_versions, run_with_snapshots};
 use crate::rows::{list_manifest_ranges, list_row_manifests};
 
 /// A round is followed by a pause of this many times its scan.
 const PAUSE_FACTOR: u32 = 10;
 /// The marks take at most 64 MiB.
 const MARK_CAPACITY: usize = 1 << 22;
-/// Well below the time after which an unused snapshot expires.
-const SNAPSHOT_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 enum RoundError {
@@ -39,18 +43,28 @@ pub(crate) struct ContentCollector {
     /// What the last round saw, if it has left nothing to collect.
     collected_state: Option<(NodePoll, Vec<ShardEpoch>)>,
     scan_time: Duration,
+    /// What the site had merged at recent rounds, from the last one that is older than the retention time.
+    merge_history: VecDeque<(Duration, VersionVector)>,
+    audit: ContentAudit,
 }
 
 impl ContentCollector {
-    pub fn start(store: Rc<Store>, chunks: &ChunkClient, interval: Duration) {
-        let (runtime, collector) = (store.router.runtime.clone(), Collector::new(chunks, MARK_CAPACITY));
-        let mut this = Self { store, collector, collected_state: None, scan_time: Duration::ZERO };
+    pub fn start(store: Rc<Store>, chunks: &Rc<ChunkClient>, interval: Duration) {
+        let runtime = store.router.runtime.clone();
+        let mut this = Self {
+            collector: Collector::new(chunks, MARK_CAPACITY),
+            collected_state: None,
+            scan_time: Duration::ZERO,
+            merge_history: VecDeque::new(),
+            audit: ContentAudit::new(store.clone(), chunks.clone()),
+            store,
+        };
         runtime.clone().spawn(async move {
             loop {
                 runtime.sleep(interval.max(std::mem::take(&mut this.scan_time) * PAUSE_FACTOR)).await;
-                if this.store.shards.is_leading(ShardId::TOPOLOGY)
-                    && let Err(error) = this.run_round().await
-                {
+                if !this.store.shards.is_leading(ShardId::TOPOLOGY) {
+                    this.audit.forget_result();
+                } else if let Err(error) = this.run_round().await {
                     tracing::warn!("cannot collect unreferenced chunks: {error}");
                 }
             }
@@ -60,6 +74,7 @@ impl ContentCollector {
     async fn run_round(&mut self) -> Result<(), RoundError> {
         let store = &self.store;
         let mut poll = self.collector.poll_nodes(&store.attachments.list_active_peers()).await;
+        self.audit.run_if_due(&poll, &mut self.scan_time).await?;
         if !poll.has_chunks() || poll.is_blocked_by_peer() {
             return Ok(());
         }
@@ -88,49 +103,63 @@ impl ContentCollector {
         epoch: u64,
         snapshots: &mut Vec<SiteSnapshot>,
     ) -> Result<bool, RoundError> {
-        let Self { store, collector, scan_time, .. } = self;
+        let Self { store, collector, scan_time, merge_history, .. } = self;
         snapshots.push(SiteSnapshot::create(&store.router, store.site).await?);
-        // Two full sites would each keep their replaced versions until the other has room for their live ones.
-        let includes_own_log = !(poll.has_full_disk() && store.attachments.exchange_operations().await);
-        if !includes_own_log {
+        // Replaced versions normally stay until the sites have fetched the newer data, for which a full site has no room.
+        let needs_space = poll.has_full_disk() && store.attachments.exchange_operations().await;
+        if needs_space {
             snapshots.push(SiteSnapshot::create(&store.router, store.site).await?);
         }
-        let mut sources = Vec::new();
-        for snapshot in &*snapshots {
-            sources.push((snapshot, UnmergedOperations::load(store, snapshot, includes_own_log).await?));
-        }
-        let mut references =
-            SiteReferences { store, sources, ranges: Vec::new(), has_log_references: false, scan_time };
-        let has_deferred = {
-            let round = pin!(collector.mark_and_sweep(poll, epoch, &mut references));
-            match select(round, pin!(renew_snapshots(store, snapshots))).await {
-                Either::Left((result, _)) => result?,
-                Either::Right((error, _)) => return Err(error.into()),
+        let round = async {
+            let mut sources = Vec::new();
+            for snapshot in &*snapshots {
+                let unmerged = UnmergedOperations::load(store, snapshot, !needs_space).await?;
+                let aged = find_aged_merges(store, merge_history, &unmerged.merged);
+                let fallbacks = match needs_space {
+                    true => Some(NeededFallbacks::load(store, snapshot, &unmerged.complete, aged).await?),
+                    false => None,
+                };
+                sources.push(Source { snapshot, unmerged, fallbacks });
             }
+            let mut references =
+                SiteReferences { store, sources: &sources, scans: Vec::new(), has_log_references: false, scan_time };
+            let has_deferred = collector.mark_and_sweep(poll, epoch, &mut references).await?;
+            let has_recent_displacements =
+                sources.iter().flat_map(|source| &source.fallbacks).any(|each| each.has_recent_displacements);
+            Ok(has_deferred
+                || references.has_log_references
+                || has_recent_displacements
+                || poll.has_full_disk() != needs_space)
         };
-        Ok(has_deferred || references.has_log_references)
+        run_with_snapshots(store, snapshots, round).await?
     }
 }
 
-/// Keeps `snapshots` from expiring, and returns only if that fails.
-async fn renew_snapshots(store: &Store, snapshots: &[SiteSnapshot]) -> SnapshotError {
-    loop {
-        store.router.runtime.sleep(SNAPSHOT_RENEWAL_INTERVAL).await;
-        for shard in store.router.layout.list_shards() {
-            for snapshot in snapshots {
-                if let Err(error) = snapshot.scan_page(shard, KeyRange::new("", "")).await {
-                    return error;
-                }
-            }
-        }
-    }
+/// Adds `merged` to `history`, and returns positions that the site had reached one retention time ago.
+fn find_aged_merges(
+    store: &Store,
+    history: &mut VecDeque<(Duration, VersionVector)>,
+    merged: &VersionVector,
+) -> VersionVector {
+    let now = store.router.runtime.get_monotonic_time();
+    history.push_back((now, merged.clone()));
+    let aged_count = history.partition_point(|(time, _)| *time + store.attachments.get_retention_time() <= now);
+    history.drain(..aged_count.saturating_sub(1));
+    if aged_count > 0 { history[0].1.clone() } else { VersionVector::default() }
+}
+
+struct Source<'a> {
+    snapshot: &'a SiteSnapshot,
+    unmerged: UnmergedOperations,
+    /// If set, no other displaced versions count.
+    fallbacks: Option<NeededFallbacks>,
 }
 
 struct SiteReferences<'a> {
     store: &'a Store,
-    sources: Vec<(&'a SiteSnapshot, UnmergedOperations)>,
-    /// What remains to be scanned, with the index of its source.
-    ranges: Vec<(usize, ShardId, KeyRange)>,
+    sources: &'a [Source<'a>],
+    /// What remains to be scanned.
+    scans: Vec<(&'a Source<'a>, RowScan<'a>)>,
     /// A log is trimmed without a transaction.
     has_log_references: bool,
     scan_time: &'a mut Duration,
@@ -140,28 +169,36 @@ impl References for SiteReferences<'_> {
     type Error = RoundError;
 
     fn restart_scan(&mut self) {
-        self.ranges.clear();
-        for (index, (_, unmerged)) in self.sources.iter().enumerate() {
-            for range in list_manifest_ranges().iter().chain(unmerged.get_ranges()) {
-                self.ranges.extend(self.store.router.layout.list_shards().map(|shard| (index, shard, range.clone())));
-            }
+        self.scans.clear();
+        for source in self.sources {
+            let ranges = [&list_manifest_ranges()[..], source.unmerged.get_ranges()].concat();
+            self.scans.push((source, RowScan::new(self.store, source.snapshot, &ranges)));
         }
     }
 
-    async fn scan_manifests(&mut self) -> Result<Option<Vec<Manifest>>, RoundError> {
-        let Some((index, shard, range)) = self.ranges.pop() else { return Ok(None) };
-        let ((snapshot, unmerged), runtime) = (&self.sources[index], &self.store.router.runtime);
-        let (start, mut manifests) = (runtime.get_monotonic_time(), Vec::new());
-        let rows = snapshot.scan_page(shard, range.clone()).await?;
-        self.ranges.extend(rows.last().map(|(key, _)| (index, shard, range.start_after(key))));
+    async fn scan_manifests(&mut self) -> Result<Option<ReferenceBatch>, RoundError> {
+        let Some((Source { unmerged, fallbacks, .. }, scan)) = self.scans.last_mut() else { return Ok(None) };
+        let (start, mut batch) = (self.store.router.runtime.get_monotonic_time(), ReferenceBatch::default());
+        let Some(rows) = scan.read_page().await? else {
+            self.scans.pop();
+            return Ok(Some(batch));
+        };
         for row in &rows {
-            manifests.extend(list_row_manifests(&row.0, &row.1));
+            let displaced = fallbacks.as_ref().and_then(|fallbacks| fallbacks.list_needed_manifests(row));
+            let mut manifests = displaced.unwrap_or_else(|| list_row_manifests(&row.0, &row.1));
+            for version in
+                list_live_versions(row).into_iter().filter(|version| version.is_covered_by(&unmerged.complete))
+            {
+                manifests.retain(|manifest| *manifest != version.manifest);
+                batch.complete_manifests.push(version.manifest);
+            }
+            batch.manifests.extend(manifests);
             for attachment in unmerged.list_attachments(row) {
-                manifests.push(Manifest::decode(attachment.descriptor)?);
+                batch.manifests.push(Manifest::decode(attachment.descriptor)?);
                 self.has_log_references = true;
             }
         }
-        *self.scan_time += runtime.get_monotonic_time() - start;
-        Ok(Some(manifests))
+        *self.scan_time += self.store.router.runtime.get_monotonic_time() - start;
+        Ok(Some(batch))
     }
 }

@@ -41,6 +41,7 @@ fn find_superseded_attachment(operation: &Operation, files: &[FileUpdate]) -> Op
         version.timestamp.origin == operation.stamp.timestamp.origin
             && observed.contains(&version.timestamp)
             && version.copy_inode != Some(operation.inode)
+            && !record.materialized.contains(&version.timestamp)
     })?;
     let manifest = Manifest::decode(version.content.data.clone()).ok().filter(Manifest::has_chunks)?;
     Some(SupersededAttachment { timestamp: version.timestamp.time, byte_count: manifest.get_allocated_bytes() })

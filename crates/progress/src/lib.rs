@@ -9,4 +9,4 @@ pub use position::{
     get_site_position, get_site_progress,
 };
 pub use retirement::{RetireRequest, Retirement, Retirements, SITE_QUERY_TIMEOUT, list_active_sites, retire_sites};
-pub use wait::{wait_for_all_origins, wait_for_merges, wait_for_replication};
+pub use wait::{wait_for_all_origins, wait_for_fetches, wait_for_merges, wait_for_replication};

@@ -31,6 +31,8 @@ pub struct SitePosition {
     pub awaited_sites: Vec<SiteId>,
     /// Set, with the cause, if all merges or all maintenance jobs have failed for some seconds.
     pub job_failure: Option<String>,
+    /// The files with data that the site has held, and of which it has lost all replicas.
+    pub damaged_file_count: u64,
     pub retirements: Retirements,
     /// The number of sites that this one knows, retired ones included.
     pub site_count: u16,
@@ -77,6 +79,8 @@ pub enum SyncError {
     Unavailable { site: SiteId, shard: ShardId },
     #[error("site {} does not yet hold all writes of site {}", site.0, origin.0)]
     Behind { site: SiteId, origin: SiteId },
+    #[error("site {} has lost all replicas of some file data", site.0)]
+    Damaged { site: SiteId },
     #[error("site {} was restored from an old backup, so its later writes reach no other site", site.0)]
     Restored { site: SiteId },
     #[error("site {} is retired, so its last writes may have been discarded", site.0)]
@@ -88,7 +92,7 @@ pub enum SyncError {
 impl SyncError {
     /// Whether a longer wait could have succeeded.
     pub fn is_timeout(self) -> bool {
-        matches!(self, Self::Unavailable { .. } | Self::Behind { .. })
+        matches!(self, Self::Unavailable { .. } | Self::Behind { .. } | Self::Damaged { .. })
     }
 
     /// The error with the names of its sites.
@@ -113,6 +117,7 @@ impl SyncError {
             Self::Restored { site } => {
                 format!("{} was restored from an old backup, so its later writes reach no other site", get_name(site))
             }
+            Self::Damaged { site } => format!("{} has lost all replicas of some file data", get_name(site)),
             Self::Behind { site, origin } => {
                 format!("{} does not yet hold all writes of {}", get_name(site), get_name(origin))
             }

@@ -15,6 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Requirement {
     Merged,
+    Fetched,
     Complete,
     /// Also for the final cuts of the retired sites.
     CompleteForAllOrigins,
@@ -39,6 +40,11 @@ pub async fn wait_for_all_origins(
     timeout: Duration,
 ) -> Result<(), SyncError> {
     wait_for_positions(router, active_sites, targets, timeout, Requirement::CompleteForAllOrigins).await
+}
+
+/// Like [`wait_for_replication`], but ignores the data that `sites` have lost after they held it.
+pub async fn wait_for_fetches(router: &Rc<ShardRouter>, sites: &[SiteId], timeout: Duration) -> Result<(), SyncError> {
+    wait_for_positions(router, sites, sites, timeout, Requirement::Fetched).await
 }
 
 /// Like [`wait_for_replication`], but does not wait for file data.
@@ -98,9 +104,14 @@ async fn wait_for_positions(
             }
             let reached = if requirement == Requirement::Merged { position.merged } else { position.complete };
             match required.iterate().find(|&(origin, timestamp)| origin != site && reached.get(origin) < timestamp) {
-                None => break,
+                None if position.damaged_file_count == 0
+                    || matches!(requirement, Requirement::Merged | Requirement::Fetched) =>
+                {
+                    break;
+                }
+                None if get_remaining_time().is_zero() => return Err(SyncError::Damaged { site }),
                 Some((origin, _)) if get_remaining_time().is_zero() => return Err(SyncError::Behind { site, origin }),
-                Some(_) => router.runtime.sleep(POLL_INTERVAL).await,
+                _ => router.runtime.sleep(POLL_INTERVAL).await,
             }
         }
     }

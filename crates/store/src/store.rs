@@ -25,7 +25,7 @@ pub struct Store {
     pub transactions: Rc<TransactionManager>,
     pub reads: Rc<Reads>,
     pub attachments: Attachments,
-    replication: Rc<Replication>,
+    pub(crate) replication: Rc<Replication>,
     merges: Rc<Merges>,
 }
 
@@ -85,6 +85,7 @@ impl Store {
         });
         self.register_service(Service::Leadership, |_, _, ()| std::future::ready(Ok(())));
         self.replication.start_verification();
+        self.router.runtime.spawn(self.replication.clone().sample_commit_times());
         self.router.runtime.spawn(self.replication.clone().maintain_standby_connections());
         self.shards.consensus.start(self.clone());
     }

@@ -4,12 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::join_all;
-
 use super::index::Cursor;
 use super::store::Store;
 use crate::lease::LEASE_DELAY;
-use crate::protocol::{MAX_BATCH_LENGTH, Subtree, SweepBatch};
+use crate::protocol::{Subtree, SweepBatch};
 use crate::replicas::Replicas;
 
 /// A lease ends this long after its last renewal.
@@ -73,23 +71,9 @@ impl Leases {
 
 /// Removes the data chunks that this site holds from `subtrees`. No other site has to keep those for its clients.
 pub async fn omit_stored_chunks(replicas: &Replicas, mut subtrees: Vec<Subtree>) -> Vec<Subtree> {
-    let mut chunks_by_node = BTreeMap::<_, Vec<_>>::new();
-    for Subtree { chunk, .. } in subtrees.extract_if(.., |subtree| subtree.height == 0) {
-        chunks_by_node.entry(replicas.list_replicas(replicas.site, &chunk)[0]).or_default().push(chunk);
-    }
-    let searches = chunks_by_node.iter().map(async |(&node, chunks)| {
-        let mut flags = Vec::new();
-        for batch in chunks.chunks(MAX_BATCH_LENGTH) {
-            let Some(batch_flags) = replicas.probe_node(node, batch.to_vec()).await else { break };
-            flags.extend(batch_flags);
-        }
-        flags.resize(chunks.len(), false);
-        chunks
-            .iter()
-            .zip(flags)
-            .filter_map(|(&chunk, is_present)| (!is_present).then_some(Subtree { chunk, height: 0 }))
-    });
-    subtrees.extend(join_all(searches).await.into_iter().flatten());
+    let chunks = subtrees.extract_if(.., |subtree| subtree.height == 0).map(|subtree| subtree.chunk).collect();
+    subtrees
+        .extend(replicas.list_unconfirmed_chunks(chunks).await.into_iter().map(|chunk| Subtree { chunk, height: 0 }));
     subtrees
 }
 

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
-use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, Collector, FileEditor, Manifest, References};
+use pandofs_chunks::{
+    ChunkClient, ChunkError, ChunkOptions, Collector, FileEditor, Manifest, ReferenceBatch, References,
+};
 use pandofs_runtime_sim::{LinkConditions, Simulation};
 use pandofs_transport::{NodeId, SiteId};
 
@@ -17,6 +19,7 @@ const MARK_CAPACITY: usize = 100;
 
 struct Snapshot {
     manifests: Vec<Manifest>,
+    is_complete: bool,
     is_scanned: bool,
 }
 
@@ -27,8 +30,9 @@ impl References for Snapshot {
         self.is_scanned = false;
     }
 
-    async fn scan_manifests(&mut self) -> Result<Option<Vec<Manifest>>, ChunkError> {
-        Ok((!std::mem::replace(&mut self.is_scanned, true)).then(|| self.manifests.clone()))
+    async fn scan_manifests(&mut self) -> Result<Option<ReferenceBatch>, ChunkError> {
+        let (complete_manifests, manifests) = self.manifests.iter().cloned().partition(|_| self.is_complete);
+        Ok((!std::mem::replace(&mut self.is_scanned, true)).then_some(ReferenceBatch { manifests, complete_manifests }))
     }
 }
 
@@ -38,6 +42,8 @@ struct Files {
     epoch: Cell<u64>,
     /// The sites whose leases count.
     peer_sites: Vec<SiteId>,
+    /// Whether the site counts as holding all data of `versions`.
+    is_complete: bool,
     versions: RefCell<BTreeMap<u64, (Manifest, Vec<u8>)>>,
 }
 
@@ -71,7 +77,9 @@ impl Files {
         self.epoch.set(epoch);
         let manifests = self.versions.borrow().values().map(|(manifest, _)| manifest.clone()).collect();
         after_snapshot.await;
-        collector.mark_and_sweep(&poll, epoch, &mut Snapshot { manifests, is_scanned: false }).await
+        collector
+            .mark_and_sweep(&poll, epoch, &mut Snapshot { manifests, is_complete: self.is_complete, is_scanned: false })
+            .await
     }
 
     async fn run_round(&self, cluster: &Cluster) -> Result<bool, ChunkError> {
@@ -492,5 +500,57 @@ fn referenced_pages_that_the_site_lacks_cost_no_round_trip_to_another_site() {
         let start = simulation.get_time();
         files.run_round(&cluster).await.unwrap();
         assert!(simulation.get_time() - start < Duration::from_secs(10));
+    });
+}
+
+#[test]
+fn a_lost_page_of_a_complete_version_stops_the_round() {
+    Simulation::run(15, async |simulation| {
+        let (cluster, files) =
+            (Cluster::start(simulation, 1, 6).await, Files { is_complete: true, ..Files::default() });
+        let file = cluster.write_file(30_000, create_tiny_options()).await;
+        files.versions.borrow_mut().insert(0, file);
+        (0..3).for_each(|index| cluster.get_process(get_home_node(index)).kill());
+        for index in 0..3 {
+            cluster.wipe_and_start_node(get_home_node(index)).await;
+        }
+        assert_eq!(files.run_round(&cluster).await, Err(ChunkError::Unavailable));
+    });
+}
+
+#[test]
+fn a_node_that_misses_a_duplicate_of_garbage_keeps_or_regains_its_replica() {
+    Simulation::run(16, async |simulation| {
+        let (cluster, files, node) = (Cluster::start(simulation, 1, 3).await, Files::default(), get_home_node(0));
+        let (_, content) = cluster.write_file(3000, create_tiny_options()).await;
+        simulation.sleep(COMPACTION_TIME).await;
+        let expected = cluster.get_status(node).await.stored_bytes;
+        let write_duplicate = async {
+            simulation.isolate_node(node);
+            files.commit_file(0, &start_editor(&cluster, &content).await, content.clone()).await.unwrap();
+            simulation.sleep(COMPACTION_TIME).await;
+            simulation.heal_network();
+        };
+        files.run_round_with(&cluster, write_duplicate).await.unwrap();
+        simulation.sleep(COMPACTION_TIME).await;
+        assert_eq!(cluster.get_status(node).await.stored_bytes, expected);
+    });
+}
+
+#[test]
+fn a_full_site_reads_remote_data_and_notices_when_space_is_freed() {
+    Simulation::run(17, async |simulation| {
+        let cluster = Cluster::start(simulation, 2, 3).await;
+        let set_capacity =
+            |bytes| cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_disk(node).set_capacity(bytes));
+        set_capacity(1000);
+        let content = cluster.generate_bytes(3 * MIB + 5000);
+        let manifest = cluster.start_client(SITES[1], ChunkOptions::default()).write_content(&content).await.unwrap();
+        cluster.assert_content(HOME, &manifest, &content).await;
+        for is_full in [true, false] {
+            simulation.sleep(Duration::from_secs(3)).await;
+            assert_eq!(cluster.get_status(get_home_node(0)).await.is_full, is_full);
+            set_capacity(1 << 30);
+        }
     });
 }

@@ -185,7 +185,7 @@ fn a_file_that_is_saved_repeatedly_counts_once_in_the_lag() {
 }
 
 #[test]
-fn data_that_no_site_holds_leaves_the_lag_once_every_node_has_said_so() {
+fn data_that_no_site_holds_stays_reported_until_its_file_is_deleted() {
     run_test(21, async |fixture| {
         let (cluster, austin, munich) =
             (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
@@ -209,9 +209,21 @@ fn data_that_no_site_holds_leaves_the_lag_once_every_node_has_said_so() {
         assert!(get_lag().await.data_bytes >= 34 << 20);
 
         cluster.restart_node(silent_node);
-        cluster.wait_for_replication().await;
+        cluster.simulation.sleep(COLLECTION_TIME).await;
         assert!(munich.read_file(b"later").await.unwrap() == content);
         assert_eq!(munich.read_file(b"lost").await, Err(Error::Content(ChunkError::Unavailable)));
+        assert!(get_lag().await.data_bytes >= 33 << 20);
+        for client in [&austin, &munich] {
+            let files = client.list_incomplete_files(Inode::ROOT).await.unwrap();
+            assert_eq!(
+                Vec::from_iter(files.iter().map(|file| file.inode)),
+                [client.resolve_path(b"lost").await.unwrap()]
+            );
+        }
+
+        austin.remove_file(Inode::ROOT, b"lost").await.unwrap();
+        cluster.wait_for_replication().await;
+        cluster.simulation.sleep(Duration::from_secs(2)).await;
         assert_eq!(get_lag().await.data_bytes, 0);
     });
 }

@@ -2,6 +2,7 @@
 
 mod cache;
 mod cache_splits;
+mod clock_steps;
 mod commit_groups;
 mod conflicts;
 mod data_collection;
@@ -15,6 +16,7 @@ mod guessed_inodes;
 mod handle_leases;
 mod lineage;
 mod locks;
+mod lost_replicas;
 mod mapping_claims;
 mod namespace;
 mod open_files;

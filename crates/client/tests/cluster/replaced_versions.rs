@@ -7,9 +7,13 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use pandofs_client::{Client, Inode, OpenOptions, recover_lost_files};
 use pandofs_progress::{get_site_progress, retire_sites, wait_for_merges, wait_for_replication};
+use pandofs_transport::SiteId;
 
-use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, open_path, read_whole_file, rename_path, run_test};
+use crate::fixture::{
+    AUSTIN, Fixture, MUNICH, list_names, open_path, read_whole_file, rename_path, run_test, run_test_with_sites,
+};
 
+const SYDNEY: SiteId = SiteId(2);
 const MIB: usize = 1 << 20;
 const LINK_MBIT: u32 = 5;
 /// Takes 14 s on the link.
@@ -192,5 +196,100 @@ fn two_sites_whose_disks_are_full_of_replaced_versions_converge() {
         fixture.measure_collected_mib(AUSTIN).await;
         assert_eq!(fixture.read_converged_files("").await.len(), 2);
         assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [6; 3]);
+    });
+}
+
+#[test]
+fn a_full_site_keeps_the_earlier_content_of_a_file_that_it_cannot_fetch() {
+    for method in [SaveMethod::Rename, SaveMethod::Unlink, SaveMethod::Truncate] {
+        run_test(6, async |fixture| {
+            let (cluster, austin, content) =
+                (&fixture.cluster, fixture.create_client(AUSTIN), fixture.generate_bytes(MIB));
+            cluster
+                .layout
+                .list_nodes(MUNICH)
+                .for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(6 << 20));
+            austin.write_file(b"f", &content).await.unwrap();
+            cluster.wait_for_replication().await;
+            method.save_file(&austin, &fixture.generate_bytes(FILE_BYTES)).await;
+            cluster.simulation.sleep(TIMEOUT).await;
+            cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
+            let retirements = retire_sites(&cluster.administrator, &[AUSTIN], TIMEOUT).await.unwrap();
+            recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, drop).await.unwrap();
+            assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == content, "{method:?}");
+        });
+    }
+}
+
+/// Runs `test` once munich has merged the racing `writes` to `f`, each a site and a length. Equal lengths have equal contents.
+fn run_test_after_race(writes: &[(SiteId, usize)], test: impl AsyncFnOnce(Fixture, Vec<u8>)) {
+    run_test_with_sites(7, &["austin", "munich", "sydney"], Default::default(), async |fixture| {
+        let (cluster, content) = (&fixture.cluster, fixture.generate_bytes(FILE_BYTES));
+        fixture.create_client(AUSTIN).write_file(b"f", b"base").await.unwrap();
+        cluster.wait_for_replication().await;
+        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH], &[SYDNEY]]);
+        for &(site, length) in writes {
+            fixture.create_client(site).write_file(b"f", &content[FILE_BYTES - length..]).await.unwrap();
+        }
+        cluster.simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        cluster.simulation.heal_network();
+        wait_for_merges(&cluster.administrator, &[AUSTIN, SYDNEY], MUNICH, TIMEOUT).await.unwrap();
+        test(fixture, content).await;
+    });
+}
+
+#[test]
+fn sync_waits_for_a_version_that_was_renamed_as_the_equal_one_of_another_site() {
+    run_test_after_race(&[(AUSTIN, FILE_BYTES), (SYDNEY, FILE_BYTES), (MUNICH, 8)], async |fixture, content| {
+        let munich = fixture.create_client(MUNICH);
+        rename_path(&munich, &list_names(&munich, Inode::ROOT).await[1], "kept").await;
+        fixture.sync_austin().await;
+        fixture.cluster.simulation.partition_sites(&[&[AUSTIN, SYDNEY], &[MUNICH]]);
+        assert!(munich.read_file(b"kept").await.unwrap() == content);
+    });
+}
+
+#[test]
+fn sync_does_not_wait_for_the_racing_version_of_a_third_site() {
+    run_test_after_race(&[(SYDNEY, FILE_BYTES), (AUSTIN, FILE_BYTES - 8), (AUSTIN, 8)], async |fixture, _| {
+        fixture.cluster.simulation.drop_wan_file_data();
+        fixture.sync_austin().await;
+    });
+}
+
+#[test]
+fn an_append_to_a_version_that_has_returned_from_another_site_waits_for_its_data() {
+    run_test(8, async |fixture| {
+        let (cluster, austin, munich) =
+            (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+        austin.write_file(b"f", b"base").await.unwrap();
+        cluster.wait_for_replication().await;
+        let file = open_path(&munich, "f", OpenOptions::WRITE).await;
+        file.write_at(0, b"edit").await.unwrap();
+        let content = fixture.generate_bytes(FILE_BYTES);
+        austin.write_file(b"f", &content).await.unwrap();
+        cluster.wait_for_replication().await;
+        cluster.simulation.sleep(Duration::from_secs(1)).await;
+        cluster.simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        file.close().await.unwrap();
+        rename_path(&munich, &list_names(&munich, Inode::ROOT).await[1], "kept").await;
+        austin.write_file(b"f", b"second").await.unwrap();
+        // Only a full disk makes a site collect during a partition.
+        let set_capacity = |bytes| {
+            cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(bytes))
+        };
+        set_capacity(9 << 20);
+        austin.write_file(b"f", &fixture.generate_bytes(MIB)).await.unwrap_err();
+        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [0; 3]);
+        set_capacity(1 << 30);
+
+        cluster.simulation.heal_network();
+        wait_for_merges(&cluster.administrator, &[MUNICH], AUSTIN, TIMEOUT).await.unwrap();
+        let file = open_path(&austin, "kept", OpenOptions::WRITE).await;
+        file.append(b"line").await.unwrap();
+        file.close().await.unwrap();
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        assert!(austin.read_file(b"kept").await.unwrap() == [&content[..], b"line"].concat());
     });
 }

@@ -23,7 +23,7 @@ use crate::shard::leader::Leader;
 
 /// The greatest byte count of each size class, and the number of its fetches in flight. 2,048 files of 16 KiB fill a link
 /// of 1 Gbit/s and 250 ms from one shard.
-const SIZE_CLASSES: [(u64, usize); 3] = [(1 << 20, 2048), (64 << 20, 128), (u64::MAX, 32)];
+pub(super) const SIZE_CLASSES: [(u64, usize); 3] = [(1 << 20, 2048), (64 << 20, 128), (u64::MAX, 32)];
 /// The data of a deleted subject is fetched only if its rows outlast this, as they do while any site is cut off.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(5);
 const PURGE_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,10 +36,10 @@ const OLD_VERSION_AGE: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The fetches that are repeated per [`RETRY_DELAY`] while none of them succeeds.
 const RETRY_COUNT: usize = 128;
-const ATTEMPTS_PER_LOSS_CHECK: u32 = 10;
+const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct SizeClass {
-    pub queue: RefCell<Queue>,
+    pub queue: Rc<RefCell<Queue>>,
     slots: Semaphore,
 }
 
@@ -54,9 +54,9 @@ impl SizeClass {
 }
 
 /// What completes the items of an entry up to the timestamp `through`.
-pub(super) struct Plan {
-    pub through: u64,
-    pub versions: Vec<NeededVersion>,
+struct Plan {
+    through: u64,
+    versions: Vec<NeededVersion>,
     /// Suffices as well, if `versions` replace the origin's last version with those of other sites.
     alternative: Option<Vec<NeededVersion>>,
     discarded: DiscardedVersions,
@@ -65,7 +65,7 @@ pub(super) struct Plan {
 
 impl Plan {
     fn list_fetched_versions(&self) -> impl Iterator<Item = &NeededVersion> + Clone {
-        self.versions.iter().chain(self.discarded.get_barrier_version())
+        self.versions.iter().chain(self.discarded.list_fetched_versions())
     }
 
     fn find_class_index(&self) -> usize {
@@ -102,14 +102,18 @@ pub(super) struct Fetcher {
 impl Fetcher {
     pub fn new(store: Rc<Store>, data: Rc<dyn AttachmentData>, leader: Rc<Leader>, origin: SiteId) -> Self {
         let imported = store.shards.get_replica(leader.shard).borrow().state.imported.get(origin);
-        let create_class = |(_, slot_count)| SizeClass { queue: RefCell::default(), slots: Semaphore::new(slot_count) };
+        let queues = &leader.streams.get_log(origin).attachments.queues;
+        let classes = std::array::from_fn(|index| SizeClass {
+            queue: queues[index].clone(),
+            slots: Semaphore::new(SIZE_CLASSES[index].1),
+        });
         Self {
             store,
             data,
             leader,
             origin,
             imported,
-            classes: SIZE_CLASSES.map(create_class),
+            classes,
             applied: Cell::new(0),
             confirmation: Mutex::new(()),
             retry_slots: Semaphore::new(RETRY_COUNT),
@@ -130,7 +134,7 @@ impl Fetcher {
     pub async fn fetch_entry(&self, class_index: usize, key: EntryKey) {
         let class = &self.classes[class_index];
         // Abandoning every replaced version would starve a subject that changes faster than it is transferred.
-        let (mut failure_count, mut may_abandon) = (0u32, true);
+        let (mut has_failed, mut may_abandon) = (false, true);
         let purge_deadline = self.leader.runtime.get_monotonic_time() + PURGE_TIMEOUT;
         loop {
             let through = match self.run_attempt(class_index, key, may_abandon, purge_deadline).await {
@@ -141,21 +145,15 @@ impl Fetcher {
                     continue;
                 }
                 Attempt::Failed => {
-                    failure_count += 1;
-                    if failure_count.is_multiple_of(ATTEMPTS_PER_LOSS_CHECK)
-                        && let Some(through) = Box::pin(self.confirm_loss(class, key)).await
-                    {
-                        through
-                    } else {
-                        self.wait_for_retry().await;
-                        continue;
-                    }
+                    has_failed = true;
+                    self.wait_for_retry().await;
+                    continue;
                 }
             };
-            if failure_count > 0 {
+            if has_failed {
                 self.retry_succeeded.notify_waiters();
             }
-            (failure_count, may_abandon) = (0, true);
+            (has_failed, may_abandon) = (false, true);
             let was_full = class.queue.borrow().is_full();
             let has_items = class.queue.borrow_mut().complete_items(key, through);
             // A large version that is already replaced can be a fragment, which is no substitute for what it has displaced.
@@ -271,18 +269,21 @@ impl Fetcher {
     }
 
     /// `None` unless the entry has a subject, and its first item is merged.
-    pub async fn create_plan(&self, class: &SizeClass, key: EntryKey) -> Option<Plan> {
+    async fn create_plan(&self, class: &SizeClass, key: EntryKey) -> Option<Plan> {
         let EntryKey::Subject(id) = key else { return None };
         if class.queue.borrow().get_entry(key).get_first_timestamp() > self.get_progress().merged.get() {
             return None;
         }
-        let (through, newest) = (self.confirm_merges().await, self.get_newest_version(class, key));
-        let mut queue = class.queue.borrow_mut();
+        let through = self.confirm_merges().await;
+        let mut related_ids =
+            Box::pin(self.list_duplicate_ids(key, self.get_newest_version(class, key).byte_count)).await;
+        let (newest, mut queue) = (self.get_newest_version(class, key), class.queue.borrow_mut());
+        let first_timestamp = queue.get_entry(key).get_first_timestamp();
         let merged_items = queue.get_entry(key).items.iter().take_while(|item| item.timestamp <= through);
         let last_timestamp = merged_items.clone().last()?.timestamp;
-        let related_ids = Vec::from_iter(merged_items.clone().filter_map(|item| item.related_id));
+        related_ids.extend(merged_items.clone().filter_map(|item| item.related_id));
         let needs = self.data.list_needs(&self.leader.table, id, &related_ids, self.get_final_cut().is_some());
-        let discarded = self.find_discarded_versions(id, merged_items, &needs.versions);
+        let discarded = self.find_discarded_versions(id, queue.get_entry(key), through, &needs.versions);
         queue.retain_related_ids(key, through, &needs.related_ids);
 
         let is_last = |version: &NeededVersion| {
@@ -291,9 +292,11 @@ impl Fetcher {
         };
         let is_own = |version: &&NeededVersion| version.writer == self.origin || is_last(version);
         let mut own_versions = Vec::from_iter(needs.versions.iter().filter(is_own).cloned());
-        let (versions, alternative) = if last_timestamp <= self.imported {
+        let has_later_version =
+            needs.writes.iter().any(|&(writer, timestamp)| writer == self.origin && timestamp > last_timestamp);
+        let (versions, alternative) = if first_timestamp <= self.imported {
             (needs.versions, None)
-        } else if own_versions.iter().any(is_last) || own_versions.len() == needs.versions.len() {
+        } else if has_later_version || own_versions.iter().any(is_last) || own_versions.len() == needs.versions.len() {
             (own_versions, None)
         } else {
             let is_merged = newest.timestamp == last_timestamp;
@@ -306,6 +309,25 @@ impl Fetcher {
             !versions.is_empty() && needs.deleted_at.is_some_and(|timestamp| get_age(timestamp) < PURGE_TIMEOUT);
         // A later item can have been merged before the scan reaches it, and the plan lacks its related subject.
         Some(Plan { through: through.min(queue.scanned), versions, alternative, discarded, is_purge_expected })
+    }
+
+    /// The related subjects of the pending versions of `key` from other origins that have `byte_count` bytes. If such a version
+    /// equals one of this origin, it takes that one along when it moves.
+    async fn list_duplicate_ids(&self, key: EntryKey, byte_count: u64) -> Vec<u64> {
+        let mut ids = Vec::new();
+        for origin in self.store.shards.list_peer_sites().filter(|&origin| origin != self.origin) {
+            let progress = &self.leader.streams.get_log(origin).attachments;
+            let (queue, merged) = (&progress.queues[SizeClass::find_index(byte_count)], progress.merged.get());
+            while queue.borrow().scanned < merged.min(self.leader.streams.get_usable(origin))
+                && !queue.borrow().is_full()
+            {
+                self.leader.runtime.sleep(SCAN_POLL_INTERVAL).await;
+            }
+            let queue = queue.borrow();
+            let items = queue.find_entry(key).into_iter().flat_map(|entry| &entry.items);
+            ids.extend(items.filter(|item| item.byte_count == byte_count).filter_map(|item| item.related_id));
+        }
+        ids
     }
 
     /// Returns a timestamp up to which the table is certain to reflect the merged items.

@@ -20,7 +20,10 @@ const MERGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The operations in the logs of a snapshot whose attachments are needed, although its rows may not refer to them.
 pub struct UnmergedOperations {
-    merged: VersionVector,
+    site: SiteId,
+    /// The positions of the site in the snapshot. Its own entry is the snapshot's timestamp in both.
+    pub merged: VersionVector,
+    pub complete: VersionVector,
     ranges: Vec<KeyRange>,
 }
 
@@ -28,11 +31,19 @@ impl UnmergedOperations {
     /// Only [`Attachments::exchange_operations`] allows `includes_own_log` to be false.
     pub async fn load(store: &Store, snapshot: &SiteSnapshot, includes_own_log: bool) -> Result<Self, SnapshotError> {
         let rows = snapshot.scan_page(ShardId::TOPOLOGY, KeyRange::with_prefix(MERGE_STATE_KEY)).await?;
-        let mut merged = rows.first().map(|(_, value)| decode_stored::<MergeState>(value).merged).unwrap_or_default();
-        merged.set(store.site, 0);
-        let get_range = |origin| Series::Log(origin).get_range(merged.get(origin).saturating_add(1), u64::MAX);
+        let MergeState { merged, complete, .. } =
+            rows.first().map(|(_, value)| decode_stored(value)).unwrap_or_default();
+        let mut this = Self { site: store.site, merged, complete, ranges: Vec::new() };
+        this.merged.set(store.site, snapshot.get_timestamp());
+        this.complete.set(store.site, snapshot.get_timestamp());
         let origins = store.shards.list_peer_sites().chain(includes_own_log.then_some(store.site));
-        Ok(Self { ranges: origins.map(get_range).collect(), merged })
+        this.ranges = origins.map(|origin| Series::Log(origin).get_range(this.get_start(origin), u64::MAX)).collect();
+        Ok(this)
+    }
+
+    /// The first timestamp of `origin` whose attachments are needed.
+    fn get_start(&self, origin: SiteId) -> u64 {
+        if origin == self.site { 0 } else { self.merged.get(origin).saturating_add(1) }
     }
 
     /// The keys to scan on each shard.
@@ -45,12 +56,16 @@ impl UnmergedOperations {
         if !self.ranges.iter().any(|range| range.contains(key)) {
             return Vec::new();
         }
-        let merged = self.merged.get(Series::decode_log_origin(key));
-        decode_items(value.clone()).filter(|item| item.timestamp > merged).filter_map(|item| item.attachment).collect()
+        let start = self.get_start(Series::decode_log_origin(key));
+        decode_items(value.clone()).filter(|item| item.timestamp >= start).filter_map(|item| item.attachment).collect()
     }
 }
 
 impl Attachments {
+    pub fn get_retention_time(&self) -> Duration {
+        self.get_store().shards.options.retention_time
+    }
+
     /// The other sites that are not retired. This node must have a replica of the topology shard.
     pub fn list_active_peers(&self) -> Vec<SiteId> {
         let store = self.get_store();

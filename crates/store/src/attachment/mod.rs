@@ -7,7 +7,6 @@ mod epoch;
 mod fetcher;
 mod gaps;
 mod logged;
-mod loss;
 mod progress;
 mod queue;
 mod release;
@@ -61,7 +60,7 @@ pub enum FetchError {
 }
 
 /// The object of which an attachment is one version, such as a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Subject {
     pub id: u64,
     /// Another subject to which this version can move.
@@ -81,6 +80,8 @@ pub struct NeededVersion {
 #[derive(Default)]
 pub struct SubjectNeeds {
     pub versions: Vec<NeededVersion>,
+    /// The writer and timestamp of every version, including those without an attachment.
+    pub writes: Vec<(SiteId, u64)>,
     /// The related subjects that have a version or can still get one.
     pub related_ids: Vec<u64>,
     /// Set if only deleted subjects need `versions`, until they are purged: this site's timestamp of the deletion.
@@ -109,11 +110,6 @@ pub trait AttachmentData {
 
     /// Whether it is certain that `site` does not hold all data behind `descriptor` durably.
     fn is_attachment_missing(&self, _descriptor: Bytes, _site: SiteId) -> LocalBoxFuture<'static, bool> {
-        Box::pin(std::future::ready(false))
-    }
-
-    /// Whether it is certain that some data behind `descriptor` has no replica at any of `sites`.
-    fn is_attachment_lost(&self, _descriptor: Bytes, _sites: Vec<SiteId>) -> LocalBoxFuture<'static, bool> {
         Box::pin(std::future::ready(false))
     }
 }
@@ -159,14 +155,21 @@ impl Attachments {
         let limits =
             store.shards.list_peer_sites().map(|origin| (releasable.get(origin), directive.merged.get(origin)));
         let limits = limits.filter_map(|(released, merged)| (released < merged).then_some(released));
+        let aged_time = leader.runtime.get_monotonic_time().checked_sub(store.shards.options.retention_time);
         let aged =
-            leader.clock.generate_timestamp().saturating_sub(store.shards.options.retention_time.as_nanos() as u64);
+            aged_time.map_or(0, |time| store.replication.commit_times[shard.to_index()].borrow().find_committed(time));
         releasable.set(store.site, limits.fold(aged, u64::min));
         releasable
     }
 
+    /// Sets the number of subjects with data of which this site has lost all replicas, and the first of them. The values of the
+    /// topology leader count.
+    pub fn report_damage(&self, subject_count: u64, subjects: Vec<Subject>) {
+        self.get_store().replication.damage.replace((subject_count, subjects));
+    }
+
     /// One page of the subjects whose attachments from `origin` on `shard` the site may lack, and the `after` of the next
-    /// page. The first `after` is 0.
+    /// page. The first `after` is 0. With this site as `origin`, they are those of [`Self::report_damage`].
     pub async fn list_pending_subjects(
         &self,
         shard: ShardId,
@@ -175,6 +178,9 @@ impl Attachments {
     ) -> Result<(BTreeSet<Subject>, Option<u64>), StoreError> {
         let store = self.get_store();
         let leader = store.shards.get_leader(shard)?;
+        if origin == store.site {
+            return Ok((leader.streams.directive.borrow().damaged_subjects.iter().copied().collect(), None));
+        }
         if !store.shards.list_peer_sites().any(|peer| peer == origin) {
             return Ok(Default::default());
         }

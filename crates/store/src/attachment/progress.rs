@@ -2,11 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::Notify;
 
+use super::fetcher::SIZE_CLASSES;
 use super::gaps::Gaps;
+use super::queue::Queue;
 
 /// A fetch that has found no space counts for this long.
 const OUT_OF_SPACE_TIME: Duration = Duration::from_secs(2);
@@ -16,6 +19,8 @@ pub(crate) struct AttachmentProgress {
     /// The site holds or has skipped the attachments of this shard's log up to here.
     pub complete: Cell<u64>,
     pub(super) gaps: RefCell<Gaps>,
+    /// One for each size class.
+    pub(super) queues: [Rc<RefCell<Queue>>; SIZE_CLASSES.len()],
     /// The site has merged the log up to here, as of the last poll.
     pub(super) merged: Cell<u64>,
     /// Operations up to here have displaced data that was skipped for that reason.

@@ -76,6 +76,10 @@ impl Queue {
         &self.entries[&key]
     }
 
+    pub fn find_entry(&self, key: EntryKey) -> Option<&Entry> {
+        self.entries.get(&key)
+    }
+
     /// Returns the key of the entry, if it is new.
     pub fn add_item(&mut self, timestamp: u64, subject: Option<Subject>, attachment: Attachment) -> Option<EntryKey> {
         self.single_count += u64::from(subject.is_none());

@@ -4,8 +4,11 @@
 //! displacement, on any shard, and by any site. So it is released only when the site holds everything that was written up
 //! to [`crate::StoreOptions::retention_time`] later. Data that was skipped because it had been displaced in turn does not
 //! count as held: the interval starts again at that displacement.
+//!
+//! Timestamps jump and stand still when a wall clock is set. So the intervals are measured with this node's monotonic clock,
+//! from the merge of the displacement to the arrival of the later writes, and only while their origin is reachable.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -18,7 +21,8 @@ use pandofs_progress::SitePosition;
 
 /// Bounds the space on a link that stays saturated, where some data is skipped all the time.
 const MAX_RETENTION_TIME: Duration = Duration::from_secs(3600);
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What one shard contributes to the decision.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -27,17 +31,14 @@ pub(crate) struct FetchReport {
     pub skipped: VersionVector,
     /// With their origins. See [`super::gaps`].
     pub gaps: Vec<(SiteId, Range<u64>)>,
-    /// Displaced data must then go, or deleting files at another site would never make room.
-    pub is_out_of_space: bool,
 }
 
 impl FetchReport {
     pub fn new(leader: &Leader, origins: impl Iterator<Item = SiteId>) -> Self {
-        let (mut report, now) = (Self::default(), leader.runtime.get_monotonic_time());
+        let mut report = Self::default();
         for origin in origins {
             let progress = &leader.streams.get_log(origin).attachments;
             report.skipped.set(origin, progress.skipped.get());
-            report.is_out_of_space |= progress.is_out_of_space(now);
             // Nothing is merged beyond the cut of a retired origin.
             let end = leader.streams.get_usable(origin);
             report.gaps.extend(progress.gaps.borrow().ranges.iter().map(|gap| (origin, gap.start..gap.end.min(end))));
@@ -46,13 +47,48 @@ impl FetchReport {
     }
 }
 
+struct Sample {
+    contact_time: Duration,
+    /// Of the origin to which the sample belongs.
+    received: u64,
+    merged: VersionVector,
+}
+
+/// The site's positions while one origin was reachable.
+#[derive(Default)]
+struct OriginHistory {
+    /// The total time for which it was.
+    contact_time: Duration,
+    complete: u64,
+    samples: VecDeque<Sample>,
+}
+
+impl OriginHistory {
+    fn record_contact(&mut self, elapsed: Duration, received: u64, complete: u64, merged: &VersionVector) {
+        (self.contact_time, self.complete) = (self.contact_time + elapsed, complete);
+        if self.samples.back().is_none_or(|last| last.contact_time + SAMPLE_INTERVAL <= self.contact_time) {
+            self.samples.push_back(Sample { contact_time: self.contact_time, received, merged: merged.clone() });
+            self.samples.drain(..self.find_settled_index(MAX_RETENTION_TIME).unwrap_or(0));
+        }
+    }
+
+    /// The last sample for which the site holds all data that arrived up to `retention_time` later.
+    fn find_settled_index(&self, retention_time: Duration) -> Option<usize> {
+        let complete_index = self.samples.partition_point(|sample| sample.received <= self.complete).checked_sub(1)?;
+        let limit = self.samples[complete_index].contact_time.checked_sub(retention_time)?;
+        self.samples.partition_point(|sample| sample.contact_time <= limit).checked_sub(1)
+    }
+
+    fn find_settled_merges(&self, retention_time: Duration) -> VersionVector {
+        self.find_settled_index(retention_time).map(|index| self.samples[index].merged.clone()).unwrap_or_default()
+    }
+}
+
 /// The state of the topology leader.
 #[derive(Default)]
 pub(crate) struct ReleaseTracker {
-    /// Indexed by origin. Its complete position, and since when it has been reachable and has sent nothing beyond that.
-    idle_origins: Vec<Option<(u64, Duration)>>,
-    /// Samples of the merged vector, from the last one that is older than the retention time.
-    merge_history: VecDeque<(Duration, VersionVector)>,
+    histories: BTreeMap<SiteId, OriginHistory>,
+    updated_at: Option<Duration>,
 }
 
 impl ReleaseTracker {
@@ -68,50 +104,31 @@ impl ReleaseTracker {
     ) -> VersionVector {
         let (mut skipped, SitePosition { received, merged, complete, .. }) = (VersionVector::default(), position);
         for report in reports {
-            if report.is_out_of_space {
-                return merged.clone();
-            }
             skipped.raise_all(&report.skipped);
         }
-        let aged = self.find_aged_merges(merged, now, retention_time);
-        let subtract = |timestamp: u64, time: Duration| timestamp.saturating_sub(time.as_nanos() as u64);
-        let (mut releasable, mut dependency_limit) = (VersionVector::default(), u64::MAX);
+        // The site's position is not updated while its polls fail.
+        let elapsed = self.updated_at.replace(now).map_or(Duration::ZERO, |time| MAX_UPDATE_INTERVAL.min(now - time));
+        let mut releasable = VersionVector::from_iter(origins.clone().map(|origin| (origin, u64::MAX)));
         for origin in origins.clone() {
-            let through = complete.get(origin);
-            let is_idle = position.retirements.is_finished(origin, through)
-                || through >= received.get(origin) && !position.silent_sites.contains(&origin);
-            let idle_time = self.measure_idle_time(origin, is_idle.then_some(through), now);
-            let mut settled = subtract(through, retention_time.saturating_sub(idle_time));
-            let has_gap = settled < skipped.get(origin).min(through);
+            let (history, through) = (self.histories.entry(origin).or_default(), complete.get(origin));
+            let is_silent = position.silent_sites.contains(&origin);
+            if position.retirements.is_finished(origin, through) {
+                history.record_contact(elapsed, received.get(origin), u64::MAX, merged);
+            } else if !is_silent {
+                history.record_contact(elapsed, received.get(origin), through, merged);
+            }
+            let mut settled = history.find_settled_merges(retention_time);
+            let has_gap = settled.get(origin) < skipped.get(origin).min(through);
             if has_gap {
-                settled = subtract(through, MAX_RETENTION_TIME);
+                settled = history.find_settled_merges(MAX_RETENTION_TIME);
             }
             // Any later operation can depend on the data that is missing.
-            if through < merged.get(origin) || has_gap && !position.silent_sites.contains(&origin) {
-                dependency_limit = dependency_limit.min(settled);
+            let limits_all_origins = through < merged.get(origin) || has_gap && !is_silent;
+            for limited in origins.clone().filter(|&limited| limited == origin || limits_all_origins) {
+                releasable.set(limited, releasable.get(limited).min(settled.get(limited)));
             }
-            releasable.set(origin, settled.min(aged.get(origin)));
         }
-        origins.map(|origin| (origin, releasable.get(origin).min(dependency_limit))).collect()
-    }
-
-    /// What the site had merged `retention_time` ago. It limits the release when the clock of an origin jumps ahead.
-    fn find_aged_merges(&mut self, merged: &VersionVector, now: Duration, retention_time: Duration) -> VersionVector {
-        let history = &mut self.merge_history;
-        if history.back().is_none_or(|(time, _)| *time + SAMPLE_INTERVAL <= now) {
-            history.push_back((now, merged.clone()));
-        }
-        let aged_count = history.partition_point(|(time, _)| *time + retention_time <= now);
-        history.drain(..aged_count.saturating_sub(1));
-        if aged_count > 0 { history[0].1.clone() } else { VersionVector::default() }
-    }
-
-    /// The timestamps of an idle origin stand still, so the local clock measures the rest of the interval.
-    fn measure_idle_time(&mut self, origin: SiteId, idle_position: Option<u64>, now: Duration) -> Duration {
-        self.idle_origins.resize(self.idle_origins.len().max(origin.to_index() + 1), None);
-        let idle = &mut self.idle_origins[origin.to_index()];
-        *idle = idle_position.map(|position| idle.filter(|idle| idle.0 == position).unwrap_or((position, now)));
-        idle.map_or(Duration::ZERO, |(_, start)| now - start)
+        releasable
     }
 }
 
@@ -122,60 +139,68 @@ mod tests {
     const ORIGINS: [SiteId; 2] = [SiteId(1), SiteId(2)];
     const SECOND: u64 = 1_000_000_000;
 
-    /// Positions and results are in seconds, and the retention time is 30 s.
-    fn compute_releasable(
-        tracker: &mut ReleaseTracker,
-        now: u64,
-        [merged, complete, skipped]: [[u64; 2]; 3],
-        silent_sites: &[SiteId],
-    ) -> [u64; 2] {
-        let to_vector = |seconds: [u64; 2]| ORIGINS.into_iter().zip(seconds.map(|each| each * SECOND)).collect();
-        let position = SitePosition {
-            received: to_vector(merged),
-            merged: to_vector(merged),
-            complete: to_vector(complete),
-            silent_sites: silent_sites.into(),
-            ..SitePosition::default()
-        };
-        let report = FetchReport { skipped: to_vector(skipped), ..FetchReport::default() };
-        let (now, retention_time) = (Duration::from_secs(now), Duration::from_secs(30));
-        let releasable =
-            tracker.compute_releasable(now, retention_time, ORIGINS.into_iter(), &position, [&report].into_iter());
+    /// Updates a tracker once a second up to `end`, with a retention time of 30 s. `get_positions` takes the time, and returns the
+    /// merged, complete and skipped positions. The second origin is silent after `silence_start`. All values are in seconds.
+    fn compute_releasable(end: u64, silence_start: u64, get_positions: impl Fn(u64) -> [[u64; 2]; 3]) -> [u64; 2] {
+        let (mut tracker, mut releasable) = (ReleaseTracker::default(), VersionVector::default());
+        for now in 0..=end {
+            let to_vector = |seconds: [u64; 2]| {
+                VersionVector::from_iter(ORIGINS.into_iter().zip(seconds.map(|each| each * SECOND)))
+            };
+            let [merged, complete, skipped] = get_positions(now).map(to_vector);
+            let silent_sites = Vec::from_iter((now > silence_start).then_some(ORIGINS[1]));
+            let position =
+                SitePosition { received: merged.clone(), merged, complete, silent_sites, ..SitePosition::default() };
+            let reports = [FetchReport { skipped, ..FetchReport::default() }];
+            let (now, retention_time) = (Duration::from_secs(now), Duration::from_secs(30));
+            releasable =
+                tracker.compute_releasable(now, retention_time, ORIGINS.into_iter(), &position, reports.iter());
+        }
         ORIGINS.map(|origin| releasable.get(origin) / SECOND)
     }
 
-    /// One whose site had merged 900 s of each origin at time 0.
-    fn create_tracker() -> ReleaseTracker {
-        let mut tracker = ReleaseTracker::default();
-        assert_eq!(compute_releasable(&mut tracker, 0, [[900, 900], [0, 0], [0, 0]], &[]), [0, 0]);
-        tracker
+    #[test]
+    fn a_jump_of_the_timestamps_shortens_no_retention() {
+        let get_timestamp = |now| if now < 90 { now } else { now + 9000 };
+        let releasable =
+            compute_releasable(100, u64::MAX, |now| [[get_timestamp(now); 2], [get_timestamp(now); 2], [0; 2]]);
+        assert_eq!(releasable, [70, 70]);
+        let releasable = compute_releasable(200, u64::MAX, |now| {
+            [[get_timestamp(now); 2], [get_timestamp(now.min(100)); 2], [0; 2]]
+        });
+        assert_eq!(releasable, [70, 70]);
+        assert_eq!(compute_releasable(3650, u64::MAX, |now| [[get_timestamp(now); 2]; 3]), [50, 50]);
     }
 
     #[test]
-    fn a_jump_of_the_timestamps_releases_nothing_that_was_merged_recently() {
-        let tracker = &mut create_tracker();
-        assert_eq!(compute_releasable(tracker, 30, [[5000, 5000], [5000, 5000], [0, 0]], &[]), [900, 900]);
+    fn timestamps_that_barely_advance_do_not_stop_the_release() {
+        assert_eq!(compute_releasable(100, u64::MAX, |now| [[now / 10; 2], [now / 10; 2], [0; 2]]), [7, 7]);
     }
 
     #[test]
     fn missing_data_of_one_origin_retains_what_any_origin_has_displaced_since() {
-        let tracker = &mut create_tracker();
-        assert_eq!(compute_releasable(tracker, 30, [[900, 900], [900, 500], [0, 0]], &[]), [470, 470]);
-        assert_eq!(compute_releasable(tracker, 30, [[900, 500], [900, 500], [0, 0]], &ORIGINS[1..]), [870, 470]);
+        assert_eq!(compute_releasable(900, u64::MAX, |now| [[now, now], [now, now.min(500)], [0, 0]]), [470, 470]);
+        assert_eq!(compute_releasable(900, 500, |now| [[now, now.min(500)], [now, now.min(500)], [0, 0]]), [870, 470]);
     }
 
     #[test]
     fn skipped_data_retains_everything_until_its_replacement_is_complete() {
-        let tracker = &mut create_tracker();
-        assert_eq!(compute_releasable(tracker, 30, [[900, 900], [800, 900], [780, 0]], &[]), [0, 0]);
-        assert_eq!(compute_releasable(tracker, 30, [[900, 900], [810, 900], [780, 0]], &[]), [780, 780]);
+        for (complete, expected) in [(800, 0), (810, 780)] {
+            let releasable = compute_releasable(900, u64::MAX, |now| [[now, now], [now.min(complete), now], [780, 0]]);
+            assert_eq!(releasable, [expected; 2]);
+        }
     }
 
     #[test]
     fn idle_time_counts_only_while_the_origin_is_reachable() {
-        let (tracker, positions) = (&mut create_tracker(), [[900, 900], [900, 900], [0, 0]]);
-        assert_eq!(compute_releasable(tracker, 30, positions, &ORIGINS[1..]), [870, 870]);
-        assert_eq!(compute_releasable(tracker, 40, positions, &ORIGINS[1..]), [880, 870]);
-        assert_eq!(compute_releasable(tracker, 99, positions, &ORIGINS[1..]), [900, 870]);
+        for (end, expected) in [(900, [870, 870]), (910, [880, 870]), (999, [900, 870])] {
+            assert_eq!(compute_releasable(end, 900, |now| [[now.min(900); 2], [now.min(900); 2], [0; 2]]), expected);
+        }
+    }
+
+    #[test]
+    fn deleting_the_incomplete_files_of_a_silent_origin_releases_nothing_of_it() {
+        let get_complete = |now: u64| if now < 700 { now.min(500) } else { 600 };
+        assert_eq!(compute_releasable(900, 600, |now| [[now, now.min(600)], [now, get_complete(now)], [0; 2]])[1], 470);
     }
 }

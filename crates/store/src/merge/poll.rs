@@ -17,7 +17,7 @@ use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
 use crate::shard::rollback::{CommitReport, CommitVector};
 
-use crate::{StableTimestamps, StoreError, VersionVector};
+use crate::{StableTimestamps, StoreError, Subject, VersionVector};
 use pandofs_progress::Retirements;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,6 +37,7 @@ pub(crate) struct Directive {
     pub complete: VersionVector,
     /// The shards skip no data that was current at these positions.
     pub barriers: VersionVector,
+    pub damaged_subjects: Vec<Subject>,
     /// The data that operations up to here have displaced may be freed.
     pub releasable: VersionVector,
     /// No site needs the logs up to here.

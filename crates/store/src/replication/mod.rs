@@ -1,6 +1,7 @@
 //! Everything that passes between sites: the streams of operations, how far each site has got, and the addition and
 //! retirement of sites.
 
+mod commit_times;
 pub(crate) mod continuity;
 pub(crate) mod gossip;
 pub mod import;
@@ -18,16 +19,21 @@ use std::rc::Rc;
 
 use pandofs_progress::RetireRequest;
 
+use self::commit_times::CommitTimes;
 use self::gossip::Gossip;
 use self::round_trip::RoundTrip;
 use self::verification::Verification;
-use crate::Shards;
+use crate::{Shards, Subject};
 
 pub(crate) struct Replication {
     shards: Rc<Shards>,
     pub gossip: RefCell<Gossip>,
     /// The topology leader applies it between two merges.
     pub retire_request: Cell<Option<RetireRequest>>,
+    /// The arguments of the last `Attachments::report_damage`.
+    pub damage: RefCell<(u64, Vec<Subject>)>,
+    /// Indexed by shard.
+    pub commit_times: Vec<RefCell<CommitTimes>>,
     /// Indexed by site.
     round_trips: Vec<RoundTrip>,
     verification: Verification,
@@ -37,6 +43,8 @@ impl Replication {
     pub fn new(shards: Rc<Shards>) -> Rc<Self> {
         let round_trips = shards.router.layout.list_sites().map(|_| RoundTrip::default()).collect();
         Rc::new(Self {
+            damage: RefCell::default(),
+            commit_times: shards.router.layout.list_shards().map(|_| RefCell::default()).collect(),
             shards,
             gossip: RefCell::default(),
             retire_request: Cell::new(None),

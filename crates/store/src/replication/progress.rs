@@ -65,7 +65,10 @@ impl Replication {
             if let Some(item) = segment.items.iter().find(|item| !item.is_merge_record) {
                 let written_at = item.timestamp.saturating_sub(sum_volumes(leader, after).clock_lead);
                 let age = self.shards.router.clock.generate_timestamp().saturating_sub(written_at);
-                return Duration::from_nanos(age).max(Duration::from_millis(1));
+                let (times, now) =
+                    (self.commit_times[leader.shard.to_index()].borrow(), leader.runtime.get_monotonic_time());
+                let age = times.correct_age(Duration::from_nanos(age), item.timestamp, now, leader.started_at);
+                return age.max(Duration::from_millis(1));
             }
             after = segment.through;
         }

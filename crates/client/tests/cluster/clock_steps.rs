@@ -1,0 +1,69 @@
+//! The lag and the collection of file data, after a wall clock was ahead.
+
+use std::time::Duration;
+
+use pandofs_client::Inode;
+use pandofs_progress::get_site_progress;
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, run_test};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR_NANOSECONDS: i64 = 3_600_000_000_000;
+
+impl Fixture {
+    fn set_austin_clock(&self, offset_nanoseconds: i64) {
+        let cluster = &self.cluster;
+        cluster
+            .layout
+            .list_nodes(AUSTIN)
+            .for_each(|node| cluster.get_process(node).set_clock_offset(offset_nanoseconds));
+    }
+
+    async fn write_with_clock_ahead(&self) {
+        self.set_austin_clock(HOUR_NANOSECONDS);
+        self.create_client(AUSTIN).write_file(b"f", &self.generate_bytes(2 << 20)).await.unwrap();
+        self.cluster.simulation.sleep(2 * SECOND).await;
+        self.set_austin_clock(0);
+    }
+
+    async fn get_lag_seconds(&self) -> u64 {
+        get_site_progress(&self.cluster.administrator, AUSTIN, 10 * SECOND).await.lag.unwrap()[0].data_age.as_secs()
+    }
+}
+
+#[test]
+fn the_lag_keeps_growing_after_a_clock_is_set_back_and_leaders_change() {
+    run_test(1, async |fixture| {
+        let cluster = &fixture.cluster;
+        cluster.wait_for_replication().await;
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        fixture.write_with_clock_ahead().await;
+        cluster.simulation.sleep(70 * SECOND).await;
+        assert!((72..75).contains(&fixture.get_lag_seconds().await));
+        for node in cluster.layout.list_nodes(AUSTIN) {
+            cluster.get_process(node).pause();
+            cluster.simulation.sleep(5 * SECOND).await;
+            assert!((77..110).contains(&fixture.get_lag_seconds().await));
+            cluster.get_process(node).resume();
+            cluster.simulation.sleep(5 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn timestamps_that_stand_still_neither_inflate_the_lag_nor_stop_collection() {
+    run_test(2, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        fixture.write_with_clock_ahead().await;
+        fixture.cluster.wait_for_replication().await;
+        austin.remove_file(Inode::ROOT, b"f").await.unwrap();
+        for index in 0..80 {
+            austin.write_file(b"small", &[index]).await.unwrap();
+            assert!(fixture.get_lag_seconds().await < 2);
+            simulation.sleep(SECOND).await;
+        }
+        for node in fixture.cluster.layout.list_nodes(MUNICH) {
+            assert_eq!(fixture.create_chunk_client(MUNICH).get_node_status(node).await.unwrap().stored_bytes, 0);
+        }
+    });
+}

@@ -1,0 +1,94 @@
+//! Scans of a site snapshot.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use pandofs_chunks::Manifest;
+use pandofs_crdt::{FileKind, FileRecord, Inode, Timestamp, Version};
+use pandofs_storage::KeyRange;
+use pandofs_store::{Row, SiteSnapshot, SnapshotError, Store, VersionVector};
+use pandofs_transport::ShardId;
+
+use crate::rows::{RowKey, decode_stored};
+
+/// Well below the time after which an unused snapshot expires.
+const SNAPSHOT_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Reads the same key ranges on every shard.
+pub(super) struct RowScan<'a> {
+    snapshot: &'a SiteSnapshot,
+    remaining: Vec<(ShardId, KeyRange)>,
+}
+
+impl<'a> RowScan<'a> {
+    pub fn new(store: &Store, snapshot: &'a SiteSnapshot, ranges: &[KeyRange]) -> Self {
+        let shards = store.router.layout.list_shards();
+        Self {
+            snapshot,
+            remaining: shards.flat_map(|shard| ranges.iter().map(move |range| (shard, range.clone()))).collect(),
+        }
+    }
+
+    /// `None` at the end.
+    pub async fn read_page(&mut self) -> Result<Option<Vec<Row>>, SnapshotError> {
+        let Some((shard, range)) = self.remaining.pop() else { return Ok(None) };
+        let rows = self.snapshot.scan_page(shard, range.clone()).await?;
+        self.remaining.extend(rows.last().map(|(key, _)| (shard, range.start_after(key))));
+        Ok(Some(rows))
+    }
+}
+
+/// Keeps `snapshots` from expiring while `task` runs.
+pub(super) async fn run_with_snapshots<T>(
+    store: &Store,
+    snapshots: &[SiteSnapshot],
+    task: impl Future<Output = T>,
+) -> Result<T, SnapshotError> {
+    let renew_snapshots = async {
+        loop {
+            store.router.runtime.sleep(SNAPSHOT_RENEWAL_INTERVAL).await;
+            for snapshot in snapshots {
+                let mut scan = RowScan::new(store, snapshot, &[KeyRange::new("", "")]);
+                while scan.read_page().await?.is_some() {}
+            }
+        }
+    };
+    match select(pin!(task), pin!(renew_snapshots)).await {
+        Either::Left((output, _)) => Ok(output),
+        Either::Right((failure, _)) => failure,
+    }
+}
+
+/// A version with chunks, of a file that is not deleted.
+pub(super) struct LiveVersion {
+    /// That of its record.
+    pub inode: Inode,
+    pub timestamp: Timestamp,
+    pub manifest: Manifest,
+}
+
+impl LiveVersion {
+    pub fn is_covered_by(&self, positions: &VersionVector) -> bool {
+        self.timestamp.time <= positions.get(self.timestamp.origin)
+    }
+}
+
+pub(super) fn list_live_versions((key, value): &Row) -> Vec<LiveVersion> {
+    let (inode, versions) = match RowKey::decode(key) {
+        Some(RowKey::File(inode)) => {
+            let FileRecord { kind, versions, .. } = decode_stored(value);
+            (inode, if kind == FileKind::Regular { versions } else { Vec::new() })
+        }
+        Some(RowKey::Version { inode, .. }) => {
+            let version: Version = decode_stored(value);
+            (inode, Vec::from_iter((!version.is_released).then_some(version)))
+        }
+        _ => return Vec::new(),
+    };
+    let describe_version = |Version { timestamp, content, .. }| {
+        let manifest = Manifest::decode(content.data).ok().filter(Manifest::has_chunks)?;
+        Some(LiveVersion { inode, timestamp, manifest })
+    };
+    versions.into_iter().filter_map(describe_version).collect()
+}

@@ -165,7 +165,7 @@ impl Layer {
         let freeze_section = |section| FrozenSection { unindexed: Mutex::new(section), ..FrozenSection::default() };
         let Sections { tags, sections } = self.sections;
         let sections = Sections { tags, sections: sections.into_iter().map(freeze_section).collect() };
-        FrozenLayer { is_cleared: self.is_cleared, sections, combiner }
+        FrozenLayer { is_cleared: self.is_cleared, sections, combiner, byte_count: self.byte_count }
     }
 }
 
@@ -200,6 +200,7 @@ impl FrozenSection {
 /// The layer of a checkpoint. All its deltas are folded before the engine receives it.
 pub(crate) struct FrozenLayer {
     is_cleared: bool,
+    pub byte_count: usize,
     sections: Sections<FrozenSection>,
     combiner: Option<DeltaCombiner>,
 }

@@ -80,6 +80,12 @@ impl TableSnapshot {
         self.overlay.index_rows();
     }
 
+    /// The memory of the snapshot's own rows, and its share of the frozen layer that it retains.
+    pub fn get_byte_count(&self) -> usize {
+        let frozen_share = self.frozen.as_ref().map_or(0, |frozen| frozen.byte_count / Arc::strong_count(frozen));
+        self.overlay.get_byte_count() + frozen_share
+    }
+
     fn get_lower_rows(&self) -> LowerRows<'_> {
         LowerRows { shard: self.shard, frozen: self.frozen.as_deref(), engine: &*self.engine }
     }

@@ -40,7 +40,13 @@ struct PartitionWork {
 
 impl PartitionWork {
     fn get_lock_mode(&self) -> LockMode {
-        if self.needs_report || self.delta.is_exclusive() { LockMode::Exclusive } else { LockMode::Shared }
+        // A read of extended attributes waits only for an exclusive holder.
+        let changes_xattrs = self.delta.attributes.as_ref().is_some_and(|each| each.common.has_xattr_registers());
+        if self.needs_report || self.delta.is_exclusive() || changes_xattrs {
+            LockMode::Exclusive
+        } else {
+            LockMode::Shared
+        }
     }
 
     /// Whether the delta can be written without any state of the shard.

@@ -21,6 +21,12 @@ use crate::shard::leader::Leader;
 use crate::{Row, StoreError, Write, WriteBatch};
 
 const MAX_OPEN_SNAPSHOTS: usize = 1024;
+/// Above this size of the snapshots of partial ranges, whose readers can continue on a new one, the least recently used expire.
+const MAX_PARTIAL_SNAPSHOT_BYTES: usize = 4 << 20;
+/// That limit spares a snapshot for this long after each use, so that concurrent readers do not evict each other.
+const MIN_IDLE_TIME: Duration = Duration::from_millis(100);
+/// How often a snapshot that waits for transactions checks whether it needs them.
+const RELEVANCE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const UNSEALED_TIMEOUT: Duration = Duration::from_secs(15);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const REMOTE_PAGE: ScanLimit = ScanLimit { row_count: 4096, byte_count: 1 << 20 };
@@ -44,6 +50,7 @@ pub struct SnapshotId(u64);
 struct Snapshot {
     rows: TableSnapshot,
     last_use: Duration,
+    is_partial: bool,
 }
 
 struct Recording {
@@ -73,6 +80,21 @@ impl OpenSnapshots {
             now - snapshot.last_use < if self.recordings.contains_key(id) { UNSEALED_TIMEOUT } else { IDLE_TIMEOUT }
         });
         self.recordings.retain(|id, _| self.snapshots.contains_key(id));
+        self.limit_memory(now);
+    }
+
+    fn limit_memory(&mut self, now: Duration) {
+        let sealed = self.snapshots.iter().filter(|(id, each)| each.is_partial && !self.recordings.contains_key(id));
+        let mut sealed =
+            Vec::from_iter(sealed.map(|(&id, each)| (now - each.last_use, id, each.rows.get_byte_count())));
+        sealed.sort_unstable();
+        let mut newer_bytes = 0;
+        for (idle_time, id, byte_count) in sealed {
+            if newer_bytes > MAX_PARTIAL_SNAPSHOT_BYTES && idle_time >= MIN_IDLE_TIME {
+                self.remove(id);
+            }
+            newer_bytes += byte_count;
+        }
     }
 
     fn remove(&mut self, id: SnapshotId) {
@@ -81,13 +103,18 @@ impl OpenSnapshots {
     }
 
     fn open(&mut self, leader: &Leader, range: KeyRange) -> SnapshotId {
+        self.limit_memory(leader.runtime.get_monotonic_time());
         if self.snapshots.len() >= MAX_OPEN_SNAPSHOTS
-            && let Some((&oldest, _)) = self.snapshots.iter().min_by_key(|(_, snapshot)| snapshot.last_use)
+            && let Some((&oldest, _)) =
+                self.snapshots.iter().min_by_key(|(_, snapshot)| (!snapshot.is_partial, snapshot.last_use))
         {
             self.remove(oldest);
         }
         let (id, last_use) = (SnapshotId(leader.runtime.generate_random()), leader.runtime.get_monotonic_time());
-        self.snapshots.insert(id, Snapshot { rows: leader.table.create_snapshot(&range), last_use });
+        self.snapshots.insert(
+            id,
+            Snapshot { rows: leader.table.create_snapshot(&range), last_use, is_partial: range != KeyRange::all() },
+        );
         self.recordings.insert(id, Recording { range, commits: Vec::new() });
         id
     }
@@ -98,7 +125,7 @@ impl Reads {
     pub async fn create_snapshot(&self, shard: ShardId, range: KeyRange) -> Result<SnapshotId, StoreError> {
         let (leader, id) = self.start_snapshot(shard, range).await?;
         let prepared = leader.list_prepared();
-        leader.wait_for_transactions(prepared.clone()).await?;
+        self.wait_for_writers(&leader, id, prepared.clone()).await?;
         self.replay_commits(&leader, id, |transaction, _| prepared.contains(&transaction))?;
         Ok(id)
     }
@@ -120,7 +147,7 @@ impl Reads {
             let transactions = leader.transactions.borrow();
             transactions.participants.iter().filter(|(_, each)| each.hold < timestamp).map(|(&id, _)| id).collect()
         };
-        leader.wait_for_transactions(pending).await?;
+        self.wait_for_writers(&leader, id, pending).await?;
         self.replay_commits(&leader, id, |_, commit_timestamp| commit_timestamp <= timestamp)
     }
 
@@ -150,6 +177,26 @@ impl Reads {
         leader.confirm_leadership().await?;
         let id = leader.snapshots.borrow_mut().open(&leader, range);
         Ok((leader, id))
+    }
+
+    /// Waits for `transactions`, except for prepared ones that write nothing in the range of the snapshot `id`. Those stay
+    /// unresolved for as long as another of their shards has no quorum.
+    async fn wait_for_writers(
+        &self,
+        leader: &Leader,
+        id: SnapshotId,
+        mut transactions: Vec<TransactionId>,
+    ) -> Result<(), StoreError> {
+        loop {
+            let completion = leader.wait_for_transactions(transactions.clone());
+            if let Ok(result) = leader.runtime.run_with_timeout(RELEVANCE_CHECK_INTERVAL, completion).await {
+                return result;
+            }
+            let (snapshots, replica) = (leader.snapshots.borrow(), self.shards.get_replica(leader.shard).borrow());
+            // The snapshot has expired, or a repeated request has sealed it.
+            let Some(Recording { range, .. }) = snapshots.recordings.get(&id) else { return leader.check_active() };
+            transactions.retain(|&transaction| replica.may_write_range(transaction, range));
+        }
     }
 
     fn replay_commits(

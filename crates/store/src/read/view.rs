@@ -3,6 +3,8 @@
 //! A transaction that spans shards is acknowledged, and can be visible on another shard, as soon as it is prepared on
 //! all of them. So a read waits for the prepared transactions that hold the locks of its rows.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pandofs_transport::ShardId;
 
@@ -11,6 +13,9 @@ use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
 use crate::transaction::body::scan_prefix;
 use crate::{GrantPolicy, Interrupt, LeaseKey, LockId, LockMode, Row, SessionId, StoreError};
+
+/// A read gives up on a prepared transaction after this time, by which its caller has gone.
+const PREPARED_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct ReadView<'a> {
     leader: &'a Leader,
@@ -73,7 +78,7 @@ impl Reads {
     pub async fn wait_for_acknowledged(&self, shard: ShardId) -> Result<(), StoreError> {
         let leader = self.shards.get_leader(shard)?;
         leader.confirm_leadership().await?;
-        leader.wait_for_transactions(leader.list_prepared()).await
+        wait_for_prepared(&leader, leader.list_prepared()).await
     }
 
     /// Runs `body` once and at once. That is linearizable if the client has asked for it within a lease of `session`.
@@ -101,8 +106,13 @@ impl Reads {
         loop {
             match body(&mut view) {
                 Ok(value) if view.blockers.is_empty() => return Ok(value),
-                _ => leader.wait_for_transactions(std::mem::take(&mut view.blockers)).await?,
+                _ => wait_for_prepared(&leader, std::mem::take(&mut view.blockers)).await?,
             }
         }
     }
+}
+
+async fn wait_for_prepared(leader: &Leader, ids: Vec<TransactionId>) -> Result<(), StoreError> {
+    let completion = leader.runtime.run_with_timeout(PREPARED_TIMEOUT, leader.wait_for_transactions(ids));
+    Box::pin(completion).await.unwrap_or(Err(StoreError::Aborted))
 }

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use pandofs_runtime::codec::{encode, encode_into};
 use pandofs_runtime::{HashMap, HashSet, count, probe};
-use pandofs_storage::Table;
+use pandofs_storage::{KeyRange, Table};
 use pandofs_transport::{ShardId, SiteId};
 use serde::Serialize;
 
@@ -165,6 +165,13 @@ impl Replica {
             Command::Trim { logs, decisions } => self.trim_rows(&logs, decisions),
         }
         self.table.put(STATE_KEY, encode(&self.state));
+    }
+
+    /// False only if the transaction `id` is prepared, has not committed, and has no write in `range`.
+    pub fn may_write_range(&self, id: TransactionId, range: &KeyRange) -> bool {
+        let Some(intent) = self.intents.get(&id).filter(|_| !self.committed_intents.contains(&id)) else { return true };
+        let staged = self.staged.iter().filter(|staged| staged.id == id).flat_map(|staged| staged.writes.iter());
+        staged.chain(intent.effects.writes.iter()).any(|write| range.contains(write.get_key()))
     }
 
     pub fn has_committed(&self, id: TransactionId, timestamp: u64) -> bool {

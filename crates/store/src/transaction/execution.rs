@@ -33,6 +33,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_millis(300);
 const QUEUED_WAIT: LockWait = LockWait { timeout: Duration::from_millis(700), may_wait_for_job: true };
 /// The wait for a lock while others are held is between this value and twice it, so that one side of a deadlock wins.
 const BRIEF_WAIT_MICROS: u64 = 10_000;
+/// That wait doubles with each restart up to this, so that a transaction that needs many busy locks gets them all.
+const MAX_BRIEF_WAIT_MICROS: u64 = 160_000;
 /// Only for a counter.
 const SLOW_CALL_TIME: Duration = Duration::from_millis(25);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -92,11 +94,12 @@ impl TransactionManager {
         let start = leader.runtime.get_monotonic_time();
         let get_elapsed_time = || leader.runtime.get_monotonic_time() - start;
         let (mut contention, mut has_queued, mut is_outcome_unknown) = (None, false, false);
+        let mut wait_micros = BRIEF_WAIT_MICROS;
         while leader.check_active().is_ok() && get_elapsed_time() < TRANSACTION_TIMEOUT {
             let mut transaction = self.begin_transaction(&leader);
             has_queued |= matches!(contention, Some(Contention::JoinWindow(_)));
             transaction.may_exceed_windows = has_queued || contention.is_some();
-            match transaction.execute(request, contention.take(), &mut body).await {
+            match transaction.execute(request, contention.take(), wait_micros, &mut body).await {
                 Ok(value) => {
                     count!("calls");
                     count!("calls.time_us", time: get_elapsed_time());
@@ -106,6 +109,7 @@ impl TransactionManager {
                 Err(Failure::Contended(cause)) => {
                     count!("calls.restarts");
                     contention = Some(cause);
+                    wait_micros = MAX_BRIEF_WAIT_MICROS.min(2 * wait_micros);
                 }
                 Err(Failure::Error(error @ (StoreError::InvalidRequest | StoreError::RequestExpired))) => {
                     return Err(error);
@@ -141,6 +145,7 @@ impl Transaction<'_> {
         &mut self,
         request: RequestId,
         contention: Option<Contention>,
+        wait_micros: u64,
         body: &mut impl FnMut(&mut Transaction) -> Result<T, Interrupt>,
     ) -> Result<T, Failure> {
         if let Some(contention) = contention {
@@ -182,7 +187,7 @@ impl Transaction<'_> {
                 self.coordinator.reserve_counters().await.map_err(|_| StoreError::Aborted)?;
             }
             self.take_join_permits()?;
-            let micros = BRIEF_WAIT_MICROS + self.coordinator.runtime.generate_random() % BRIEF_WAIT_MICROS;
+            let micros = wait_micros + self.coordinator.runtime.generate_random() % wait_micros;
             self.fetch_missing(LockWait { timeout: Duration::from_micros(micros), may_wait_for_job: false }).await?;
         }
     }

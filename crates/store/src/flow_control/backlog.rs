@@ -7,6 +7,8 @@
 //!
 //! The site that writes most has least to merge, and loses its backlog first. Without a limit, it would then keep its peers
 //! behind for ever. So while its merges remain busy, it admits one peer's share of what it could merge.
+//! That estimate is too low if merges have a high fixed cost, and all sites would then hold each other at their limits. So once
+//! merges have kept up for some time, a site admits at least a little more than its peers write on average.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -26,6 +28,9 @@ const MIN_MULTIPLE: f64 = 0.5;
 const MIN_UTILIZATION: f64 = 0.5;
 /// The rest of the time goes to the waits of merges.
 const MAX_UTILIZATION: f64 = 0.85;
+/// After this long without a backlog, the limit is at least [`PROBING_MULTIPLE`] of the mean rate of the peers.
+const PROBING_DELAY: Duration = Duration::from_secs(8);
+const PROBING_MULTIPLE: f64 = 1.05;
 
 struct Merge {
     ended_at: Duration,
@@ -37,6 +42,8 @@ struct Merge {
 pub(super) struct Backlog {
     /// The latest merges since a backlog arose. Only the first is older than [`MAX_AGE`].
     merges: VecDeque<Merge>,
+    /// The end of the last merge that left a backlog.
+    last_backlog_time: Duration,
     /// The most local calls per second, over all shards.
     pub call_rate: Option<f64>,
 }
@@ -54,6 +61,7 @@ impl Backlog {
             self.merges.pop_front();
         }
         let (JobTotals { call_counts, work_time, .. }, duration) = (self.sum_totals(), now - self.merges[0].ended_at);
+        self.last_backlog_time = age.map_or(self.last_backlog_time, |_| now);
         match age {
             Some(age) if age >= MIN_AGE || self.call_rate.is_some() => {
                 let slack = MAX_AGE.saturating_sub(age).div_duration_f64(MAX_AGE - TARGET_AGE);
@@ -62,8 +70,10 @@ impl Backlog {
             }
             Some(_) => {}
             None if self.call_rate.is_some() && work_time.div_duration_f64(duration) >= MIN_UTILIZATION => {
-                let capacity = call_counts.0.values().sum::<u64>() as f64 / work_time.as_secs_f64();
-                self.call_rate = Some(MAX_UTILIZATION * capacity / call_counts.0.len() as f64);
+                let mean_count = call_counts.0.values().sum::<u64>() as f64 / call_counts.0.len() as f64;
+                let min_multiple = if now >= self.last_backlog_time + PROBING_DELAY { PROBING_MULTIPLE } else { 0.0 };
+                let multiple = (MAX_UTILIZATION * duration.div_duration_f64(work_time)).max(min_multiple);
+                self.call_rate = Some(multiple * mean_count / duration.as_secs_f64());
             }
             None => *self = Self::default(),
         }
@@ -102,11 +112,26 @@ mod tests {
             for (call_count, through) in [(250, 50); 20].into_iter().chain([(call_count, 100); 100]) {
                 now += Duration::from_millis(250);
                 let call_counts = CallCounts([(SiteId(1), call_count)].into());
-                let totals = JobTotals { call_counts, work_time: Duration::from_millis(call_count), written_bytes: 0 };
+                let totals =
+                    JobTotals { call_counts, work_time: Duration::from_millis(call_count), ..JobTotals::default() };
                 backlog.record_merge(now, &create_cut(through, through), totals);
             }
             assert_eq!(backlog.call_rate.map(|rate| rate.round() as u64), expected_rate);
         }
+    }
+
+    #[test]
+    fn sites_whose_merges_keep_up_do_not_hold_each_other_at_their_limits() {
+        // Each merge is busy for 90% of its 250 ms, whatever its size. The peer writes at this site's limit.
+        let (mut backlog, mut now) = (Backlog::default(), Duration::ZERO);
+        for through in [50; 20].into_iter().chain([100; 1000]) {
+            now += Duration::from_millis(250);
+            let peer_rate = backlog.call_rate.map_or(20_000.0, |rate| rate.clamp(1000.0, 20_000.0));
+            let call_counts = CallCounts([(SiteId(1), peer_rate as u64 / 4)].into());
+            let totals = JobTotals { call_counts, work_time: Duration::from_millis(225), ..JobTotals::default() };
+            backlog.record_merge(now, &create_cut(through, through), totals);
+        }
+        assert!(backlog.call_rate.is_none_or(|rate| rate > 20_000.0), "{:?}", backlog.call_rate);
     }
 
     #[test]

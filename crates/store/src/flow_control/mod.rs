@@ -2,13 +2,15 @@
 //!
 //! | Where | Limit | Module |
 //! |---|---|---|
-//! | Topology leader | The size of a cut | this one |
+//! | Topology leader | The size of a cut, and the pauses of a catch-up on busy disks | this one |
 //! | Topology leader | The rate of local calls while merges are behind | `backlog` |
 //! | Each shard's leader | Its share of that rate | `admission` |
 //! | Each event loop | The time that steps run without yielding | `time_slice` |
+//! | Each event loop | The batches of other sites that are ahead of a local call in the log | `intake` |
 
 pub(crate) mod admission;
 mod backlog;
+pub(crate) mod intake;
 pub(crate) mod time_slice;
 
 use std::time::Duration;
@@ -21,17 +23,32 @@ use crate::merge::job::JobTotals;
 
 /// The greatest ratio between the limits of two consecutive cuts.
 const MAX_CUT_GROWTH: f64 = 4.0;
+/// A merge of a backlog is followed by a pause as long as the part of its `log_time` above this.
+const NORMAL_LOG_TIME: Duration = Duration::from_millis(100);
+/// The least pause if a checkpoint is overdue.
+const CHECKPOINT_PAUSE: Duration = Duration::from_millis(500);
+/// So a catch-up continues even if local calls alone saturate the disks.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// The decisions of the topology leader.
 pub(crate) struct FlowControl {
     options: StoreOptions,
     cut_bytes: usize,
     backlog: Backlog,
+    pause: Option<Duration>,
+    /// The sum of all pauses. The clock of `backlog` omits them, because they must not lower the rate of local calls.
+    paused_time: Duration,
 }
 
 impl FlowControl {
     pub fn new(options: &StoreOptions) -> Self {
-        Self { options: options.clone(), cut_bytes: options.cut_bytes.0, backlog: Backlog::default() }
+        Self {
+            options: options.clone(),
+            cut_bytes: options.cut_bytes.0,
+            backlog: Backlog::default(),
+            pause: None,
+            paused_time: Duration::ZERO,
+        }
     }
 
     /// The most bytes of one origin's log that one shard contributes to a cut.
@@ -50,10 +67,18 @@ impl FlowControl {
         self.cut_bytes > 1
     }
 
-    /// Cuts are sized by the time that the shards work on them, and by what they write. Round trips and waits for locks do
-    /// not count, because a smaller cut would not shorten them.
+    /// The time for which the last merge leaves the disks to local calls.
+    pub fn take_pause(&mut self) -> Option<Duration> {
+        self.pause.take().inspect(|&pause| self.paused_time += pause)
+    }
+
+    /// Cuts are sized by the time that the shards work on them, by what they write, and by what that costs the disks. Round
+    /// trips and waits for locks do not count, because a smaller cut would not shorten them.
     pub fn record_merge(&mut self, now: Duration, cut: &Cut, totals: JobTotals) {
-        let time_factor = self.options.merge_time_budget.div_duration_f64(totals.work_time);
+        let time_factor = match totals.is_checkpoint_overdue {
+            true => 0.0,
+            false => self.options.merge_time_budget.div_duration_f64(totals.work_time.max(totals.log_time)),
+        };
         let write_factor = self.options.merge_write_budget as f64 / totals.written_bytes as f64;
         // A cut below the limit does not show that a larger one would be merged in time.
         let (minimum, maximum) = self.options.cut_bytes;
@@ -62,7 +87,10 @@ impl FlowControl {
             let time_limit = scale_limit(time_factor.max(0.5)).clamp(minimum, maximum);
             self.cut_bytes = time_limit.min(scale_limit(write_factor)).max(1);
         }
-        self.backlog.record_merge(now, cut, totals);
+        let min_pause = if totals.is_checkpoint_overdue { CHECKPOINT_PAUSE } else { Duration::ZERO };
+        let pause = totals.log_time.saturating_sub(NORMAL_LOG_TIME).clamp(min_pause, MAX_PAUSE);
+        self.pause = (cut.is_partial() && !pause.is_zero()).then_some(pause);
+        self.backlog.record_merge(now - self.paused_time, cut, totals);
     }
 
     /// The records that `cut` changes may have been too large.

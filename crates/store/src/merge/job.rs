@@ -344,6 +344,10 @@ pub(crate) struct JobTotals {
     pub work_time: Duration,
     /// The size of the writes of the shard that has most.
     pub written_bytes: usize,
+    /// The waits for the logs of the shards: for staged parts on the slowest one, and for the commit.
+    pub log_time: Duration,
+    /// Whether the checkpoints of any shard's leader fall behind its writes.
+    pub is_checkpoint_overdue: bool,
 }
 
 /// The number of merged transactions of each origin.
@@ -468,7 +472,10 @@ impl Merges {
             state.writes.append(step.writes);
             state.written_bytes
         })?;
+        let staging_start = leader.runtime.get_monotonic_time();
         self.stage_writes(leader, job.id).await?;
+        totals.log_time = leader.runtime.get_monotonic_time() - staging_start;
+        totals.is_checkpoint_overdue = self.shards.consensus.is_checkpoint_overdue();
         // This only starts the recalls. Most have ended when the `Prepare` waits for them.
         if index > 0 && leader.has_leases() {
             leader.recall_leases(job.id, &Effects::default()).now_or_never();

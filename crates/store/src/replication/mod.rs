@@ -23,6 +23,7 @@ use self::commit_times::CommitTimes;
 use self::gossip::Gossip;
 use self::round_trip::RoundTrip;
 use self::verification::Verification;
+use crate::flow_control::intake::Intake;
 use crate::{Shards, Subject};
 
 pub(crate) struct Replication {
@@ -37,6 +38,7 @@ pub(crate) struct Replication {
     /// Indexed by site.
     round_trips: Vec<RoundTrip>,
     verification: Verification,
+    intake: Intake,
 }
 
 impl Replication {
@@ -45,6 +47,7 @@ impl Replication {
         Rc::new(Self {
             damage: RefCell::default(),
             commit_times: shards.router.layout.list_shards().map(|_| RefCell::default()).collect(),
+            intake: Intake::new(shards.options.stream_batch_bytes),
             shards,
             gossip: RefCell::default(),
             retire_request: Cell::new(None),

@@ -21,6 +21,7 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use super::Replication;
 use crate::attachment::AttachmentProgress;
+use crate::flow_control::intake::{BatchQueue, QueueEntry};
 use crate::merge::poll::Directive;
 use crate::merge::unmerged::UnmergedItems;
 use crate::replication::continuity::{Continuity, ContinuityChecks, StreamPosition, check_continuity};
@@ -37,6 +38,8 @@ const MAX_BATCHES_IN_FLIGHT: usize = 32;
 const MAX_REDIRECT_COUNT: usize = 2;
 const RECENT_BATCH_COUNT: usize = 16;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// The receiver drops a batch that has waited this long. The sender then starts again with its first window.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An idle sender checks this often that a receiver that has not merged everything still knows its position.
@@ -84,6 +87,7 @@ pub(crate) struct OriginLog {
     pub available: Cell<u64>,
     /// Like `available`, including the proposed batches.
     accepted: Cell<StreamPosition>,
+    waiting_batches: BatchQueue,
     pub attachments: AttachmentProgress,
     pub unmerged: RefCell<UnmergedItems>,
     /// Notified when `available` rises or the relay duties change.
@@ -292,7 +296,7 @@ impl Replication {
         batch
     }
 
-    /// Accepts a batch before it returns, so that batches are proposed in arrival order.
+    /// Queues a batch before it returns, so that batches are proposed in arrival order.
     pub(crate) fn serve_peer_site(
         self: Rc<Self>,
         leader: Rc<Leader>,
@@ -300,25 +304,61 @@ impl Replication {
     ) -> impl Future<Output = Result<StreamPosition, StoreError>> {
         let is_probe = matches!(request, PeerRequest::Probe(_));
         let accepted = match request {
-            PeerRequest::Probe(origin) => {
-                self.accept_batch(&leader, Batch { origin, after: 0, through: 0, items: Bytes::new() })
+            PeerRequest::Probe(origin) | PeerRequest::Batch(Batch { origin, .. })
+                if !self.shards.list_peer_sites().any(|peer| peer == origin) =>
+            {
+                Err(StoreError::InvalidRequest)
             }
-            PeerRequest::Batch(batch) => self.accept_batch(&leader, batch),
+            PeerRequest::Probe(origin) => Ok((leader.streams.get_log(origin).accepted.get(), None)),
+            PeerRequest::Batch(batch) => {
+                let entry = leader.streams.get_log(batch.origin).waiting_batches.enqueue_batch();
+                let byte_count = get_uncompressed_size(&batch.items).unwrap_or(0);
+                if !entry.is_first() || self.intake.needs_permit(byte_count) {
+                    return Either::Left(self.accept_queued_batch(leader, batch, byte_count, entry));
+                }
+                self.accept_batch(&leader, batch)
+            }
             PeerRequest::Gossip { sender, reports } => {
                 self.receive_gossip(&leader, sender, reports).map(|()| Default::default())
             }
         };
-        async move {
+        Either::Right(async move {
             let (position, command) = accepted?;
             if is_probe {
                 leader.confirm_leadership().await?;
             }
-            if let Some(applied) = command {
-                applied.await.map_err(|_| StoreError::OutcomeUnknown)?;
-                self.shards.consensus.wait_for_capacity().await;
-            }
-            Ok(position)
+            self.wait_for_batch(command).await.map(|()| position)
+        })
+    }
+
+    async fn accept_queued_batch(
+        self: Rc<Self>,
+        leader: Rc<Leader>,
+        batch: Batch,
+        byte_count: usize,
+        mut entry: QueueEntry,
+    ) -> Result<StreamPosition, StoreError> {
+        let admission = async {
+            entry.wait_until_first().await;
+            let position = leader.streams.get_log(batch.origin).accepted.get().through;
+            let byte_count = if (batch.after..batch.through).contains(&position) { byte_count } else { 0 };
+            self.intake.acquire_permit(byte_count, &self.shards.consensus, &leader.runtime).await
+        };
+        let Ok(_permit) = leader.runtime.run_with_timeout(MAX_QUEUE_TIME, admission).await else {
+            return Ok(leader.streams.get_log(batch.origin).accepted.get());
+        };
+        leader.check_active()?;
+        let (position, command) = self.accept_batch(&leader, batch)?;
+        drop(entry);
+        self.wait_for_batch(command).await.map(|()| position)
+    }
+
+    async fn wait_for_batch(&self, applied: Option<oneshot::Receiver<()>>) -> Result<(), StoreError> {
+        if let Some(applied) = applied {
+            applied.await.map_err(|_| StoreError::OutcomeUnknown)?;
+            self.shards.consensus.wait_for_capacity().await;
         }
+        Ok(())
     }
 
     fn accept_batch(
@@ -326,9 +366,6 @@ impl Replication {
         leader: &Leader,
         Batch { origin, after, through, items }: Batch,
     ) -> Result<(StreamPosition, Option<oneshot::Receiver<()>>), StoreError> {
-        if !self.shards.list_peer_sites().any(|peer| peer == origin) {
-            return Err(StoreError::InvalidRequest);
-        }
         let log = leader.streams.get_log(origin);
         let position = log.accepted.get();
         probe!("store.stream_gap_found" if after > position.through);
@@ -350,13 +387,17 @@ impl Replication {
     }
 }
 
+fn get_uncompressed_size(compressed: &[u8]) -> Option<usize> {
+    usize::try_from(zstd::zstd_safe::get_frame_content_size(compressed).ok()??).ok()
+}
+
 /// Decompresses a batch and drops its items up to `position`. Also returns the timestamp of its last item. `None` if
 /// the batch is malformed.
 fn select_new_items(compressed: &[u8], position: u64, through: u64) -> Option<(Bytes, u64)> {
     if compressed.is_empty() {
         return Some((Bytes::new(), 0));
     }
-    let size = usize::try_from(zstd::zstd_safe::get_frame_content_size(compressed).ok()??).ok()?.min(MAX_MESSAGE_BYTES);
+    let size = get_uncompressed_size(compressed)?.min(MAX_MESSAGE_BYTES);
     let all_items = Bytes::from(DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size)).ok()?);
     let (mut rest, mut new_items, mut previous) = (all_items.clone(), all_items, 0);
     while !rest.is_empty() {

@@ -104,3 +104,20 @@ fn a_backlog_behind_a_shard_without_a_leader_delays_no_call() {
         });
     }
 }
+
+#[test]
+fn a_catch_up_yields_slow_disks_to_local_calls() {
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        let (remote, local) = (create_clients(&cluster, &SITES[..2], FLOOD), create_clients(&cluster, &SITES[2..], 4));
+        simulation.sleep(2 * SECOND).await;
+        simulation.partition_sites(&[&SITES[..2], &SITES[2..]]);
+        run_load(simulation, &remote, 2 * SECOND).await;
+        let disk_delay = Duration::from_millis(100);
+        cluster.layout.list_nodes(SITES[2]).for_each(|node| cluster.get_process(node).set_blocking_delay(disk_delay));
+        simulation.heal_network();
+        let latency = run_load(simulation, &local, 20 * SECOND).await;
+        assert!(latency < 5 * disk_delay, "{latency:?}");
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 60 * SECOND).await.unwrap();
+    });
+}

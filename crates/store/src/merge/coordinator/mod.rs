@@ -71,6 +71,9 @@ impl Merges {
         loop {
             coordinator.update_sites().await;
             coordinator.run_round().await;
+            if let Some(pause) = coordinator.flow_control.take_pause() {
+                coordinator.leader.runtime.sleep(pause).await;
+            }
         }
     }
 }

@@ -122,7 +122,10 @@ impl RunningJob {
         self.run_remaining_steps().await;
         self.poller.open_job.set(None);
         if self.result.is_ok() {
+            let start = self.leader.runtime.get_monotonic_time();
             self.result = self.commit().await.map_err(JobError::Commit).and(self.result);
+            let commit_time = self.leader.runtime.get_monotonic_time() - start;
+            self.result.iter_mut().for_each(|totals| totals.log_time += commit_time);
         }
         // A job without steps only stores the merge state, so its success says nothing about other jobs.
         if self.has_steps {
@@ -226,6 +229,8 @@ impl RunningJob {
             if let Ok(sum) = &mut self.result {
                 sum.call_counts.add_all(&totals.call_counts);
                 sum.written_bytes = sum.written_bytes.max(totals.written_bytes);
+                sum.log_time = sum.log_time.max(totals.log_time);
+                sum.is_checkpoint_overdue |= totals.is_checkpoint_overdue;
             }
             work_time = work_time.max(totals.work_time);
             for (destination, batch) in batches {

@@ -1,0 +1,84 @@
+//! Limits what the streams of other sites put into the log of one event loop.
+//!
+//! After a partition, every stream has a full window of batches. Logged as they arrive, they would precede each local call by
+//! seconds of disk time.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use pandofs_consensus::Consensus;
+use pandofs_runtime::SharedRuntime;
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+
+/// The batches that are proposed and not yet applied have at most this multiple of `stream_batch_bytes`.
+const MAX_UNAPPLIED_BATCH_COUNT: usize = 4;
+/// A batch waits this long for an overdue checkpoint, so that local calls alone cannot stop replication.
+const MAX_CHECKPOINT_WAIT: Duration = Duration::from_millis(500);
+/// A batch of less than `stream_batch_bytes` divided by this belongs to a stream without a backlog, and needs no permit.
+const SMALL_BATCH_DIVISOR: usize = 8;
+
+pub(crate) struct Intake {
+    batch_bytes: usize,
+    /// One permit for each byte.
+    permits: Semaphore,
+}
+
+impl Intake {
+    pub fn new(batch_bytes: usize) -> Self {
+        Self { batch_bytes, permits: Semaphore::new(MAX_UNAPPLIED_BATCH_COUNT * batch_bytes) }
+    }
+
+    pub fn needs_permit(&self, byte_count: usize) -> bool {
+        byte_count > self.batch_bytes / SMALL_BATCH_DIVISOR
+    }
+
+    /// Waits until a batch of `byte_count` bytes may be proposed. The caller keeps the result until it is applied.
+    pub async fn acquire_permit(
+        &self,
+        byte_count: usize,
+        consensus: &Consensus,
+        runtime: &SharedRuntime,
+    ) -> Option<SemaphorePermit<'_>> {
+        if !self.needs_permit(byte_count) {
+            return None;
+        }
+        let permit = self.permits.acquire_many(byte_count.min(self.batch_bytes) as u32).await.ok();
+        let _ = runtime.run_with_timeout(MAX_CHECKPOINT_WAIT, consensus.wait_for_checkpoint()).await;
+        permit
+    }
+}
+
+/// Keeps the waiting batches of one stream in the order of their arrival.
+#[derive(Default)]
+pub(crate) struct BatchQueue {
+    /// Completes when the newest batch has left the queue.
+    last: Cell<Option<oneshot::Receiver<()>>>,
+}
+
+/// A batch leaves its queue when this is dropped.
+pub(crate) struct QueueEntry {
+    predecessor: Option<oneshot::Receiver<()>>,
+    _departure: oneshot::Sender<()>,
+}
+
+impl BatchQueue {
+    pub fn enqueue_batch(&self) -> QueueEntry {
+        let (sender, receiver) = oneshot::channel();
+        let mut predecessor = self.last.replace(Some(receiver));
+        predecessor.take_if(|predecessor| predecessor.try_recv() != Err(TryRecvError::Empty));
+        QueueEntry { predecessor, _departure: sender }
+    }
+}
+
+impl QueueEntry {
+    pub fn is_first(&self) -> bool {
+        self.predecessor.is_none()
+    }
+
+    pub async fn wait_until_first(&mut self) {
+        if let Some(predecessor) = self.predecessor.take() {
+            let _ = predecessor.await;
+        }
+    }
+}

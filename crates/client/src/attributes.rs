@@ -10,7 +10,8 @@ use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::file_table::Epoch;
 use crate::{
-    AccessMask, AttributeChanges, Attributes, Client, Error, FileTime, Inode, NamespaceError, TimeUpdate, XattrMode,
+    AccessMask, AttributeChanges, Attributes, Client, Error, File, FileTime, Inode, NamespaceError, TimeUpdate,
+    XattrMode,
 };
 
 impl Client {
@@ -70,7 +71,8 @@ impl Client {
             return Err(NamespaceError::InvalidArgument.into());
         }
         if let Some(state) = self.shared.files.get_state(inode) {
-            let is_owner = self.credentials.has_owner_rights(state.get_attributes().uid);
+            // Only a node knows whether root is squashed.
+            let is_owner = self.credentials.uid == state.get_attributes().uid;
             // `tar` and `cp -p` set the times between the last write and the close. One commit does all three.
             if let AttributeChanges { mode: None, uid: None, gid: None, atime, mtime } = changes
                 && let Some(TimeUpdate::At(mtime)) = mtime
@@ -101,6 +103,22 @@ impl Client {
         Ok(Attributes { inode, ..self.complete_attributes(attributes, epoch).await })
     }
 
+    /// Like [`Self::set_attributes`], but the mtime is that of the version that `file` reads, even if another is visible.
+    pub async fn set_handle_attributes(&self, file: &File, changes: AttributeChanges) -> Result<Attributes, Error> {
+        let state = &file.state;
+        if !state.is_dirty() {
+            file.get_attributes().await?;
+        }
+        let (inode, version) = (state.get_inode(), Some(state.get_base_version()));
+        if state.can_become_current() {
+            return self.set_attributes(inode, changes).await;
+        }
+        let current =
+            expect_reply!(self.send_call(Call::SetAttributes { inode, changes, version }).await?, Attributes)?;
+        state.change_known_attributes(changes, current.ctime, current.link_count);
+        Ok(state.get_attributes())
+    }
+
     /// The record is purged, but the file is still open. Only its owner may change it, and only root may give it away.
     fn change_purged_attributes(&self, state: &FileState, changes: AttributeChanges) -> Result<Attributes, Error> {
         let (user, ownership) = (&self.credentials, state.get_attributes().get_ownership());
@@ -111,7 +129,7 @@ impl Client {
             return Err(NamespaceError::NotPermitted.into());
         }
         let now = FileTime::from_nanoseconds(self.get_runtime().get_wall_time());
-        state.change_purged_attributes(changes, now);
+        state.change_known_attributes(changes, now, 0);
         let attributes = state.get_attributes();
         Ok(match changes.mtime {
             Some(TimeUpdate::At(mtime)) => Attributes { mtime, ..attributes },
@@ -125,7 +143,7 @@ impl Client {
         inode: Inode,
         changes: AttributeChanges,
     ) -> Result<Attributes, Error> {
-        expect_reply!(self.send_call(Call::SetAttributes { inode, changes }).await?, Attributes)
+        expect_reply!(self.send_call(Call::SetAttributes { inode, changes, version: None }).await?, Attributes)
     }
 
     pub async fn check_access(&self, inode: Inode, mask: AccessMask) -> Result<(), Error> {

@@ -93,6 +93,13 @@ impl Client {
         self.shared.connection.send_call(&mut call).await
     }
 
+    /// A call whose dependencies are the caller's concern.
+    pub(crate) fn create_call(&self, credentials: Credentials, call: Call) -> PendingCall {
+        let mut call = PendingCall::new(credentials, call);
+        call.set_claimant(self.shared.claims.claimant.get().copied(), None);
+        call
+    }
+
     /// Commits the edits on which `call` depends.
     pub(crate) async fn prepare_call(&self, call: Call, ticket: Option<ClaimTicket>) -> Result<PendingCall, Error> {
         if call.is_mutation() {

@@ -38,10 +38,10 @@ pub(crate) enum CommitCall {
 }
 
 impl CommitCall {
-    async fn has_expired(&self) -> bool {
+    async fn inspect_call<T>(&self, inspect: impl FnOnce(&PendingCall) -> T) -> T {
         match self {
-            Self::Single(call) | Self::Revival(call, ..) => call.has_expired,
-            Self::Member(group, _) => group.has_expired().await,
+            Self::Single(call) | Self::Revival(call, ..) => inspect(call),
+            Self::Member(group, _) => group.inspect_call(inspect).await,
         }
     }
 }
@@ -134,9 +134,12 @@ impl Client {
                 CommitCall::Single(call) | CommitCall::Revival(call, _) => Some(connection.send_call(call).await),
                 CommitCall::Member(group, index) => group.get_result(connection, *index).await,
             };
+            let (has_expired, is_claimed) =
+                pending.call.inspect_call(|call| (call.has_expired, call.claim.is_some())).await;
+            state.pages.is_mapped_elsewhere.update(|is_mapped| is_mapped || is_claimed);
             if let Some(Err(error @ Error::OutcomeUnknown { .. })) = result {
                 // Repeating the edits could duplicate appends, and omitting them could leave a gap.
-                if pending.call.has_expired().await {
+                if has_expired {
                     *unresolved = None;
                     state.fence_handles();
                 }
@@ -214,16 +217,30 @@ impl Client {
             state.observe_attributes(current.attributes, false);
             return Ok(None);
         }
-        if state.is_unlinked.get() && state.is_dirty() || state.has_edits_in_base.get() {
+        if state.is_unlinked.get() && state.is_dirty()
+            || state.has_edits_in_base.get()
+            || state.executor_count.get() > 0
+        {
             return Ok(Some(current));
         }
         state.pages.reads.wait_for_pause(self.get_runtime(), self.thread).await;
         let is_read_only = state.writer_count.get() == 0 && !state.is_dirty();
-        let successor = if is_read_only { Some(current.clone()) } else { self.fetch_successor(state).await? };
+        let successor = if is_read_only { Some(current.clone()) } else { self.fetch_successor(state, false).await? };
         let Some(OpenFile { attributes, content, .. }) = successor else { return Ok(Some(current)) };
         let is_current = content.version >= current.content.version;
         self.rebase_state(state, attributes, content).await?;
         Ok((!is_current).then_some(current))
+    }
+
+    /// Moves a state without edits to the visible version, if another site has overwritten its own line of versions.
+    pub(crate) async fn follow_remote_write(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        let _guard = state.version_lock.lock().await;
+        let is_movable = || !state.is_dirty() && !state.has_edits_in_base.get() && state.executor_count.get() == 0;
+        if let Some(file) = self.fetch_successor(state, true).await?.filter(|_| is_movable()) {
+            self.rebase_state(state, file.attributes, file.content).await?;
+            state.is_diverged.set(false);
+        }
+        Ok(())
     }
 
     /// The current version of the file in which `state` continues.
@@ -255,9 +272,10 @@ impl Client {
     }
 
     /// The version with which a writer of this site has replaced the base of `state`, if there is one.
-    async fn fetch_successor(&self, state: &FileState) -> Result<Option<OpenFile>, Error> {
+    async fn fetch_successor(&self, state: &FileState, follows_remote: bool) -> Result<Option<OpenFile>, Error> {
         let writer = self.with_credentials(state.writer.borrow().clone());
-        match writer.send_call(Call::CheckVersion { inode: state.get_inode(), base: state.get_base_version() }).await? {
+        let (inode, base) = (state.get_inode(), state.get_base_version());
+        match writer.send_call(Call::CheckVersion { inode, base, follows_remote }).await? {
             Reply::Done => Ok(None),
             reply => expect_reply!(reply, File).map(Some),
         }

@@ -24,9 +24,6 @@ use crate::{Client, Error};
 const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
 /// A file that waits longer for data from another site delays only the calls that evidently depend on it.
 const STALL_TIME: Duration = Duration::from_millis(500);
-/// How long a commit waits for the next part of an append.
-const APPEND_TIMEOUT: Duration = Duration::from_millis(100);
-const APPEND_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// After this many attempts, a group no longer grows by the files that were edited while it waited for its locks.
 const MAX_REGROUP_COUNT: u32 = 8;
 
@@ -34,8 +31,8 @@ const MAX_REGROUP_COUNT: u32 = 8;
 pub(crate) struct GroupCall(Mutex<(PendingCall, Option<Result<GroupOutcome, Error>>)>);
 
 impl GroupCall {
-    pub async fn has_expired(&self) -> bool {
-        self.0.lock().await.0.has_expired
+    pub async fn inspect_call<T>(&self, inspect: impl FnOnce(&PendingCall) -> T) -> T {
+        inspect(&self.0.lock().await.0)
     }
 
     /// The result of the commit at `index`, as if it had been sent alone. `None` if another one was refused.
@@ -89,25 +86,6 @@ impl Client {
             state.has_edits_in_base.set(true);
         }
         Ok(())
-    }
-
-    /// Gives the unsaved appends of `state` their final offsets, before a reader learns of provisional ones. Appends that
-    /// cannot be saved stay readable.
-    pub(crate) async fn commit_appends(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        let is_needed = || {
-            state.editor.has_append()
-                && state.reader_count.get() > 0
-                && state.is_savable()
-                && !state.origins.is_stalled.get()
-        };
-        if !is_needed() {
-            return Ok(());
-        }
-        let _guard = state.append_lock.lock().await;
-        match Box::pin(self.commit_edits(state, Trigger::Edit)).await {
-            Err(error) if !is_transient(error) => state.check_not_fenced(),
-            result => result,
-        }
     }
 
     /// Saves the edits on which a rename by this thread would depend.
@@ -246,10 +224,15 @@ impl Client {
         let mut commits = Vec::from_iter(members.iter().map(|(state, _)| state.writer.borrow().clone()).zip(commits));
         let calls = if commits.len() == 1 {
             let (credentials, commit) = commits.remove(0);
-            vec![CommitCall::Single(PendingCall::new(credentials, Call::Commit(commit)))]
+            vec![CommitCall::Single(self.create_call(credentials, Call::Commit(commit)))]
         } else {
             probe!("client.files_committed_together");
-            let call = PendingCall::new(self.credentials.clone(), Call::CommitGroup(commits));
+            // All the groups of each writer can exceed the size of a message.
+            for ((credentials, _), (state, _)) in commits.iter_mut().zip(&members) {
+                let file_gid = state.get_attributes().gid;
+                credentials.groups.retain(|&gid| gid == file_gid);
+            }
+            let call = self.create_call(self.credentials.clone(), Call::CommitGroup(commits));
             let call = Rc::new(GroupCall(Mutex::new((call, None))));
             (0..members.len()).map(|index| CommitCall::Member(call.clone(), index)).collect()
         };
@@ -274,22 +257,6 @@ impl Client {
         unresolved: &mut Option<PendingCommit>,
     ) -> Result<bool, Error> {
         self.send_commit(state, unresolved).await.inspect_err(|&error| state.origins.record_failure(error))
-    }
-
-    /// A commit between two parts of an append would let the append of another client in between.
-    async fn wait_for_appends(&self, barrier: Barrier<'_>, group: &[Rc<FileState>]) {
-        let runtime = self.get_runtime();
-        let deadline = runtime.get_monotonic_time() + APPEND_TIMEOUT;
-        let is_unfinished = |state: &Rc<FileState>| {
-            let now = runtime.get_monotonic_time();
-            state.unfinished_append.get().is_some_and(|(thread, time)| {
-                let has_returned = thread == self.thread && barrier.trigger != Trigger::Timer;
-                !has_returned && now < deadline.min(time + APPEND_TIMEOUT)
-            })
-        };
-        while group.iter().any(is_unfinished) {
-            runtime.sleep(APPEND_POLL_INTERVAL).await;
-        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    Call, ClaimSession, ClaimTicket, Claimant, HandleTicket, Redirect, Reply, Request, Response, ShardMap,
+    Call, ClaimSession, ClaimTicket, Claimant, HandleTicket, LOCK_LEASE, Redirect, Reply, Request, Response, ShardMap,
     is_directory_inode,
 };
 use pandofs_runtime::{SharedRuntime, probe};
@@ -26,6 +26,7 @@ use crate::{AccessMask, Attributes, Credentials, Error, Inode, NameHash, Namespa
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+const CLAIMANT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// A rename can be redirected for each of its two parents, lack their tokens, and then go to the topology shard.
 const MAX_REDIRECT_COUNT: usize = 10;
@@ -145,7 +146,7 @@ impl Connection {
 
     /// After [`Error::OutcomeUnknown`], `call` can be sent again to learn its outcome.
     pub async fn send_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
-        let result = match self.send_through_cache(call).await {
+        let result = match self.wait_for_claimant(call).await {
             Err(error) if self.may_have_successor(call, error) => Box::pin(self.follow_successors(call, error)).await,
             result => result,
         };
@@ -210,6 +211,21 @@ impl Connection {
             }
         }
         Ok(None)
+    }
+
+    /// Repeats `call` until the client that has claimed its file has answered, or has lost the claim.
+    async fn wait_for_claimant(&self, call: &mut PendingCall) -> Result<Reply, Error> {
+        let deadline = self.get_runtime().get_monotonic_time() + LOCK_LEASE + ATTEMPT_TIMEOUT;
+        loop {
+            match self.send_through_cache(call).await {
+                Err(Error::Namespace(NamespaceError::ClaimantSilent))
+                    if self.get_runtime().get_monotonic_time() < deadline =>
+                {
+                    self.get_runtime().sleep(CLAIMANT_POLL_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
     }
 
     async fn send_through_cache(&self, call: &mut PendingCall) -> Result<Reply, Error> {

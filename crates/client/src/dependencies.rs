@@ -35,6 +35,11 @@ pub trait ProcessModel {
         first == second
     }
 
+    /// The number of writing system calls from which `thread` has returned, if that is known.
+    fn get_write_count(&self, _thread: ThreadId) -> Option<u64> {
+        None
+    }
+
     /// Passes to the client what `caller` has written to memory mappings. It may call the client, but only for edits.
     /// `saved_content` is the [content id](crate::File::get_content_id) of a file that the call saves by itself.
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()>;

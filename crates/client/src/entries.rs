@@ -70,7 +70,7 @@ impl Client {
             && cache.is_some_and(|cache| cache.record_absent_name(parent))
         {
             probe!("client.listing_fetched_for_absent_names");
-            let _ = self.fetch_page(parent, NameHash::START, None).await;
+            let _ = self.fetch_page(parent, NameHash::START, None, false).await;
         }
         expect_reply!(result?, Entry)
     }

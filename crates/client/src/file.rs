@@ -24,7 +24,7 @@ const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OpenOptions {
-    /// The permissions to check. [`AccessMask::EXECUTE`] also allows reading.
+    /// The permissions to check. [`AccessMask::EXECUTE`] also allows reading, and keeps the handle on its version.
     pub access: AccessMask,
     /// `O_TRUNC`. See [`File::set_size`].
     pub truncate: bool,
@@ -204,8 +204,11 @@ impl File {
         file.state.reader_count.update(|count| count + usize::from(file.is_readable()));
         if file.is_writable() {
             file.state.writer_count.update(|count| count + 1);
-            file.state.writer.replace(file.client.credentials.clone());
+            if !file.state.is_dirty() {
+                file.state.writer.replace(file.client.credentials.clone());
+            }
         }
+        file.state.executor_count.update(|count| count + usize::from(access == AccessMask::EXECUTE));
         file
     }
 
@@ -230,6 +233,11 @@ impl File {
     /// Whether any handle of the same bytes is open for writing, or has left edits that no version holds.
     pub fn has_writers(&self) -> bool {
         self.state.writer_count.get() > 0 || self.state.is_dirty()
+    }
+
+    /// Whether this handle can stay on its version when another becomes visible.
+    pub fn can_diverge(&self) -> bool {
+        self.has_writers() || self.state.executor_count.get() > 0
     }
 
     /// Whether the file has a name at this site, as far as this client knows.
@@ -361,28 +369,6 @@ impl File {
         self.append_through_cache(data, may_continue, None).await
     }
 
-    /// Like [`Self::append_part`]. `cached_offset` is where a write-through cache has put `data`.
-    pub async fn append_through_cache(
-        &self,
-        data: &[u8],
-        may_continue: bool,
-        cached_offset: Option<u64>,
-    ) -> Result<(), Error> {
-        let (state, thread) = (&self.state, self.thread.get());
-        self.apply_edit(async || {
-            state.editor.retain_unedited_base().await?;
-            state.editor.wait_for_capacity().await?;
-            // The holder of the lock can be waiting for this part.
-            let is_continuation = state.unfinished_append.get().is_some_and(|(other, _)| other == thread);
-            let _guard = if is_continuation { None } else { Some(state.append_lock.lock().await) };
-            self.append_bytes(data, cached_offset).await?;
-            let now = self.client.get_runtime().get_monotonic_time();
-            state.unfinished_append.set(may_continue.then_some((thread, now)));
-            Ok(())
-        })
-        .await
-    }
-
     /// Makes a range read as zeros and frees its space. The size does not change.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
         let punch_hole = |editor: &FileEditor| {
@@ -396,6 +382,10 @@ impl File {
     pub async fn sync(&self) -> Result<(), Error> {
         let (caller, state) = (self.get_caller(), &self.state);
         caller.commit_edits(state, Trigger::Call).await.inspect_err(|_| caller.record_reported_failure(state))?;
+        // This read waits until the claimant has dropped its pages, to which a store of the old value would go unnoticed.
+        if state.pages.is_mapped_elsewhere.take() {
+            let _ = caller.fetch_attributes(state.get_inode(), false).await;
+        }
         if self.is_writable() {
             state.check_not_fenced()?;
         }
@@ -453,10 +443,8 @@ impl File {
             }
             edit().await?;
             self.record_edit(&caller);
-            // The commit clears the set-id bits, which must not outlast the write.
-            if !caller.credentials.has_capability(Capability::Fsetid)
-                && state.get_attributes().mode & (SET_UID | SET_GID) != 0
-            {
+            // The commit clears the set-id bits, which must not outlast the write. An unfinished append has cleared them.
+            if self.may_clear_set_id_bits() && !state.appends.is_unfinished(caller.thread) {
                 caller.commit_edits(state, Trigger::Edit).await?;
             }
             Ok(())
@@ -475,14 +463,20 @@ impl File {
         Ok(())
     }
 
+    pub(crate) fn may_clear_set_id_bits(&self) -> bool {
+        !self.client.credentials.has_capability(Capability::Fsetid)
+            && self.state.get_attributes().mode & (SET_UID | SET_GID) != 0
+    }
+
     fn record_edit(&self, caller: &Client) {
+        self.state.writer.borrow_mut().clone_from(&caller.credentials);
         self.state.record_edit(caller.thread, FileTime::from_nanoseconds(caller.get_runtime().get_wall_time()));
         caller.start_commit_timer(&self.state);
     }
 
     fn start_commit(&self, trigger: Trigger) {
         let (client, state) = (self.get_caller(), self.state.clone());
-        self.client.get_runtime().spawn(async move {
+        self.client.get_router().spawn_cleanup(async move {
             if let Err(error) = client.commit_edits(&state, trigger).await {
                 tracing::warn!(inode = ?state.get_inode(), %error, "a background commit failed");
                 if trigger == Trigger::Call {
@@ -499,6 +493,7 @@ impl Drop for File {
         self.state.handle_count.update(|count| count - 1);
         self.state.reader_count.update(|count| count - usize::from(self.is_readable()));
         self.state.writer_count.update(|count| count - usize::from(self.is_writable()));
+        self.state.executor_count.update(|count| count - usize::from(self.access == AccessMask::EXECUTE));
         self.start_handle_unlock();
         self.start_delegation_return();
         if self.find_write_back_error().is_some() {

@@ -6,13 +6,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
 use pandofs_chunks::{FileEditor, Manifest};
 use pandofs_protocol::{Location, OpenFile, VersionId};
 use pandofs_transport::SiteId;
 use tokio::sync::Mutex;
 
+use crate::appends::Appends;
 use crate::commit::PendingCommit;
 use crate::dependencies::{EditOrigins, ThreadId};
 use crate::file_table::FileTable;
@@ -49,10 +49,7 @@ pub(crate) struct FileState {
     /// Set while a change of both times waits for the commit of the edits.
     pub pending_atime: Cell<Option<TimeUpdate>>,
     pub origins: EditOrigins,
-    /// The thread whose last append may be one part of a longer one, and the time at which it was made.
-    pub unfinished_append: Cell<Option<(ThreadId, Duration)>>,
-    /// Delays further appends while a reader waits for the earlier ones to get their offsets.
-    pub append_lock: Mutex<()>,
+    pub appends: Appends,
     /// Held while the base can change: during a commit or a refresh. It guards a commit whose outcome is unknown.
     pub version_lock: Mutex<Option<PendingCommit>>,
     /// The user that last opened the file for writing, in whose name edits are committed.
@@ -60,6 +57,8 @@ pub(crate) struct FileState {
     pub handle_count: Cell<usize>,
     pub reader_count: Cell<usize>,
     pub writer_count: Cell<usize>,
+    /// The handles of running programs, which keep their version.
+    pub executor_count: Cell<usize>,
     /// This site has removed the last name, as of the last reply. Edits are then visible only to the remaining handles.
     pub is_unlinked: Cell<bool>,
     /// The base of the editor has edits that no version holds.
@@ -104,13 +103,13 @@ impl FileState {
             stale_count: Cell::new(0),
             pending_atime: Cell::new(None),
             origins: EditOrigins::default(),
-            unfinished_append: Cell::new(None),
-            append_lock: Mutex::new(()),
+            appends: Appends::default(),
             version_lock: Mutex::new(None),
             writer: RefCell::new(client.credentials.clone()),
             handle_count: Cell::new(0),
             reader_count: Cell::new(0),
             writer_count: Cell::new(0),
+            executor_count: Cell::new(0),
             is_unlinked: Cell::new(false),
             has_edits_in_base: Cell::new(false),
             may_be_revived: Cell::new(false),
@@ -226,8 +225,8 @@ impl FileState {
         self.apply_edits(Attributes { link_count: if self.is_unlinked.get() { 0 } else { base.link_count }, ..base })
     }
 
-    /// Changes the attributes of a file whose record is purged, and so exists only in this state.
-    pub fn change_purged_attributes(&self, changes: AttributeChanges, now: FileTime) {
+    /// Changes the attributes of a base that no reply describes: its record is purged, or another version is visible.
+    pub fn change_known_attributes(&self, changes: AttributeChanges, now: FileTime, link_count: u32) {
         let resolve_time = |update| if let TimeUpdate::At(time) = update { time } else { now };
         self.base.update(|base| Attributes {
             mode: changes.mode.unwrap_or(base.mode),
@@ -236,7 +235,7 @@ impl FileState {
             atime: changes.atime.map_or(base.atime, resolve_time),
             mtime: changes.mtime.map_or(base.mtime, resolve_time),
             ctime: now,
-            link_count: 0,
+            link_count,
             ..base
         });
     }

@@ -154,7 +154,7 @@ impl Client {
         // A generated name is in the name group of the claimed one.
         let mut next_cursor = (!is_visible).then(|| hash.get_group_start());
         while let Some(cursor) = next_cursor.filter(|&cursor| cursor < hash.get_group_end())
-            && let Some(page) = ignore_inaccessible(self.fetch_page(*parent, cursor, None).await)?
+            && let Some(page) = ignore_inaccessible(self.fetch_page(*parent, cursor, None, false).await)?
         {
             let mut names = page.entries.into_iter().filter(|entry| entry.inode == inode).map(|entry| entry.name);
             if let Some(name) = names.find(|name| !excluded.contains(&Location::new(*parent, name.clone()))) {

@@ -16,6 +16,7 @@
 //! # }
 //! ```
 
+mod appends;
 mod attributes;
 mod cache;
 mod client;

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::error::expect_reply;
 use crate::listing_leases::{LEASE_BATCH_SIZE, lease_pages, start_leasing};
-use crate::{Client, DirectoryEntry, Error, Inode, NameHash};
+use crate::{AccessMask, Client, DirectoryEntry, Error, Inode, NameHash};
 
 /// The partitions that are read at once, and the pages that are buffered of each.
 const PREFETCHED_PARTITION_COUNT: usize = 4;
@@ -26,6 +26,8 @@ pub(crate) type PageReceiver = mpsc::Receiver<Result<DirectoryPage, Error>>;
 pub struct Listing {
     client: Client,
     directory: Inode,
+    /// See [`ListDirectory::is_open`].
+    is_open: bool,
     page: Option<Page>,
     /// The pages that follow `page`, by partition.
     partitions: VecDeque<PageReceiver>,
@@ -61,11 +63,18 @@ impl Client {
         Listing {
             client: self.clone(),
             directory,
+            is_open: false,
             page: None,
             partitions: VecDeque::new(),
             leases_pages: false,
             prefetch_end: NameHash::END,
         }
+    }
+
+    /// `opendir`: checks the permissions now, and the listing keeps them.
+    pub async fn open_directory(&self, directory: Inode) -> Result<Listing, Error> {
+        self.check_access(directory, AccessMask::READ).await?;
+        Ok(Listing { is_open: true, ..self.open_listing(directory) })
     }
 
     /// All entries of `directory`, in hash order.
@@ -83,8 +92,15 @@ impl Client {
         directory: Inode,
         cursor: NameHash,
         listing: Option<ListingId>,
+        is_open: bool,
     ) -> Result<DirectoryPage, Error> {
-        let call = Call::ListDirectory(ListDirectory { directory, cursor, listing, max_entry_count: MAX_PAGE_ENTRIES });
+        let call = Call::ListDirectory(ListDirectory {
+            directory,
+            cursor,
+            listing,
+            is_open,
+            max_entry_count: MAX_PAGE_ENTRIES,
+        });
         let page = expect_reply!(self.send_call(call).await?, Page)?;
         if page.next_cursor.is_some_and(|end| end <= cursor) {
             return Err(Error::UnexpectedReply);
@@ -165,7 +181,7 @@ impl Listing {
             Some(result) => result.inspect_err(|_| self.partitions.clear())?,
             None => {
                 self.partitions.clear();
-                let content = self.client.fetch_page(self.directory, cursor, listing).await?;
+                let content = self.client.fetch_page(self.directory, cursor, listing, self.is_open).await?;
                 self.prefetch_end = content.next_cursor.unwrap_or(NameHash::END);
                 content
             }
@@ -187,11 +203,12 @@ impl Listing {
             }
             let (client, directory, (sender, receiver)) =
                 (self.client.clone(), self.directory, mpsc::channel(PREFETCHED_PAGE_COUNT));
+            let is_open = self.is_open;
             self.client.get_runtime().spawn(async move {
                 while cursor < end
                     && let Ok(permit) = sender.reserve().await
                 {
-                    let result = client.fetch_page(directory, cursor, listing).await;
+                    let result = client.fetch_page(directory, cursor, listing, is_open).await;
                     let page = result.as_ref().ok();
                     cursor = page.and_then(|page| page.next_cursor).unwrap_or(NameHash::END);
                     listing = page.and_then(|page| page.listing);

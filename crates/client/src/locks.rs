@@ -191,8 +191,8 @@ impl File {
         }
         let (client, state, (sender, receiver)) = (self.get_caller(), self.state.clone(), oneshot::channel());
         self.client
-            .get_runtime()
-            .spawn(async move { sender.send(client.return_delegation(&state).await).unwrap_or_default() });
+            .get_router()
+            .spawn_cleanup(async move { sender.send(client.return_delegation(&state).await).unwrap_or_default() });
         Some(receiver)
     }
 
@@ -212,7 +212,7 @@ impl File {
         list_ranges: impl FnOnce(&LockState) -> Vec<(LockOwner, LockRange)> + 'static,
     ) -> oneshot::Receiver<Result<(), Error>> {
         let (client, state, (sender, receiver)) = (self.get_caller(), self.state.clone(), oneshot::channel());
-        self.client.get_runtime().spawn(async move {
+        self.client.get_router().spawn_cleanup(async move {
             let _guard = state.locks.change_lock.lock().await;
             let _store_guard = state.locks.delegation.store_lock.lock().await;
             let saved = client.commit_or_fence(&state).await;
@@ -254,6 +254,8 @@ impl Client {
             self.commit_or_fence(state).await?;
         }
         state.check_not_fenced()?;
+        // What was read under an earlier lock must stay valid.
+        let is_first_lock = locks.0.is_empty();
         locks.insert_lock(lock);
         let granted_version = self.store_locks(state, locks).await?;
         drop(guard);
@@ -263,7 +265,10 @@ impl Client {
             result => result?.version,
         };
         if [granted_version, version].into_iter().flatten().any(|version| version != state.get_base_version()) {
-            self.refresh_state(state, access).await?;
+            let current = self.refresh_state(state, access).await?;
+            if current.is_some() && is_first_lock {
+                self.follow_remote_write(state).await?;
+            }
         }
         state.pages.wait_for_invalidation().await;
         // A lock can guard other files, such as the log of a database. They must be at least as new as this one.

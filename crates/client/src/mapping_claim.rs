@@ -17,12 +17,13 @@ use pandofs_transport::ShardId;
 use crate::dependencies::Trigger;
 use crate::error::expect_reply;
 use crate::file_state::FileState;
-use crate::{Client, Error, File, Inode};
+use crate::{AccessMask, Client, Error, File, Inode};
 
 /// Most files are closed before this, and cost no watch.
 const WATCH_DELAY: Duration = Duration::from_millis(20);
 /// The interval of renewals while pages are saved, and of attempts after an error.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
+const INVALIDATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 type ShardClaims = BTreeMap<(Inode, u64), Weak<HeldClaim>>;
 
@@ -161,7 +162,8 @@ impl Client {
             drop(create_claim(inode, None));
         }
         let file = result?;
-        let claim = call.claim.and_then(|session| create_claim(file.attributes.inode, session));
+        // A ticket that the node has left undecided can have been granted too, and so is released.
+        let claim = create_claim(file.attributes.inode, call.claim.flatten()).filter(|_| call.claim.is_some());
         Ok((file, claim))
     }
 
@@ -234,5 +236,20 @@ impl Client {
         {
             tracing::warn!(inode = ?state.get_inode(), %error, "cannot save the pages of a mapping");
         }
+        if let Some(state) = state.upgrade().filter(|state| state.pages.has_cache() && state.find_claim().is_some())
+            && let Err(error) = self.drop_outdated_pages(&state).await
+        {
+            tracing::debug!(inode = ?state.get_inode(), %error, "cannot refresh the pages of a mapping");
+        }
+    }
+
+    /// An invalidation can wait for a read from another site, for which the requester must not.
+    async fn drop_outdated_pages(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        let version = self.fetch_attributes(state.get_inode(), false).await?.version;
+        if version.is_some_and(|version| version.origin == self.get_site() && version != state.get_base_version()) {
+            self.refresh_state(state, AccessMask::READ_WRITE).await?;
+        }
+        let _ = self.get_runtime().run_with_timeout(INVALIDATION_TIMEOUT, state.pages.wait_for_invalidation()).await;
+        Ok(())
     }
 }

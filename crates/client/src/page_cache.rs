@@ -82,6 +82,8 @@ pub(crate) struct Pages {
     /// The error of the last refused write-back, and the client's last number at that time. The cache does not repeat it.
     pub write_back_error: Cell<Option<(Error, u64)>>,
     pub has_been_mapped: Cell<bool>,
+    /// A commit has changed the file while another client had its claim, and that client may not know yet.
+    pub is_mapped_elsewhere: Cell<bool>,
     pub reads: PageReads,
 }
 

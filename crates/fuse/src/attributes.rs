@@ -6,6 +6,7 @@ use pandofs_client::{AttributeChanges, Attributes, FileKind, Inode, PageCache, g
 use crate::context::Context;
 use crate::convert::to_attribute_changes;
 use crate::errno::Failure;
+use crate::files::OpenFile;
 use crate::nodes::resolve_file_alias;
 use crate::timeouts::TimedAttributes;
 
@@ -51,7 +52,7 @@ impl Context {
             file.node.wait_for_invalidation().await;
             file.node.wait_for_write_back().await;
         }
-        let mut attributes = match self.apply_changes(inode, request, handle).await {
+        let mut attributes = match self.apply_changes(inode, file.as_deref(), request, handle).await {
             Err(Failure(Errno::EPERM)) if may_precede_write => self.client.get_attributes(inode).await?,
             result => result?,
         };
@@ -65,15 +66,20 @@ impl Context {
         Ok(self.create_attribute_reply(node.0, attributes))
     }
 
+    /// `file` is any handle of the node.
     async fn apply_changes(
         &self,
         inode: Inode,
+        file: Option<&OpenFile>,
         request: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<Attributes, Failure> {
         let changes = to_attribute_changes(&request);
         let Some(size) = request.size else {
-            return Ok(self.client.set_attributes(inode, changes).await?);
+            return Ok(match file.filter(|file| changes.mtime.is_some() && file.has_writers()) {
+                Some(file) => self.client.set_handle_attributes(self.use_file(file), changes).await?,
+                None => self.client.set_attributes(inode, changes).await?,
+            });
         };
         let attributes = match handle {
             Some(handle) => {

@@ -10,10 +10,11 @@ use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
-use pandofs_client::{AccessMask, Client, DirectoryEntry, EarlierVersion, Error, FileKind, Inode, Listing, NameHash};
+use pandofs_client::{Client, DirectoryEntry, EarlierVersion, Error, FileKind, Inode, Listing, NameHash};
 use pandofs_runtime::HashMap;
 use tokio::sync::Mutex;
 
+use crate::collision_positions::CollisionPositions;
 use crate::context::{Context, MountState};
 use crate::convert::to_file_type;
 use crate::errno::Failure;
@@ -32,6 +33,7 @@ pub(crate) struct OpenDirectory {
     thread_id: u32,
     /// `None` unless offsets must fit 32 bits.
     offsets: Option<RefCell<OffsetTable>>,
+    collisions: RefCell<CollisionPositions>,
     listing: Mutex<Listing>,
     /// The rest of the reply to the last control command.
     pub unread_reply: RefCell<Bytes>,
@@ -67,15 +69,13 @@ impl OpenDirectory {
 impl Context {
     pub async fn open_directory(self, node: INodeNo) -> Result<Registration, Failure> {
         let inode = self.resolve_node(node);
-        let open_listing = async |client: &Client| {
-            client.check_access(inode, AccessMask::READ).await.map(|()| client.open_listing(inode))
-        };
-        let listing = self.read_as_caller(open_listing).await?;
+        let listing = self.read_as_caller(async |client: &Client| client.open_directory(inode).await).await?;
         let directory = OpenDirectory {
             inode,
             node: node.0,
             thread_id: self.thread_id,
             offsets: self.mount.kernel_cache.inode_numbers.is_narrow.then(RefCell::default),
+            collisions: RefCell::default(),
             listing: Mutex::new(listing),
             unread_reply: RefCell::default(),
             opened_version: RefCell::default(),
@@ -117,16 +117,31 @@ impl Context {
                 return Ok(());
             }
         }
-        let entries = reply.read_entries(&mut listing, NameHash(offset.saturating_sub(FIRST_ENTRY_OFFSET))).await?;
-        for (index, entry) in entries.iter().enumerate() {
-            // A reader that stops between two names with one hash sees the first again, rather than missing the second.
-            let is_last_of_hash = entries.get(index + 1).is_none_or(|next| next.hash != entry.hash);
-            let next_offset = FIRST_ENTRY_OFFSET + entry.hash.0 + u64::from(is_last_of_hash);
-            let previous = self.find_previous_entry(entry);
-            let entry = previous.as_ref().unwrap_or(entry);
-            if reply.add_entry(self, directory.node, entry, directory.encode_offset(next_offset)) {
-                break;
+        let (mut cursor, mut returned_names) =
+            directory.collisions.borrow().decode_position(offset.saturating_sub(FIRST_ENTRY_OFFSET));
+        if !returned_names.is_empty()
+            && listing.read_entries(cursor).await?.iter().all(|entry| returned_names.contains(&entry.name))
+        {
+            cursor.0 += 1;
+        }
+        for group in reply.read_entries(&mut listing, cursor).await?.chunk_by(|first, second| first.hash == second.hash)
+        {
+            let remaining = Vec::from_iter(group.iter().filter(|entry| !returned_names.contains(&entry.name)));
+            for (index, &entry) in remaining.iter().enumerate() {
+                let position = if index + 1 == remaining.len() {
+                    entry.hash.0 + 1
+                } else {
+                    returned_names.push(entry.name.clone());
+                    directory.collisions.borrow_mut().encode_position(entry.hash, &returned_names)
+                };
+                let previous = self.find_previous_entry(entry);
+                let entry = previous.as_ref().unwrap_or(entry);
+                if reply.add_entry(self, directory.node, entry, directory.encode_offset(FIRST_ENTRY_OFFSET + position))
+                {
+                    return Ok(());
+                }
             }
+            returned_names.clear();
         }
         Ok(())
     }

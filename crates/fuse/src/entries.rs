@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, OpenFlags, RenameFlags};
-use pandofs_client::{Error, FileKind, NamespaceError, PageCache, Rename};
+use pandofs_client::{Error, File, FileKind, Inode, NamespaceError, PageCache, Rename};
 
 use crate::context::Context;
 use crate::convert::to_open_options;
@@ -10,6 +10,8 @@ use crate::errno::Failure;
 use crate::nodes::Location;
 use crate::reply::{DeferredValue, Registration};
 use crate::timeouts::TimedAttributes;
+
+const MAX_CREATE_ATTEMPT_COUNT: usize = 64;
 
 impl Context {
     pub async fn create_file(
@@ -19,7 +21,7 @@ impl Context {
         mode: u16,
         flags: OpenFlags,
     ) -> Result<(TimedAttributes, Registration), Failure> {
-        let file = self.client.create_and_open(self.resolve_node(parent), &name, mode, to_open_options(flags)).await?;
+        let file = self.create_or_open(self.resolve_node(parent), &name, mode, flags).await?;
         let (inode, content_id) = (file.get_known_attributes().inode, file.get_content_id());
         let node = self.mount.file_nodes.select_node(inode, |other| other.get_content_id() == content_id);
         let file = self.attach_file(file, node, flags).await;
@@ -28,6 +30,26 @@ impl Context {
         let node = self.mount.file_nodes.record_lookup(inode, node);
         let entry = self.mount.lease_entry((parent.0, name), node, file.get_known_attributes(), self.thread_id);
         Ok((entry, self.register_file(file)))
+    }
+
+    /// Only the kernel can open what is not a regular file. If another mount has put that at `name` since the kernel's lookup,
+    /// this fails with `ESTALE`, and the kernel repeats the system call.
+    async fn create_or_open(&self, parent: Inode, name: &Bytes, mode: u16, flags: OpenFlags) -> Result<File, Error> {
+        for _ in 0..MAX_CREATE_ATTEMPT_COUNT {
+            match self.client.create_and_open(parent, name, mode, to_open_options(flags)).await {
+                Err(Error::Namespace(NamespaceError::InvalidArgument)) => {}
+                result => return result,
+            }
+            match self.client.lookup(parent, name).await {
+                Ok(found) if found.kind != FileKind::Regular => {
+                    self.mount.last_lookups.record_stale_name(self.thread_id, parent, name.clone(), Some(found));
+                    return Err(NamespaceError::StaleInode.into());
+                }
+                Err(error) if !error.is_not_found() => return Err(error),
+                _ => {}
+            }
+        }
+        Err(Error::Contended)
     }
 
     pub async fn create_node(
@@ -129,7 +151,12 @@ impl Context {
         if result == Err(NamespaceError::StaleInode.into()) {
             let mut nodes = self.mount.nodes.borrow_mut();
             nodes.clear_location(location);
-            self.mount.last_lookups.record_stale_name(self.thread_id, nodes.get_inode(location.0), location.1.clone());
+            self.mount.last_lookups.record_stale_name(
+                self.thread_id,
+                nodes.get_inode(location.0),
+                location.1.clone(),
+                None,
+            );
         }
         result
     }

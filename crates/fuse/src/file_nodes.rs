@@ -62,7 +62,7 @@ impl FileNodes {
 
     /// Whether node `id` can come to differ from the current version.
     pub fn has_writer(&self, id: NodeId) -> bool {
-        self.find_handle(id).is_some_and(|file| file.has_writers())
+        self.find_handle(id).is_some_and(|file| file.can_diverge())
     }
 
     pub fn get_open_node(&self, mount: &Rc<MountState>, id: NodeId, is_mappable: bool) -> Rc<OpenNode> {

@@ -95,7 +95,9 @@ impl Context {
     pub async fn attach_file(&self, mut file: File, id: NodeId, flags: OpenFlags) -> Rc<OpenFile> {
         let is_read_write = flags.0 & libc::O_ACCMODE == libc::O_RDWR;
         let is_mappable = is_read_write && file.claim_mapping().await.unwrap_or(false);
-        let is_direct = if is_read_write { !is_mappable } else { file.is_writable() && flags.0 & libc::O_APPEND != 0 };
+        // Only after a cached write does the kernel ask for the commit itself, and so marks the last part of an append.
+        let is_plain_append = file.is_writable() && flags.0 & (libc::O_APPEND | libc::O_DSYNC) == libc::O_APPEND;
+        let is_direct = if is_read_write { !is_mappable } else { is_plain_append };
         let node = self.mount.file_nodes.get_open_node(&self.mount, id, is_mappable);
         file.attach_cache(node.clone(), !is_direct);
         node.change_inode(file.get_known_attributes().inode);

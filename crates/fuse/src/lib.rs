@@ -6,6 +6,7 @@
 
 mod adapter;
 mod attributes;
+mod collision_positions;
 mod context;
 mod control;
 mod convert;

@@ -38,11 +38,14 @@ pub(crate) struct Lookup {
     is_repetition: bool,
 }
 
+/// A parent, a name, and the entry that a create has found there.
+type StaleName = (Inode, Bytes, Option<Attributes>);
+
 pub(crate) struct LastLookups {
     /// The last request of each thread, if that was a lookup.
     slots: Box<[Cell<Option<Lookup>>]>,
     /// By thread: the parent and the name for which its system call has failed with `ESTALE`.
-    stale_names: RefCell<HashMap<u32, (Inode, Bytes)>>,
+    stale_names: RefCell<HashMap<u32, StaleName>>,
 }
 
 impl Default for LastLookups {
@@ -56,18 +59,18 @@ impl LastLookups {
         self.slots[thread_id as usize % SLOT_COUNT].take().filter(|lookup| lookup.thread_id == thread_id)
     }
 
-    pub fn record_stale_name(&self, thread_id: u32, parent: Inode, name: Bytes) {
+    pub fn record_stale_name(&self, thread_id: u32, parent: Inode, name: Bytes, found: Option<Attributes>) {
         let mut stale_names = self.stale_names.borrow_mut();
         if stale_names.len() >= MAX_STALE_NAME_COUNT {
             stale_names.clear();
         }
-        stale_names.insert(thread_id, (parent, name));
+        stale_names.insert(thread_id, (parent, name, found));
     }
 
-    fn take_stale_name(&self, thread_id: u32, parent: Inode, name: &Bytes) -> bool {
+    fn take_stale_name(&self, thread_id: u32, parent: Inode, name: &Bytes) -> Option<Option<Attributes>> {
         let mut stale_names = self.stale_names.borrow_mut();
-        stale_names.get(&thread_id).is_some_and(|stale| (stale.0, &stale.1) == (parent, name))
-            && stale_names.remove(&thread_id).is_some()
+        stale_names.get(&thread_id).filter(|stale| (stale.0, &stale.1) == (parent, name))?;
+        stale_names.remove(&thread_id).map(|stale| stale.2)
     }
 
     /// Whether the last lookup of `thread_id`, which has found a file of `kind`, must return an alias.
@@ -98,8 +101,10 @@ impl Context {
 
     /// The directory nodes that the kernel may mark as deleted if this request removes or replaces `location`.
     pub fn list_removed_nodes(&self, location: &Location) -> Vec<NodeId> {
-        let looked_up = self.find_own_lookup(location).and_then(|lookup| lookup.inode);
-        self.mount.nodes.borrow().list_resolved_nodes(location, looked_up)
+        match self.find_own_lookup(location).map(|lookup| lookup.inode) {
+            Some(None) => Vec::new(),
+            looked_up => self.mount.nodes.borrow().list_resolved_nodes(location, looked_up.flatten()),
+        }
     }
 
     /// The directory that this system call has found at `location`, by a lookup or else in the kernel's cache. `None` for
@@ -159,9 +164,12 @@ impl Context {
             self.read_as_caller(async |client| client.lookup_component(parent, name).await).await
         };
         let (thread_id, result) = (self.thread_id, look_up(parent, &name).await);
+        let stale_name = self.mount.last_lookups.take_stale_name(thread_id, parent, &name);
+        // The kernel repeats a create only once, so the name must not turn out to be absent again.
+        let result = result.or_else(|error| stale_name.flatten().filter(|_| error.is_not_found()).ok_or(error));
         let inode = result.as_ref().ok().map(|attributes| attributes.inode);
         // After a revalidation that fails or finds another inode, the kernel looks the same name up again.
-        let is_repetition = self.mount.last_lookups.take_stale_name(thread_id, parent, &name)
+        let is_repetition = stale_name.is_some()
             || self
                 .previous_lookup
                 .as_ref()

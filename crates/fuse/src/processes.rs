@@ -63,6 +63,11 @@ impl ProcessModel for Processes {
         self.get_lineage(first).zip(self.get_lineage(second)).is_some_and(|(first, second)| first[0] == second[0])
     }
 
+    fn get_write_count(&self, ThreadId(thread): ThreadId) -> Option<u64> {
+        let counters = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/io")).ok()?;
+        counters.lines().find_map(|line| line.strip_prefix("syscw:"))?.trim().parse().ok()
+    }
+
     fn refresh_open_files(&self, caller: ThreadId, locked_content: u64) -> LocalBoxFuture<'_, Result<(), Error>> {
         Box::pin(async move {
             let Some(mount) = self.mount.upgrade() else { return Ok(()) };

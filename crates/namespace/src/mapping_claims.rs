@@ -4,7 +4,7 @@
 //! a new leader. Until they can have done so, it gives no claim on a file that another client has locked.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ use crate::service::{Failure, NamespaceService};
 /// Bounds the claims, and the sessions, of each metadata loop of a node.
 const MAX_ENTRY_COUNT: usize = 1 << 18;
 const MAX_TOKEN_COUNT: usize = 64;
+const MAX_RELEASED_TOKEN_COUNT: usize = 4096;
 /// The time in which a claimant finds a new leader.
 const RESTORATION_TIME: Duration = Duration::from_secs(3);
 
@@ -50,6 +51,8 @@ struct Claim {
 pub(crate) struct MappingClaims {
     claims: HashMap<Inode, Claim>,
     sessions: HashMap<(ShardId, u64), Rc<Session>>,
+    /// Newest first. A late attempt of their call would leave a claim for which no client answers.
+    released_tokens: VecDeque<u64>,
     pruned_at: Duration,
 }
 
@@ -69,7 +72,7 @@ impl NamespaceService {
         // A claimant whose last process has exited releases the claim before it answers. A client that restores its
         // claims answers nobody meanwhile, so it must not wait.
         if action == ClaimAction::Acquire {
-            self.wait_for_claimant(inode, Some(claimant)).await;
+            let _ = self.wait_for_claimant(inode, Some(claimant)).await;
         }
         let read = self
             .store
@@ -90,7 +93,8 @@ impl NamespaceService {
                 action == ClaimAction::Restore || !is_restoring || locks.is_empty()
             }
         };
-        if !is_free || !self.insert_claim(inode, &session, token) {
+        let is_released = self.mapping_claims.borrow().released_tokens.contains(&token);
+        if !is_free || is_released || !self.insert_claim(inode, &session, token) {
             return Ok(None);
         }
         self.store.reads.recall_key(shard, get_inode_key(inode).lease, lease_holder).await?;
@@ -175,7 +179,9 @@ impl NamespaceService {
     }
 
     fn release_claim(&self, inode: Inode, claimant: Claimant, token: u64) {
-        let claims = &mut self.mapping_claims.borrow_mut().claims;
+        let MappingClaims { claims, released_tokens, .. } = &mut *self.mapping_claims.borrow_mut();
+        released_tokens.truncate(MAX_RELEASED_TOKEN_COUNT - 1);
+        released_tokens.push_front(token);
         let Some(claim) = claims.get_mut(&inode).filter(|claim| claim.session.claimant == claimant) else { return };
         claim.tokens.retain(|other| *other != token);
         if claim.tokens.is_empty() {
@@ -185,19 +191,37 @@ impl NamespaceService {
         }
     }
 
-    /// Delays a read of a file that another client has claimed.
-    pub async fn wait_for_mapped_writes(&self, request: &Request) {
-        if let Call::Open { inode, .. } | Call::RefreshFile { inode, .. } | Call::GetAttributes { inode, .. } =
-            request.call
-            && self.find_claimant(inode).is_some()
-        {
-            Box::pin(self.wait_for_claimant(inode, request.claimant)).await;
+    /// Delays a read of a file that another client has claimed. A refresh follows such a read, and holds a lock that the
+    /// claimant can be waiting for.
+    pub async fn wait_for_mapped_writes(&self, request: &Request) -> Result<(), Error> {
+        match request.call {
+            Call::Open { inode, .. } | Call::GetAttributes { inode, .. }
+                if self.is_claimed_by_other(inode, request.claimant) =>
+            {
+                Box::pin(self.wait_for_claimant(inode, request.claimant)).await
+            }
+            _ => Ok(()),
         }
+    }
+
+    /// Whether `call` is a commit to a file that a client other than `writer` has claimed.
+    pub fn changes_claimed_file(&self, writer: Option<Claimant>, call: &Call) -> bool {
+        match call {
+            Call::Commit(commit) => self.is_claimed_by_other(commit.inode, writer),
+            Call::CommitGroup(commits) => {
+                commits.iter().any(|(_, commit)| self.is_claimed_by_other(commit.inode, writer))
+            }
+            _ => false,
+        }
+    }
+
+    fn is_claimed_by_other(&self, inode: Inode, client: Option<Claimant>) -> bool {
+        self.find_claimant(inode).is_some_and(|session| Some(session.claimant) != client)
     }
 
     /// Removes from `response` what would let `reader` use a file that another client has claimed without such a read.
     pub fn hide_claimed_files(&self, reader: Option<Claimant>, response: &mut Response) {
-        let is_claimed = |inode| self.find_claimant(inode).is_some_and(|session| Some(session.claimant) != reader);
+        let is_claimed = |inode| self.is_claimed_by_other(inode, reader);
         if let Response::Reply(Reply::Entry(entry)) | Response::Leased(Ok(Reply::Entry(entry)), _) = response {
             entry.attributes.take_if(|attributes| is_claimed(attributes.inode));
         }
@@ -208,18 +232,23 @@ impl NamespaceService {
         }
     }
 
-    pub async fn wait_for_claimant(&self, inode: Inode, reader: Option<Claimant>) {
+    /// Succeeds once the claimant has answered, or its claim has ended.
+    pub async fn wait_for_claimant(&self, inode: Inode, reader: Option<Claimant>) -> Result<(), Error> {
         let Some(session) = self.find_claimant(inode).filter(|session| Some(session.claimant) != reader) else {
-            return;
+            return Ok(());
         };
-        let (request, end) = (self.store.router.clock.generate_timestamp(), self.get_time() + LOCK_LEASE);
+        let (request, start) = (self.store.router.clock.generate_timestamp(), self.get_time());
         session.requests.borrow_mut().insert(inode, request);
         session.changed.notify_waiters();
         while session.saved.get() < request && session.requests.borrow().contains_key(&inode) {
-            if !self.wait_for_change(&session, end.min(session.heard_at.get() + CLAIM_SILENCE_TIME)).await {
-                return;
+            if !self
+                .wait_for_change(&session, (start + LOCK_LEASE).min(session.heard_at.get() + CLAIM_SILENCE_TIME))
+                .await
+            {
+                return Err(Error::ClaimantSilent);
             }
         }
+        Ok(())
     }
 
     /// Returns `false` if `deadline` has already passed.

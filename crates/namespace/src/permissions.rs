@@ -14,15 +14,17 @@ const ALL_MODE_BITS: u32 = mode_bits::ALL as u32;
 pub(crate) struct User {
     credentials: Credentials,
     pub is_root_trusted: bool,
+    is_squashed: bool,
 }
 
 impl User {
     pub fn new(mut credentials: Credentials, role: Role) -> Self {
         let is_root_trusted = role != Role::Client { is_root_trusted: false };
+        let is_squashed = !is_root_trusted && credentials.is_root();
         if !is_root_trusted {
             credentials.squash_root();
         }
-        Self { credentials, is_root_trusted }
+        Self { credentials, is_root_trusted, is_squashed }
     }
 
     pub fn is_root(&self) -> bool {
@@ -56,6 +58,14 @@ impl User {
             return Ok(());
         }
         self.check_access(ownership, FileKind::Regular, if mask == AccessMask::NONE { AccessMask::READ } else { mask })
+    }
+
+    /// The rule of `fs.protected_hardlinks`, from which the kernel exempts root even if it is squashed.
+    pub fn check_link_source(&self, ownership: Ownership, kind: FileKind) -> Result<(), Error> {
+        let is_safe = kind == FileKind::Regular
+            && self.clear_set_id_bits(ownership) == ownership.mode
+            && self.check_access(ownership, kind, AccessMask::READ_WRITE).is_ok();
+        (!self.is_squashed || is_safe || self.has_owner_rights(ownership)).then_some(()).ok_or(Error::NotPermitted)
     }
 
     /// Whether [`Self::check_sticky_removal`] depends on the ownership of the entry.

@@ -105,7 +105,9 @@ impl NamespaceService {
         if let Call::SetLocks(request) = &body.call {
             self.renew_lease(request.holder);
         }
-        self.wait_for_mapped_writes(&body).await;
+        if let Err(error) = self.wait_for_mapped_writes(&body).await {
+            return Ok(Response::Error(error));
+        }
         let user = User::new(body.credentials, caller.role);
         let start_time = self.store.router.runtime.get_monotonic_time();
         let mut response = match (body.request_id, &body.cache) {
@@ -136,7 +138,7 @@ impl NamespaceService {
         }
         let claim = match body.claim_ticket {
             Some(ticket) => Box::pin(self.serve_ticket(shard, &user, ticket, &response)).await,
-            None => None,
+            None => self.changes_claimed_file(body.claimant, &body.call).then_some(None),
         };
         if let Some(secret) = secret {
             response = attach_tokens(secret, &body.call, response);

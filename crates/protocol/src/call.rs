@@ -62,8 +62,9 @@ pub enum Call {
     /// root-owned file at a host whose root is squashed has its permissions checked again.
     Open { inode: Inode, mask: AccessMask, is_open: bool },
     /// `File` with the version for which a [`Commit`] on `base` without `rebase_on_remote` would be stale, else `Done`.
+    /// With `follows_remote`, a `base` that another site has overwritten leads to the visible version.
     /// Permissions are checked as for `Open` with `is_open`.
-    CheckVersion { inode: Inode, base: VersionId },
+    CheckVersion { inode: Inode, base: VersionId, follows_remote: bool },
     /// `File`. Like `Open` with `is_open`, for the inode in which a handle with this [`Commit::opened_at`] continues.
     RefreshFile { inode: Inode, mask: AccessMask, opened_at: u64 },
     /// `File`.
@@ -87,8 +88,8 @@ pub enum Call {
     Link { inode: Inode, parent: Inode, name: Bytes },
     /// `Removed`, with the inode that was replaced.
     Rename(Rename),
-    /// `Attributes`.
-    SetAttributes { inode: Inode, changes: AttributeChanges },
+    /// `Attributes`. The mtime of a file is that of `version`, which defaults to the visible one.
+    SetAttributes { inode: Inode, changes: AttributeChanges, version: Option<VersionId> },
     /// `Xattr`.
     GetXattr { inode: Inode, name: Bytes },
     /// `XattrNames`.
@@ -272,6 +273,8 @@ pub struct ListDirectory {
     pub cursor: NameHash,
     /// From the previous page, to continue on its snapshot. If that has expired, the node takes a new one.
     pub listing: Option<ListingId>,
+    /// The read permission was checked when the directory was opened. See `is_open` of [`Call::Open`].
+    pub is_open: bool,
     pub max_entry_count: u32,
 }
 

@@ -84,6 +84,8 @@ pub enum Error {
     MemberRemoved { member: crate::Inode, successor: crate::Inode },
     #[error("another client has written the file before its truncation was saved; open the file again")]
     TruncationExpired,
+    #[error("the client that has mapped the file does not answer; repeat the call")]
+    ClaimantSilent,
 }
 
 impl Error {
@@ -103,7 +105,7 @@ impl Error {
             Self::OutdatedChunks { .. } | Self::AlreadyRevived => libc::EIO,
             Self::SiteRefused => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
-            Self::LocksLost | Self::TruncationExpired => libc::EIO,
+            Self::LocksLost | Self::TruncationExpired | Self::ClaimantSilent => libc::EIO,
             Self::FileChanged => libc::EBUSY,
             Self::TooManyLocks => libc::ENOLCK,
             Self::TooManyLinks => libc::EMLINK,

@@ -13,7 +13,7 @@ use crate::Inode;
 
 /// A node answers a [`ClaimWatch`] after this time at the latest, which is below the timeout of an attempt.
 pub const CLAIM_WATCH_TIME: Duration = Duration::from_millis(700);
-/// Readers do not wait for a claimant that has been silent for this long. It keeps its claims for
+/// A node holds no read back for a claimant that has been silent for this long. Readers poll until its claims end, after
 /// [`LOCK_LEASE`](crate::LOCK_LEASE).
 pub const CLAIM_SILENCE_TIME: Duration = Duration::from_secs(5);
 

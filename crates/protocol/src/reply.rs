@@ -22,7 +22,7 @@ pub enum Response {
     /// The request had no effect, because it lacks a valid token of this inode.
     MissingToken(Inode),
     /// Another response, with the result of the request's [`ClaimTicket`](crate::ClaimTicket) as in [`Reply::Claim`]. A node
-    /// that cannot decide on the ticket ignores it.
+    /// that cannot decide on the ticket ignores it. A commit gets `None` if another client has claimed one of its files.
     WithClaim(Box<Response>, Option<ClaimSession>),
 }
 

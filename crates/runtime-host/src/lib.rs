@@ -75,5 +75,11 @@ pub fn run_with_router<T>(
     identity: Identity,
     main: impl AsyncFnOnce(Rc<ShardRouter>) -> T,
 ) -> Result<T, HostError> {
-    run_on_runtime(async |runtime| Ok(main(create_router(runtime, cluster, identity)?).await))
+    run_on_runtime(async |runtime| {
+        let router = create_router(runtime.clone(), cluster, identity)?;
+        let output = main(router.clone()).await;
+        // Files that `main` has dropped are saved and unlocked in the background.
+        let _ = runtime.run_with_timeout(std::time::Duration::from_secs(15), router.wait_for_cleanups()).await;
+        Ok(output)
+    })
 }

@@ -72,6 +72,8 @@ pub struct ShardRouter {
     pub(crate) probes: Probes,
     pub(crate) forwarding: Forwarding,
     leaders: RefCell<HashMap<(SiteId, ShardId), NodeId>>,
+    /// Has a receiver for each task of [`Self::spawn_cleanup`].
+    cleanups: tokio::sync::watch::Sender<()>,
 }
 
 impl ShardRouter {
@@ -89,7 +91,21 @@ impl ShardRouter {
             probes: Probes::default(),
             forwarding: Forwarding::default(),
             leaders: RefCell::default(),
+            cleanups: Default::default(),
         })
+    }
+
+    /// Spawns a task that should end before the program does.
+    pub fn spawn_cleanup(&self, task: impl Future<Output = ()> + 'static) {
+        let registration = self.cleanups.subscribe();
+        self.runtime.spawn(async move {
+            task.await;
+            drop(registration);
+        });
+    }
+
+    pub async fn wait_for_cleanups(&self) {
+        self.cleanups.closed().await;
     }
 
     pub fn get_leader(&self, site: SiteId, shard: ShardId) -> NodeId {

@@ -110,3 +110,16 @@ fn resolved_inodes_stay_accessible_after_a_chmod_of_an_ancestor_and_restarts() {
         });
     }
 }
+
+#[test]
+fn squashed_root_links_only_files_that_it_can_write() {
+    run_test(1, async |fixture| {
+        let owner = fixture.create_client(AUSTIN).with_credentials(Credentials::new(1000, 1000, Vec::new()));
+        let squashed = Client::new(fixture.cluster.create_client_router(AUSTIN, false), AUSTIN, Credentials::ROOT);
+        for (name, mode, is_allowed) in [(b"a", 0o600, false), (b"b", 0o666, true)] {
+            owner.create_file(Inode::ROOT, name, mode, b"").await.unwrap();
+            let inode = squashed.resolve_path(name).await.unwrap();
+            assert_eq!(squashed.create_link(inode, Inode::ROOT, b"link").await.is_ok(), is_allowed);
+        }
+    });
+}

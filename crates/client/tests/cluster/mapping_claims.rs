@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_client::{Client, File, FileLock, Inode, LeasePolicy, LockOwner, LockRange, OpenOptions, PageCache};
-use pandofs_protocol::{CLAIM_SILENCE_TIME, LOCK_LEASE};
+use pandofs_protocol::LOCK_LEASE;
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::NodeId;
 
@@ -100,9 +100,7 @@ fn a_silent_claimant_delays_readers_once_and_is_fenced() {
         for _ in 0..10 {
             assert_eq!(other.read_file(b"f").await.unwrap(), "old");
         }
-        assert!(simulation.get_time() - start < CLAIM_SILENCE_TIME + Duration::from_secs(2));
-        assert!(claim_file(&other).await.is_none());
-        simulation.sleep(LOCK_LEASE).await;
+        assert!((simulation.get_time() - start).abs_diff(LOCK_LEASE) < Duration::from_secs(1));
         let _successor = claim_file(&other).await.unwrap();
         process.resume();
         simulation.sleep(Duration::from_secs(3)).await;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3};
-use pandofs_client::{AttributeChanges, Client, Error, File, Inode, OpenOptions, ProcessModel, ThreadId};
+use pandofs_client::{AttributeChanges, Client, Credentials, Error, File, Inode, OpenOptions, ProcessModel, ThreadId};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::NodeId;
 
@@ -19,6 +19,10 @@ struct OneChild;
 impl ProcessModel for OneChild {
     fn is_descendant(&self, caller: ThreadId, writer: ThreadId) -> bool {
         caller == writer || (caller, writer) == (CHILD, WRITER)
+    }
+
+    fn get_write_count(&self, _: ThreadId) -> Option<u64> {
+        Some(0)
     }
 
     fn write_back_mappings(&self, _: ThreadId, _: Option<u64>) -> LocalBoxFuture<'_, ()> {
@@ -258,4 +262,31 @@ fn a_running_commit_delays_other_threads() {
             assert!(join(save_file, change_mode).await.1);
         }
     });
+}
+
+#[test]
+fn neither_a_stalled_writer_nor_a_set_id_bit_separates_the_parts_of_an_append() {
+    for mode in [0o666, 0o4777] {
+        run_test(7, async |fixture| {
+            let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            client.set_process_model(Box::new(OneChild));
+            let inode = client.create_file(Inode::ROOT, b"log", mode, b"").await.unwrap().inode;
+            let writer = client.with_credentials(Credentials::new(1000, 1000, Vec::new())).with_thread(WRITER);
+            let file = open_path(&writer, "log", OpenOptions::WRITE).await;
+            let foreign = open_path(&other, "log", OpenOptions::WRITE).await;
+            file.append_through_cache(b"(", true, Some(0)).await.unwrap();
+            assert_eq!(other.get_attributes(inode).await.unwrap().mode, mode & 0o777);
+            let append_parts = async {
+                fixture.cluster.simulation.sleep(Duration::from_secs(1)).await;
+                foreign.append(b"-").await.and(foreign.sync().await).unwrap();
+                file.append_through_cache(b")", false, Some(1)).await.unwrap();
+            };
+            join(client.with_thread(UNRELATED).create_directory(Inode::ROOT, b"d", 0o755), append_parts)
+                .await
+                .0
+                .unwrap();
+            file.close().await.unwrap();
+            assert_eq!(other.read_file(b"log").await.unwrap(), "-()");
+        });
+    }
 }

@@ -8,6 +8,7 @@ use pandofs_protocol::{Attributes, Error, is_directory_inode};
 use pandofs_store::{LockMode, Write};
 use pandofs_transport::ShardId;
 
+use super::content::get_next_stamp;
 use super::{CallResult, Mutation};
 use crate::file::File;
 use crate::locks::{get_creation_lock, get_token_lock};
@@ -15,20 +16,30 @@ use crate::rows::{HeaderDelta, RowKey};
 use crate::writes::write_directory_access_race;
 
 impl Mutation<'_, '_> {
-    /// Applies the update that `authorize` derives from the current attributes.
+    /// Applies the update that `authorize` derives from the current attributes. `version` gets the mtime of a file.
     pub(super) fn update_attributes(
         &mut self,
         inode: Inode,
+        version: Option<Timestamp>,
         authorize: impl FnOnce(FileKind, &StoredAttributes) -> Result<AttributeUpdate, Error>,
     ) -> CallResult<Attributes> {
         if !is_directory_inode(inode) {
             let file = self.lock_file(inode)?;
-            let update = authorize(file.record.kind, &file.record.attributes)?
+            let mut update = authorize(file.record.kind, &file.record.attributes)?
                 .observe_ownership(&file.record.attributes.ownership);
-            let plan = match file.record.is_deleted() {
+            let other_version = version.filter(|version| *version != file.get_version().timestamp);
+            let mtime = update.mtime.take_if(|_| other_version.is_some());
+            let mut plan = match file.record.is_deleted() {
                 true => self.plan_deleted_file_update(file, update),
                 false => self.create_plan(&Call::SetFileAttributes { inode, update })?,
             };
+            let is_loaded = |version: &Timestamp| {
+                plan.files.iter().any(|each| each.inode == inode && each.after.get_version(*version).is_some())
+            };
+            if let Some(version) = other_version.filter(is_loaded) {
+                let (stamp, update) = (get_next_stamp(&plan), AttributeUpdate { mtime, ..AttributeUpdate::default() });
+                append_file_change(&mut plan, inode, stamp, |_| FileChange::SetAttributes { update, version });
+            }
             self.apply_plan(&plan)?;
             return Ok(take_file(plan, inode).get_attributes());
         }

@@ -68,7 +68,9 @@ impl Mutation<'_, '_> {
     pub(super) fn link_file(&mut self, inode: Inode, target: Location) -> CallResult<Attributes> {
         let file = if is_directory_inode(inode) { Err(Error::NotPermitted.into()) } else { self.lock_file(inode) };
         self.look_up_slot(&target)?.check_insertable(self.user)?;
-        match file?.get_link_count() {
+        let file = file?;
+        self.user.check_link_source(file.get_ownership(), file.record.kind)?;
+        match file.get_link_count() {
             0 => return Err(Error::NotFound.into()),
             MAX_LINK_COUNT.. => return Err(Error::TooManyLinks.into()),
             _ => {}

@@ -172,9 +172,9 @@ impl Mutation<'_, '_> {
             Call::PinCopy { inode } => self.open_existing_file(*inode, AccessMask::WRITE).map(|_| Reply::Done),
             Call::CommitGroup(commits) => self.commit_group(commits).map(Reply::CommitGroup),
             Call::SetLocks(request) => self.set_locks(request).map(Reply::Locks),
-            Call::SetAttributes { inode, changes } => {
+            Call::SetAttributes { inode, changes, version } => {
                 let (user, now) = (self.user, self.now);
-                self.update_attributes(*inode, |kind, current| {
+                self.update_attributes(*inode, *version, |kind, current| {
                     user.authorize_changes(current.ownership.get_value(), kind, changes, now)
                 })
                 .map(Reply::Attributes)
@@ -201,7 +201,7 @@ impl Mutation<'_, '_> {
 
     fn change_xattr(&mut self, inode: Inode, change: (&Bytes, Option<&Bytes>, XattrMode)) -> CallResult<Reply> {
         let user = self.user;
-        self.update_attributes(inode, |kind, current| authorize_xattr_change(user, kind, current, change))?;
+        self.update_attributes(inode, None, |kind, current| authorize_xattr_change(user, kind, current, change))?;
         Ok(Reply::Done)
     }
 

@@ -27,7 +27,7 @@ impl NamespaceService {
         };
         let mut conflict = find_conflict().await?;
         if conflict.is_some_and(|conflict| conflict.is_delegation()) {
-            self.wait_for_claimant(inode, None).await;
+            let _ = self.wait_for_claimant(inode, None).await;
             conflict = find_conflict().await?;
         }
         Ok(Reply::ConflictingLock(conflict))

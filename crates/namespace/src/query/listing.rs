@@ -188,7 +188,10 @@ impl NamespaceService {
         let mut headers = parts[0].members.iter().map(read_header).collect::<Result<Vec<_>, _>>()?;
         let header = if headers.len() > 1 { Some(Header::combine_members(headers.iter())) } else { headers.pop() };
         let header = header.filter(Header::is_visible).ok_or(Error::NotFound)?;
-        user.check_access(header.get_ownership(), FileKind::Directory, AccessMask::READ)?;
+        match request.is_open {
+            true => user.check_handle_access(header.get_ownership(), AccessMask::READ)?,
+            false => user.check_access(header.get_ownership(), FileKind::Directory, AccessMask::READ)?,
+        }
         let Part { shard, members } = &parts[usize::from(index)];
         Ok(match index {
             _ if members.is_empty() || request.cursor >= NameHash::END => DirectoryPage::default(),

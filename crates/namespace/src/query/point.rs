@@ -49,10 +49,14 @@ impl PointReader<'_, '_> {
             Call::RefreshFile { inode, mask, opened_at } => {
                 Reply::File(self.open_file(user, *inode, *mask, Some(*opened_at))?.to_open_file(false))
             }
-            Call::CheckVersion { inode, base } => {
+            Call::CheckVersion { inode, base, follows_remote } => {
                 let mut file = self.open_file(user, *inode, AccessMask::NONE, Some(OPENED_NOW))?;
                 let lineage = Lineage::load(file.inode, site, self.view)?;
-                match file.find_successor(*base, &lineage, false, self.view)? {
+                let mut successor = file.find_successor(*base, &lineage, false, self.view)?;
+                if *follows_remote && successor.is_none() && file.record.get_version(*base).is_none() {
+                    successor = file.find_successor(*base, &lineage, true, self.view)?;
+                }
+                match successor {
                     Some((attributes, content)) => Reply::File(OpenFile { attributes, content, is_created: false }),
                     None => Reply::Done,
                 }

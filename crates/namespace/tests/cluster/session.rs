@@ -173,7 +173,7 @@ impl Session {
     }
 
     pub async fn set_attributes(&self, inode: Inode, changes: AttributeChanges) -> Result<Attributes, Error> {
-        call_for!(self, Attributes, Call::SetAttributes { inode, changes })
+        call_for!(self, Attributes, Call::SetAttributes { inode, changes, version: None })
     }
 
     pub async fn set_mode(&self, inode: Inode, mode: u16) -> Result<Attributes, Error> {
@@ -292,5 +292,5 @@ impl Session {
 }
 
 pub fn create_listing(directory: Inode) -> ListDirectory {
-    ListDirectory { directory, cursor: NameHash::START, listing: None, max_entry_count: 7 }
+    ListDirectory { directory, cursor: NameHash::START, listing: None, is_open: false, max_entry_count: 7 }
 }

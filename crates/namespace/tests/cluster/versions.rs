@@ -1,7 +1,10 @@
 //! Commits of content that race with other writers, and the list of conflicts.
 
 use pandofs_crdt::testing::mask_suffix_ids;
-use pandofs_protocol::{Call, CommitOutcome, ConflictKind, FileLocation, Inode, Reply, VersionId};
+use pandofs_protocol::{
+    Call, ClaimAction, ClaimTicket, Claimant, CommitOutcome, ConflictKind, FileLocation, Inode, MappingClaim, Reply,
+    VersionId,
+};
 use pandofs_runtime_sim::Simulation;
 
 use crate::session::{Session, decode_content, to_bytes, to_text};
@@ -35,13 +38,16 @@ fn commit_is_stale_after_a_local_write_and_concurrent_after_a_remote_one() {
         let first = get_version(&local, inode).await;
         let base = commit_version(&local, inode, first, "one").await;
         assert_eq!(get_stale_content(local.commit(inode, first, "lost", false).await.unwrap()), "one");
-        assert!(matches!(local.call(Call::CheckVersion { inode, base: first }).await, Ok(Reply::File(_))));
+        assert!(matches!(
+            local.call(Call::CheckVersion { inode, base: first, follows_remote: false }).await,
+            Ok(Reply::File(_))
+        ));
 
         merge_sites(&cluster).await;
         remote.write_file(inode, "remote").await.unwrap();
         merge_sites(&cluster).await;
         assert_eq!(get_stale_content(local.commit(inode, base, "lost", true).await.unwrap()), "remote");
-        assert_eq!(local.call(Call::CheckVersion { inode, base }).await, Ok(Reply::Done));
+        assert_eq!(local.call(Call::CheckVersion { inode, base, follows_remote: false }).await, Ok(Reply::Done));
         let base = commit_version(&local, inode, base, "two").await;
         commit_version(&local, inode, base, "three").await;
 
@@ -120,5 +126,17 @@ fn every_kind_of_conflict_is_listed_with_its_visible_path() {
             (ConflictKind::MoveUndone, "b"),
         ];
         assert_eq!(actual, expected.map(|(kind, path)| (kind, path.to_string())));
+    });
+}
+
+#[test]
+fn an_attempt_that_its_release_has_overtaken_claims_nothing() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_cluster(simulation, 1, 4000).await;
+        let session = Session::open(&cluster, 0);
+        let inode = session.create_file(ROOT, "f", "").await.unwrap();
+        let claim = ClaimTicket { claimant: Claimant(1), token: 2, lease_holder: None }.to_claim(inode);
+        session.call(Call::ClaimMapping(MappingClaim { action: ClaimAction::Release, ..claim })).await.unwrap();
+        assert_eq!(session.call(Call::ClaimMapping(claim)).await, Ok(Reply::Claim(None)));
     });
 }

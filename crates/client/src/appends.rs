@@ -1,0 +1,124 @@
+//! Keeps each append contiguous, and shows it to readers only at its final offset.
+//!
+//! The kernel can pass an append in several parts, and does not mark the last. A commit between two parts would let the
+//! append of another client in between.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+
+use crate::dependencies::{Barrier, Trigger, is_transient};
+use crate::file_state::FileState;
+use crate::{Client, Error, File, ThreadId};
+
+/// How long a commit waits for the next part of an append that may have ended.
+const APPEND_TIMEOUT: Duration = Duration::from_millis(100);
+/// The same for one whose system call is known not to have returned.
+const RUNNING_APPEND_TIMEOUT: Duration = Duration::from_secs(2);
+const APPEND_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// An append that may be one part of a longer one.
+#[derive(Clone, Copy)]
+struct UnfinishedAppend {
+    thread: ThreadId,
+    /// The [write count](crate::ProcessModel::get_write_count) of `thread` during that part.
+    write_count: Option<u64>,
+    time: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Appends {
+    unfinished: Cell<Option<UnfinishedAppend>>,
+    /// No new append starts while it has receivers.
+    pauses: watch::Sender<()>,
+}
+
+impl Appends {
+    pub fn is_unfinished(&self, thread: ThreadId) -> bool {
+        self.unfinished.get().is_some_and(|append| append.thread == thread)
+    }
+
+    fn pause_appends(&self) -> watch::Receiver<()> {
+        self.pauses.subscribe()
+    }
+}
+
+impl File {
+    /// Like [`Self::append_part`]. `cached_offset` is where a write-through cache has put `data`.
+    pub async fn append_through_cache(
+        &self,
+        data: &[u8],
+        may_continue: bool,
+        cached_offset: Option<u64>,
+    ) -> Result<(), Error> {
+        let (client, state, thread) = (&self.client, &self.state, self.get_caller().thread);
+        // An uncached append returns only after an invalidation, which can wait for a reader, and so for a commit.
+        let is_counted = cached_offset.is_some() && (may_continue || state.appends.is_unfinished(thread));
+        let write_count = is_counted.then(|| client.get_write_count(thread)).flatten();
+        let previous = state.appends.unfinished.get();
+        let is_continuation =
+            previous.is_some_and(|append| (append.thread, append.write_count) == (thread, write_count));
+        if may_continue && !is_continuation && self.may_clear_set_id_bits() {
+            state.appends.unfinished.take();
+            self.apply_edit(async || Ok(())).await?;
+            self.set_thread(thread);
+        }
+        self.apply_edit(async || {
+            state.editor.retain_unedited_base().await?;
+            state.editor.wait_for_capacity().await?;
+            if !is_continuation {
+                state.appends.pauses.closed().await;
+            }
+            self.append_bytes(data, cached_offset).await?;
+            let time = client.get_runtime().get_monotonic_time();
+            state.appends.unfinished.set(may_continue.then_some(UnfinishedAppend { thread, write_count, time }));
+            Ok(())
+        })
+        .await
+    }
+}
+
+impl Client {
+    /// Gives the unsaved appends of `state` their final offsets, before a reader learns of provisional ones. Appends that
+    /// cannot be saved stay readable.
+    pub(crate) async fn commit_appends(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        let is_needed = || {
+            state.editor.has_append()
+                && state.reader_count.get() > 0
+                && state.is_savable()
+                && !state.origins.is_stalled.get()
+        };
+        if !is_needed() {
+            return Ok(());
+        }
+        let _pause = state.appends.pause_appends();
+        match Box::pin(self.commit_edits(state, Trigger::Edit)).await {
+            Err(error) if !is_transient(error) => state.check_not_fenced(),
+            result => result,
+        }
+    }
+
+    /// Completes when no file of `group` is between two parts of an append.
+    pub(crate) async fn wait_for_appends(&self, barrier: Barrier<'_>, group: &[Rc<FileState>]) {
+        let (runtime, _pauses) =
+            (self.get_runtime(), Vec::from_iter(group.iter().map(|state| state.appends.pause_appends())));
+        let start_time = runtime.get_monotonic_time();
+        let is_running = |append: UnfinishedAppend| {
+            let now = runtime.get_monotonic_time();
+            let has_returned = append.thread == self.thread && barrier.trigger != Trigger::Timer;
+            let timeout = if append.write_count.is_some() { RUNNING_APPEND_TIMEOUT } else { APPEND_TIMEOUT };
+            !has_returned
+                && now < append.time.min(start_time) + timeout
+                && (append.write_count.is_none() || append.write_count == self.get_write_count(append.thread))
+        };
+        while group.iter().filter_map(|state| state.appends.unfinished.get()).any(is_running) {
+            runtime.sleep(APPEND_POLL_INTERVAL).await;
+        }
+    }
+
+    fn get_write_count(&self, thread: ThreadId) -> Option<u64> {
+        self.shared.process_model.get()?.get_write_count(thread)
+    }
+}

@@ -1,0 +1,10 @@
+# A reader missed the unmapped stores of a paused mount
+
+Found by a model tester.
+
+- **Symptom.** A read returned the old bytes after 5 s, and the stores appeared later.
+- **Cause.** Readers stopped waiting for a silent claimant 10 s before its claim ended.
+- **Fix.** They poll until it answers or the claim ends, beyond the timeout of a call. A new leader still does not wait for
+  claims that it has not learnt.
+- **Cost.** A killed mount delays the readers of the files that it had open with `O_RDWR` by 15 s instead of 5 s.
+- **Test.** `a_silent_claimant_delays_readers_once_and_is_fenced`, `tests/cases/reader_misses_mapped_stores.py`.

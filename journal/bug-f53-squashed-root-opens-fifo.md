@@ -1,0 +1,11 @@
+# Squashed root linked a private file, and opens a private FIFO (partly open)
+
+Found by a model tester.
+
+- **Symptom.** On a mount with `--squash-root`, root could link another user's file of mode 0600, open such a FIFO, and pass
+  `access`.
+- **Cause.** The kernel makes these checks, and does not know of the squash.
+- **Fix.** The node applies the rule of `fs.protected_hardlinks` to squashed root. The other two remain, and no fix was
+  tried: by reading, the kernel sends no request to open a FIFO, and none for `access` under `default_permissions`.
+- **Cost.** None.
+- **Test.** `squashed_root_links_only_files_that_it_can_write`. `tests/cases/squashed_root_opens_fifo.py` still fails.

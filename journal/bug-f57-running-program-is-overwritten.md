@@ -1,0 +1,9 @@
+# Another mount overwrote a running program
+
+Found by a model tester.
+
+- **Symptom.** After a `cp` over it and a `stat`, the program died of `SIGBUS`.
+- **Cause.** Its handle followed new versions like any reader's.
+- **Fix.** A handle for execution keeps its version, and new opens get another kernel node.
+- **Cost.** The kernel does not cache the name of a running program. Handles that shared its bytes stay on that version too.
+- **Test.** `tests/cases/running_program_is_overwritten.py`.

@@ -11,3 +11,6 @@ Found by a model tester.
 **Cost.** None.
 
 **Test.** The case `dead_mount_behind_symlink`.
+
+`--squash-root` also failed with only a trusted certificate, because each role needed its own. That certificate now grants
+the role with a squashed root too. The case `squash_root_needs_plain_certificate` shows it.

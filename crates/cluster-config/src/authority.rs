@@ -181,6 +181,17 @@ impl<'a> Authority<'a> {
                 return refuse(format!("{other} and {holder} have the same role"));
             }
         }
+        // A mount prefers the trusted certificate.
+        let [plain, trusted] =
+            [false, true].map(|is_root_trusted| self.cluster.get_file_stem(Role::Client { is_root_trusted }));
+        if holders_by_stem.contains_key(&plain)
+            && !holders_by_stem.contains_key(&trusted)
+            && get_output_path(&trusted, "key").exists()
+        {
+            return refuse(format!(
+                "its {trusted}.key would keep root trusted; delete that, or export both certificates"
+            ));
+        }
         // Whatever the umask is, the user that runs a node must be able to reach its key.
         fs::create_dir_all(&certificate_directory)
             .and_then(|()| fs::set_permissions(&certificate_directory, Permissions::from_mode(DIRECTORY_MODE)))

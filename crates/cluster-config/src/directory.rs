@@ -192,6 +192,14 @@ impl ClusterDirectory {
         }
     }
 
+    /// The files with which a process connects as `role`. A client with a squashed root can also use the trusted certificate.
+    pub fn select_credential_files(&self, role: Role) -> CredentialFiles {
+        let (files, trusted) =
+            (self.get_credential_files(role), self.get_credential_files(Role::Client { is_root_trusted: true }));
+        let is_replaced = matches!(role, Role::Client { .. }) && !files.is_key_readable() && trusted.is_key_readable();
+        if is_replaced { trusted } else { files }
+    }
+
     /// What this process knows to be revoked. All clones of this directory share it.
     pub fn get_revocations(&self) -> &Revocations {
         &self.revocations

@@ -3,7 +3,8 @@
 //!
 //! A greeting is the protocol version and the body length, both big-endian `u16`, and a body. The dialer's body is its
 //! role, which its certificate must name, hashes of its layout, and the loop index again, which authenticates it. The
-//! acceptor's body is the reason for a refusal, if any.
+//! acceptor's body is the reason for a refusal, if any. The dialer also states the length of its revocation list. After its
+//! greeting, the acceptor sends its own list if that is longer, also to a dialer that it refuses as revoked.
 //! The dialer sends no request before it is accepted, so a failed handshake implies that nothing was executed.
 //!
 //! The layouts may differ in their last added sites, so that processes can be restarted one at a time when a site is
@@ -12,12 +13,12 @@
 use std::io;
 use std::sync::Arc;
 
-use pandofs_cluster_config::{ClusterDirectory, Revocations, get_certificate_name};
+use pandofs_cluster_config::{ClusterDirectory, RevocationList, Revocations, get_certificate_name};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::{Layout, LoopAddress, Role};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::Serialize;
@@ -37,11 +38,14 @@ const PROTOCOL_VERSION: u16 = 3;
 
 pub(crate) type Stream = TlsStream<Socket>;
 type LayoutHash = [u8; 16];
+/// The role, the hashes of the layout, the loop index and the number of revoked certificates.
+type DialerGreeting = (Role, Vec<LayoutHash>, u8, usize);
 
 pub(crate) struct Handshaker {
     role: Role,
     pub key: Arc<ReloadingKey>,
     revocations: Revocations,
+    authority: CertificateDer<'static>,
     layout_hashes: Vec<LayoutHash>,
     site_count: usize,
     connector: TlsConnector,
@@ -51,10 +55,11 @@ pub(crate) struct Handshaker {
 impl Handshaker {
     pub fn new(cluster: &ClusterDirectory, role: Role) -> Result<Self, HostError> {
         let mut roots = RootCertStore::empty();
-        roots.add(cluster.load_authority_certificate()?).map_err(HostError::Credentials)?;
+        let authority = cluster.load_authority_certificate()?;
+        roots.add(authority.clone()).map_err(HostError::Credentials)?;
         let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
-        let key = Arc::new(ReloadingKey::load(cluster.get_credential_files(role), provider.clone())?);
+        let key = Arc::new(ReloadingKey::load(cluster.select_credential_files(role), provider.clone())?);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -75,6 +80,7 @@ impl Handshaker {
             role,
             key,
             revocations: cluster.get_revocations().clone(),
+            authority,
             layout_hashes,
             site_count,
             connector: Arc::new(client).into(),
@@ -88,8 +94,16 @@ impl Handshaker {
         socket.write_u8(loop_index).await?;
         let mut stream = self.connector.connect(get_server_name(Role::Node(node)), socket).await?.into();
         self.get_peer_certificate(&stream).check_revocation()?;
-        write_greeting(&mut stream, &(self.role, &self.layout_hashes, loop_index)).await?;
-        match read_greeting::<Option<String>>(&mut stream).await? {
+        let revoked_count = self.revocations.get_list().get_serials().len();
+        write_greeting(&mut stream, &(self.role, &self.layout_hashes, loop_index, revoked_count), &[]).await?;
+        let (refusal, list_bytes) = read_greeting::<(Option<String>, u32)>(&mut stream).await?;
+        let mut der = Vec::new();
+        (&mut stream).take(list_bytes.into()).read_to_end(&mut der).await?;
+        let list =
+            RevocationList::parse(&der, &self.authority).map_err(|error| create_protocol_error(error.to_string()))?;
+        self.revocations.adopt_list(list.into());
+        self.get_peer_certificate(&stream).check_revocation()?;
+        match refusal {
             None => Ok(stream),
             Some(reason) => Err(create_protocol_error(format!("the node refused the connection: {reason:?}"))),
         }
@@ -99,8 +113,11 @@ impl Handshaker {
     pub async fn accept_stream(&self, socket: TcpStream, loop_index: u8) -> io::Result<(Stream, Role)> {
         let socket = Socket::new(socket)?;
         let mut stream = self.acceptor.accept(socket).await?.into();
-        let role = self.authenticate_dialer(&mut stream, loop_index).await;
-        write_greeting(&mut stream, &role.as_ref().err().map(io::Error::to_string)).await?;
+        let (greeting, list) = (read_greeting::<DialerGreeting>(&mut stream).await, self.revocations.get_list());
+        let is_newer = greeting.as_ref().is_ok_and(|&(.., revoked_count)| revoked_count < list.get_serials().len());
+        let der = if is_newer { list.get_der() } else { &[] };
+        let role = greeting.and_then(|greeting| self.authenticate_dialer(&stream, greeting, loop_index));
+        write_greeting(&mut stream, &(role.as_ref().err().map(io::Error::to_string), der.len() as u32), der).await?;
         Ok((stream, role?))
     }
 
@@ -108,14 +125,21 @@ impl Handshaker {
         PeerCertificate::new(stream.get_ref().1, self.revocations.clone())
     }
 
-    async fn authenticate_dialer(&self, stream: &mut Stream, loop_index: u8) -> io::Result<Role> {
-        let (role, layout_hashes, dialed_index) = read_greeting::<(Role, Vec<LayoutHash>, u8)>(stream).await?;
+    fn authenticate_dialer(&self, stream: &Stream, greeting: DialerGreeting, loop_index: u8) -> io::Result<Role> {
+        let (role, layout_hashes, dialed_index, _) = greeting;
         self.get_peer_certificate(stream).check_revocation()?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate =
             certificate.ok_or(rustls::Error::NoCertificatesPresented).and_then(ParsedCertificate::try_from);
         certificate
-            .and_then(|certificate| verify_server_name(&certificate, &get_server_name(role)))
+            .and_then(|certificate| {
+                let verify_role = |role| verify_server_name(&certificate, &get_server_name(role));
+                // A client whose root is trusted may ask to have it squashed.
+                verify_role(role).or_else(|error| match role {
+                    Role::Client { .. } => verify_role(Role::Client { is_root_trusted: true }),
+                    _ => Err(error),
+                })
+            })
             .map_err(|error| create_protocol_error(format!("the certificate does not grant {role:?}: {error}")))?;
         if layout_hashes.is_empty() || layout_hashes.iter().zip(&self.layout_hashes).any(|(theirs, own)| theirs != own)
         {
@@ -144,9 +168,11 @@ fn hash_layout(layout: &Layout) -> Vec<LayoutHash> {
     parts.map(|part| *blake3::hash(&part).as_bytes().first_chunk().expect("a hash has 32 bytes")).collect()
 }
 
-async fn write_greeting(stream: &mut Stream, body: &impl Serialize) -> io::Result<()> {
+async fn write_greeting(stream: &mut Stream, body: &impl Serialize, trailer: &[u8]) -> io::Result<()> {
     let body = encode(body);
-    stream.write_all(&[&PROTOCOL_VERSION.to_be_bytes(), &(body.len() as u16).to_be_bytes(), &*body].concat()).await?;
+    stream
+        .write_all(&[&PROTOCOL_VERSION.to_be_bytes(), &(body.len() as u16).to_be_bytes(), &*body, trailer].concat())
+        .await?;
     stream.flush().await
 }
 

@@ -55,7 +55,7 @@ pub fn follow_revocations(
     cluster: &ClusterDirectory,
     identity: Identity,
 ) {
-    let (files, timer) = (cluster.get_credential_files(identity.get_role()), runtime.clone());
+    let (files, timer) = (cluster.select_credential_files(identity.get_role()), runtime.clone());
     runtime.spawn(async move {
         loop {
             if let Some(certificate) = files.load_certificate().ok().filter(|each| each.is_expiring(SystemTime::now()))
@@ -84,11 +84,11 @@ pub fn follow_revocations(
         }
         loop {
             timer.sleep_with_jitter(POLL_INTERVAL).await;
-            // A mount can outlive all the nodes of its cluster file.
-            let candidates = match identity {
-                Identity::Client { site, .. } => &membership.list_sources(site),
-                _ => &nodes,
-            };
+            // A process can outlive all the nodes of its cluster file.
+            let mut candidates = site.map(|site| membership.list_sources(site)).unwrap_or_default();
+            if !matches!(identity, Identity::Client { .. }) {
+                candidates.extend(&nodes);
+            }
             poll_node(candidates[timer.generate_random() as usize % candidates.len()]).await;
         }
     });

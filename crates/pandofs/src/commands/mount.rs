@@ -94,7 +94,7 @@ impl MountCommand {
 
     /// Returns whether root is trusted.
     fn check_credentials(&self, cluster: &ClusterDirectory) -> Result<bool> {
-        let get_files = |is_root_trusted| cluster.get_credential_files(Role::Client { is_root_trusted });
+        let get_files = |is_root_trusted| cluster.select_credential_files(Role::Client { is_root_trusted });
         let is_root_trusted = !self.squash_root && get_files(true).is_key_readable();
         let files = get_files(is_root_trusted);
         let credentials = files.check_certificate().and_then(|()| files.load_credentials());

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Three sites run release 0.1.0 (the binary PANDOFS_PREVIOUS). austin and munich are upgraded as the changelog says, and
+"""Three sites run an earlier release (the binary PANDOFS_PREVIOUS). austin and munich are upgraded by the runbook, and
 bengaluru is not yet. No node or link fails. Control: bengaluru is upgraded too.
 Right outcome: sites "exchange [writes] once both are upgraded", so a file of austin reaches munich within 30 s."""
 
@@ -36,11 +36,12 @@ class PreviousCluster(Cluster):
             self.run_dev("node start", name)
         log_file = self.directory / "logs" / f"upgraded-{site}.log"
         run_command(BINARY, "mount", "--cluster", self.directory, "--site", site, "--log-file", log_file, self.get_mount(site))
+        self.run_admin("site resume", site)
 
 
 def check_exchange(work_directory: Path) -> Result:
     if not os.access(PREVIOUS_BINARY, os.X_OK):
-        raise MissingRequirementError("PANDOFS_PREVIOUS does not name the binary of release 0.1.0")
+        raise MissingRequirementError("PANDOFS_PREVIOUS does not name the binary of an earlier release")
     cluster = PreviousCluster(work_directory, "--sites 3 --shards 2")
     sites = "austin", "munich", "bengaluru"
     for site in sites:

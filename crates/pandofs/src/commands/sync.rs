@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{ArgGroup, Args};
 use futures_util::future::join_all;
 use indicatif::HumanBytes;
@@ -76,6 +76,7 @@ impl SyncCommand {
             let deadline = router.runtime.get_monotonic_time() + self.timeout;
             tracing::info!(target: "progress", "waiting for every site to report its writes");
             let mut sites = list_active_sites(&router, SITE_QUERY_TIMEOUT.min(self.timeout / 2)).await;
+            ensure!(!sites.is_empty(), "the sites have retired each other; stop those that are not to continue");
             let targets = if targets.is_empty() { sites.clone() } else { targets };
             let unimported_sites =
                 list_unimported_sites(&router, &sites, SITE_QUERY_TIMEOUT.min(self.timeout / 4)).await;

@@ -73,9 +73,10 @@ impl Gossip {
         &self.reports[site.to_index()].announcement
     }
 
-    /// Whether any site has retired `site` or found that it has lost history.
+    /// Whether any site that `site` has not retired has retired it, or found that it has lost history.
     pub fn is_refused(&self, site: SiteId) -> bool {
-        let mut positions = self.reports.iter().map(|report| &report.position);
+        let is_active = |other| self.get_position(site).retirements.get_final_cut(other).is_none();
+        let mut positions = self.iterate().filter(|&(other, _)| is_active(other)).map(|(_, report)| &report.position);
         positions.any(|position| position.retirements.get(site).is_some() || position.restored_sites.contains(&site))
     }
 

@@ -75,7 +75,7 @@ impl ResolveCommand {
         let conflicts = mounted.list_conflicts()?;
         let is_own_race =
             |each: &LocalConflict| each.conflict.kind == ConflictKind::AccessRace && each.local_path == mounted.path;
-        let has_suffix = mounted.path.file_name().and_then(|name| remove_conflict_suffix(name.as_bytes())).is_some();
+        let has_suffix = mounted.path.file_name().and_then(|name| remove_generated_suffix(name.as_bytes())).is_some();
         if !self.all && !has_suffix && conflicts.iter().any(is_own_race) {
             return confirm_access(&mounted.path, self.keep);
         }
@@ -131,7 +131,7 @@ impl Loser {
 
     /// A call that touches a conflict makes the suffix part of the object's own name, after which it is not listed.
     fn from_name(path: PathBuf) -> Result<Self> {
-        let Some(plain_name) = path.file_name().and_then(|name| remove_conflict_suffix(name.as_bytes())) else {
+        let Some(plain_name) = path.file_name().and_then(|name| remove_generated_suffix(name.as_bytes())) else {
             bail!(UsageError(format!("PATH {path:?} has no conflict suffix; see `pandofs conflicts list`")));
         };
         // Shortening stops at a character boundary, up to 3 bytes below the limit.
@@ -162,6 +162,13 @@ impl Loser {
             }
         }
     }
+}
+
+/// Like [`remove_conflict_suffix`], but only for a suffix that has a site and ends with an id.
+fn remove_generated_suffix(name: &[u8]) -> Option<&[u8]> {
+    let plain_name = remove_conflict_suffix(name)?;
+    let id = name[plain_name.len()..].split(|&byte| byte == b'-').skip(2).last()?;
+    (!id.is_empty() && id.iter().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit())).then_some(plain_name)
 }
 
 fn remove_entry(path: &Path) -> io::Result<()> {

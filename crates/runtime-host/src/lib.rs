@@ -65,7 +65,7 @@ pub fn create_router(
     cluster: &ClusterDirectory,
     identity: Identity,
 ) -> Result<Rc<ShardRouter>, HostError> {
-    cluster.get_credential_files(identity.get_role()).check_certificate()?;
+    cluster.select_credential_files(identity.get_role()).check_certificate()?;
     Ok(ShardRouter::new(runtime, HostNetwork::new(cluster, identity)?, Rc::new(cluster.get_layout().clone())))
 }
 

@@ -65,8 +65,8 @@ pub(crate) struct FileState {
     pub has_edits_in_base: Cell<bool>,
     /// Since the last refresh, the record has changed in a way that can include its deletion and return.
     pub may_be_revived: Cell<bool>,
-    /// The visible version in the last reply.
-    reported_version: Cell<Option<VersionId>>,
+    /// The visible version and the ctime in the last reply.
+    reported_version: Cell<(Option<VersionId>, FileTime)>,
     /// A node has reported another version than the base.
     pub is_outdated: Cell<bool>,
     pub has_background_commit: Cell<bool>,
@@ -74,7 +74,7 @@ pub(crate) struct FileState {
     /// Its age, in the ticks of [`crate::handle_leases`].
     pub tick_count: Cell<u64>,
     pub has_commit_timer: Cell<bool>,
-    pub locks: LockState,
+    pub locks: Rc<LockState>,
     /// The locks under which the file was used are gone, so its bytes can be neither trusted nor saved.
     is_fenced: Cell<bool>,
     /// The last refresh has found a version that this state cannot follow.
@@ -113,19 +113,20 @@ impl FileState {
             is_unlinked: Cell::new(false),
             has_edits_in_base: Cell::new(false),
             may_be_revived: Cell::new(false),
-            reported_version: Cell::new(Some(file.content.version)),
+            reported_version: Cell::new((Some(file.content.version), file.attributes.ctime)),
             is_outdated: Cell::new(false),
             has_background_commit: Cell::new(false),
             last_location: RefCell::default(),
             tick_count: Cell::new(0),
             has_commit_timer: Cell::new(false),
-            locks: LockState::default(),
+            locks: table.get_state(inode).map(|other| other.locks.clone()).unwrap_or_default(),
             is_fenced: Cell::new(false),
             is_diverged: Cell::new(false),
             pages: Pages::default(),
             claim: RefCell::default(),
         });
         table.insert_state(inode, &state);
+        state.locks.add_state(&state);
         client.start_lease_renewals();
         Ok(state)
     }
@@ -155,7 +156,7 @@ impl FileState {
 
     /// New handles try the states of an inode from the highest priority, so that they share the bytes of its writers.
     pub fn get_priority(&self) -> impl Ord + use<> {
-        let is_current = self.reported_version.get() == Some(self.get_base_version());
+        let is_current = self.reported_version.get().0 == Some(self.get_base_version());
         (self.can_become_current(), self.is_savable(), self.writer_count.get() > 0, is_current, self.id)
     }
 
@@ -254,7 +255,7 @@ impl FileState {
         // A concurrent rename, link or write at another site can undo the unlink.
         self.is_unlinked.update(|is_unlinked| is_unlinked && current.link_count == 0);
         self.may_be_revived.update(|may_be_revived| may_be_revived || current.ctime != self.base.get().ctime);
-        if self.reported_version.replace(current.version) != current.version {
+        if self.reported_version.replace((current.version, current.ctime)) != (current.version, current.ctime) {
             self.is_diverged.set(false);
         }
     }
@@ -348,6 +349,7 @@ impl FileState {
             self.table.insert_state(current.inode, self);
         }
         self.pages.list_caches().iter().for_each(|cache| cache.change_inode(current.inode));
+        self.claim.borrow().upgrade().into_iter().for_each(|claim| claim.change_inode(current.inode));
     }
 }
 

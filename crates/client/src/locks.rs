@@ -13,7 +13,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use pandofs_protocol::limits::MAX_LOCKS_PER_HOLDER;
-use pandofs_protocol::{Call, LockHolder, LockOutcome, LockRegistration, SetLocks, ShardMap, VersionId};
+use pandofs_protocol::{Call, LockHolder, LockOutcome, LockRegistration, SetLocks, VersionId};
 use pandofs_transport::ShardId;
 use tokio::sync::{Mutex, Notify, oneshot};
 
@@ -33,8 +33,10 @@ const MAX_POLL_DELAY: Duration = Duration::from_millis(200);
 /// A change continues through an outage of this length.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// Shared by the states of one inode, because the locks of an owner do not depend on the version that its handle reads.
 #[derive(Default)]
 pub(crate) struct LockState {
+    states: RefCell<Vec<Weak<FileState>>>,
     held: RefCell<LockSet>,
     /// The ranges of `held`, by the id of the handle that locked each last. The kernel reuses the owner of a closed
     /// handle before it releases that handle.
@@ -48,6 +50,20 @@ pub(crate) struct LockState {
 }
 
 impl LockState {
+    pub fn add_state(&self, state: &Rc<FileState>) {
+        let mut states = self.states.borrow_mut();
+        states.retain(|other| other.strong_count() > 0);
+        states.push(Rc::downgrade(state));
+    }
+
+    fn list_states(&self) -> Vec<Rc<FileState>> {
+        self.states.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn fence_states(&self) {
+        self.list_states().iter().for_each(|state| state.fence_handles());
+    }
+
     /// The fencing token of a commit.
     pub fn get_registration(&self) -> Option<LockRegistration> {
         self.registration.get()
@@ -73,7 +89,7 @@ impl FileState {
         self.locks.registration.take();
         self.locks.delegation.forget_tenure();
         self.locks.changed.notify_waiters();
-        self.fence_handles();
+        self.locks.fence_states();
     }
 }
 
@@ -175,7 +191,7 @@ impl File {
     /// Like [`Self::release_locks`], for locks on which their owners still rely. It fences the file if there are any.
     pub async fn revoke_locks(&self) -> Result<(), Error> {
         if self.has_locks() {
-            self.state.fence_handles();
+            self.state.locks.fence_states();
         }
         self.release_locks().await
     }
@@ -237,7 +253,7 @@ impl File {
     }
 
     fn get_home_shard(&self) -> ShardId {
-        ShardMap::new(&self.client.get_router().layout).get_home_shard(self.state.get_inode())
+        self.client.get_home_shard(self.state.get_inode())
     }
 }
 
@@ -286,9 +302,12 @@ impl Client {
         let trigger = if state.locks.delegation.is_held() { Trigger::Edit } else { Trigger::Call };
         let commit = async || {
             self.commit_earlier_edits(trigger).await?;
+            for other in state.locks.list_states().iter().filter(|other| other.id != state.id && other.is_savable()) {
+                self.commit_edits(other, trigger).await?;
+            }
             self.commit_edits(state, trigger).await
         };
-        self.repeat_call(state, commit).await.inspect_err(|_| state.fence_handles())
+        self.repeat_call(state, commit).await.inspect_err(|_| state.locks.fence_states())
     }
 
     /// Repeats `send` until it has an outcome. If it gets none, the locks are left to expire: unlike a release, the
@@ -362,14 +381,14 @@ impl Client {
         if let (LockOutcome::Granted { inode, .. }, None) = (outcome, current) {
             let registration = LockRegistration { inode, holder };
             state.locks.registration.set(Some(registration));
-            self.get_runtime().spawn(self.clone().renew_lease(Rc::downgrade(state), registration));
+            self.get_runtime().spawn(self.clone().renew_lease(Rc::downgrade(&state.locks), registration));
         }
         Ok(outcome)
     }
 
-    async fn renew_lease(self, state: Weak<FileState>, registration: LockRegistration) {
+    async fn renew_lease(self, locks: Weak<LockState>, registration: LockRegistration) {
         let get_registered_state =
-            || state.upgrade().filter(|state| state.locks.registration.get() == Some(registration));
+            || locks.upgrade().filter(|locks| locks.registration.get() == Some(registration))?.list_states().pop();
         let LockRegistration { inode, holder } = registration;
         self.get_runtime().sleep(RENEWAL_INTERVAL).await;
         while get_registered_state().is_some() {

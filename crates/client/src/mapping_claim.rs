@@ -39,7 +39,7 @@ pub(crate) struct Claims {
 pub(crate) struct HeldClaim {
     client: Client,
     state: Weak<FileState>,
-    request: MappingClaim,
+    request: Cell<MappingClaim>,
     /// `None` if the claim is lost.
     session: Cell<Option<ClaimSession>>,
 }
@@ -53,15 +53,26 @@ impl FileState {
 
 impl HeldClaim {
     fn new(client: &Client, request: MappingClaim, session: Option<ClaimSession>) -> Self {
-        Self { client: client.clone(), state: Weak::new(), request, session: Cell::new(session) }
+        Self { client: client.clone(), state: Weak::new(), request: Cell::new(request), session: Cell::new(session) }
     }
 
     fn get_shard(&self) -> ShardId {
-        ShardMap::new(&self.client.get_router().layout).get_home_shard(self.request.inode)
+        ShardMap::new(&self.client.get_router().layout).get_home_shard(self.request.get().inode)
+    }
+
+    /// Moves the claim to the revived file `inode`, which has the same shard.
+    pub fn change_inode(self: Rc<Self>, inode: Inode) {
+        let request = MappingClaim { inode, token: self.client.create_ticket().token, ..self.request.get() };
+        // This releases the former inode.
+        drop(Self::new(&self.client, self.request.replace(request), self.session.take()));
+        if let Some(claims) = self.client.shared.claims.shards.borrow_mut().get_mut(&self.get_shard()) {
+            claims.insert((inode, request.token), Rc::downgrade(&self));
+        }
+        self.client.get_runtime().spawn(self.clone().restore_claim());
     }
 
     async fn restore_claim(self: Rc<Self>) {
-        match self.client.send_claim(self.request, ClaimAction::Restore).await {
+        match self.client.send_claim(self.request.get(), ClaimAction::Restore).await {
             Ok(session) => self.session.set(session),
             Err(error) if error.is_not_found() => self.session.set(None),
             // The next watch repeats it.
@@ -72,7 +83,7 @@ impl HeldClaim {
             && self.session.get().is_none()
             && (state.editor.has_write_back() || state.locks.get_registration().is_some())
         {
-            tracing::warn!(inode = ?self.request.inode, "the claim on a mapped file is lost");
+            tracing::warn!(inode = ?self.request.get().inode, "the claim on a mapped file is lost");
             state.fence_handles();
         }
     }
@@ -80,7 +91,7 @@ impl HeldClaim {
 
 impl Drop for HeldClaim {
     fn drop(&mut self) {
-        let (client, request) = (self.client.clone(), self.request);
+        let (client, request) = (self.client.clone(), self.request.get());
         if let Some(claims) = client.shared.claims.shards.borrow_mut().get_mut(&self.get_shard()) {
             claims.remove(&(request.inode, request.token));
         }
@@ -98,7 +109,7 @@ impl File {
     /// a time. Other clients then see the pages that [`crate::PageCache::wait_for_write_back`] delivers.
     pub async fn claim_mapping(&mut self) -> Result<bool, Error> {
         let (client, runtime, claims) = (&self.client, self.client.get_runtime(), &self.client.shared.claims);
-        let early_claim = self.early_claim.take().filter(|claim| claim.request.inode == self.state.get_inode());
+        let early_claim = self.early_claim.take().filter(|claim| claim.request.get().inode == self.state.get_inode());
         self.claim = self.state.find_claim();
         if self.claim.is_some() {
             return Ok(true);
@@ -108,12 +119,12 @@ impl File {
             None => {
                 // An attempt can have been granted without a reply, so the claim is released after an error too.
                 let claim = HeldClaim::new(client, client.create_ticket().to_claim(self.state.get_inode()), None);
-                claim.session.set(client.send_claim(claim.request, ClaimAction::Acquire).await?);
+                claim.session.set(client.send_claim(claim.request.get(), ClaimAction::Acquire).await?);
                 claim
             }
         };
         claim.state = Rc::downgrade(&self.state);
-        let (request, claim) = (claim.request, Rc::new(claim));
+        let (request, claim) = (claim.request.get(), Rc::new(claim));
         if claim.session.get().is_none() {
             return Ok(false);
         }
@@ -217,7 +228,7 @@ impl Client {
     async fn serve_requests(&self, shard: ShardId, requests: &ClaimRequests) {
         let (mut outdated, mut states) = (Vec::new(), Vec::new());
         for claim in self.shared.claims.shards.borrow()[&shard].values().filter_map(Weak::upgrade) {
-            states.extend(requests.inodes.binary_search(&claim.request.inode).map(|_| claim.state.clone()));
+            states.extend(requests.inodes.binary_search(&claim.request.get().inode).map(|_| claim.state.clone()));
             outdated.extend((claim.session.get() != Some(requests.session)).then_some(claim));
         }
         let restore_claims = join_all(outdated.into_iter().map(HeldClaim::restore_claim));

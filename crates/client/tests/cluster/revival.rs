@@ -167,3 +167,16 @@ fn a_revival_with_an_unknown_outcome_is_not_repeated() {
         });
     }
 }
+
+#[test]
+fn the_claim_on_a_mapping_follows_a_revival() {
+    run_test(6, async |fixture| {
+        let [mut claimant, _] = open_writers(&fixture, b"0").await;
+        assert!(claimant.claim_mapping().await.unwrap());
+        delete_remotely(&fixture, false).await;
+        append_and_sync(&claimant, "1").await;
+        assert!(!open_writer(&fixture).await.claim_mapping().await.unwrap());
+        claimant.close().await.unwrap();
+        assert!(open_writer(&fixture).await.claim_mapping().await.unwrap());
+    });
+}

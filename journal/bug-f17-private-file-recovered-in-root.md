@@ -6,7 +6,7 @@ Found by a model tester.
   an open conflict copy.
 - **Cause.** Records were purged under open handles: only some writers had a lease, only from 0.3 s after the open, and
   not once the file was deleted. A conflict copy leaves no tombstone at all.
-- **Fix.** Each client has one set of leased inodes on each shard. An open for writing adds to it, and a renewal every 2 s
+- **Fix.** Each client has one set of leased inodes on each shard. An open adds to it, and a renewal every 2 s
   replaces it. A conflict copy that is opened for writing is pinned. After the leases have expired, a file returns with
   only its owner's permissions.
 - **Cost.** One call in 2 s for each shard on which a client has open files. A killed client keeps its deleted files for 2

@@ -24,7 +24,7 @@ const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
 pub struct Client {
     pub(crate) shared: Rc<Shared>,
     pub(crate) credentials: Credentials,
-    /// Set in the clone that sends an open for writing.
+    /// Set in the clone that sends an open.
     pub(crate) handle_ticket: Option<HandleTicket>,
     pub(crate) thread: ThreadId,
 }

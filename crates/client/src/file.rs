@@ -67,9 +67,8 @@ impl Client {
     /// As in POSIX, this succeeds if the file has lost its last name since `inode` was looked up.
     pub async fn open_file(&self, inode: Inode, options: OpenOptions) -> Result<File, Error> {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
-        let open = options.is_writable().then(|| self.start_open(self.get_home_shard(inode)));
-        let opener = open.as_ref().map_or(self, |open| &open.client);
-        let (file, claim) = opener.fetch_permitted_file(inode, access, options.claims_mapping).await?;
+        let open = self.start_open(self.get_home_shard(inode));
+        let (file, claim) = open.client.fetch_permitted_file(inode, access, options.claims_mapping).await?;
         if file.content.is_copy && options.is_writable() {
             Box::pin(self.send_call(Call::PinCopy { inode })).await?;
         }
@@ -106,12 +105,11 @@ impl Client {
         options: OpenOptions,
     ) -> Result<File, Error> {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
-        let open = options.is_writable().then(|| self.start_open(self.shared.connection.get_entry_shard(parent, name)));
+        let open = self.start_open(self.shared.connection.get_entry_shard(parent, name));
         let open_existing = (!options.exclusive).then_some(access);
         let (name, file) = (Bytes::copy_from_slice(name), NewFile::Regular(NewContent::EMPTY));
         let create = Call::Create(Create { parent, name, mode, file, open_existing });
-        let opener = open.as_ref().map_or(self, |open| &open.client);
-        let (file, claim) = opener.send_open(create, options.claims_mapping).await?;
+        let (file, claim) = open.client.send_open(create, options.claims_mapping).await?;
         let state = match self.join_state(file.clone(), access, epoch).await {
             // The file exists now, so the call must succeed. Its first use repeats the refresh.
             Err(_) if file.is_created => {

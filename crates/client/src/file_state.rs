@@ -292,7 +292,7 @@ impl FileState {
     pub fn observe_error(&self, error: Error) {
         if error == NamespaceError::LocksLost.into() {
             self.forget_locks();
-        } else if error == NamespaceError::TruncationExpired.into() {
+        } else if let Error::Namespace(NamespaceError::TruncationExpired | NamespaceError::InodeReused) = error {
             self.fence_handles();
         }
     }

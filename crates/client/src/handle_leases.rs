@@ -9,7 +9,7 @@ use pandofs_transport::ShardId;
 
 use crate::{Client, Inode};
 
-/// A file that is opened for reading is leased one to two intervals later, well before a deleted file is purged. So most
+/// A file that is opened from the cache is leased one to two intervals later, well before a deleted file is purged. So most
 /// such handles cost nothing.
 const TICK_INTERVAL: Duration = Duration::from_millis(150);
 const FIRST_CHECK_TICK: u64 = 2;
@@ -37,7 +37,7 @@ struct ShardLeases {
     is_renewing: bool,
 }
 
-/// An open for writing, until its file has a state.
+/// An open, until its file has a state.
 pub(crate) struct RunningOpen {
     /// Its calls lease the file of their reply.
     pub client: Client,
@@ -51,7 +51,7 @@ impl Drop for RunningOpen {
 }
 
 impl Client {
-    /// Call before an open for writing is sent to `shard`.
+    /// Call before an open is sent to `shard`.
     pub(crate) fn start_open(&self, shard: ShardId) -> RunningOpen {
         let ticket = self.create_handle_ticket(shard, true);
         self.shared.handle_leases.borrow_mut().running_opens.insert(ticket.number);

@@ -20,14 +20,15 @@ impl Client {
 
     /// Holds no reference during the call: that would keep the edits of a failed `close` for the next handle to commit.
     pub(crate) async fn check_location(&self, state: &Weak<FileState>) -> Result<(), Error> {
-        let Some((inode, opened_at)) = state.upgrade().map(|state| (state.get_inode(), state.opened_at)) else {
-            return Ok(());
-        };
-        let location = match self.send_call(Call::LocateFile { inode, opened_at }).await {
+        let describe_handle =
+            |state: Rc<FileState>| (state.get_inode(), state.opened_at, Some(state.get_base_version()));
+        let Some((inode, opened_at, base)) = state.upgrade().map(describe_handle) else { return Ok(()) };
+        let result = self.send_call(Call::LocateFile { inode, opened_at, base }).await;
+        let Some(state) = state.upgrade().filter(|state| state.get_inode() == inode) else { return Ok(()) };
+        let location = match result.inspect_err(|&error| state.observe_error(error)) {
             Err(error) if error.is_not_found() => return Ok(()),
             result => expect_reply!(result?, Location)?,
         };
-        let Some(state) = state.upgrade().filter(|state| state.get_inode() == inode) else { return Ok(()) };
         let link_count = u32::from(!location.is_deleted);
         state.follow_revival(Attributes { inode: location.inode, link_count, ..state.get_attributes() });
         state.is_unlinked.set(location.is_local_unlink);
@@ -39,6 +40,6 @@ impl Client {
     }
 
     pub(crate) async fn locate_file(&self, inode: Inode) -> Result<FileLocation, Error> {
-        expect_reply!(self.send_call(Call::LocateFile { inode, opened_at: u64::MAX }).await?, Location)
+        expect_reply!(self.send_call(Call::LocateFile { inode, opened_at: u64::MAX, base: None }).await?, Location)
     }
 }

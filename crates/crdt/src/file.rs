@@ -90,7 +90,8 @@ pub struct FileRecord {
     pub tombstones: Vec<Tombstone>,
     /// The placements that a pin created, sorted. Each is created at most once.
     pub materialized: Vec<Timestamp>,
-    /// Site-local, and set by the layer that stores a deleted record: the timestamp of its last change.
+    /// Site-local, and set by the layer that stores the record. For a deleted file, the timestamp of its last change. For
+    /// any other, a timestamp that no handle of it predates, which can be 0.
     pub changed_at: u64,
     /// Set by the layer that stores the record.
     pub overflow: Overflow,

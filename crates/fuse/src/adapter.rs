@@ -149,6 +149,7 @@ impl Adapter {
                 for (id, lookup_count) in nodes {
                     mount.forget_directory(id, lookup_count);
                     mount.file_nodes.forget_node(id, lookup_count);
+                    mount.last_attributes.remove_node(id);
                 }
             })
         })));

@@ -1,7 +1,7 @@
 //! Requests that read and change attributes.
 
 use fuser::{Errno, FileHandle, INodeNo, SetAttr};
-use pandofs_client::{AttributeChanges, Attributes, FileKind, Inode, PageCache, get_access_key};
+use pandofs_client::{AttributeChanges, Attributes, FileKind, FileTime, Inode, PageCache, get_access_key};
 
 use crate::context::Context;
 use crate::convert::to_attribute_changes;
@@ -20,7 +20,7 @@ impl Context {
         let inode = resolve_file_alias(self.resolve_node(node));
         let attributes = match self.get_open_attributes(node.0).await? {
             Some(attributes) => attributes,
-            None => self.client.get_attributes(inode).await?,
+            None => self.mount.last_attributes.complete_result(node.0, self.client.get_attributes(inode).await)?,
         };
         if let Some(file) =
             handle.and_then(|handle| self.mount.files.get(handle).ok()).filter(|file| file.node.id == node.0)
@@ -52,8 +52,10 @@ impl Context {
             file.node.wait_for_invalidation().await;
             file.node.wait_for_write_back().await;
         }
+        let changes = to_attribute_changes(&request);
         let mut attributes = match self.apply_changes(inode, file.as_deref(), request, handle).await {
             Err(Failure(Errno::EPERM)) if may_precede_write => self.client.get_attributes(inode).await?,
+            Err(Failure(Errno::ESTALE)) if !is_truncation => self.change_removed_node(node, inode, changes).await?,
             result => result?,
         };
         if let Some(open_node) = self.mount.file_nodes.find_open_node(node.0).filter(|_| is_truncation) {
@@ -64,6 +66,24 @@ impl Context {
             self.mount.kernel_cache.recall_names(get_access_key(inode).lease);
         }
         Ok(self.create_attribute_reply(node.0, attributes))
+    }
+
+    async fn change_removed_node(
+        &self,
+        node: INodeNo,
+        inode: Inode,
+        changes: AttributeChanges,
+    ) -> Result<Attributes, Failure> {
+        let (last, now) =
+            (&self.mount.last_attributes, FileTime::from_nanoseconds(self.client.get_runtime().get_wall_time()));
+        // After `ESTALE`, the kernel repeats a call with a path, which can lead to another inode by now.
+        if !last.is_known_removed(node.0) {
+            return Err(Errno::ESTALE.into());
+        }
+        match last.complete_result(node.0, self.client.get_attributes(inode).await)? {
+            current @ Attributes { link_count: 0, .. } => Ok(last.apply_changes(node.0, current, changes, now)),
+            _ => Err(Errno::ESTALE.into()),
+        }
     }
 
     /// `file` is any handle of the node.

@@ -14,6 +14,7 @@ use crate::files::OpenFile;
 use crate::handles::HandleTable;
 use crate::interrupt::Interrupts;
 use crate::kernel_cache::{KernelCache, RequestGuard};
+use crate::last_attributes::LastAttributes;
 use crate::lookup::{LastLookups, Lookup};
 use crate::nodes::{NodeId, NodeTable};
 use crate::page_notifications::PageNotifications;
@@ -31,6 +32,7 @@ pub(crate) struct MountState {
     pub file_nodes: FileNodes,
     pub directories: HandleTable<OpenDirectory>,
     pub interrupts: Interrupts,
+    pub last_attributes: LastAttributes,
     pub last_lookups: LastLookups,
     pub denials: Denials,
     pub polling: Polling,
@@ -65,6 +67,7 @@ impl MountState {
             files: HandleTable::default(),
             directories: HandleTable::default(),
             interrupts: Interrupts::default(),
+            last_attributes: LastAttributes::default(),
             last_lookups: LastLookups::default(),
             denials: Denials::default(),
             polling: Polling::default(),

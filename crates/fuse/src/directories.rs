@@ -206,10 +206,13 @@ impl ListingReply for ReplyDirectoryPlus {
         let (mount, thread_id) = (&context.mount, context.thread_id);
         let has_own_id = entry.kind != FileKind::Directory && mount.file_nodes.find_inode(entry.inode.0).is_none();
         let attributes = has_own_id.then(|| mount.client.get_cached_attributes(entry.inode)).flatten();
-        let timed = attributes
-            .map(|attributes| mount.lease_entry((directory, entry.name.clone()), entry.inode.0, attributes, thread_id));
+        let timed = attributes.map(|attributes| {
+            mount.lease_optional_entry((directory, entry.name.clone()), entry.inode.0, attributes, thread_id)
+        });
         match timed.filter(|timed| !timed.attribute_timeout.is_zero() && !timed.entry_timeout.is_zero()) {
-            Some(TimedAttributes { attributes, attribute_timeout, entry_timeout }) => {
+            Some(timed) => {
+                attributes.inspect(|attributes| mount.last_attributes.record_attributes(entry.inode.0, *attributes));
+                let TimedAttributes { attributes, attribute_timeout, entry_timeout } = timed;
                 mount.nodes.borrow_mut().clear_location(&(directory, entry.name.clone()));
                 let name = OsStr::from_bytes(&entry.name);
                 self.add_with_ttls(next_offset, name, &attribute_timeout, &entry_timeout, &attributes, GENERATION)

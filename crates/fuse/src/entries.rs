@@ -101,6 +101,7 @@ impl Context {
     pub async fn remove_file(&self, node: INodeNo, name: Bytes) -> Result<(), Failure> {
         let parent = self.resolve_node(node);
         self.client.remove_file(parent, &name).await?;
+        self.mount.last_lookups.record_removal(parent, &name);
         self.mount.kernel_cache.forget_dentry(parent, &(node.0, name));
         Ok(())
     }
@@ -112,6 +113,7 @@ impl Context {
         self.check_resolution(&location, self.client.remove_expected_directory(parent, &name, expected).await)?;
         self.mount.kernel_cache.forget_dentry(parent, &location);
         self.mount.nodes.borrow_mut().mark_dead(&removed_nodes);
+        removed_nodes.into_iter().for_each(|node| self.mount.last_attributes.record_removal(node));
         Ok(())
     }
 
@@ -135,6 +137,7 @@ impl Context {
         };
         let replaced_nodes = self.list_removed_nodes(&target);
         self.check_resolution(&target, self.client.rename_entry(rename).await)?;
+        self.mount.last_lookups.record_removal(source_parent, &source.1);
         let kernel_cache = &self.mount.kernel_cache;
         kernel_cache
             .move_dentry((source_parent, &source), (target_parent, target.clone()), &self.client, self.thread_id)
@@ -142,6 +145,7 @@ impl Context {
         Ok(Box::new(move || {
             let mut nodes = self.mount.nodes.borrow_mut();
             nodes.mark_dead(&replaced_nodes);
+            replaced_nodes.into_iter().for_each(|node| self.mount.last_attributes.record_removal(node));
             nodes.record_rename(&source, target);
         }))
     }

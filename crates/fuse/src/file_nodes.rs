@@ -165,9 +165,9 @@ impl MountState {
         while let Some(index) = files.iter().position(|file| file.is_joinable()) {
             let file = files.swap_remove(index);
             file.set_thread(ThreadId(thread));
-            let followed = file.node.refresh_attributes(thread, &file, file.follow_attributes(found)).await?;
-            if file.is_joinable() && followed.inode == found.inode {
-                return Ok(followed);
+            let followed = file.node.refresh_attributes(thread, &file, file.follow_attributes(found)).await;
+            if file.is_joinable() && file.get_known_attributes().inode == found.inode {
+                return Ok(followed?);
             }
         }
         Ok(found)

@@ -22,6 +22,7 @@ mod inode_numbers;
 mod interrupt;
 mod kernel_cache;
 mod kernel_version;
+mod last_attributes;
 mod lookup;
 mod mount;
 mod negotiation;

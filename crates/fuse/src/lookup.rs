@@ -9,7 +9,7 @@ use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use pandofs_client::{Attributes, FileKind, Inode, get_inode_key};
+use pandofs_client::{Attributes, FileKind, Inode, NameHash, get_inode_key};
 use pandofs_runtime::HashMap;
 
 use crate::context::Context;
@@ -32,6 +32,8 @@ pub(crate) struct Lookup {
     inode: Option<Inode>,
     /// The parent, name and inode of the thread's preceding lookup of another name: in a `rename`, the source.
     source: Option<(Inode, Bytes, Inode)>,
+    /// [`LastLookups::removal_count`] at this lookup, and at that of `source`.
+    removal_counts: (u64, u64),
     /// Whether `source` had the same inode, and no longer has.
     has_moved: bool,
     /// Whether the system call is being repeated because it has found another directory at this name.
@@ -44,19 +46,38 @@ type StaleName = (Inode, Bytes, Option<Attributes>);
 pub(crate) struct LastLookups {
     /// The last request of each thread, if that was a lookup.
     slots: Box<[Cell<Option<Lookup>>]>,
+    /// Counts the names that this mount has renamed or unlinked.
+    removal_count: Cell<u64>,
+    /// Its value after the last removal of any name with this hash.
+    last_removals: Box<[Cell<u64>]>,
     /// By thread: the parent and the name for which its system call has failed with `ESTALE`.
     stale_names: RefCell<HashMap<u32, StaleName>>,
 }
 
 impl Default for LastLookups {
     fn default() -> Self {
-        Self { slots: (0..SLOT_COUNT).map(|_| Cell::new(None)).collect(), stale_names: RefCell::default() }
+        Self {
+            slots: (0..SLOT_COUNT).map(|_| Cell::new(None)).collect(),
+            removal_count: Cell::new(0),
+            last_removals: vec![Cell::new(0); SLOT_COUNT].into(),
+            stale_names: RefCell::default(),
+        }
     }
 }
 
 impl LastLookups {
     pub fn take_lookup(&self, thread_id: u32) -> Option<Lookup> {
         self.slots[thread_id as usize % SLOT_COUNT].take().filter(|lookup| lookup.thread_id == thread_id)
+    }
+
+    /// A `rename` locks the parent of its source from the first lookup on, so it cannot have found `name` before this.
+    pub fn record_removal(&self, parent: Inode, name: &[u8]) {
+        self.removal_count.update(|count| count + 1);
+        self.get_last_removal(parent, name).set(self.removal_count.get());
+    }
+
+    fn get_last_removal(&self, parent: Inode, name: &[u8]) -> &Cell<u64> {
+        &self.last_removals[(NameHash::compute(name).0 ^ parent.0) as usize % SLOT_COUNT]
     }
 
     pub fn record_stale_name(&self, thread_id: u32, parent: Inode, name: Bytes, found: Option<Attributes>) {
@@ -76,7 +97,9 @@ impl LastLookups {
     /// Whether the last lookup of `thread_id`, which has found a file of `kind`, must return an alias.
     fn needs_alias(&self, thread_id: u32, kind: FileKind) -> bool {
         let Some(lookup) = self.take_lookup(thread_id) else { return false };
-        let needs_alias = lookup.has_moved || lookup.is_repetition && kind == FileKind::Directory;
+        // The kernel uses a FIFO or a socket without any request that could fail for an alias.
+        let can_have_alias = !matches!(kind, FileKind::Fifo | FileKind::Socket);
+        let needs_alias = lookup.has_moved && can_have_alias || lookup.is_repetition && kind == FileKind::Directory;
         self.record_lookup(lookup);
         needs_alias
     }
@@ -174,17 +197,25 @@ impl Context {
                 .previous_lookup
                 .as_ref()
                 .is_some_and(|previous| previous.is_repetition && (previous.parent, &previous.name) == (parent, &name));
-        let source = match self.previous_lookup.clone() {
-            Some(previous) if (previous.parent, &previous.name) == (parent, &name) => previous.source,
-            previous => previous.and_then(|previous| Some((previous.parent, previous.name, previous.inode?))),
+        let (lookups, removal_count) = (&self.mount.last_lookups, self.mount.last_lookups.removal_count.get());
+        let (source, source_count) = match self.previous_lookup.clone() {
+            Some(previous) if (previous.parent, &previous.name) == (parent, &name) => {
+                (previous.source, previous.removal_counts.1)
+            }
+            Some(previous) => {
+                (previous.inode.map(|inode| (previous.parent, previous.name, inode)), previous.removal_counts.0)
+            }
+            None => (None, removal_count),
         };
+        let source = source.filter(|(parent, name, _)| lookups.get_last_removal(*parent, name).get() <= source_count);
         // The kernel may have found the source in its cache.
         let find_cached_source = || {
             let (source_parent, source_name) = self.mount.kernel_cache.find_source(&self.request, thread_id, inode?)?;
             ((source_parent, &source_name) != (parent, &name)).then_some((source_parent, source_name, inode?))
         };
-        let source =
-            if source.as_ref().map(|source| source.2) == inode { source } else { find_cached_source().or(source) };
+        let cached_source = (source.as_ref().map(|source| source.2) != inode).then(find_cached_source).flatten();
+        let (source, source_count) =
+            if cached_source.is_some() { (cached_source, removal_count) } else { (source, source_count) };
         let has_moved = match &source {
             Some((source_parent, source_name, source_inode)) if Some(*source_inode) == inode => {
                 look_up(*source_parent, source_name).await.ok().map(|now| now.inode) != inode
@@ -197,6 +228,7 @@ impl Context {
             name,
             inode,
             source,
+            removal_counts: (removal_count, source_count),
             has_moved,
             is_repetition,
         });

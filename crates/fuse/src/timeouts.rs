@@ -21,6 +21,7 @@ pub(crate) struct TimedAttributes {
 
 impl Context {
     pub fn create_attribute_reply(&self, node: NodeId, attributes: Attributes) -> TimedAttributes {
+        self.mount.last_attributes.record_attributes(node, attributes);
         let mut timed = self.mount.lease_attributes(node, attributes, self.thread_id);
         let (numbers, now) = (&self.mount.kernel_cache.inode_numbers, self.client.get_runtime().get_monotonic_time());
         if let Some(number) = numbers.find_previous_number(attributes.inode, self.thread_id, now) {
@@ -55,6 +56,18 @@ impl MountState {
 
     /// For a reply to `thread_id` that has found or created `node` at `location`.
     pub fn lease_entry(
+        &self,
+        location: Location,
+        node: NodeId,
+        attributes: Attributes,
+        thread_id: u32,
+    ) -> TimedAttributes {
+        self.last_attributes.record_attributes(node, attributes);
+        self.lease_optional_entry(location, node, attributes, thread_id)
+    }
+
+    /// Like [`Self::lease_entry`], for a result that the kernel may not get.
+    pub fn lease_optional_entry(
         &self,
         location: Location,
         node: NodeId,

@@ -5,6 +5,8 @@
 //!
 //! The local versions, in the order of their timestamps, form *segments*, in which each replaces the preceding one. A file
 //! that no other site writes has one segment, and no `Lineage` row.
+//!
+//! The row also lists the conflict copies that have outlived a local delete of the file, and in which their writers continue.
 
 use pandofs_crdt::Inode;
 use pandofs_protocol::VersionId;
@@ -32,16 +34,20 @@ pub(crate) struct Lineage {
     site: SiteId,
     /// Oldest first. The ancestors of earlier versions are unknown.
     segments: Vec<Segment>,
+    /// The inode and the version of each.
+    kept_copies: Vec<(Inode, VersionId)>,
 }
 
 impl Lineage {
     pub fn create_unknown(site: SiteId) -> Self {
-        Self { site, segments: Vec::new() }
+        Self { site, segments: Vec::new(), kept_copies: Vec::new() }
     }
 
     pub fn load<S: RowSource>(inode: Inode, site: SiteId, source: &mut S) -> Result<Self, S::Error> {
         let value = source.get_row(get_file_lock(inode), &RowKey::Lineage(inode).encode_inline())?;
-        Ok(Self { site, segments: value.map_or_else(|| vec![Segment::default()], |value| decode_stored(&value)) })
+        let (segments, kept_copies) =
+            value.map_or_else(|| (vec![Segment::default()], Vec::new()), |value| decode_stored(&value));
+        Ok(Self { site, segments, kept_copies })
     }
 
     pub fn is_descendant(&self, version: VersionId, ancestor: VersionId) -> bool {
@@ -73,7 +79,22 @@ impl Lineage {
     /// The row of `inode` after its version at `started_at` has replaced `bases`.
     pub fn start_segment(mut self, inode: Inode, bases: Vec<VersionId>, started_at: u64) -> Write {
         self.segments.push(Segment { started_at, bases });
-        let retained = &self.segments[self.segments.len().saturating_sub(MAX_SEGMENT_COUNT)..];
-        Write::Put { key: RowKey::Lineage(inode).encode(), value: encode(retained) }
+        self.create_row(inode, &self.kept_copies)
+    }
+
+    /// The kept copy whose version is `base`, or descends from it.
+    pub fn find_kept_copy(&self, base: VersionId) -> Option<Inode> {
+        let is_match = |(_, version): &&(Inode, VersionId)| *version == base || self.is_descendant(*version, base);
+        self.kept_copies.iter().find(is_match).map(|(inode, _)| *inode)
+    }
+
+    /// The rows of the deleted file `inode`, and of its `copies`, which inherit its segments.
+    pub fn record_kept_copies(&self, inode: Inode, copies: &[(Inode, VersionId)]) -> Vec<Write> {
+        copies.iter().map(|(copy, _)| self.create_row(*copy, &[])).chain([self.create_row(inode, copies)]).collect()
+    }
+
+    fn create_row(&self, inode: Inode, kept_copies: &[(Inode, VersionId)]) -> Write {
+        let segments = &self.segments[self.segments.len().saturating_sub(MAX_SEGMENT_COUNT)..];
+        Write::Put { key: RowKey::Lineage(inode).encode(), value: encode(&(segments, kept_copies)) }
     }
 }

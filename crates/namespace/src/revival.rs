@@ -7,13 +7,18 @@
 //! the handles from before the revival continue in the new one.
 
 use pandofs_crdt::Inode;
-use pandofs_protocol::VersionId;
+use pandofs_protocol::{Error, FileLocation, VersionId};
 use pandofs_runtime::probe;
+use pandofs_store::Interrupt;
+use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
+use crate::application::NodeState;
 use crate::file::{File, RowSource};
+use crate::lineage::Lineage;
 use crate::locks::get_file_lock;
 use crate::rows::{RowKey, decode_stored};
+use crate::service::Failure;
 
 /// The `opened_at` of a call without a handle from an earlier time.
 pub(crate) const OPENED_NOW: u64 = u64::MAX;
@@ -52,5 +57,44 @@ pub(crate) fn load_handle_target<S: RowSource>(
         let Some(next) = revivals.iter().find(|revival| revival.timestamp > linked_at) else { return Ok(file) };
         probe!("namespace.revival_followed");
         inode = next.inode;
+    }
+}
+
+/// What a call tells of its handle.
+#[derive(Clone, Copy)]
+pub(crate) struct Handle {
+    pub site: SiteId,
+    pub inode: Inode,
+    pub opened_at: u64,
+    /// Set for a writer.
+    pub base: Option<VersionId>,
+}
+
+impl Handle {
+    /// Like [`load_handle_target`]. A writer also continues in the conflict copy that has outlived its file with its version.
+    pub fn load_file(self, source: &mut impl RowSource<Error = Interrupt>) -> Result<File, Failure<Interrupt>> {
+        let file = load_handle_target(self.inode, self.opened_at, source)?.ok_or(Error::StaleInode)?;
+        if !file.record.is_deleted() {
+            let is_newer = file.inode == self.inode && file.record.changed_at > self.opened_at;
+            return if is_newer { Err(Error::InodeReused.into()) } else { Ok(file) };
+        }
+        if let Some(base) = self.base
+            && let Some(copy) = Lineage::load(file.inode, self.site, source)?.find_kept_copy(base)
+        {
+            return Ok(load_handle_target(copy, self.opened_at, source)?.unwrap_or(file));
+        }
+        Ok(file)
+    }
+
+    /// A local unlink does not end the commits of a writer as long as another client can read them.
+    pub fn load_location<S: RowSource>(
+        self,
+        file: &File,
+        state: &NodeState,
+        source: &mut S,
+    ) -> Result<FileLocation, S::Error> {
+        let mut location = file.load_location(self.site, source)?;
+        location.is_local_unlink &= self.base.is_none() || !state.leases.borrow().is_shared(file.inode);
+        Ok(location)
     }
 }

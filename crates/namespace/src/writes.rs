@@ -14,6 +14,8 @@ use crate::rows::{AccessRace, Counts, Header, HeaderDelta, InlineKey, RowKey};
 pub(crate) struct FileSummary {
     /// For a deleted file, the timestamp of its last change.
     deleted_at: Option<u64>,
+    /// The `changed_at` of the file while it is visible.
+    created_at: u64,
     /// Only such a file can have a `RemoteUnlink` row. Otherwise its tombstone tells who deleted it.
     has_several_tombstones: bool,
     /// Sorted.
@@ -39,6 +41,7 @@ impl FileSummary {
         let deleted_at = record.is_deleted().then_some(record.changed_at);
         Self {
             deleted_at,
+            created_at: if deleted_at.is_none() { record.changed_at } else { 0 },
             has_several_tombstones: record.tombstones.len() > 1,
             copies,
             rows,
@@ -57,7 +60,7 @@ impl FileSummary {
 
     /// The value of the record's own row.
     fn encode_value(&self, record: &FileRecord) -> InlineValue {
-        let changed_at = self.deleted_at.unwrap_or(0);
+        let changed_at = self.deleted_at.unwrap_or(self.created_at);
         if [self.rows.overflow, record.overflow] == [Overflow::default(); 2] && record.changed_at == changed_at {
             return encode_inline(record);
         }
@@ -108,6 +111,12 @@ pub(crate) fn write_file(
     let FileTotals { timestamp, counts, deleted } = totals;
     let mut after = FileSummary::with_rows(record, OverflowRows::from_changed(record));
     after.deleted_at = after.deleted_at.and(Some(*timestamp));
+    after.created_at = match (&before, record.links.first()) {
+        (Some(before), _) => before.created_at,
+        // A revived file and a pinned copy have handles that are older than their records.
+        (None, Some(link)) if record.predecessors.is_empty() && record.materialized.is_empty() => link.timestamp.time,
+        (None, _) => 0,
+    };
     let (key, value) = (&after.encode_key(inode)[..], &after.encode_value(record)[..]);
     match &before {
         Some(before) if before.is_deleted() == after.is_deleted() => write(Write::Put { key, value }),

@@ -64,6 +64,20 @@ impl Attributes {
         self.representative.unwrap_or(self.inode).0
     }
 
+    /// Checks no permission, and has no side effect on the mode.
+    pub fn apply_changes(self, changes: AttributeChanges, now: FileTime) -> Self {
+        let resolve_time = |update| if let TimeUpdate::At(time) = update { time } else { now };
+        Self {
+            mode: changes.mode.unwrap_or(self.mode),
+            uid: changes.uid.unwrap_or(self.uid),
+            gid: changes.gid.unwrap_or(self.gid),
+            atime: changes.atime.map_or(self.atime, resolve_time),
+            mtime: changes.mtime.map_or(self.mtime, resolve_time),
+            ctime: now,
+            ..self
+        }
+    }
+
     pub fn get_ownership(&self) -> Ownership {
         Ownership { uid: self.uid, gid: self.gid, mode: self.mode.into() }
     }

@@ -66,7 +66,8 @@ pub enum Call {
     /// Permissions are checked as for `Open` with `is_open`.
     CheckVersion { inode: Inode, base: VersionId, follows_remote: bool },
     /// `File`. Like `Open` with `is_open`, for the inode in which a handle with this [`Commit::opened_at`] continues.
-    RefreshFile { inode: Inode, mask: AccessMask, opened_at: u64 },
+    /// `base` is set for a writer.
+    RefreshFile { inode: Inode, mask: AccessMask, opened_at: u64, base: Option<VersionId> },
     /// `File`.
     Create(Create),
     /// `Commit`, or `Done` if the call has only recreated an ancestor, and must be sent again.
@@ -122,7 +123,8 @@ pub enum Call {
     /// `Conflicts`: those in the subtree of `directory` that the user may see. The first cursor is empty.
     ListConflicts { directory: Inode, cursor: Bytes },
     /// `Location`, of the inode in which a handle with this [`Commit::opened_at`] continues.
-    LocateFile { inode: Inode, opened_at: u64 },
+    /// `base` is set for a writer.
+    LocateFile { inode: Inode, opened_at: u64, base: Option<VersionId> },
     /// `Displacements`: those that `filter` selects, and whose content the user may read. The first cursor is empty.
     ListDisplacements { shard: ShardId, filter: DisplacementFilter, cursor: Bytes },
     /// `PendingFiles`: those with versions from `origin`. The first cursor is 0.

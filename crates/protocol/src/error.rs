@@ -86,6 +86,8 @@ pub enum Error {
     TruncationExpired,
     #[error("the client that has mapped the file does not answer; repeat the call")]
     ClaimantSilent,
+    #[error("the site was restored from a backup, and the inode number of the handle now belongs to another file")]
+    InodeReused,
 }
 
 impl Error {
@@ -102,7 +104,7 @@ impl Error {
             Self::NameTooLong | Self::TooDeep => libc::ENAMETOOLONG,
             Self::InvalidName | Self::MoveIntoDescendant | Self::InvalidArgument => libc::EINVAL,
             Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard | Self::Inconsistent => libc::EIO,
-            Self::OutdatedChunks { .. } | Self::AlreadyRevived => libc::EIO,
+            Self::OutdatedChunks { .. } | Self::AlreadyRevived | Self::InodeReused => libc::EIO,
             Self::SiteRefused => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
             Self::LocksLost | Self::TruncationExpired | Self::ClaimantSilent => libc::EIO,

@@ -1,6 +1,6 @@
 //! Leases that keep the record of a deleted file while a handle of it is open.
 //!
-//! A client has one set of inodes on each shard. An open for writing adds to it, and a renewal replaces it. The sets live in
+//! A client has one set of inodes on each shard. An open adds to it, and a renewal replaces it. The sets live in
 //! the memory of the shard's leader, so a new leader purges nothing until the clients can have sent theirs.
 
 use std::time::Duration;

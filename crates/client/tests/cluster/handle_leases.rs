@@ -7,7 +7,7 @@ use pandofs_protocol::HANDLE_LEASE_TIME;
 use pandofs_transport::NodeId;
 
 use crate::fixture::{AUSTIN, MUNICH, generate_content, open_path, read_whole_file, rename_path, run_test};
-use crate::revival::{LOCK, append_and_sync};
+use crate::revival::{LOCK, append_and_sync, open_writers};
 
 async fn get_tombstone_count(client: &Client) -> u64 {
     client.get_statistics().await.unwrap().tombstone_count
@@ -99,6 +99,30 @@ fn an_overruled_local_unlink_drops_no_save() {
             }
             append_and_sync(&file, "2").await;
             assert_eq!(fixture.read_converged_files("").await, [("g".into(), "012".into())]);
+        });
+    }
+}
+
+#[test]
+fn the_clients_of_a_site_share_their_saves_to_an_unlinked_file() {
+    for delay_seconds in [0, 30] {
+        run_test(5, async |fixture| {
+            let (mut expected, client) = (generate_content(100_000), fixture.create_client(AUSTIN));
+            let files = open_writers(&fixture, &expected).await;
+            client.remove_file(Inode::ROOT, b"log").await.unwrap();
+            fixture.sleep(Duration::from_secs(delay_seconds)).await;
+            for (index, data) in [(0, "a"), (1, "b"), (0, "c")] {
+                append_and_sync(&files[index], data).await;
+                expected.extend(data.as_bytes());
+            }
+            assert_eq!(files[1].get_attributes().await.unwrap().link_count, 0);
+            assert!(read_whole_file(&files[1]).await == expected);
+            assert_eq!(fixture.read_converged_files("").await, []);
+            drop(files);
+            fixture.sleep(Duration::from_secs(15)).await;
+            for site in [AUSTIN, MUNICH] {
+                assert_eq!(get_tombstone_count(&fixture.create_client(site)).await, 0);
+            }
         });
     }
 }

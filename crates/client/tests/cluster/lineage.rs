@@ -1,9 +1,9 @@
 //! Edits are applied only to a version that descends from their base by the writes of their own site.
 
 use bytes::Bytes;
-use pandofs_client::OpenOptions;
+use pandofs_client::{Inode, OpenOptions};
 
-use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, run_test};
+use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, rename_path, run_test};
 use crate::revival::{append_and_sync, open_writers};
 
 async fn overwrite_remotely(fixture: &Fixture, content: &str) {
@@ -61,4 +61,30 @@ fn all_handles_of_a_client_see_its_writes_once_they_are_on_one_line_again() {
         reader.get_attributes().await.unwrap();
         assert_eq!(read_whole_file(&reader).await, "012");
     });
+}
+
+#[test]
+fn only_the_writers_of_a_conflict_copy_continue_in_it_after_its_file_is_removed() {
+    for is_renamed in [false, true] {
+        run_test(4, async |fixture| {
+            let ([first, second], client) = (open_writers(&fixture, b"0").await, fixture.create_client(AUSTIN));
+            fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+            append_and_sync(&first, "1").await;
+            fixture.create_client(MUNICH).write_file(b"log", b"remote").await.unwrap();
+            fixture.cluster.simulation.heal_network();
+            let [_, (copy, _)] = &fixture.read_converged_files("").await[..] else {
+                panic!("expected a conflict copy")
+            };
+            let other = open_path(&client, "log", OpenOptions::WRITE).await;
+            if is_renamed {
+                rename_path(&client, copy, "log").await;
+            } else {
+                client.remove_file(Inode::ROOT, b"log").await.unwrap();
+            }
+            for (file, data) in [(&second, "2"), (&other, "x"), (&first, "3")] {
+                append_and_sync(file, data).await;
+            }
+            assert_eq!(list_contents(&fixture).await, ["0123"]);
+        });
+    }
 }

@@ -37,7 +37,7 @@ struct ExpiryRow {
 /// Runs while this node leads `shard`.
 pub(crate) async fn purge_files(state: Rc<NodeState>, store: Rc<Store>, shard: ShardId) {
     let (runtime, table, mut batch_size) = (&store.router.runtime, state.get_table(shard), MAX_BATCH_SIZE);
-    let mut parent_leases = ParentLeases::default();
+    let mut parent_leases = ParentLeases::new();
     loop {
         runtime.sleep(PASS_INTERVAL).await;
         state.leases.borrow_mut().prune_sets(&store);

@@ -61,6 +61,10 @@ impl Leases {
         self.counts.by_inode.contains_key(&inode)
     }
 
+    pub fn is_shared(&self, inode: Inode) -> bool {
+        self.counts.by_inode.get(&inode).is_some_and(|&count| count > 1)
+    }
+
     /// Drops the sets that have expired, or are from an earlier leadership.
     pub fn prune_sets(&mut self, store: &Store) {
         let now = store.router.runtime.get_monotonic_time();
@@ -136,7 +140,6 @@ impl NamespaceService {
 }
 
 /// The set that the leader of one data shard has on the topology shard.
-#[derive(Default)]
 pub(super) struct ParentLeases {
     /// Sorted.
     pub directories: Vec<Inode>,
@@ -145,6 +148,11 @@ pub(super) struct ParentLeases {
 }
 
 impl ParentLeases {
+    /// The set of the previous leader must be replaced even by an empty one.
+    pub fn new() -> Self {
+        Self { directories: Vec::new(), next_renewal: Some(Duration::ZERO) }
+    }
+
     pub async fn replace_directories(&mut self, store: &Store, shard: ShardId, mut inodes: Vec<Inode>) {
         let (router, now) = (&store.router, store.router.runtime.get_monotonic_time());
         inodes.sort_unstable();

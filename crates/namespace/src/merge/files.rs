@@ -1,6 +1,6 @@
 //! Step 0 of a merge on a data shard. Each file record is locked, read and written once, whatever its operation count.
 //!
-//! A file is purged only when nothing can revive it, but an open handle can still change its attributes. Such an
+//! A file is purged only when nothing can revive it, but an open handle can still change it. Such an
 //! operation is ignored where the record is purged, and has no visible effect where it is not.
 
 use std::mem;

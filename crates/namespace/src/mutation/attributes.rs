@@ -88,7 +88,7 @@ impl Mutation<'_, '_> {
 
     /// An open handle can change the attributes of a deleted file. That changes no name, so it needs no planner. It is
     /// replicated, because a concurrent write can still revive the file.
-    fn plan_deleted_file_update(&self, File { inode, record, .. }: File, update: AttributeUpdate) -> Plan {
+    pub(super) fn plan_deleted_file_update(&self, File { inode, record, .. }: File, update: AttributeUpdate) -> Plan {
         let timestamp =
             Timestamp { time: self.transaction.get_timestamp(), origin: self.service.store.site, sequence: 0 };
         let files = vec![FileUpdate { inode, before: Some(record.clone()), after: record }];

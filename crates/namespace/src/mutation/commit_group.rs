@@ -50,9 +50,7 @@ impl Mutation<'_, '_> {
             return Ok(GroupOutcome::Refused(refusals));
         }
         // Planning can fail, so all of it precedes the first write.
-        let plans = Vec::from_iter(
-            calls.iter().map(|checked| self.run_at_time(checked.ctime, |each| each.create_plan(&checked.call))),
-        );
+        let plans = Vec::from_iter(calls.iter().map(|checked| self.plan_commit(checked)));
         let plans = plans.into_iter().collect::<Result<Vec<_>, _>>()?;
         let with_entries = calls.iter().zip(&plans).filter(|(_, plan)| !plan.entries.is_empty());
         let pins = self.plan_disjoint_pins(with_entries.map(|(checked, _)| checked.inode))?;

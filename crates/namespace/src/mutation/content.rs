@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkEpochs, Manifest};
-use pandofs_crdt::{AttributeUpdate, Call, Content, FileKind, FileTime, Inode, Location, Plan, Stamp};
+use pandofs_crdt::{AttributeUpdate, Call, Content, FileChange, FileKind, FileTime, Inode, Location, Plan, Stamp};
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
     AccessMask, Attributes, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewContent, NewFile, OpenFile,
@@ -13,12 +13,12 @@ use pandofs_protocol::{
 use pandofs_store::Write;
 use pandofs_transport::ShardId;
 
-use super::attributes::{append_file_update, take_file};
+use super::attributes::{append_file_change, append_file_update, take_file};
 use super::{CallResult, Mutation};
 use crate::file_locks::FileLocks;
 use crate::lineage::Lineage;
 use crate::permissions::{User, resolve_time};
-use crate::revival::load_handle_target;
+use crate::revival::Handle;
 
 /// A commit that can take effect.
 pub(super) struct CheckedCommit {
@@ -26,6 +26,7 @@ pub(super) struct CheckedCommit {
     pub inode: Inode,
     pub call: Call,
     pub ctime: FileTime,
+    pub is_unlinked: bool,
     pub lineage_write: Option<Write>,
 }
 
@@ -96,7 +97,8 @@ impl Mutation<'_, '_> {
         match self.check_commit(commit, self.user)? {
             ControlFlow::Break(outcome) => Ok(outcome),
             ControlFlow::Continue(checked) => {
-                let plan = self.run_at_time(checked.ctime, |mutation| mutation.execute_call(&checked.call))?;
+                let plan = self.plan_commit(&checked)?;
+                self.apply_plan(&plan)?;
                 Ok(CommitOutcome::Committed(self.finish_commit(commit, checked, plan)))
             }
         }
@@ -108,6 +110,56 @@ impl Mutation<'_, '_> {
         let output = step(self);
         self.now = now;
         output
+    }
+
+    pub(super) fn plan_commit(&mut self, checked: &CheckedCommit) -> CallResult<Plan> {
+        self.run_at_time(checked.ctime, |mutation| match checked.is_unlinked {
+            true => mutation.plan_unlinked_write(&checked.call),
+            false => mutation.create_plan(&checked.call),
+        })
+    }
+
+    /// The write has observed all unlinks of its deleted file, so it changes no name, and needs no planner.
+    fn plan_unlinked_write(&mut self, call: &Call) -> CallResult<Plan> {
+        let Call::WriteFile { inode, base, content, mtime, copy_inode, attributes } = call.clone() else {
+            unreachable!("{call:?} is not a write")
+        };
+        let file = self.lock_file(inode)?;
+        let base = base.unwrap_or(file.get_version().timestamp);
+        let replaced =
+            file.record.versions.iter().filter(|version| version.timestamp == base || version.copy_inode.is_none());
+        let observed = replaced.map(|version| version.timestamp).collect();
+        let observed_unlinks = file.record.tombstones.iter().map(|tombstone| tombstone.removed_at).collect();
+        let update = attributes.unwrap_or_default().observe_ownership(&file.record.attributes.ownership);
+        let mut plan = self.plan_deleted_file_update(file, update);
+        let stamp = get_next_stamp(&plan);
+        append_file_change(&mut plan, inode, stamp, |_| FileChange::Write {
+            observed,
+            observed_unlinks,
+            content,
+            mtime,
+            copy_inode,
+        });
+        Ok(plan)
+    }
+
+    /// Lets the writers of each conflict copy continue in it, if `plan` deletes its file and keeps the copy.
+    pub(super) fn record_kept_copies(&mut self, plan: &Plan) -> CallResult<()> {
+        for update in plan.files.iter().filter(|update| plan.files.len() > 1 && update.after.is_deleted()) {
+            let is_kept = |inode| plan.files.iter().any(|other| other.inode == inode);
+            let copies =
+                update.before.iter().flat_map(|record| record.list_copies()).filter(|(inode, _)| is_kept(*inode));
+            let copies = Vec::from_iter(copies.map(|(inode, version)| (inode, version.timestamp)));
+            if !copies.is_empty() {
+                let (home, site) = (self.state.shards.get_home_shard(update.inode), self.service.store.site);
+                let lineage = Lineage::load(update.inode, site, &mut (&mut *self.transaction, home))?;
+                lineage
+                    .record_kept_copies(update.inode, &copies)
+                    .into_iter()
+                    .for_each(|write| self.transaction.write(home, write));
+            }
+        }
+        Ok(())
     }
 
     /// Call after `plan` is applied. Returns the attributes of the new version.
@@ -137,16 +189,19 @@ impl Mutation<'_, '_> {
         }
         let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(commit.inode));
         let site = self.service.store.site;
-        let target = load_handle_target(commit.inode, commit.opened_at, source);
-        let inode = if let Ok(Some(file)) = &target { file.inode } else { commit.inode };
+        let handle = Handle { site, inode: commit.inode, opened_at: commit.opened_at, base: Some(commit.base) };
+        let file = handle.load_file(source);
+        let inode = file.as_ref().map_or(commit.inode, |file| file.inode);
         let lineage = Lineage::load(inode, site, source);
-        let (target, lineage) = (target?, lineage?);
-        let mut file = target.ok_or(Error::StaleInode)?;
+        let (mut file, lineage) = (file?, lineage?);
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());
         }
         user.check_handle_access(file.get_ownership(), AccessMask::WRITE)?;
         let deletion = file.record.is_deleted().then(|| file.load_location(site, source)).transpose()?;
+        // Another client can read a commit to a file that this site has unlinked.
+        let deletion =
+            deletion.filter(|location| !(location.is_local_unlink && self.state.leases.borrow().is_shared(inode)));
         let successor = file.find_successor(commit.base, &lineage, commit.rebase_on_remote, source)?;
         if !deletion.as_ref().is_some_and(|location| location.is_local_unlink)
             && self.check_truncation(inode, commit, successor.is_some())?
@@ -181,7 +236,13 @@ impl Mutation<'_, '_> {
         let mtime = if is_overtaken && lowers_mtime { self.now } else { mtime };
         let call = Call::WriteFile { inode, base, content, mtime, copy_inode, attributes };
         let lineage_write = lineage.record_commit(&file, commit.base, self.transaction.get_timestamp());
-        Ok(ControlFlow::Continue(CheckedCommit { inode, call, ctime, lineage_write }))
+        Ok(ControlFlow::Continue(CheckedCommit {
+            inode,
+            call,
+            ctime,
+            is_unlinked: file.record.is_deleted(),
+            lineage_write,
+        }))
     }
 }
 

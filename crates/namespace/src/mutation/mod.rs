@@ -277,6 +277,7 @@ impl Mutation<'_, '_> {
     fn execute_call(&mut self, call: &pandofs_crdt::Call) -> CallResult<Plan> {
         let plan = self.create_plan(call)?;
         self.apply_plan(&plan)?;
+        self.record_kept_copies(&plan)?;
         record_local_departures(self.state, &self.service.store, self.shard, &plan, self.transaction);
         Ok(plan)
     }

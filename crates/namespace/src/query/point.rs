@@ -15,7 +15,7 @@ use crate::file::File;
 use crate::lineage::Lineage;
 use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
 use crate::permissions::User;
-use crate::revival::{OPENED_NOW, load_handle_target};
+use crate::revival::{Handle, OPENED_NOW};
 use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
 use crate::service::Failure;
 use crate::union::StoredEntries;
@@ -31,6 +31,7 @@ pub(super) struct PointReader<'a, 'b> {
 
 impl PointReader<'_, '_> {
     pub fn serve_call(&mut self, site: SiteId, user: &User, call: &Call) -> ReadResult<Reply> {
+        let create_handle = |&inode| Handle { site, inode, opened_at: OPENED_NOW, base: None };
         Ok(match call {
             Call::Lookup { parent, name } => {
                 Reply::Entry(self.look_up_entry(user, Location::new(*parent, name.clone()))?)
@@ -44,13 +45,13 @@ impl PointReader<'_, '_> {
                 Reply::Done
             }
             Call::Open { inode, mask, is_open } => {
-                Reply::File(self.open_file(user, *inode, *mask, is_open.then_some(OPENED_NOW))?.to_open_file(false))
+                Reply::File(self.open_file(user, create_handle(inode), *mask, *is_open)?.to_open_file(false))
             }
-            Call::RefreshFile { inode, mask, opened_at } => {
-                Reply::File(self.open_file(user, *inode, *mask, Some(*opened_at))?.to_open_file(false))
-            }
+            &Call::RefreshFile { inode, mask, opened_at, base } => Reply::File(
+                self.open_file(user, Handle { site, inode, opened_at, base }, mask, true)?.to_open_file(false),
+            ),
             Call::CheckVersion { inode, base, follows_remote } => {
-                let mut file = self.open_file(user, *inode, AccessMask::NONE, Some(OPENED_NOW))?;
+                let mut file = self.open_file(user, create_handle(inode), AccessMask::NONE, true)?;
                 let lineage = Lineage::load(file.inode, site, self.view)?;
                 let mut successor = file.find_successor(*base, &lineage, false, self.view)?;
                 if *follows_remote && successor.is_none() && file.record.get_version(*base).is_none() {
@@ -68,8 +69,9 @@ impl PointReader<'_, '_> {
             Call::ListXattrs { inode } => {
                 Reply::XattrNames(list_xattr_names(user, &self.read_stored_attributes(*inode)?.1))
             }
-            Call::LocateFile { inode, opened_at } => {
-                Reply::Location(self.read_handle_target(*inode, *opened_at)?.load_location(site, self.view)?)
+            &Call::LocateFile { inode, opened_at, base } => {
+                let handle = Handle { site, inode, opened_at, base };
+                Reply::Location(handle.load_location(&handle.load_file(self.view)?, self.state, self.view)?)
             }
             Call::LeaseNames { .. } | Call::LeasePartition { .. } => Reply::Done,
             Call::GetStatistics { .. } => Reply::Statistics(self.read_statistics()?),
@@ -119,24 +121,19 @@ impl PointReader<'_, '_> {
         Ok(Entry { inode, kind: claim.kind, attributes: self.read_attributes(inode)? })
     }
 
-    /// `opened_at` is set if the caller has a handle.
-    fn open_file(&mut self, user: &User, inode: Inode, mask: AccessMask, opened_at: Option<u64>) -> ReadResult<File> {
-        if is_directory_inode(inode) {
+    fn open_file(&mut self, user: &User, handle: Handle, mask: AccessMask, is_open: bool) -> ReadResult<File> {
+        if is_directory_inode(handle.inode) {
             return Err(Error::IsDirectory.into());
         }
-        let file = self.read_handle_target(inode, opened_at.unwrap_or(OPENED_NOW))?;
-        if opened_at.is_some() {
+        let file = handle.load_file(self.view)?;
+        if is_open {
             user.check_handle_access(file.get_ownership(), mask)?;
-        } else if file.inode != inode || file.get_link_count() == 0 {
+        } else if file.inode != handle.inode || file.get_link_count() == 0 {
             return Err(Error::StaleInode.into());
         } else {
             user.check_open(file.get_ownership(), file.record.kind, mask)?;
         }
         Ok(file)
-    }
-
-    fn read_handle_target(&mut self, inode: Inode, opened_at: u64) -> ReadResult<File> {
-        Ok(load_handle_target(inode, opened_at, self.view)?.ok_or(Error::StaleInode)?)
     }
 
     fn read_statistics(&mut self) -> Result<Statistics, Interrupt> {

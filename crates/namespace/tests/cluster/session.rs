@@ -215,7 +215,7 @@ impl Session {
                 base,
                 content: create_content(text),
                 rebase_on_remote,
-                opened_at: 0,
+                opened_at: u64::MAX,
                 lock_holder: None,
                 stale_count: 0,
                 ctime: pandofs_protocol::TimeUpdate::Now,

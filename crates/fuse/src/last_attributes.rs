@@ -1,0 +1,57 @@
+//! The last attributes of each node that the kernel has.
+//!
+//! The kernel reports no use of a FIFO, a working directory or an `O_PATH` descriptor, so their records get no lease. If
+//! such an inode is removed, its attributes continue here.
+
+use std::cell::RefCell;
+
+use pandofs_client::{AttributeChanges, Attributes, Error, FileTime};
+use pandofs_runtime::HashMap;
+
+use crate::nodes::NodeId;
+
+/// With each, whether this mount has changed them after the removal.
+#[derive(Default)]
+pub(crate) struct LastAttributes(RefCell<HashMap<NodeId, (Attributes, bool)>>);
+
+impl LastAttributes {
+    pub fn record_attributes(&self, node: NodeId, attributes: Attributes) {
+        let mut nodes = self.0.borrow_mut();
+        let (last, is_changed) = nodes.entry(node).or_insert((attributes, false));
+        (*last, *is_changed) = (attributes, *is_changed && attributes.link_count == 0);
+    }
+
+    pub fn record_removal(&self, node: NodeId) {
+        self.0.borrow_mut().entry(node).and_modify(|(last, _)| last.link_count = 0);
+    }
+
+    pub fn is_known_removed(&self, node: NodeId) -> bool {
+        self.0.borrow().get(&node).is_some_and(|(last, _)| last.link_count == 0)
+    }
+
+    pub fn remove_node(&self, node: NodeId) {
+        self.0.borrow_mut().remove(&node);
+    }
+
+    /// Replaces the `result` of a read of the attributes of `node`, if its record is purged or lacks this mount's changes.
+    pub fn complete_result(&self, node: NodeId, result: Result<Attributes, Error>) -> Result<Attributes, Error> {
+        match (result, self.0.borrow().get(&node)) {
+            (Ok(Attributes { link_count: 0, .. }), Some((last, true))) => Ok(*last),
+            (Err(error), Some((last, _))) if error.is_not_found() => Ok(Attributes { link_count: 0, ..*last }),
+            _ => result,
+        }
+    }
+
+    /// Changes the `current` attributes of the removed `node`. The kernel has checked the permissions.
+    pub fn apply_changes(
+        &self,
+        node: NodeId,
+        current: Attributes,
+        changes: AttributeChanges,
+        now: FileTime,
+    ) -> Attributes {
+        let attributes = current.apply_changes(changes, now);
+        self.0.borrow_mut().insert(node, (attributes, true));
+        attributes
+    }
+}

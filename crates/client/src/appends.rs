@@ -20,7 +20,7 @@ const RUNNING_APPEND_TIMEOUT: Duration = Duration::from_secs(2);
 const APPEND_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// An append that may be one part of a longer one.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct UnfinishedAppend {
     thread: ThreadId,
     /// The [write count](crate::ProcessModel::get_write_count) of `thread` during that part.
@@ -56,7 +56,8 @@ impl File {
         let (client, state, thread) = (&self.client, &self.state, self.get_caller().thread);
         // An uncached append returns only after an invalidation, which can wait for a reader, and so for a commit.
         let is_counted = cached_offset.is_some() && (may_continue || state.appends.is_unfinished(thread));
-        let write_count = is_counted.then(|| client.get_write_count(thread)).flatten();
+        let write_count = if is_counted { client.get_write_count(thread).await } else { None };
+        self.set_thread(thread);
         let previous = state.appends.unfinished.get();
         let is_continuation =
             previous.is_some_and(|append| (append.thread, append.write_count) == (thread, write_count));
@@ -109,16 +110,19 @@ impl Client {
             let now = runtime.get_monotonic_time();
             let has_returned = append.thread == self.thread && barrier.trigger != Trigger::Timer;
             let timeout = if append.write_count.is_some() { RUNNING_APPEND_TIMEOUT } else { APPEND_TIMEOUT };
-            !has_returned
-                && now < append.time.min(start_time) + timeout
-                && (append.write_count.is_none() || append.write_count == self.get_write_count(append.thread))
+            !has_returned && now < append.time.min(start_time) + timeout
         };
-        while group.iter().filter_map(|state| state.appends.unfinished.get()).any(is_running) {
-            runtime.sleep(APPEND_POLL_INTERVAL).await;
+        let list_appends = || group.iter().filter_map(|state| Some((state, state.appends.unfinished.get()?)));
+        while let Some((state, append)) = list_appends().find(|&(_, append)| is_running(append)) {
+            if append.write_count.is_some() && append.write_count != self.get_write_count(append.thread).await {
+                state.appends.unfinished.update(|current| current.filter(|&current| current != append));
+            } else {
+                runtime.sleep(APPEND_POLL_INTERVAL).await;
+            }
         }
     }
 
-    fn get_write_count(&self, thread: ThreadId) -> Option<u64> {
-        self.shared.process_model.get()?.get_write_count(thread)
+    async fn get_write_count(&self, thread: ThreadId) -> Option<u64> {
+        self.shared.process_model.get()?.get_write_count(thread).await
     }
 }

@@ -80,6 +80,7 @@ impl Client {
                 && state.is_dirty()
                 && !state.is_unlinked.get()
             {
+                self.start_effect()?;
                 state.set_mtime(self.thread, mtime, FileTime::from_nanoseconds(self.get_runtime().get_wall_time()));
                 state.pending_atime.set(atime);
                 let result = self.commit_edits(&state, Trigger::Call).await;

@@ -15,7 +15,7 @@ use crate::file_table::FileTable;
 use crate::handle_leases::HandleLeases;
 use crate::hints::InodeCache;
 use crate::mapping_claim::Claims;
-use crate::{Credentials, Error, Inode};
+use crate::{Cancellation, Credentials, Error, Inode};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
 
@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub chunks: Rc<ChunkClient>,
     pub files: Rc<FileTable>,
     pub process_model: OnceCell<Box<dyn ProcessModel>>,
+    /// That of the task which is being polled.
+    pub cancellation: RefCell<Option<Cancellation>>,
     pub claims: Claims,
     pub handle_leases: RefCell<HandleLeases>,
     pub directories: RefCell<InodeCache<KnownDirectory>>,
@@ -50,6 +52,7 @@ impl Client {
             chunks: ChunkClient::new(runtime, network, layout, site, ChunkOptions::default()),
             files: Rc::default(),
             process_model: OnceCell::new(),
+            cancellation: RefCell::default(),
             claims: Claims::default(),
             handle_leases: RefCell::default(),
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
@@ -108,6 +111,7 @@ impl Client {
                 _ => Trigger::Call,
             };
             self.commit_earlier_edits(trigger).await?;
+            self.start_effect()?;
         }
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.set_handle_ticket(self.handle_ticket);

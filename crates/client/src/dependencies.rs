@@ -36,8 +36,8 @@ pub trait ProcessModel {
     }
 
     /// The number of writing system calls from which `thread` has returned, if that is known.
-    fn get_write_count(&self, _thread: ThreadId) -> Option<u64> {
-        None
+    fn get_write_count(&self, _thread: ThreadId) -> LocalBoxFuture<'_, Option<u64>> {
+        Box::pin(async { None })
     }
 
     /// Passes to the client what `caller` has written to memory mappings. It may call the client, but only for edits.

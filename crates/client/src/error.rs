@@ -18,6 +18,8 @@ pub enum Error {
     OutcomeUnknown { shard: ShardId },
     #[error("other writers or chunk collections overtook the commit until the timeout; the call had no effect")]
     Contended,
+    #[error("the call was cancelled, and had no effect")]
+    Cancelled,
     #[error("another owner holds a conflicting lock")]
     Locked,
     #[error("the node rejected the request: it is malformed, too large, or not allowed for this certificate")]

@@ -448,7 +448,7 @@ impl File {
             Ok(())
         };
         result.await.inspect_err(|error: &Error| {
-            if *error != ChunkError::FileTooLarge.into() {
+            if !matches!(error, Error::Content(ChunkError::FileTooLarge) | Error::Cancelled) {
                 caller.record_reported_failure(state);
             }
         })?;

@@ -19,6 +19,7 @@
 mod appends;
 mod attributes;
 mod cache;
+mod cancellation;
 mod client;
 mod clock_recovery;
 mod commit;
@@ -56,6 +57,7 @@ mod tokens;
 mod truncation;
 
 pub use cache::{LeasePolicy, RecallHandler};
+pub use cancellation::Cancellation;
 pub use client::Client;
 pub use conflicts::Conflict;
 pub use dependencies::{ProcessModel, ThreadId};

@@ -151,13 +151,13 @@ impl File {
         loop {
             self.set_thread(thread);
             match self.try_lock(lock).await {
+                // `flock` upgrades a lock by releasing it first, so that two upgrades do not deadlock.
+                Err(Error::Locked) if lock.is_exclusive && matches!(lock.owner, LockOwner::Flock(_)) => {
+                    self.set_thread(thread);
+                    self.unlock_range(lock.owner, lock.range).await?;
+                }
                 Err(Error::Locked | Error::Unavailable { .. }) => {}
                 result => return result,
-            }
-            // `flock` converts a lock by releasing it first, so that two upgrades do not deadlock.
-            if matches!(lock.owner, LockOwner::Flock(_)) {
-                self.set_thread(thread);
-                self.unlock_range(lock.owner, lock.range).await?;
             }
             loop {
                 let jitter = delay.mul_f64((runtime.generate_random() % 1024) as f64 / 1024.0);

@@ -202,6 +202,7 @@ impl File {
         current_cache: Option<&Rc<dyn PageCache>>,
         edit: impl FnOnce(&FileEditor) -> Result<(), ChunkError>,
     ) -> Result<(), Error> {
+        self.client.start_effect()?;
         let (state, first_offset) = (&self.state, range.start.min(self.get_size()));
         let old = if current_cache.is_none() { state.take_cached_snapshot(&range) } else { None };
         edit(&state.editor)?;

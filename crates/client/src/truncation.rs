@@ -55,6 +55,7 @@ impl File {
         let (client, state) = (&self.client, &self.state);
         let mut unresolved = state.version_lock.lock().await;
         client.send_commit(state, &mut unresolved).await?;
+        client.start_effect()?;
         for _ in 0..MAX_ANNOUNCEMENT_COUNT {
             let commit = describe_commit(state, &Manifest::default(), state.get_last_edit());
             let call = Call::Commit(Commit { truncation: Truncation::Announce, ..commit });

@@ -2,11 +2,12 @@
 
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockType, ReplyEmpty, Request, RequestId};
-use pandofs_client::{Credentials, FileLock, ThreadId};
+use pandofs_client::{Cancellation, Credentials, Error, FileLock, LockOwner, ThreadId};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::context::{Context, MountState};
 use crate::credentials::{get_primary_credentials, read_credentials};
@@ -17,6 +18,8 @@ use crate::nodes::NodeId;
 use crate::reply::Reply;
 
 const INTERRUPTED: Failure = Failure(Errno::EINTR);
+/// How long a killed process waits in `close`, which can need data from another site.
+const KILLED_CLOSE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) type Job = Box<dyn FnOnce(Rc<MountState>) -> LocalBoxFuture<'static, ()> + Send>;
 
@@ -51,9 +54,13 @@ struct Signals {
 impl Signals {
     async fn wait_for_signal(self, filter: SignalFilter) {
         let _ = self.interrupt.await;
-        if filter != SignalFilter::Any {
-            wait_for_termination_signal(&self.runtime, self.thread_id, filter).await;
-        }
+        wait_for_termination_signal(&self.runtime, self.thread_id, filter).await;
+    }
+
+    /// Completes for a fatal signal, and for any signal once `wait_start` has completed.
+    async fn wait_for_lock_signal(self, wait_start: impl Future) {
+        let _ = self.interrupt.await;
+        run_until(wait_for_termination_signal(&self.runtime, self.thread_id, SignalFilter::Fatal), wait_start).await;
     }
 }
 
@@ -66,7 +73,8 @@ impl Adapter {
         Self { jobs }
     }
 
-    /// After an interrupt `serve` still runs to its end, because a commit must not stop halfway.
+    /// After an interrupt `serve` still runs to its end, because a commit must not stop halfway. Its own effects either
+    /// precede the reply or are cancelled.
     pub fn serve_request<R: Reply>(
         &self,
         caller: Caller,
@@ -74,8 +82,44 @@ impl Adapter {
         serve: impl AsyncFnOnce(Context) -> Result<R::Value, Failure> + Send + 'static,
     ) {
         self.queue_task(caller, async move |context, signals| {
-            let mut work = pin!(serve(context));
+            let (client, cancellation) = (context.client.clone(), Cancellation::default());
+            let work = pin!(serve(context));
+            let mut work = pin!(client.run_cancellable(&cancellation, work));
             match run_until(&mut work, signals.wait_for_signal(SignalFilter::Fatal)).await {
+                Some(result) => reply.send_result(result),
+                None if cancellation.cancel_calls() => {
+                    reply.send_result(Err(INTERRUPTED));
+                    drop(work.await);
+                }
+                None => reply.send_result(work.await),
+            }
+        });
+    }
+
+    /// Like [`Self::serve_request`], for a request on an open file, which can wait for another site for any time.
+    pub fn serve_file_request<R: Reply>(
+        &self,
+        caller: Caller,
+        reply: R,
+        serve: impl AsyncFnOnce(Context) -> Result<R::Value, Failure> + Send + 'static,
+    ) {
+        self.serve_request(caller, reply, async move |context| {
+            context.request.release_grants();
+            serve(context).await
+        });
+    }
+
+    /// The edits of a killed process are saved before the reply, or abandoned at the release of `handle`.
+    pub fn serve_flush(&self, caller: Caller, reply: ReplyEmpty, handle: FileHandle, owner: LockOwner) {
+        self.queue_task(caller, async move |context, signals| {
+            context.request.release_grants();
+            let mut work = pin!(context.flush_file(handle, owner));
+            let interruption = async {
+                signals.wait_for_signal(SignalFilter::Fatal).await;
+                context.record_killed_close(handle);
+                context.client.get_runtime().sleep(KILLED_CLOSE_TIMEOUT).await;
+            };
+            match run_until(&mut work, interruption).await {
                 Some(result) => reply.send_result(result),
                 None => {
                     reply.send_result(Err(INTERRUPTED));
@@ -93,6 +137,7 @@ impl Adapter {
         serve: impl AsyncFnOnce(Context) -> Result<R::Value, Failure> + Send + 'static,
     ) {
         self.queue_task(caller, async move |context, signals| {
+            context.request.release_grants();
             reply.send_result(
                 run_until(serve(context), signals.wait_for_signal(SignalFilter::Termination))
                     .await
@@ -120,20 +165,22 @@ impl Adapter {
         lock_type: LockType,
         is_blocking: bool,
     ) {
-        let is_blocking = is_blocking && lock_type != LockType::Unlock;
-        let filter = if is_blocking { SignalFilter::Any } else { SignalFilter::Fatal };
         self.queue_task(caller, async move |context, signals| {
+            context.request.release_grants();
+            let wait_started = Notify::new();
             let work = async {
                 let file = context.mount.files.get(handle)?;
-                let file = context.use_file(&file);
-                let result = match lock_type {
-                    LockType::Unlock => file.unlock_range(lock.owner, lock.range).await,
-                    _ if is_blocking => file.wait_for_lock(lock).await,
-                    _ => file.try_lock(lock).await,
-                };
-                Ok(result?)
+                if lock_type == LockType::Unlock {
+                    return Ok(context.use_file(&file).unlock_range(lock.owner, lock.range).await?);
+                }
+                match context.use_file(&file).try_lock(lock).await {
+                    Err(Error::Locked | Error::Unavailable { .. }) if is_blocking => wait_started.notify_one(),
+                    result => return Ok(result?),
+                }
+                Ok(context.use_file(&file).wait_for_lock(lock).await?)
             };
-            reply.send_result(run_until(work, signals.wait_for_signal(filter)).await.unwrap_or(Err(INTERRUPTED)));
+            let interruption = signals.wait_for_lock_signal(wait_started.notified());
+            reply.send_result(run_until(work, interruption).await.unwrap_or(Err(INTERRUPTED)));
         });
     }
 

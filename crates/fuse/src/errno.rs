@@ -18,6 +18,7 @@ impl From<Error> for Failure {
             Error::Namespace(error) => Errno::from_i32(error.to_errno()),
             Error::Content(ChunkError::FileTooLarge) => Errno::EFBIG,
             Error::Content(ChunkError::NoSpace) => Errno::ENOSPC,
+            Error::Cancelled => Errno::EINTR,
             Error::Locked => Errno::EAGAIN,
             Error::WrongAccessMode => Errno::EBADF,
             Error::OutcomeUnknown { .. } => Errno::ETIMEDOUT,

@@ -40,6 +40,8 @@ pub(crate) struct OpenFile {
     pub is_mappable: bool,
     /// Whether a descriptor of the handle has been closed.
     pub is_flushed: Cell<bool>,
+    /// The edit number at the last `close` by a killed process.
+    killed_edit_number: Cell<Option<u64>>,
     /// Whether a create has returned the handle, and the kernel has yet to ask for the attributes in that system call. It
     /// always does, because those of an open file have no timeout.
     pub awaits_permission_check: Cell<bool>,
@@ -109,6 +111,7 @@ impl Context {
             is_direct,
             is_mappable,
             is_flushed: Cell::new(false),
+            killed_edit_number: Cell::new(None),
             awaits_permission_check: Cell::new(false),
             page_version,
         });
@@ -246,11 +249,20 @@ impl Context {
         Ok(released.and(saved)?)
     }
 
+    pub fn record_killed_close(&self, handle: FileHandle) {
+        if let Some(file) = self.mount.files.get(handle).ok().filter(|file| file.is_writable()) {
+            file.killed_edit_number.set(Some(file.get_edit_number()));
+        }
+    }
+
     /// Releases the locks of the open file description, and saves what was written through a mapping after `close`.
     /// The handle stays listed until then, so that an unmount waits for it.
     pub async fn release_file(&self, handle: FileHandle) -> Result<(), Failure> {
         let file = self.mount.files.get(handle)?;
         file.node.write_back_count.update(|count| count + u64::from(file.is_mappable));
+        if let Some(edit_number) = file.killed_edit_number.get() {
+            file.abandon_edits(edit_number);
+        }
         let released = file.release_locks().await;
         let result = released.and(if file.is_writable() { file.commit_edits().await } else { Ok(()) });
         self.mount.files.remove(handle);

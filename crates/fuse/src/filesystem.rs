@@ -200,7 +200,7 @@ impl Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.serve_request(Caller::new(request), reply, async move |context| {
+        self.serve_file_request(Caller::new(request), reply, async move |context| {
             context.read_file(handle, offset, length, flags).await
         });
     }
@@ -218,13 +218,13 @@ impl Filesystem for Adapter {
         reply: ReplyWrite,
     ) {
         let data = data.to_vec();
-        self.serve_request(Caller::new(request), reply, async move |context| {
+        self.serve_file_request(Caller::new(request), reply, async move |context| {
             context.write_file(handle, offset, data, write_flags, flags).await
         });
     }
 
     fn lseek(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
-        self.serve_request(Caller::new(request), reply, async move |context| {
+        self.serve_file_request(Caller::new(request), reply, async move |context| {
             context.seek_file(handle, offset, whence).await
         });
     }
@@ -239,19 +239,17 @@ impl Filesystem for Adapter {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.serve_request(Caller::new(request), reply, async move |context| {
+        self.serve_file_request(Caller::new(request), reply, async move |context| {
             context.allocate_range(handle, offset, length, mode).await
         });
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _is_data_only: bool, reply: ReplyEmpty) {
-        self.serve_request(Caller::new(request), reply, async move |context| context.sync_file(handle).await);
+        self.serve_file_request(Caller::new(request), reply, async move |context| context.sync_file(handle).await);
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        self.serve_request(Caller::new(request), reply, async move |context| {
-            context.flush_file(handle, Fcntl(owner.0)).await
-        });
+        self.serve_flush(Caller::new(request), reply, handle, Fcntl(owner.0));
     }
 
     fn release(

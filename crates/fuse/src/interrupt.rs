@@ -21,7 +21,6 @@ const TERMINATION_SIGNALS: [i32; 5] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT
 /// The signals that end a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SignalFilter {
-    Any,
     /// One that asks the process to stop, even if it has a handler.
     Termination,
     Fatal,

@@ -32,6 +32,7 @@ mod open_node;
 mod page_notifications;
 mod page_versions;
 mod polling;
+mod process_files;
 mod processes;
 mod read_ahead;
 mod reply;

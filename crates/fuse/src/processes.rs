@@ -10,24 +10,41 @@ use pandofs_client::{Error, PageCache, ProcessModel, ThreadId};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
 
 use crate::context::MountState;
+use crate::credentials::list_fields;
 use crate::files::OpenFile;
 use crate::open_node::OpenNode;
+use crate::process_files::ProcessFileReader;
 
 /// The kernel reuses a thread id only after it has gone through all the others.
 const LINEAGE_CACHE_TIME: Duration = Duration::from_secs(1);
 const MAX_LINEAGE_LENGTH: usize = 256;
-/// Opening `maps` waits for an `execve`, which can itself be waiting for the reply to a `close`.
 const MAPS_TIMEOUT: Duration = Duration::from_millis(20);
+const COUNTERS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Processes {
     mount: Weak<MountState>,
     lineages: RefCell<HashMap<ThreadId, Option<Rc<[u32]>>>>,
     cleared_at: Cell<Duration>,
+    /// The readers get three of the four blocking threads that notifications leave.
+    maps_reader: ProcessFileReader,
+    counters_reader: ProcessFileReader,
 }
 
 impl Processes {
     pub fn new(mount: &Rc<MountState>) -> Self {
-        Self { mount: Rc::downgrade(mount), lineages: RefCell::default(), cleared_at: Cell::default() }
+        Self {
+            mount: Rc::downgrade(mount),
+            lineages: RefCell::default(),
+            cleared_at: Cell::default(),
+            maps_reader: ProcessFileReader::new(2, MAPS_TIMEOUT),
+            counters_reader: ProcessFileReader::new(1, COUNTERS_TIMEOUT),
+        }
+    }
+
+    /// The inode numbers of the shared mappings of `thread`, on any file system. `None` if they are unknown.
+    async fn read_mapped_inodes(&self, mount: &MountState, ThreadId(thread): ThreadId) -> Option<Vec<u64>> {
+        let path = format!("/proc/{thread}/maps").into();
+        self.maps_reader.parse_file(mount.client.get_runtime(), path, parse_shared_inodes).await
     }
 
     fn get_lineage(&self, thread: ThreadId) -> Option<Rc<[u32]>> {
@@ -63,9 +80,11 @@ impl ProcessModel for Processes {
         self.get_lineage(first).zip(self.get_lineage(second)).is_some_and(|(first, second)| first[0] == second[0])
     }
 
-    fn get_write_count(&self, ThreadId(thread): ThreadId) -> Option<u64> {
-        let counters = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/io")).ok()?;
-        counters.lines().find_map(|line| line.strip_prefix("syscw:"))?.trim().parse().ok()
+    fn get_write_count(&self, ThreadId(thread): ThreadId) -> LocalBoxFuture<'_, Option<u64>> {
+        Box::pin(async move {
+            let (mount, path) = (self.mount.upgrade()?, format!("/proc/{thread}/task/{thread}/io").into());
+            self.counters_reader.parse_file(mount.client.get_runtime(), path, parse_write_count).await?
+        })
     }
 
     fn refresh_open_files(&self, caller: ThreadId, locked_content: u64) -> LocalBoxFuture<'_, Result<(), Error>> {
@@ -105,7 +124,7 @@ impl ProcessModel for Processes {
                 let numbers = [inode.0, mount.kernel_cache.inode_numbers.narrow_number(inode.0), node.id];
                 for thread in self.list_writers(&node, caller) {
                     if let Entry::Vacant(entry) = mappings.entry(thread) {
-                        entry.insert(read_mapped_inodes(&mount, thread).await);
+                        entry.insert(self.read_mapped_inodes(&mount, thread).await);
                     }
                     let is_mapped =
                         mappings[&thread].as_ref().is_none_or(|ids| numbers.iter().any(|number| ids.contains(number)));
@@ -134,14 +153,8 @@ pub(crate) fn read_lineage(thread: ThreadId) -> Option<Rc<[u32]>> {
     Some(lineage.into())
 }
 
-/// The inode numbers of the shared mappings of `thread`, on any file system. `None` if they are unknown.
-async fn read_mapped_inodes(mount: &MountState, thread: ThreadId) -> Option<Vec<u64>> {
-    let runtime = mount.client.get_runtime();
-    let read_maps = runtime.run_blocking(move || {
-        std::fs::read(format!("/proc/{}/maps", thread.0))
-            .map(|maps| parse_shared_inodes(&String::from_utf8_lossy(&maps)))
-    });
-    runtime.run_with_timeout(MAPS_TIMEOUT, read_maps).await.ok()?.ok()
+fn parse_write_count(counters: &str) -> Option<u64> {
+    list_fields(counters, "syscw:").next()?.parse().ok()
 }
 
 fn parse_shared_inodes(maps: &str) -> Vec<u64> {

@@ -24,6 +24,7 @@ use crate::import;
 use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
 use crate::mutation::serve_excerpt;
+use crate::pauses::Pauses;
 use crate::retention::release_displacements;
 use crate::rows::{Header, HeaderDelta, RowKey, combine_deltas, decode_stored, ranges};
 use crate::topology_mirror::TopologyMirror;
@@ -40,6 +41,7 @@ pub(crate) struct NodeState {
     /// The committed `Directory` rows, if this node has a replica of the topology shard.
     pub topology: Rc<TopologyMirror>,
     pub leases: RefCell<Leases>,
+    pub pauses: Rc<Pauses>,
     pub latencies: Rc<RefCell<CallLatencies>>,
     /// Weak, because the store owns the application.
     pub store: Weak<Store>,
@@ -74,12 +76,13 @@ impl NodeState {
     }
 
     pub fn new(store: &Rc<Store>, options: NamespaceOptions) -> Self {
-        let layout = &store.router.layout;
+        let (layout, pauses) = (&store.router.layout, Pauses::start_recording(&store.router.runtime));
         Self {
             shards: ShardMap::new(layout),
             site_names: layout.sites.iter().map(|site| site.name.clone()).collect(),
             topology: TopologyMirror::new(store.router.runtime.clone(), &options),
-            leases: RefCell::default(),
+            leases: RefCell::new(Leases::new(pauses.clone())),
+            pauses,
             latencies: Rc::default(),
             store: Rc::downgrade(store),
             options,

@@ -148,19 +148,21 @@ impl NamespaceService {
     pub fn renew_lease(&self, holder: LockHolder) {
         let (now, leases) = (self.store.router.runtime.get_monotonic_time(), &mut *self.leases.borrow_mut());
         if now - leases.pruned_at > LOCK_LEASE {
-            leases.renewed_at.retain(|_, renewed_at| now - *renewed_at <= LOCK_LEASE);
+            leases
+                .renewed_at
+                .retain(|_, renewed_at| self.state.pauses.get_running_time(*renewed_at..now) <= LOCK_LEASE);
             leases.pruned_at = now;
         }
         leases.renewed_at.insert(holder, now);
     }
 
-    /// Tells whether a holder has been silent for a whole lease, during which this node has led `shard`.
+    /// Tells whether a holder has been silent for a whole lease, during which this node has run and led `shard`.
     pub fn create_expiry_check(&self, shard: ShardId) -> impl Fn(LockHolder) -> bool + Copy {
         let now = self.store.router.runtime.get_monotonic_time();
         let leading_since = self.store.shards.get_leadership_start(shard).unwrap_or(now);
         move |holder| {
             let renewed_at = self.leases.borrow().renewed_at.get(&holder).copied().unwrap_or_default();
-            now - renewed_at.max(leading_since) > LOCK_LEASE
+            self.state.pauses.get_running_time(renewed_at.max(leading_since)..now) > LOCK_LEASE
         }
     }
 }

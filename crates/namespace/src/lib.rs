@@ -31,6 +31,7 @@ mod merge;
 mod mutation;
 mod name_groups;
 mod overflow;
+mod pauses;
 mod pending_moves;
 mod permissions;
 mod query;

@@ -266,7 +266,7 @@ impl NamespaceService {
 
     fn is_valid(&self, session: &Session) -> bool {
         self.store.shards.get_leadership_start(session.shard) == Some(session.leading_since)
-            && self.get_time() < session.heard_at.get() + LOCK_LEASE
+            && self.state.pauses.get_running_time(session.heard_at.get()..self.get_time()) < LOCK_LEASE
     }
 
     fn get_time(&self) -> Duration {

@@ -9,7 +9,7 @@ use pandofs_protocol::limits::{
     MAX_GROUP_COUNT, MAX_ID_RANGE_COUNT, MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT, validate_name,
 };
 use pandofs_protocol::{
-    Call, Create, Error, Inode, ListDirectory, PROTOCOL_VERSION, Redirect, Rename, Reply, Request, Response,
+    Call, Create, Error, Inode, ListDirectory, PROTOCOL_VERSION, Redirect, Rename, Reply, Request, Response, SetLocks,
     is_directory_inode,
 };
 use pandofs_store::{Interrupt, Store, StoreError};
@@ -102,8 +102,9 @@ impl NamespaceService {
         if let Some(inode) = secret.and_then(|secret| find_missing_token(secret, &body)) {
             return Ok(Response::MissingToken(inode));
         }
-        if let Call::SetLocks(request) = &body.call {
-            self.renew_lease(request.holder);
+        // A call counts on arrival, because it can wait for a quorum or a disk.
+        if let Call::SetLocks(SetLocks { holder, .. }) | Call::RenewLocks { holder, .. } = body.call {
+            self.renew_lease(holder);
         }
         if let Err(error) = self.wait_for_mapped_writes(&body).await {
             return Ok(Response::Error(error));

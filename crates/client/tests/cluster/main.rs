@@ -2,6 +2,7 @@
 
 mod cache;
 mod cache_splits;
+mod cancellation;
 mod clock_steps;
 mod commit_groups;
 mod conflicts;
@@ -22,6 +23,7 @@ mod namespace;
 mod open_files;
 mod outages;
 mod page_reads;
+mod paused_nodes;
 mod purged_files;
 mod rebases;
 mod remote_changes;

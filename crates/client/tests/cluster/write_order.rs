@@ -21,8 +21,8 @@ impl ProcessModel for OneChild {
         caller == writer || (caller, writer) == (CHILD, WRITER)
     }
 
-    fn get_write_count(&self, _: ThreadId) -> Option<u64> {
-        Some(0)
+    fn get_write_count(&self, _: ThreadId) -> LocalBoxFuture<'_, Option<u64>> {
+        Box::pin(async { Some(0) })
     }
 
     fn write_back_mappings(&self, _: ThreadId, _: Option<u64>) -> LocalBoxFuture<'_, ()> {

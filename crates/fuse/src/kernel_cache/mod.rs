@@ -10,7 +10,7 @@
 mod grants;
 mod recalls;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,13 +66,18 @@ pub(crate) struct RequestGuard {
     cache: Rc<KernelCache>,
     nodes: RefCell<SmallVec<[NodeId; 4]>>,
     pub start_time: Duration,
-    _generation: Rc<()>,
+    generation: Cell<Option<Rc<()>>>,
 }
 
 impl RequestGuard {
     pub fn mark_busy(&self, directory: NodeId) {
         self.nodes.borrow_mut().push(directory);
         *self.cache.request_counts.borrow_mut().entry(directory).or_default() += 1;
+    }
+
+    /// Call for a request that needs no [`KernelCache::find_source`] and can take long. Until then no grant is dropped.
+    pub fn release_grants(&self) {
+        self.generation.take();
     }
 
     /// Call if `thread_id` waits for this request, unlike for one of read-ahead.
@@ -108,8 +113,8 @@ impl KernelCache {
 
     pub fn start_request(self: &Rc<Self>) -> RequestGuard {
         let start_time = self.get_time();
-        let _generation = self.grants.borrow_mut().pin_generation(start_time);
-        RequestGuard { cache: self.clone(), nodes: RefCell::default(), start_time, _generation }
+        let generation = Cell::new(Some(self.grants.borrow_mut().pin_generation(start_time)));
+        RequestGuard { cache: self.clone(), nodes: RefCell::default(), start_time, generation }
     }
 
     /// Returns the timeout for `dentry`, on which the client has `lease`, in a reply to `thread_id`.

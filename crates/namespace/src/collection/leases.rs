@@ -4,6 +4,7 @@
 //! that are deleted. That keeps all their ancestors, from which a revival takes the path and its permissions.
 
 use std::collections::hash_map::Entry;
+use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_crdt::Inode;
@@ -15,6 +16,7 @@ use pandofs_runtime::HashMap;
 use pandofs_store::{Store, StoreError};
 use pandofs_transport::{Service, ShardId};
 
+use crate::pauses::Pauses;
 use crate::service::NamespaceService;
 
 /// Bounds the leases, and the sets, of each metadata loop of a node.
@@ -48,15 +50,19 @@ impl LeaseCounts {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Leases {
     /// By shard and holder.
     sets: HashMap<(ShardId, u64), LeaseSet>,
     counts: LeaseCounts,
     pruned_at: Duration,
+    pauses: Rc<Pauses>,
 }
 
 impl Leases {
+    pub fn new(pauses: Rc<Pauses>) -> Self {
+        Self { sets: HashMap::default(), counts: LeaseCounts::default(), pruned_at: Duration::ZERO, pauses }
+    }
+
     pub fn has_lease(&self, inode: Inode) -> bool {
         self.counts.by_inode.contains_key(&inode)
     }
@@ -73,7 +79,7 @@ impl Leases {
         }
         self.pruned_at = now;
         let has_ended = |&(shard, _): &(ShardId, u64), set: &mut LeaseSet| {
-            now > set.renewed_at + HANDLE_LEASE_TIME
+            self.pauses.get_running_time(set.renewed_at..now) > HANDLE_LEASE_TIME
                 || store.shards.get_leadership_start(shard) != Some(set.leading_since)
         };
         for (_, set) in self.sets.extract_if(has_ended) {

@@ -1,0 +1,70 @@
+//! Keeps the calls of a killed process from taking effect after its exit, where they would undo what others have saved.
+//!
+//! A call cannot be dropped for that, because it can be in the middle of a commit of other edits. So it runs on, and fails
+//! where its own first effect would start.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+
+use crate::{Client, Error, File};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Pending,
+    EffectStarted,
+    Cancelled,
+}
+
+#[derive(Clone, Default)]
+pub struct Cancellation(Rc<Cell<State>>);
+
+impl Cancellation {
+    /// Returns `false`, and cancels nothing, if an effect has started.
+    pub fn cancel_calls(&self) -> bool {
+        self.enter_state(State::Cancelled)
+    }
+
+    fn enter_state(&self, state: State) -> bool {
+        self.0.update(|current| if current == State::Pending { state } else { current });
+        self.0.get() == state
+    }
+}
+
+impl Client {
+    /// Runs `work`, whose calls on this client and its clones are subject to `cancellation`. Tasks that it spawns are not.
+    pub async fn run_cancellable<T>(&self, cancellation: &Cancellation, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            let previous = self.shared.cancellation.replace(Some(cancellation.clone()));
+            let output = work.as_mut().poll(context);
+            self.shared.cancellation.replace(previous);
+            output
+        })
+        .await
+    }
+
+    /// Call before an edit, and before the first attempt of a mutation.
+    pub(crate) fn start_effect(&self) -> Result<(), Error> {
+        match &*self.shared.cancellation.borrow() {
+            Some(cancellation) if !cancellation.enter_state(State::EffectStarted) => Err(Error::Cancelled),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl File {
+    /// Identifies the latest edit through any handle of the same bytes.
+    pub fn get_edit_number(&self) -> u64 {
+        self.state.get_last_edit().number
+    }
+
+    /// Fences the file if it has unsaved edits, of which `edit_number` is the last, and no other handle can write it.
+    pub fn abandon_edits(&self, edit_number: u64) {
+        if self.state.is_savable() && self.get_edit_number() == edit_number && self.state.writer_count.get() == 1 {
+            self.state.fence_handles();
+        }
+    }
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 
-use crate::dependencies::{Barrier, Trigger, is_transient};
+use crate::dependencies::{Trigger, is_transient};
 use crate::file_state::FileState;
 use crate::{Client, Error, File, ThreadId};
 
@@ -17,6 +17,8 @@ use crate::{Client, Error, File, ThreadId};
 const APPEND_TIMEOUT: Duration = Duration::from_millis(100);
 /// The same for one whose system call is known not to have returned.
 const RUNNING_APPEND_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a read into the page cache, whose locked pages can be what that system call is waiting for.
+const PAGE_READ_TIMEOUT: Duration = Duration::from_millis(20);
 const APPEND_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// An append that may be one part of a longer one.
@@ -26,6 +28,7 @@ struct UnfinishedAppend {
     /// The [write count](crate::ProcessModel::get_write_count) of `thread` during that part.
     write_count: Option<u64>,
     time: Duration,
+    is_cached: bool,
 }
 
 #[derive(Default)]
@@ -54,8 +57,7 @@ impl File {
         cached_offset: Option<u64>,
     ) -> Result<(), Error> {
         let (client, state, thread) = (&self.client, &self.state, self.get_caller().thread);
-        // An uncached append returns only after an invalidation, which can wait for a reader, and so for a commit.
-        let is_counted = cached_offset.is_some() && (may_continue || state.appends.is_unfinished(thread));
+        let is_counted = may_continue || state.appends.is_unfinished(thread);
         let write_count = if is_counted { client.get_write_count(thread).await } else { None };
         self.set_thread(thread);
         let previous = state.appends.unfinished.get();
@@ -73,8 +75,13 @@ impl File {
                 state.appends.pauses.closed().await;
             }
             self.append_bytes(data, cached_offset).await?;
-            let time = client.get_runtime().get_monotonic_time();
-            state.appends.unfinished.set(may_continue.then_some(UnfinishedAppend { thread, write_count, time }));
+            let (time, is_cached) = (client.get_runtime().get_monotonic_time(), cached_offset.is_some());
+            state.appends.unfinished.set(may_continue.then_some(UnfinishedAppend {
+                thread,
+                write_count,
+                time,
+                is_cached,
+            }));
             Ok(())
         })
         .await
@@ -84,7 +91,7 @@ impl File {
 impl Client {
     /// Gives the unsaved appends of `state` their final offsets, before a reader learns of provisional ones. Appends that
     /// cannot be saved stay readable.
-    pub(crate) async fn commit_appends(&self, state: &Rc<FileState>) -> Result<(), Error> {
+    pub(crate) async fn commit_appends(&self, state: &Rc<FileState>, has_locked_pages: bool) -> Result<(), Error> {
         let is_needed = || {
             state.editor.has_append()
                 && state.reader_count.get() > 0
@@ -95,6 +102,16 @@ impl Client {
             return Ok(());
         }
         let _pause = state.appends.pause_appends();
+        if has_locked_pages {
+            let wait = self.wait_for_appends(Trigger::Edit, std::slice::from_ref(state));
+            // An uncached append needs the pages only after its last part. A cached one is already visible in them.
+            if self.get_runtime().run_with_timeout(PAGE_READ_TIMEOUT, wait).await.is_err() {
+                state.appends.unfinished.update(|append| append.filter(|append| append.is_cached));
+                if state.appends.unfinished.get().is_some() {
+                    return Ok(());
+                }
+            }
+        }
         match Box::pin(self.commit_edits(state, Trigger::Edit)).await {
             Err(error) if !is_transient(error) => state.check_not_fenced(),
             result => result,
@@ -102,13 +119,13 @@ impl Client {
     }
 
     /// Completes when no file of `group` is between two parts of an append.
-    pub(crate) async fn wait_for_appends(&self, barrier: Barrier<'_>, group: &[Rc<FileState>]) {
+    pub(crate) async fn wait_for_appends(&self, trigger: Trigger, group: &[Rc<FileState>]) {
         let (runtime, _pauses) =
             (self.get_runtime(), Vec::from_iter(group.iter().map(|state| state.appends.pause_appends())));
         let start_time = runtime.get_monotonic_time();
         let is_running = |append: UnfinishedAppend| {
             let now = runtime.get_monotonic_time();
-            let has_returned = append.thread == self.thread && barrier.trigger != Trigger::Timer;
+            let has_returned = append.thread == self.thread && trigger != Trigger::Timer;
             let timeout = if append.write_count.is_some() { RUNNING_APPEND_TIMEOUT } else { APPEND_TIMEOUT };
             !has_returned && now < append.time.min(start_time) + timeout
         };

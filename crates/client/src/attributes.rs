@@ -50,7 +50,7 @@ impl Client {
         self.shared.files.observe_version(&attributes);
         match self.shared.files.get_state(attributes.inode) {
             Some(state) => {
-                state.record_observer(self.thread);
+                state.record_observer(self.thread, false);
                 state.observe_attributes(attributes, is_superseded)
             }
             None => (!is_superseded).then_some(attributes),

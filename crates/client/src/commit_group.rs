@@ -203,7 +203,7 @@ impl Client {
         for (state, unresolved) in &mut members {
             self.send_member_commit(state, unresolved).await?;
         }
-        self.wait_for_appends(barrier, group).await;
+        self.wait_for_appends(barrier.trigger, group).await;
 
         // There is no suspension from here to the first poll of each flush.
         let current = self.select_group(barrier);

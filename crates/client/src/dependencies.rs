@@ -15,6 +15,7 @@ use crate::{ChunkError, Client, Error};
 
 /// Further writers of a file count as [`ThreadId::UNKNOWN`].
 const MAX_WRITER_COUNT: usize = 16;
+const MAX_OBSERVER_COUNT: usize = 16;
 
 /// A sequence of calls, each of which depends on the earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -70,6 +71,10 @@ pub(crate) struct EditOrigins {
     writers: RefCell<Vec<(ThreadId, u64)>>,
     /// The last edit that a thread other than the writers has seen.
     observed_number: Cell<u64>,
+    /// The latest of those threads.
+    observers: RefCell<Vec<ThreadId>>,
+    /// The last edit before such a thread opened the file.
+    opened_number: Cell<u64>,
     /// A commit was refused, or waits for data from another site.
     pub is_stalled: Cell<bool>,
     /// The writers have been told that their edits are not saved, and so rely on none of them.
@@ -87,10 +92,17 @@ impl EditOrigins {
         writers.push((thread, number));
     }
 
-    /// `thread` has learnt of the edits up to `number`.
-    pub fn record_observer(&self, thread: ThreadId, number: u64) {
+    /// `thread` has learnt of the edits up to `number`, by an open or else from the attributes.
+    pub fn record_observer(&self, thread: ThreadId, number: u64, is_open: bool) {
         if !matches!(self.writers.borrow()[..], [(writer, _)] if writer == thread) {
             self.observed_number.set(number);
+            if is_open {
+                self.opened_number.set(number);
+            }
+            let mut observers = self.observers.borrow_mut();
+            observers.retain(|observer| *observer != thread);
+            observers.insert(0, thread);
+            observers.truncate(MAX_OBSERVER_COUNT);
         }
     }
 
@@ -199,8 +211,12 @@ impl Client {
         if state.editor.is_base_cleared() && state.editor.get_size() == 0 && !origins.is_stalled.get() {
             return is_observed || origins.list_writers().iter().any(|writer| callers.contains(writer));
         }
+        // Any user's `ls -l` would otherwise make the calls of all users fail.
+        let may_have_read = has_other_reader
+            || origins.opened_number.get() >= origins.first_number.get()
+            || is_observed && origins.observers.borrow().iter().any(|observer| callers.contains(observer));
         !origins.is_stalled.get()
-            || is_observed && trigger != Trigger::Removal
+            || may_have_read && trigger != Trigger::Removal
             || origins.list_writers().iter().any(|&writer| callers.iter().any(|&caller| is_related(caller, writer)))
     }
 

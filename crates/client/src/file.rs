@@ -197,7 +197,7 @@ impl File {
             thread,
             is_closed: false,
         };
-        file.state.record_observer(file.client.thread);
+        file.state.record_observer(file.client.thread, true);
         file.state.handle_count.update(|count| count + 1);
         file.state.reader_count.update(|count| count + usize::from(file.is_readable()));
         if file.is_writable() {
@@ -296,7 +296,7 @@ impl File {
                 result => result?,
             }
         }
-        caller.commit_appends(state).await?;
+        caller.commit_appends(state, false).await?;
         let known @ Attributes { inode, size, allocated_bytes, mtime, version, .. } = self.get_known_attributes();
         let ctime = known.ctime.max(current.ctime);
         Ok(if inode == current.inode {
@@ -319,7 +319,7 @@ impl File {
         let caller = self.get_caller();
         self.state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
-        caller.commit_appends(&self.state).await?;
+        caller.commit_appends(&self.state, fills_cache).await?;
         if fills_cache {
             self.state.pages.mark_current(&(offset..offset.saturating_add(length as u64)));
         }

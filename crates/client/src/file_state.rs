@@ -216,8 +216,8 @@ impl FileState {
     }
 
     /// `thread` is about to learn of the uncommitted edits.
-    pub fn record_observer(&self, thread: ThreadId) {
-        self.origins.record_observer(thread, self.last_edit.get().number);
+    pub fn record_observer(&self, thread: ThreadId, is_open: bool) {
+        self.origins.record_observer(thread, self.last_edit.get().number, is_open);
     }
 
     /// The last known attributes, with the uncommitted edits.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use pandofs_client::{Client, Error};
 
+use crate::append_flag::SYSTEM_CALL_TIMEOUT;
 use crate::credentials::RecentCredentials;
 use crate::directories::OpenDirectory;
 use crate::file_nodes::FileNodes;
@@ -20,6 +21,7 @@ use crate::nodes::{NodeId, NodeTable};
 use crate::page_notifications::PageNotifications;
 use crate::page_versions::PageVersions;
 use crate::polling::Polling;
+use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 use crate::processes::Processes;
 use crate::revalidation::Denials;
 use crate::splices::Splices;
@@ -37,6 +39,7 @@ pub(crate) struct MountState {
     pub denials: Denials,
     pub polling: Polling,
     pub splices: Splices,
+    pub system_call_reader: ProcessFileReader,
     pub recent_credentials: RecentCredentials,
     pub nodes: RefCell<NodeTable>,
     pub page_versions: RefCell<PageVersions>,
@@ -72,6 +75,7 @@ impl MountState {
             denials: Denials::default(),
             polling: Polling::default(),
             splices,
+            system_call_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, SYSTEM_CALL_TIMEOUT),
             recent_credentials: RecentCredentials::default(),
             nodes: RefCell::default(),
             page_versions: RefCell::default(),

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, Whence, WriteFlags};
 use pandofs_client::{File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
 
+use crate::append_flag::has_append_flag;
 use crate::context::Context;
 use crate::convert::{is_plain_read, to_open_options};
 use crate::errno::Failure;
@@ -25,6 +26,8 @@ use crate::reply::Registration;
 const PAGE_BYTES: u64 = 4096;
 /// The kernel may have cut a write of this length short. Linux 4.18 sends at most 32 pages, of which two can be partial.
 const MIN_FULL_WRITE_BYTES: u64 = 30 * PAGE_BYTES;
+/// The same without the page cache, where each buffer of a `writev` counts as one of 256 pages.
+const MIN_FULL_DIRECT_WRITE_BYTES: u64 = 256;
 /// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
 /// long, further reads of that page fail at once.
 const FAULT_RETRY_TIME: Duration = Duration::from_millis(100);
@@ -45,6 +48,8 @@ pub(crate) struct OpenFile {
     /// Whether a create has returned the handle, and the kernel has yet to ask for the attributes in that system call. It
     /// always does, because those of an open file have no timeout.
     pub awaits_permission_check: Cell<bool>,
+    /// The end of the last write that was no append. One that continues it is taken to be none either.
+    write_end: Cell<Option<u64>>,
     /// The version at the open, if the handle reads it through the page cache and no handle was writing.
     page_version: Option<VersionId>,
 }
@@ -113,6 +118,7 @@ impl Context {
             is_flushed: Cell::new(false),
             killed_edit_number: Cell::new(None),
             awaits_permission_check: Cell::new(false),
+            write_end: Cell::new((flags.0 & (libc::O_TRUNC | libc::O_EXCL) != 0).then_some(0)),
             page_version,
         });
         file.node.add_handle(&file);
@@ -189,12 +195,21 @@ impl Context {
             return Ok(file.write_back_pages(offset, data).await.map(|()| length as u32)?);
         }
         node.record_size_request(self.thread_id);
-        if flags.0 & libc::O_APPEND == 0 {
+        // The thread of an asynchronous write does not wait.
+        let may_append =
+            flags.0 & libc::O_DIRECT == 0 && offset == file.get_size() && file.write_end.get() != Some(offset);
+        if flags.0 & libc::O_APPEND == 0 && !(may_append && has_append_flag(&self.mount, self.thread_id).await) {
+            file.write_end.set(Some(end));
             self.use_file(&file).write_at(offset, &data).await?;
         } else {
             // The kernel also ends a request after a partial page that it has not cached.
             let ends_at_page = !file.is_direct && !offset.is_multiple_of(PAGE_BYTES) && end.is_multiple_of(PAGE_BYTES);
-            let may_continue = ends_at_page || length >= MIN_FULL_WRITE_BYTES;
+            let min_length = if file.is_direct || flags.0 & libc::O_DIRECT != 0 {
+                MIN_FULL_DIRECT_WRITE_BYTES
+            } else {
+                MIN_FULL_WRITE_BYTES
+            };
+            let may_continue = ends_at_page || length >= min_length;
             self.use_file(&file).append_through_cache(&data, may_continue, (!file.is_direct).then_some(offset)).await?;
         }
         node.has_pages.set(true);

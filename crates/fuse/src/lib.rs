@@ -5,6 +5,7 @@
 //! permissions against those attributes, as for a local disk. Nodes check again, with the credentials of each request.
 
 mod adapter;
+mod append_flag;
 mod attributes;
 mod collision_positions;
 mod context;

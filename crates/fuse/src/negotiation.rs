@@ -4,8 +4,8 @@ use fuser::{InitFlags, KernelConfig};
 
 /// The kernel's default limit of 256 pages per request.
 const MAX_WRITE_BYTES: u32 = 1 << 20;
-/// Read-ahead, write-back and release requests in flight.
-const MAX_BACKGROUND_REQUESTS: u16 = 256;
+/// Read-ahead, write-back and release requests in flight. Reads that wait for another site count too.
+const MAX_BACKGROUND_REQUESTS: u16 = 8192;
 
 pub(crate) fn configure_kernel(config: &mut KernelConfig) {
     // Nodes clear the set-id bits. If the kernel did, it would send a `chmod` that the writer may not make.

@@ -22,8 +22,10 @@ use crate::page_notifications::TargetSize;
 
 /// Far longer than it takes a request from the device to the event loop.
 const DISPATCH_TIME: Duration = Duration::from_millis(3);
-/// Bounds the wait for the write-back of removed mappings, if others keep writing back.
+/// Bounds the wait for the write-back of removed mappings, if the kernel's queue is never empty.
 const MAX_DISPATCH_WAIT_COUNT: usize = 300;
+/// Ends it if the queue has been empty this often, and others keep writing back or closing the file.
+const MAX_IDLE_COUNT: usize = 4;
 
 /// The time that a thread is given to apply the reply to its request.
 const REPLY_TIME: Duration = Duration::from_millis(30);
@@ -205,11 +207,14 @@ impl PageCache for OpenNode {
             if self.find_handle(|file| file.is_mappable && file.is_flushed.get()).is_none() {
                 return;
             }
+            let mut idle_count = 0;
             for _ in 0..MAX_DISPATCH_WAIT_COUNT {
                 drop(self.write_back_lock.write().await);
                 let (count, is_idle) = (self.write_back_count.get(), !self.mount.page_notifications.has_requests());
                 self.mount.client.get_runtime().sleep(DISPATCH_TIME).await;
-                if is_idle && count == self.write_back_count.get() {
+                // The earlier pages are no longer queued. Further rounds let the release that follows them end the claim.
+                idle_count += usize::from(is_idle);
+                if is_idle && count == self.write_back_count.get() || idle_count == MAX_IDLE_COUNT {
                     return;
                 }
             }

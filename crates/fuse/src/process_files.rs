@@ -7,6 +7,9 @@ use std::time::Duration;
 use pandofs_runtime::SharedRuntime;
 use tokio::sync::Semaphore;
 
+/// A small part of a mount's blocking threads.
+pub(crate) const MAX_READER_THREAD_COUNT: usize = 64;
+
 pub(crate) struct ProcessFileReader {
     /// A read keeps its blocking thread after its timeout, and that `close` needs one too.
     permits: Arc<Semaphore>,

@@ -13,7 +13,7 @@ use crate::context::MountState;
 use crate::credentials::list_fields;
 use crate::files::OpenFile;
 use crate::open_node::OpenNode;
-use crate::process_files::ProcessFileReader;
+use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 
 /// The kernel reuses a thread id only after it has gone through all the others.
 const LINEAGE_CACHE_TIME: Duration = Duration::from_secs(1);
@@ -25,7 +25,6 @@ pub(crate) struct Processes {
     mount: Weak<MountState>,
     lineages: RefCell<HashMap<ThreadId, Option<Rc<[u32]>>>>,
     cleared_at: Cell<Duration>,
-    /// The readers get three of the four blocking threads that notifications leave.
     maps_reader: ProcessFileReader,
     counters_reader: ProcessFileReader,
 }
@@ -36,8 +35,8 @@ impl Processes {
             mount: Rc::downgrade(mount),
             lineages: RefCell::default(),
             cleared_at: Cell::default(),
-            maps_reader: ProcessFileReader::new(2, MAPS_TIMEOUT),
-            counters_reader: ProcessFileReader::new(1, COUNTERS_TIMEOUT),
+            maps_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, MAPS_TIMEOUT),
+            counters_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, COUNTERS_TIMEOUT),
         }
     }
 

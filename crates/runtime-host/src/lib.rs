@@ -75,7 +75,7 @@ pub fn run_with_router<T>(
     identity: Identity,
     main: impl AsyncFnOnce(Rc<ShardRouter>) -> T,
 ) -> Result<T, HostError> {
-    run_on_runtime(async |runtime| {
+    runtime::run_with_thread_limit(runtime::CLIENT_BLOCKING_THREAD_LIMIT, async |runtime| {
         let router = create_router(runtime.clone(), cluster, identity)?;
         let output = main(router.clone()).await;
         // Files that `main` has dropped are saved and unlocked in the background.

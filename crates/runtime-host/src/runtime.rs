@@ -16,6 +16,8 @@ use crate::load;
 
 /// Threads are started on demand, up to this number.
 const BLOCKING_THREAD_LIMIT: usize = 16;
+/// A mount needs a thread for each file whose pages the kernel is waiting to drop.
+pub(crate) const CLIENT_BLOCKING_THREAD_LIMIT: usize = 4096;
 
 struct HostRuntime {
     start: Instant,
@@ -25,9 +27,13 @@ struct HostRuntime {
 /// Runs `main` on a new event loop on this thread. Its tasks are dropped when it returns, and a panic in one of them
 /// propagates to the caller. `main` can use tokio's sockets and timers.
 pub fn run_on_runtime<T>(main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
+    run_with_thread_limit(BLOCKING_THREAD_LIMIT, main)
+}
+
+pub(crate) fn run_with_thread_limit<T>(blocking_thread_limit: usize, main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
     let event_loop = Builder::new_current_thread()
         .enable_all()
-        .max_blocking_threads(BLOCKING_THREAD_LIMIT)
+        .max_blocking_threads(blocking_thread_limit)
         .thread_name("blocking")
         .on_thread_park(load::record_park)
         .on_thread_unpark(load::record_unpark)

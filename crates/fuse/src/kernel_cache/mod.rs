@@ -31,8 +31,9 @@ use crate::notifications::Notifications;
 const MAX_TIMEOUT: Duration = Duration::from_millis(140);
 /// The kernel rounds a timeout up to whole ticks, and starts it only when the calling thread runs again.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(30);
-/// A notification can wait for a read that needs a blocking thread too, so notifications get only 12 of those 16 threads.
-const MAX_PAGE_NOTIFICATIONS: usize = 8;
+/// A notification can wait for a read that needs a blocking thread too, so notifications get only about half of those threads.
+/// That read can wait for another site, and must not delay the notifications of other files.
+const MAX_PAGE_NOTIFICATIONS: usize = 2048;
 const MAX_DENTRY_NOTIFICATIONS: usize = 4;
 
 /// Each kind has its own threads: a dentry's notification waits for the lock of its directory, whose holder can be waiting

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::attributes::Priority;
-use crate::{AccessClass, Timestamp};
+use crate::{AccessClass, Inode, Timestamp};
 
 const ROOT_UID: u32 = 0;
 pub(crate) const SET_GID_BIT: u32 = 0o2000;
@@ -101,6 +101,8 @@ pub struct ObservedOwnership {
     pub(crate) ids: Vec<AssignmentId>,
     pub(crate) kind: AssignmentKind,
     pub(crate) id_update: IdUpdate,
+    /// The detached conflict copies that do not get the change. Sorted.
+    pub(crate) excluded_copies: Vec<Inode>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,6 +173,8 @@ fn combine_strictly(parts: impl Iterator<Item = Current> + Clone) -> Option<Curr
 pub struct AccessRegister {
     /// Of equal rank, and sorted by slot. The newest is never superseded.
     assignments: SmallVec<[Assignment; 1]>,
+    /// The conflict copies of a file that have become records of their own. Sorted.
+    detached_copies: Vec<Inode>,
 }
 
 impl Default for AccessRegister {
@@ -262,7 +266,12 @@ impl AccessRegister {
     ) -> ObservedOwnership {
         let previous = self.resolve_assignments().map(|each| each.id_changes).unwrap_or_default();
         let id_update = IdUpdate { previous, changes_uid: new.uid != shown.uid, changes_gid: new.gid != shown.gid };
-        ObservedOwnership { ids: self.list_current_ids(), kind, id_update }
+        ObservedOwnership {
+            ids: self.list_current_ids(),
+            kind,
+            id_update,
+            excluded_copies: self.detached_copies.clone(),
+        }
     }
 
     fn list_current_ids(&self) -> Vec<AssignmentId> {
@@ -288,9 +297,59 @@ impl AccessRegister {
 
     /// The register of a conflict copy. It loses to every call on the copy.
     pub(crate) fn to_inherited(&self) -> Self {
-        let mut inherited = self.clone();
+        let mut inherited = Self::from_assignments(self.assignments.clone());
         inherited.assignments.iter_mut().for_each(|each| each.id.priority = each.id.priority.to_inherited());
         inherited
+    }
+
+    fn from_assignments(assignments: SmallVec<[Assignment; 1]>) -> Self {
+        Self { assignments, detached_copies: Vec::new() }
+    }
+
+    pub(crate) fn get_detached_copies(&self) -> &[Inode] {
+        &self.detached_copies
+    }
+
+    pub(crate) fn add_detached_copy(&mut self, copy: Inode) {
+        if let Err(index) = self.detached_copies.binary_search(&copy) {
+            self.detached_copies.insert(index, copy);
+        }
+    }
+
+    /// Whether a call on this inode has assigned the value.
+    pub(crate) fn is_assigned(&self) -> bool {
+        self.assignments.iter().any(|each| matches!(each.id.priority, Priority::Assigned(_)))
+    }
+
+    /// What each detached copy inherits from a call of [`Self::assign`] with these arguments.
+    pub(crate) fn list_inheritances(
+        &self,
+        timestamp: Timestamp,
+        value: Ownership,
+        observed: Option<&ObservedOwnership>,
+    ) -> Vec<(Inode, Self)> {
+        let is_included =
+            |copy: &&Inode| observed.is_none_or(|observed| observed.excluded_copies.binary_search(copy).is_err());
+        let create_inheritance = |&copy: &Inode| {
+            let mut change = Self::default();
+            change.assign(timestamp, value, observed);
+            (copy, change.to_inherited())
+        };
+        self.detached_copies.iter().filter(is_included).map(create_inheritance).collect()
+    }
+
+    /// Whether a `chmod`, `chown` or `chgrp` of `other`, a member of the same union, denies access that this member grants.
+    pub fn is_restricted_by(&self, other: &Self) -> bool {
+        let own = self.get_value();
+        other.list_current().filter(|each| each.id.kind != AssignmentKind::Initial).any(
+            |Current { id, value, .. }| {
+                let has_other_owner = value.uid != own.uid
+                    && (id.kind != AssignmentKind::Creator || AccessClass::from(value).has_owner());
+                has_other_owner
+                    || value.gid != own.gid
+                    || (own.restrict_mode(value).mode ^ own.mode) & !SET_GID_BIT != 0
+            },
+        )
     }
 
     fn merge_assignment(&mut self, new: Assignment) {
@@ -313,7 +372,8 @@ enum StoredRegister {
     Inherited(Timestamp, Ownership),
     Assigned(Timestamp, Ownership),
     Slots(SmallVec<[Assignment; 1]>),
-    SlotsWithIdChanges(Vec<(Assignment, IdChanges)>),
+    /// With the detached copies.
+    Extended(Vec<(Assignment, IdChanges)>, Vec<Inode>),
 }
 
 impl From<StoredRegister> for AccessRegister {
@@ -322,21 +382,21 @@ impl From<StoredRegister> for AccessRegister {
             StoredRegister::Initial(value) => (Priority::Initial, value),
             StoredRegister::Inherited(timestamp, value) => (Priority::Inherited(timestamp), value),
             StoredRegister::Assigned(timestamp, value) => (Priority::Assigned(timestamp), value),
-            StoredRegister::Slots(assignments) => return Self { assignments },
-            StoredRegister::SlotsWithIdChanges(slots) => {
+            StoredRegister::Slots(assignments) => return Self::from_assignments(assignments),
+            StoredRegister::Extended(slots, detached_copies) => {
                 let assignments = slots.into_iter().map(|(each, id_changes)| Assignment { id_changes, ..each });
-                return Self { assignments: assignments.collect() };
+                return Self { assignments: assignments.collect(), detached_copies };
             }
         };
         let id = AssignmentId { priority, kind: AssignmentKind::Initial };
-        Self { assignments: smallvec![Assignment::new(id, Some(value))] }
+        Self::from_assignments(smallvec![Assignment::new(id, Some(value))])
     }
 }
 
 impl From<AccessRegister> for StoredRegister {
-    fn from(AccessRegister { assignments }: AccessRegister) -> Self {
-        if assignments.iter().any(|each| each.id_changes != IdChanges::default()) {
-            return Self::SlotsWithIdChanges(assignments.iter().map(|each| (*each, each.id_changes)).collect());
+    fn from(AccessRegister { assignments, detached_copies }: AccessRegister) -> Self {
+        if !detached_copies.is_empty() || assignments.iter().any(|each| each.id_changes != IdChanges::default()) {
+            return Self::Extended(assignments.iter().map(|each| (*each, each.id_changes)).collect(), detached_copies);
         }
         let [Assignment { id: AssignmentId { priority, kind: AssignmentKind::Initial }, value: Some(value), .. }] =
             assignments[..]

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::access::IdUpdate;
-use crate::{AccessRegister, AssignmentId, AssignmentKind, DirectoryMtime, ObservedOwnership, Ownership, Timestamp};
+use crate::{
+    AccessRegister, AssignmentId, AssignmentKind, DirectoryMtime, Inode, ObservedOwnership, Ownership, Timestamp,
+};
 
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
@@ -84,6 +86,10 @@ impl<T: Clone + Ord> Register<T> {
         }
     }
 
+    pub(crate) fn is_assigned(&self) -> bool {
+        matches!(self.priority, Priority::Assigned(_))
+    }
+
     pub(crate) fn to_inherited(&self) -> Self {
         Self { priority: self.priority.to_inherited(), value: self.value.clone() }
     }
@@ -129,7 +135,8 @@ enum StoredOwnership {
     /// With [`AssignmentKind::Creator`].
     Superseding(Ownership, Vec<AssignmentId>),
     Transferred(Ownership, Vec<AssignmentId>, AssignmentKind),
-    WithIdUpdate(Ownership, Vec<AssignmentId>, AssignmentKind, IdUpdate),
+    /// With the excluded copies.
+    Extended(Ownership, Vec<AssignmentId>, AssignmentKind, IdUpdate, Vec<Inode>),
 }
 
 /// Likewise.
@@ -145,18 +152,15 @@ struct StoredUpdate(StoredOwnership, Option<FileTime>, StoredMtime, Vec<(Bytes, 
 
 impl From<StoredUpdate> for AttributeUpdate {
     fn from(StoredUpdate(ownership, atime, mtime, xattrs): StoredUpdate) -> Self {
+        let observe =
+            |ids, kind| ObservedOwnership { ids, kind, id_update: IdUpdate::default(), excluded_copies: Vec::new() };
         let (ownership, observed_ownership) = match ownership {
             StoredOwnership::Unchanged => (None, None),
             StoredOwnership::Assigned(value) => (Some(value), None),
-            StoredOwnership::Superseding(value, ids) => (
-                Some(value),
-                Some(ObservedOwnership { ids, kind: AssignmentKind::Creator, id_update: IdUpdate::default() }),
-            ),
-            StoredOwnership::Transferred(value, ids, kind) => {
-                (Some(value), Some(ObservedOwnership { ids, kind, id_update: IdUpdate::default() }))
-            }
-            StoredOwnership::WithIdUpdate(value, ids, kind, id_update) => {
-                (Some(value), Some(ObservedOwnership { ids, kind, id_update }))
+            StoredOwnership::Superseding(value, ids) => (Some(value), Some(observe(ids, AssignmentKind::Creator))),
+            StoredOwnership::Transferred(value, ids, kind) => (Some(value), Some(observe(ids, kind))),
+            StoredOwnership::Extended(value, ids, kind, id_update, excluded_copies) => {
+                (Some(value), Some(ObservedOwnership { ids, kind, id_update, excluded_copies }))
             }
         };
         let (mtime, mtime_anchor) = match mtime {
@@ -175,8 +179,10 @@ impl From<AttributeUpdate> for StoredUpdate {
         let ownership = match (ownership, observed_ownership) {
             (None, _) => StoredOwnership::Unchanged,
             (Some(value), None) => StoredOwnership::Assigned(value),
-            (Some(value), Some(ObservedOwnership { ids, kind, id_update })) if id_update != IdUpdate::default() => {
-                StoredOwnership::WithIdUpdate(value, ids, kind, id_update)
+            (Some(value), Some(ObservedOwnership { ids, kind, id_update, excluded_copies }))
+                if id_update != IdUpdate::default() || !excluded_copies.is_empty() =>
+            {
+                StoredOwnership::Extended(value, ids, kind, id_update, excluded_copies)
             }
             (Some(value), Some(ObservedOwnership { ids, kind: AssignmentKind::Creator, .. })) => {
                 StoredOwnership::Superseding(value, ids)

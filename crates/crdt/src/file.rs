@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::hash_bytes;
 use crate::{
-    Attributes, Claim, CopySource, FileChange, FileKind, FileTime, Inode, LinkId, Location, Overflow, PinTarget,
-    Register, Stamp, Timestamp,
+    AccessRegister, AttributeUpdate, Attributes, Claim, CopySource, FileChange, FileKind, FileTime, Inode, LinkId,
+    Location, Overflow, PinTarget, Register, Stamp, Timestamp,
 };
 
 /// Opaque content, such as a manifest or a symlink's target. Concurrent versions with equal content do not conflict.
@@ -37,6 +37,16 @@ pub struct Link {
     pub pinned_at: Option<Timestamp>,
 }
 
+/// What an unlink of the last link does to the versions that it has observed. They cannot revive their file, and are *hidden*
+/// behind any other version. The first two variants are the encoding of a `bool`, which data directory versions 1 and 2 store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Release {
+    None,
+    AlwaysHidden,
+    /// A concurrent rename or link saves the version together with the file.
+    HiddenWithoutLink,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     /// Identifies the version, also after its conflict copy has become an independent file.
@@ -45,15 +55,24 @@ pub struct Version {
     pub mtime: Register<FileTime>,
     /// The inode of this version's conflict copy. A record's first version has none: every write supersedes it.
     pub copy_inode: Option<Inode>,
-    /// Set by an unlink of the last link. A released version cannot revive its file.
-    pub is_released: bool,
+    pub release: Release,
     /// The `removed_at` of each tombstone that the writer had merged.
     pub observed_unlinks: Vec<Timestamp>,
 }
 
 impl Version {
     fn new(timestamp: Timestamp, content: Content, mtime: Register<FileTime>) -> Self {
-        Self { timestamp, content, mtime, copy_inode: None, is_released: false, observed_unlinks: Vec::new() }
+        Self { timestamp, content, mtime, copy_inode: None, release: Release::None, observed_unlinks: Vec::new() }
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.release != Release::None
+    }
+
+    fn add_release(&mut self, release: Release) {
+        if release != Release::None && self.release != Release::AlwaysHidden {
+            self.release = release;
+        }
     }
 
     fn is_concurrent_with(&self, tombstone: &Tombstone) -> bool {
@@ -71,6 +90,12 @@ pub struct Tombstone {
 }
 
 impl Tombstone {
+    /// Whether this is a *replacement*: no link was removed, but another file has taken a name from which this one was renamed.
+    /// Its link exists only in the tombstone.
+    pub fn is_replacement(&self) -> bool {
+        matches!(self.link.link_id, LinkId::Derived { timestamp, .. } if timestamp == self.removed_at)
+    }
+
     fn has_observed(&self, version: Timestamp) -> bool {
         self.observed_versions.iter().any(|newest| newest.origin == version.origin && *newest >= version)
     }
@@ -116,14 +141,16 @@ impl FileRecord {
                 self.insert_link(timestamp, *link_id, location);
                 self.attributes.update_ctime(stamp);
             }
-            FileChange::Unlink { observed, tombstone, is_last_link } => {
+            FileChange::Unlink { observed, tombstone, release } => {
                 self.links.retain(|link| !observed.contains(&link.timestamp));
-                for version in &mut self.versions {
-                    version.is_released |= *is_last_link && tombstone.has_observed(version.timestamp);
+                for version in self.versions.iter_mut().filter(|version| tombstone.has_observed(version.timestamp)) {
+                    version.add_release(*release);
                 }
                 self.tombstones.retain(|other| other.removed_at.origin != timestamp.origin);
                 insert_sorted(&mut self.tombstones, tombstone.clone(), |other| other.removed_at);
-                self.attributes.update_ctime(stamp);
+                if !tombstone.is_replacement() {
+                    self.attributes.update_ctime(stamp);
+                }
             }
             FileChange::Write { observed, observed_unlinks, content, mtime, copy_inode } => {
                 self.remove_versions(observed);
@@ -141,6 +168,14 @@ impl FileRecord {
                 }
             }
             FileChange::DetachVersions { observed } => self.remove_versions(observed),
+            FileChange::DetachCopy { observed, copy } => {
+                self.remove_versions(observed);
+                self.attributes.ownership.add_detached_copy(*copy);
+            }
+            FileChange::HideVersions { observed } => {
+                let versions = self.versions.iter_mut().filter(|version| observed.contains(&version.timestamp));
+                versions.for_each(|version| version.add_release(Release::AlwaysHidden));
+            }
             FileChange::Pin { placement, link_id, location, target } => {
                 self.materialize_placement(*placement, *link_id, location, target);
                 let link = self.links.iter_mut().find(|link| link.timestamp == *placement);
@@ -150,6 +185,25 @@ impl FileRecord {
                     link.pinned_at = Some(timestamp);
                 }
             }
+        }
+    }
+
+    /// The registers that `change` merges into those of detached conflict copies. Call this before it is applied, and merge them
+    /// after all operations of its transaction.
+    ///
+    /// A copy gets each change of access of its file, unless that excludes it. So the first detachment passes on the changes
+    /// that were merged before it, which cannot have observed it.
+    pub fn list_inherited_access(&self, timestamp: Timestamp, change: &FileChange) -> Vec<(Inode, AccessRegister)> {
+        let register = &self.attributes.ownership;
+        match change {
+            FileChange::DetachCopy { copy, .. } if register.get_detached_copies().binary_search(copy).is_err() => {
+                Vec::from_iter(register.is_assigned().then(|| (*copy, register.to_inherited())))
+            }
+            FileChange::SetAttributes {
+                update: AttributeUpdate { ownership: Some(value), observed_ownership, .. },
+                ..
+            } => register.list_inheritances(timestamp, *value, observed_ownership.as_ref()),
+            _ => Vec::new(),
         }
     }
 
@@ -199,10 +253,14 @@ impl FileRecord {
         self.versions.iter().find(|version| version.timestamp == timestamp)
     }
 
-    /// The versions that can be visible, newest first: the unreleased ones, or all if all are released.
+    pub(crate) fn is_hidden(&self, version: &Version) -> bool {
+        version.release == Release::AlwaysHidden || version.is_released() && self.links.is_empty()
+    }
+
+    /// The versions that can be visible, newest first: those that are not hidden, or all if there is none.
     fn list_candidate_versions(&self) -> impl Iterator<Item = &Version> {
-        let are_all_released = self.versions.iter().all(|version| version.is_released);
-        self.versions.iter().rev().filter(move |version| are_all_released || !version.is_released)
+        let are_all_hidden = self.versions.iter().all(|version| self.is_hidden(version));
+        self.versions.iter().rev().filter(move |version| are_all_hidden || !self.is_hidden(version))
     }
 
     /// The version that the file's names show. `None` only for the default record.
@@ -233,7 +291,7 @@ impl FileRecord {
     /// The newest unlink, if the file has no link left and an edit raced any unlink.
     pub fn find_reviving_tombstone(&self) -> Option<&Tombstone> {
         let has_raced = |version: &Version| {
-            !version.is_released && self.tombstones.iter().any(|tombstone| version.is_concurrent_with(tombstone))
+            !version.is_released() && self.tombstones.iter().any(|tombstone| version.is_concurrent_with(tombstone))
         };
         self.tombstones.last().filter(|_| self.links.is_empty() && self.versions.iter().any(has_raced))
     }
@@ -243,20 +301,30 @@ impl FileRecord {
         self.links.is_empty() && self.find_reviving_tombstone().is_none()
     }
 
-    /// The visible placement of each link, sorted by link id.
+    /// The replacements that raced the write of the head version, and are not pinned. Each revives its link.
+    pub(crate) fn list_raced_replacements(&self) -> impl Iterator<Item = &Tombstone> {
+        self.tombstones.iter().filter(|tombstone| {
+            tombstone.is_replacement()
+                && !self.materialized.contains(&tombstone.removed_at)
+                && self.get_head_version().is_some_and(|head| !head.is_released() && head.is_concurrent_with(tombstone))
+        })
+    }
+
+    /// The visible placement of each link, sorted by link id, and then the links that replacements revive.
     pub fn list_visible_links(&self) -> Vec<&Link> {
-        if let Some(tombstone) = self.find_reviving_tombstone() {
-            probe!("crdt.file_revived");
-            return vec![&tombstone.link];
-        }
         let mut links: Vec<&Link> = self.links.iter().rev().collect();
         links.sort_by_key(|link| link.link_id);
         links.dedup_by_key(|link| link.link_id);
+        for Tombstone { link, .. } in self.find_reviving_tombstone().into_iter().chain(self.list_raced_replacements()) {
+            probe!("crdt.file_revived");
+            links.extend((!links.contains(&link)).then_some(link));
+        }
         links
     }
 
     pub fn get_link_count(&self) -> usize {
-        let loaded_count = if self.links.len() == 1 { 1 } else { self.list_visible_links().len() };
+        let loaded_count =
+            if self.links.len() == 1 && self.tombstones.is_empty() { 1 } else { self.list_visible_links().len() };
         loaded_count + self.overflow.unloaded_link_count as usize
     }
 
@@ -268,7 +336,7 @@ impl FileRecord {
             kind: self.kind,
             location: link.location.clone(),
             timestamp: link.timestamp,
-            is_revived: self.links.is_empty(),
+            is_revived: self.links.is_empty() || self.list_raced_replacements().any(|each| each.link == *link),
             copy_of: None,
             handle: None,
         };

@@ -37,7 +37,7 @@ pub use directory::{Creation, DirectoryChange, DirectoryRecord, DirectoryState, 
 pub use directory_mtime::{DirectoryMtime, ListingChange};
 pub use discarded::DiscardedMove;
 pub use entries::{Entry, EntryChange, EntrySource, assign_names, sort_claim_changes, update_entries, update_group};
-pub use file::{Content, FileRecord, Link, Tombstone, Version};
+pub use file::{Content, FileRecord, Link, Release, Tombstone, Version};
 pub use identifiers::{Inode, LinkId, Location, Name, Timestamp};
 pub use names::{
     MAX_NAME_LENGTH, NameGroup, format_conflict_name, get_stem, hash_name, is_plain_name, remove_conflict_suffix,

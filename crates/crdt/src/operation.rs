@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttributeUpdate, Attributes, Content, DirectoryChange, FileKind, FileTime, Inode, LinkId, Location, Ownership,
-    Stamp, Timestamp, Tombstone, Version,
+    Release, Stamp, Timestamp, Tombstone, Version,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub enum FileChange {
     Unlink {
         observed: Vec<Timestamp>,
         tombstone: Tombstone,
-        is_last_link: bool,
+        release: Release,
     },
     Write {
         observed: Vec<Timestamp>,
@@ -75,7 +75,7 @@ pub enum FileChange {
         update: AttributeUpdate,
         version: Timestamp,
     },
-    /// Removes the versions of a conflict copy that the same transaction pins.
+    /// Like `DetachCopy`, from data directory versions 1 and 2. The copy gets no further change of access.
     DetachVersions {
         observed: Vec<Timestamp>,
     },
@@ -85,6 +85,15 @@ pub enum FileChange {
         link_id: LinkId,
         location: Location,
         target: PinTarget,
+    },
+    /// Removes the versions of the conflict copy `copy`, which the same transaction pins.
+    DetachCopy {
+        observed: Vec<Timestamp>,
+        copy: Inode,
+    },
+    /// Keeps released versions hidden, although the same transaction gives their revived file a link.
+    HideVersions {
+        observed: Vec<Timestamp>,
     },
 }
 

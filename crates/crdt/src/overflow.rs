@@ -99,8 +99,8 @@ impl FileRecord {
     pub fn is_head_isolated(&self) -> bool {
         let Some((head, others)) = self.versions.split_last() else { return true };
         let is_kept =
-            |other: &Version| !other.is_released && other.copy_inode.is_some() && other.content != head.content;
-        !head.is_released && others.iter().all(is_kept)
+            |other: &Version| !other.is_released() && other.copy_inode.is_some() && other.content != head.content;
+        !head.is_released() && others.iter().all(is_kept)
     }
 
     pub fn add_rows(&mut self, LoadedRows { links, versions }: LoadedRows) {

@@ -43,7 +43,7 @@ impl OverflowRows {
             report!(violations, CorruptRow, "the version rows of file {inode} do not match its record");
         }
         let is_superseded_with_head = |version: &Version| {
-            version.is_released
+            version.is_released()
                 || version.copy_inode.is_none()
                 || record.versions.iter().any(|head| head.content == version.content)
         };

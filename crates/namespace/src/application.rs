@@ -201,7 +201,11 @@ impl NodeState {
     }
 
     pub fn get_table(&self, shard: ShardId) -> Table {
-        self.get_replica(shard).borrow().table.clone().expect("this node has a replica of the shard")
+        self.find_table(shard).expect("this node has a replica of the shard")
+    }
+
+    pub fn find_table(&self, shard: ShardId) -> Option<Table> {
+        self.get_replica(shard).borrow().table.clone()
     }
 
     pub fn get_split_candidate(&self, shard: ShardId) -> Option<Inode> {

@@ -64,7 +64,7 @@ impl AttachmentData for FileData {
             needs.writes.extend(record.versions.iter().map(|each| (each.timestamp.origin, each.timestamp.time)));
             needs.deleted_at = needs.deleted_at.max(Some(record.changed_at));
             // Each write to an unlinked file postpones its purge.
-            is_live |= !record.is_deleted() || record.get_head_version().is_some_and(|head| !head.is_released);
+            is_live |= !record.is_deleted() || record.get_head_version().is_some_and(|head| !head.is_released());
         }
         needs.deleted_at.take_if(|_| is_live);
         needs

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pandofs_crdt::{
-    Change, Content, FileChange, FileRecord, Inode, Link, LinkId, LoadedRows, Operation, Overflow, RecordPart,
+    Change, Content, FileChange, FileRecord, Inode, Link, LinkId, LoadedRows, Operation, Overflow, RecordPart, Release,
     Timestamp, Version, VersionRows,
 };
 use pandofs_runtime::codec::encode_inline;
@@ -104,11 +104,13 @@ impl<'a> Selection<'a> {
                     selection.link_ids.insert(*link_id);
                     selection.placements.extend(observed);
                 }
-                FileChange::Unlink { tombstone, is_last_link, .. } => {
+                FileChange::Unlink { observed, tombstone, release } => {
                     selection.link_ids.insert(tombstone.link.link_id);
-                    selection.needs_versions |= is_last_link;
+                    selection.placements.extend(observed);
+                    selection.needs_versions |= *release != Release::None;
                 }
-                FileChange::Pin { link_id, .. } => {
+                FileChange::Pin { placement, link_id, .. } => {
+                    selection.placements.push(*placement);
                     selection.link_ids.insert(*link_id);
                     selection.needs_versions = true;
                 }

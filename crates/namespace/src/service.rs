@@ -117,8 +117,12 @@ impl NamespaceService {
             }
             _ if !body.call.is_mutation() => Box::pin(self.serve_query(shard, &user, &body.call)).await,
             (Some(request_id), cache) => {
+                self.prefer_reachable_links(shard, &user, &body.call).await;
                 self.wait_for_reservations(request_id.client, &body.call).await;
                 let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
+                if let (Call::Rename(rename), Ok(response)) = (&body.call, &response) {
+                    self.watch_for_replacement(shard, rename, response);
+                }
                 response.inspect(|response| self.update_reservations(request_id.client, &body.call, response))
             }
             (None, _) => Err(StoreError::InvalidRequest),

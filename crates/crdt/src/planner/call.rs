@@ -6,7 +6,7 @@ use pandofs_types::SiteId;
 
 use crate::{
     AccessClass, AttributeUpdate, CollisionChange, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource,
-    FileKind, FileRecord, FileTime, Inode, LoadedRows, Location, Operation, Ownership, RecordPart, StateChange,
+    FileKind, FileRecord, FileTime, Inode, LinkId, LoadedRows, Location, Operation, Ownership, RecordPart, StateChange,
     Timestamp, Topology, Union, UnionChange,
 };
 
@@ -66,10 +66,28 @@ pub enum Call {
     PinDirectory {
         inode: Inode,
     },
-    /// Gives a revived file or a conflict copy a link of its own, as its first write would. The plan for any other file
-    /// is empty.
+    /// Gives a revived file or a conflict copy a link of its own, and pins revived links, as the file's first write would. The
+    /// plan for any other file is empty.
     PinFile {
         inode: Inode,
+    },
+    /// Pins those entries at `locations` that are conflict copies. See [`PlanError::TooManyPins`].
+    PinCopies {
+        locations: Vec<Location>,
+    },
+    /// Records that another file has taken `location`, from which `inode` was renamed as a backup. A concurrent write was meant
+    /// for that name, and revives a link there. The call has no visible effect at this site.
+    RecordReplacement {
+        inode: Inode,
+        location: Location,
+        /// The revived link gets this timestamp, and so loses the name to the newer file.
+        renamed_at: Timestamp,
+    },
+    /// Makes the first link of `inode`, which must be `link_id`, its last, so that new conflict copies appear beside the next.
+    /// The call has no visible effect at this site.
+    DemoteLink {
+        inode: Inode,
+        link_id: LinkId,
     },
     /// `unlink` or `rmdir`.
     RemoveEntry {
@@ -174,6 +192,9 @@ pub enum PlanError<E> {
     AlreadyExists,
     #[error("the target is inside the directory to be moved")]
     MoveIntoDescendant,
+    /// The call can be repeated after [`Call::PinCopies`] of these locations.
+    #[error("the call pins more conflict copies than fit in one transaction")]
+    TooManyPins(Vec<Location>),
     /// The stored entries disagree with the records.
     #[error("the entries and records of inode {0} are inconsistent")]
     Inconsistent(Inode),

@@ -4,8 +4,8 @@ use super::draft::{Draft, NO_PARENTS, TouchedParents};
 use super::reader::PlanResult;
 use super::{PlanError, View};
 use crate::{
-    AttributeUpdate, Change, Claim, Content, Entry, FileChange, FileRecord, FileTime, Inode, LinkId, Location,
-    PinTarget, RecordPart, Timestamp, Tombstone, Version,
+    AttributeUpdate, Change, Claim, Content, Entry, FileChange, FileRecord, FileTime, Inode, Link, LinkId, Location,
+    PinTarget, RecordPart, Release, Timestamp, Tombstone, Version,
 };
 
 impl<V: View> Draft<'_, '_, V> {
@@ -21,7 +21,7 @@ impl<V: View> Draft<'_, '_, V> {
         let head = record.get_head_version().ok_or(PlanError::Inconsistent(inode))?;
         let base = base.map_or(Some(head), |base| record.get_version(base));
         let observed = list_versions(record, |version| {
-            let is_hidden = version.is_released && !head.is_released;
+            let is_hidden = record.is_hidden(version) && !record.is_hidden(head);
             is_hidden || version.copy_inode.is_none() || base.is_some_and(|base| base.content == version.content)
         });
         let observed_unlinks = record.tombstones.iter().map(|tombstone| tombstone.removed_at).collect();
@@ -29,11 +29,35 @@ impl<V: View> Draft<'_, '_, V> {
         self.emit_operation(inode, NO_PARENTS, Change::File(change))
     }
 
-    pub fn set_file_attributes(&mut self, inode: Inode, update: &AttributeUpdate) -> PlanResult<(), V> {
+    /// A change of access also applies to `copies`, which are sorted.
+    pub fn set_file_attributes(
+        &mut self,
+        inode: Inode,
+        update: &AttributeUpdate,
+        copies: &[Inode],
+    ) -> PlanResult<(), V> {
+        let timestamp = self.get_next_timestamp();
         let record = self.load_file(inode)?;
         let version = record.get_head_version().ok_or(PlanError::Inconsistent(inode))?.timestamp;
-        let update = update.clone().observe_ownership(&record.attributes.ownership);
-        self.emit_operation(inode, NO_PARENTS, Change::File(FileChange::SetAttributes { update, version }))
+        let mut update = update.clone().observe_ownership(&record.attributes.ownership);
+        if let Some(observed) = &mut update.observed_ownership {
+            observed.excluded_copies.retain(|copy| copies.binary_search(copy).is_err());
+        }
+        let change = FileChange::SetAttributes { update, version };
+        for (copy, register) in record.list_inherited_access(timestamp, &change) {
+            self.load_file(copy)?.attributes.ownership.merge(&register);
+        }
+        self.emit_operation(inode, NO_PARENTS, Change::File(change))
+    }
+
+    /// The detached conflict copies of `inode` that no call has changed: they were pinned only to keep their names.
+    pub fn list_unchanged_copies(&mut self, inode: Inode) -> PlanResult<Vec<Inode>, V> {
+        let copies = self.load_file(inode)?.attributes.ownership.get_detached_copies().to_vec();
+        let select_copy = |copy| {
+            Ok(self.reader.read_file(copy)?.filter(|record| !record.attributes.ctime.is_assigned()).and(Some(copy)))
+        };
+        // All reads start before the first error is returned, so that a view can fetch them in one round trip.
+        Vec::from_iter(copies.into_iter().map(select_copy)).into_iter().filter_map(Result::transpose).collect()
     }
 
     pub fn link_file(&mut self, inode: Inode, target: &Location) -> PlanResult<(), V> {
@@ -75,22 +99,23 @@ impl<V: View> Draft<'_, '_, V> {
         let link = link.ok_or(PlanError::Inconsistent(claim.inode))?.clone();
         let tombstone = Tombstone { removed_at, link, observed_versions: list_newest_versions(record) };
         let observed = list_placements(record, claim.link_id);
-        let is_last_link = observed.len() == record.links.len();
-        self.emit_operation(
-            claim.inode,
-            parents,
-            Change::File(FileChange::Unlink { observed, tombstone, is_last_link }),
-        )
+        let release = if observed.len() == record.links.len() { Release::HiddenWithoutLink } else { Release::None };
+        self.emit_operation(claim.inode, parents, Change::File(FileChange::Unlink { observed, tombstone, release }))
     }
 
     /// Concurrent pins of one revived file or conflict copy name the same placement, so they create one link.
     pub fn pin_file(&mut self, entry: &Entry) -> PlanResult<(), V> {
         let Claim { inode, link_id, timestamp, is_revived, copy_of, .. } = entry.claim;
         let (placement, target) = if let Some(owner) = copy_of {
-            (timestamp, self.detach_copy(owner, timestamp)?)
+            (timestamp, self.detach_copy(owner, inode, timestamp)?)
         } else if is_revived {
-            let tombstone = self.load_file(inode)?.tombstones.last().ok_or(PlanError::Inconsistent(inode))?;
-            (tombstone.removed_at, PinTarget::Revived)
+            self.keep_versions_hidden(inode)?;
+            let record = &*self.load_file(inode)?;
+            let replacement = record.list_raced_replacements().find(|each| each.link.link_id == link_id);
+            let tombstone = replacement.or(record.tombstones.last()).ok_or(PlanError::Inconsistent(inode))?;
+            let placement = tombstone.removed_at;
+            self.load_file_part(inode, RecordPart::Link(link_id))?;
+            (placement, PinTarget::Revived)
         } else {
             self.load_file_part(inode, RecordPart::Link(link_id))?;
             (timestamp, PinTarget::Link)
@@ -99,16 +124,64 @@ impl<V: View> Draft<'_, '_, V> {
         self.emit_operation(inode, NO_PARENTS, Change::File(change))
     }
 
+    /// Precedes the pin of a revived file, whose new link would otherwise save the versions that were deleted.
+    fn keep_versions_hidden(&mut self, inode: Inode) -> PlanResult<(), V> {
+        let record = &*self.load_file(inode)?;
+        let observed =
+            list_versions(record, |each| each.release == Release::HiddenWithoutLink && record.is_hidden(each));
+        if observed.is_empty() {
+            return Ok(());
+        }
+        self.emit_operation(inode, NO_PARENTS, Change::File(FileChange::HideVersions { observed }))
+    }
+
+    /// See [`Call::RecordReplacement`](super::Call::RecordReplacement).
+    pub fn record_replacement(
+        &mut self,
+        inode: Inode,
+        location: &Location,
+        renamed_at: Timestamp,
+    ) -> PlanResult<(), V> {
+        let timestamp = self.get_next_timestamp();
+        let record = self.load_file_part(inode, RecordPart::Versions)?;
+        if record.links.is_empty() {
+            return Err(PlanError::NotFound);
+        }
+        let link = Link {
+            timestamp: renamed_at,
+            link_id: LinkId::Derived { timestamp, inode },
+            location: location.clone(),
+            pinned_at: None,
+        };
+        let tombstone = Tombstone { removed_at: timestamp, link, observed_versions: list_newest_versions(record) };
+        let change = FileChange::Unlink { observed: Vec::new(), tombstone, release: Release::None };
+        self.emit_operation(inode, NO_PARENTS, Change::File(change))
+    }
+
+    /// See [`Call::DemoteLink`](super::Call::DemoteLink). Pins give the link the newest id.
+    pub fn demote_link(&mut self, inode: Inode, link_id: LinkId) -> PlanResult<(), V> {
+        let new_id = LinkId::Derived { timestamp: self.get_next_timestamp(), inode };
+        let record = self.load_file_part(inode, RecordPart::Link(link_id))?;
+        if record.get_first_link_id() != Some(link_id) {
+            return Err(PlanError::NotFound);
+        }
+        let links = Vec::from_iter(record.links.iter().filter(|link| link.link_id == link_id).cloned());
+        links.into_iter().try_for_each(|Link { timestamp: placement, location, .. }| {
+            let change = FileChange::Pin { placement, link_id: new_id, location, target: PinTarget::Link };
+            self.emit_operation(inode, NO_PARENTS, Change::File(change))
+        })
+    }
+
     /// Removes from `owner` the losing `version` and its duplicates. A hidden duplicate that is newer than the head
     /// stays: another site can show it as the head, and detach this site's head.
-    fn detach_copy(&mut self, owner: Inode, version: Timestamp) -> PlanResult<PinTarget, V> {
+    fn detach_copy(&mut self, owner: Inode, copy: Inode, version: Timestamp) -> PlanResult<PinTarget, V> {
         let record = &*self.load_file_part(owner, RecordPart::Versions)?;
         let (head, loser) =
             record.get_head_version().zip(record.get_version(version)).ok_or(PlanError::Inconsistent(owner))?;
         let observed =
             list_versions(record, |other| other.content == loser.content && other.timestamp < head.timestamp);
         let source = record.create_copy_source(loser);
-        self.emit_operation(owner, NO_PARENTS, Change::File(FileChange::DetachVersions { observed }))?;
+        self.emit_operation(owner, NO_PARENTS, Change::File(FileChange::DetachCopy { observed, copy }))?;
         Ok(PinTarget::Copy(Box::new(source)))
     }
 }

@@ -18,13 +18,16 @@ mod small_map;
 
 use std::collections::BTreeMap;
 
-use pandofs_runtime::HashSet;
+use pandofs_runtime::{HashSet, codec};
 
 pub use self::call::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View};
 use self::draft::{Draft, Effects, NO_PARENTS, TouchedParents};
 use self::overlay::VisibleChanges;
 use self::reader::{PlanResult, Reader};
 use crate::{Change, Claim, DirectoryState, Entry, EntryChange, FileChange, Inode, Location, RecordPart, UnionChange};
+
+/// The most that the pins of conflict copies add to one transaction. Each holds the content and attributes of its copy.
+const MAX_PIN_BYTES: usize = 1 << 20;
 
 /// Plans `call` against `view`, without changing it.
 pub fn plan_call<V: View>(view: &mut V, context: &CallContext<'_>, call: &Call) -> Result<Plan, PlanError<V::Error>> {
@@ -42,6 +45,19 @@ pub fn plan_call<V: View>(view: &mut V, context: &CallContext<'_>, call: &Call) 
     let operands = intent.source.iter().chain(&intent.replaced);
     for entry in operands.filter(|entry| entry.claim.is_revived || entry.claim.copy_of.is_some()) {
         add_pin(&mut reader, &mut pins, entry)?;
+    }
+    if let Call::PinCopies { locations } = call {
+        for entry in Vec::from_iter(locations.iter().map(|location| reader.read_visible_entry(location))) {
+            let mut copy = entry?.into_iter().filter(|entry| entry.claim.copy_of.is_some());
+            copy.try_for_each(|entry| add_pin(&mut reader, &mut pins, &entry))?;
+        }
+    }
+    if let &Call::PinFile { inode } = call {
+        let claims = reader.read_file(inode)?.map(|record| record.list_claims(inode)).unwrap_or_default();
+        for claim in claims.iter().filter(|claim| claim.is_revived) {
+            let entry = reader.find_entry(claim)?;
+            add_pin(&mut reader, &mut pins, &entry)?;
+        }
     }
     let mut kept_handles = Vec::new();
     loop {
@@ -72,8 +88,30 @@ pub fn plan_call<V: View>(view: &mut V, context: &CallContext<'_>, call: &Call) 
         add_outermost_pins(&mut reader, &mut pins, disturbed)?;
         if pins.len() == pin_count {
             return Err(PlanError::Inconsistent(inode));
+        } else if !matches!(call, Call::PinCopies { .. }) {
+            check_pin_bytes(&mut reader, &pins)?;
         }
     }
+}
+
+/// Fails with the oldest copies among `pins` if all exceed [`MAX_PIN_BYTES`]. Pinning those renumbers no other copy.
+fn check_pin_bytes<V: View>(reader: &mut Reader<'_, V>, pins: &BTreeMap<Location, Entry>) -> PlanResult<(), V> {
+    let mut copies = Vec::from_iter(
+        pins.iter().filter_map(|(location, entry)| Some((entry.claim.timestamp, entry.claim.copy_of?, location))),
+    );
+    copies.sort_unstable();
+    let mut byte_count = 0;
+    for (index, &(version, owner, _)) in copies.iter().enumerate() {
+        if byte_count > MAX_PIN_BYTES {
+            return Err(PlanError::TooManyPins(
+                copies[..index].iter().map(|&(.., location)| location.clone()).collect(),
+            ));
+        }
+        let source =
+            reader.read_file(owner)?.and_then(|record| Some(record.create_copy_source(record.get_version(version)?)));
+        byte_count += source.map_or(0, |source| codec::encode(&source).len());
+    }
+    Ok(())
 }
 
 fn is_removed(effects: &Effects, inode: Inode) -> bool {
@@ -166,6 +204,7 @@ impl Intent {
                 intent.source = reader.find_unplaced_entry(*inode)?.filter(|entry| entry.claim.copy_of.is_some());
             }
             Call::SetDirectoryAttributes { .. } | Call::ChangeAccessClass { .. } | Call::PinDirectory { .. } => {}
+            Call::PinCopies { .. } | Call::RecordReplacement { .. } | Call::DemoteLink { .. } => {}
             Call::PinFile { inode } => intent.source = reader.find_unplaced_entry(*inode)?,
             Call::LinkFile { inode, target } => {
                 intent.source = reader.find_unplaced_entry(*inode)?;
@@ -259,14 +298,21 @@ impl<V: View> Draft<'_, '_, V> {
             }
             Call::WriteFile { inode, base, content, mtime, copy_inode, attributes } => {
                 self.write_file(*inode, *base, content, *mtime, *copy_inode)?;
-                attributes.as_ref().map_or(Ok(()), |update| self.set_file_attributes(*inode, update))
+                attributes.as_ref().map_or(Ok(()), |update| self.set_file_attributes(*inode, update, &[]))
             }
-            Call::SetFileAttributes { inode, update } => self.set_file_attributes(*inode, update),
+            Call::SetFileAttributes { inode, update } => {
+                let copies = update.ownership.map(|_| self.list_unchanged_copies(*inode)).transpose()?;
+                self.set_file_attributes(*inode, update, &copies.unwrap_or_default())
+            }
             Call::SetDirectoryAttributes { inode, update } => {
                 self.emit_operation(*inode, NO_PARENTS, Change::DirectoryAttributes(update.clone()))
             }
             Call::ChangeAccessClass { inode, class } => self.change_access_class(*inode, *class),
-            Call::PinDirectory { .. } | Call::PinFile { .. } => Ok(()),
+            Call::PinDirectory { .. } | Call::PinFile { .. } | Call::PinCopies { .. } => Ok(()),
+            Call::RecordReplacement { inode, location, renamed_at } => {
+                self.record_replacement(*inode, location, *renamed_at)
+            }
+            &Call::DemoteLink { inode, link_id } => self.demote_link(inode, link_id),
             Call::LinkFile { inode, .. } => self.link_file(*inode, get_target()?),
             Call::RemoveEntry { .. } => self.remove_entry(get_source()?, [Some(get_source()?.location.parent), None]),
             Call::RenameEntry { .. } => {

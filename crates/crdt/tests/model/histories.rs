@@ -31,6 +31,8 @@ enum Action {
     Remove,
     RenameFile,
     MoveDirectory,
+    RecordReplacement,
+    DemoteLink,
 }
 
 const PROFILES: [&[(Action, u32)]; 9] = {
@@ -153,6 +155,18 @@ impl History<'_> {
                 Some(Call::ChangeAccessClass { inode, class: Ownership { mode, ..OWNERSHIP }.into() })
             }
             Action::Link => replaced.is_none().then_some(Call::LinkFile { inode: source?.claim.inode, target }),
+            Action::RecordReplacement | Action::DemoteLink => {
+                let inode = source?.claim.inode;
+                let link_id = site.files.get(&inode)?.get_first_link_id()?;
+                Some(match action {
+                    Action::DemoteLink => Call::DemoteLink { inode, link_id },
+                    _ => Call::RecordReplacement {
+                        inode,
+                        location: target,
+                        renamed_at: Timestamp { sequence: 1000 + step as u32, ..source?.claim.timestamp },
+                    },
+                })
+            }
             Action::Remove => Some(Call::RemoveEntry { location: source?.get_location() }),
             Action::RenameFile | Action::MoveDirectory => {
                 let source = source?;
@@ -178,6 +192,9 @@ impl History<'_> {
             | Call::SetDirectoryAttributes { .. }
             | Call::ChangeAccessClass { .. }
             | Call::PinDirectory { .. }
+            | Call::PinCopies { .. }
+            | Call::RecordReplacement { .. }
+            | Call::DemoteLink { .. }
             | Call::PinFile { .. } => None,
             Call::LinkFile { inode, target } => {
                 let item = listing.values().find(|(other, _)| *other == inode)?.clone();
@@ -321,9 +338,9 @@ impl History<'_> {
         self.count_case("ordinal", has_entry(|entry| entry.has_generated_name() && entry.name.ends_with(b"-2")));
     }
 
-    fn run_steps(&mut self) {
+    fn run_steps(&mut self, profiles: &[&[(Action, u32)]]) {
         let delivery_rate = *[0.15, 0.4, 0.7].choose(&mut self.rng).unwrap();
-        let profile = *PROFILES.choose(&mut self.rng).unwrap();
+        let profile = *profiles.choose(&mut self.rng).unwrap();
         // Unions that each site shows only in part.
         for index in (0..self.sites.len()).filter(|_| profile[0].0 == Action::MkdirCommon).flat_map(|index| [index; 3])
         {
@@ -371,13 +388,13 @@ impl History<'_> {
     }
 }
 
-fn check_history(seed: u64, coverage: &mut Coverage) {
+fn check_history(seed: u64, profiles: &[&[(Action, u32)]], coverage: &mut Coverage) {
     let mut rng = Pcg64::seed_from_u64(seed);
     let sites = create_sites(*[1, 2, 2, 2, 3, 3, 3, 5].choose(&mut rng).unwrap());
     let duplicate_rate = *[0.0, 0.0, 0.6].choose(&mut rng).unwrap();
     let (written, discarded, opened) = Default::default();
     let mut history = History { rng, sites, coverage, duplicate_rate, written, discarded, opened };
-    history.run_steps();
+    history.run_steps(profiles);
     history.check_convergence();
 }
 
@@ -385,10 +402,30 @@ fn check_history(seed: u64, coverage: &mut Coverage) {
 fn random_histories_match_the_oracle_and_converge() {
     let mut coverage = Coverage::new();
     for seed in select_seeds(0..350) {
-        let result = panic::catch_unwind(panic::AssertUnwindSafe(|| check_history(seed, &mut coverage)));
+        let result = panic::catch_unwind(panic::AssertUnwindSafe(|| check_history(seed, &PROFILES, &mut coverage)));
         assert!(result.is_ok(), "seed {seed} failed");
     }
     println!("{coverage:#?}");
     assert_eq!(coverage.len(), 19);
     assert!(coverage.values().all(|count| *count > 0), "a case was never reached: {coverage:?}");
+}
+
+#[test]
+fn histories_with_replacements_and_demoted_links_match_the_oracle_and_converge() {
+    use Action::*;
+    let profile = [
+        (Create, 1),
+        (Write, 8),
+        (StaleWrite, 2),
+        (SetAttributes, 4),
+        (Link, 2),
+        (Remove, 6),
+        (RenameFile, 4),
+        (RecordReplacement, 4),
+        (DemoteLink, 2),
+    ];
+    for seed in select_seeds(0..150) {
+        let result = panic::catch_unwind(|| check_history(seed, &[&profile], &mut Coverage::new()));
+        assert!(result.is_ok(), "seed {seed} failed");
+    }
 }

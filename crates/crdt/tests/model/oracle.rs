@@ -141,6 +141,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     changes.sort_by_key(|(timestamp, _)| *timestamp);
     let (mut placements, mut versions, mut tombstones) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let (mut removed_placements, mut removed_versions, mut released) = (Vec::new(), Vec::new(), Vec::new());
+    let mut hidden: Vec<Timestamp> = Vec::new();
     let create_first_version = |content| AddedVersion { content, copy_inode: None, observed_unlinks: &[] };
     for (timestamp, change) in changes {
         match change {
@@ -152,16 +153,19 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
                 removed_placements.extend(observed);
                 placements.insert(timestamp, (*link_id, location));
             }
-            FileChange::Unlink { observed, tombstone, is_last_link } => {
+            FileChange::Unlink { observed, tombstone, release } => {
                 removed_placements.extend(observed);
-                released.extend(is_last_link.then_some(tombstone));
+                released.extend((*release != Release::None).then_some(tombstone));
                 tombstones.insert(timestamp.origin, tombstone);
             }
             FileChange::Write { observed, observed_unlinks, content, copy_inode, .. } => {
                 removed_versions.extend(observed);
                 versions.insert(timestamp, AddedVersion { content, copy_inode: Some(*copy_inode), observed_unlinks });
             }
-            FileChange::DetachVersions { observed } => removed_versions.extend(observed),
+            FileChange::DetachVersions { observed } | FileChange::DetachCopy { observed, .. } => {
+                removed_versions.extend(observed)
+            }
+            FileChange::HideVersions { observed } => hidden.extend(observed),
             FileChange::Pin { placement, link_id, location, target } => {
                 placements.insert(*placement, (*link_id, location));
                 if let PinTarget::Copy(source) = target {
@@ -171,6 +175,11 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
             FileChange::SetAttributes { .. } => {}
         }
     }
+    let is_unpinned_replacement = |each: &&Tombstone| {
+        each.link.link_id == LinkId::Derived { timestamp: each.removed_at, inode }
+            && !placements.contains_key(&each.removed_at)
+    };
+    let replacements = Vec::from_iter(tombstones.values().copied().filter(is_unpinned_replacement));
     placements.retain(|timestamp, _| !removed_placements.contains(&timestamp));
     versions.retain(|timestamp, _| !removed_versions.contains(&timestamp));
     let has_observed = |tombstone: &Tombstone, version: &Timestamp| {
@@ -178,7 +187,9 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     };
     let is_released = |version: &Timestamp| released.iter().any(|tombstone| has_observed(tombstone, version));
     let has_unreleased_version = !versions.keys().all(is_released);
-    versions.retain(|timestamp, _| !has_unreleased_version || !is_released(timestamp));
+    let is_hidden = |version: &Timestamp| hidden.contains(version) || placements.is_empty() && is_released(version);
+    let are_all_hidden = versions.keys().all(is_hidden);
+    versions.retain(|timestamp, _| are_all_hidden || !is_hidden(timestamp));
 
     let mut links: BTreeMap<_, _> =
         placements.iter().map(|(timestamp, (id, location))| (*id, (*timestamp, *location))).collect();
@@ -203,7 +214,14 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
             members: Vec::new(),
         }
     };
-    let mut items: Vec<Item> = links.into_values().map(create_item).collect();
+    let mut items: Vec<Item> = links.values().copied().map(create_item).collect();
+    for tombstone @ Tombstone { link, .. } in replacements {
+        let (head, version) = versions.last_key_value().unwrap();
+        let is_ordered = has_observed(tombstone, head) || version.observed_unlinks.contains(&tombstone.removed_at);
+        if !is_ordered && !is_released(head) && !links.contains_key(&link.link_id) {
+            items.push(Item { is_revived: true, ..create_item((link.timestamp, &link.location)) });
+        }
+    }
     for (&timestamp, version) in versions.iter().rev() {
         if !items.is_empty() && items.iter().all(|item| item.content.as_ref() != Some(version.content)) {
             items.push(Item {

@@ -184,7 +184,7 @@ impl Site {
     }
 
     fn merge_batch(&mut self, batch: &[Transaction]) {
-        let mut previous_claims = BTreeMap::new();
+        let (mut previous_claims, mut inherited_access) = (BTreeMap::new(), Vec::new());
         let mut directories = BTreeMap::new();
         let mut reporting_directories = BTreeSet::new();
         for transaction in batch {
@@ -196,12 +196,16 @@ impl Site {
                 if let Change::File(change) = &operation.change {
                     let record = self.files.entry(inode).or_default();
                     previous_claims.entry(inode).or_insert_with(|| record.list_claims(inode));
+                    inherited_access.extend(record.list_inherited_access(stamp.timestamp, change));
                     record.apply_change(stamp, change);
                 } else if let Change::Directory(change) = &operation.change {
                     self.load_directory(&mut directories, inode).apply_change(stamp.timestamp, change);
                     reporting_directories.extend(change.can_remove_last_token().then_some(inode));
                 }
             }
+        }
+        for (copy, register) in inherited_access {
+            self.files.get_mut(&copy).unwrap().attributes.ownership.merge(&register);
         }
         let mut claims = Vec::new();
         for (inode, before) in previous_claims {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pandofs_crdt::{FileRecord, Inode, Link, LinkId, Location, Tombstone, Version};
+use pandofs_crdt::{FileRecord, Inode, Link, LinkId, Location, Release, Tombstone, Version};
 use pandofs_runtime::HashSet;
 
 use super::Claim;
@@ -35,8 +35,19 @@ pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<C
     for link in links.values() {
         claims.push(Claim::new((inode, link.link_id), kind, &link.location, link.timestamp, is_revived, None));
     }
+    let is_revived_replacement = |tombstone: &&Tombstone| {
+        tombstone.link.link_id == LinkId::Derived { timestamp: tombstone.removed_at, inode }
+            && !record.materialized.contains(&tombstone.removed_at)
+            && Some(*tombstone) != reviving_tombstone
+            && has_raced(head, tombstone)
+    };
+    let replacements = Vec::from_iter(record.tombstones.iter().filter(is_revived_replacement));
+    for Tombstone { link, .. } in &replacements {
+        claims.push(Claim::new((inode, link.link_id), kind, &link.location, link.timestamp, true, None));
+    }
     let location = &first_link.location;
-    let mut files = vec![VisibleFile { inode, link_count: links.len() as u32, version: head, location }];
+    let mut files =
+        vec![VisibleFile { inode, link_count: (links.len() + replacements.len()) as u32, version: head, location }];
     for version in losers {
         let Some(copy) = version.copy_inode else { continue };
         claims.push(Claim::new(
@@ -52,16 +63,16 @@ pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<C
     files
 }
 
+fn has_raced(version: &Version, tombstone: &Tombstone) -> bool {
+    let mut own_site = tombstone.observed_versions.iter().filter(|each| each.origin == version.timestamp.origin);
+    version.release == Release::None
+        && own_site.all(|observed| *observed < version.timestamp)
+        && !version.observed_unlinks.contains(&tombstone.removed_at)
+}
+
 /// The newest unlink, if no link is left and some write and some unlink did not see each other.
 fn find_reviving_tombstone(record: &FileRecord) -> Option<&Tombstone> {
-    let has_race = record.versions.iter().filter(|version| !version.is_released).any(|version| {
-        record.tombstones.iter().any(|tombstone| {
-            let mut own_site =
-                tombstone.observed_versions.iter().filter(|each| each.origin == version.timestamp.origin);
-            own_site.all(|observed| *observed < version.timestamp)
-                && !version.observed_unlinks.contains(&tombstone.removed_at)
-        })
-    });
+    let has_race = record.versions.iter().any(|version| record.tombstones.iter().any(|each| has_raced(version, each)));
     record
         .tombstones
         .iter()
@@ -69,9 +80,14 @@ fn find_reviving_tombstone(record: &FileRecord) -> Option<&Tombstone> {
         .filter(|_| has_race && record.links.is_empty())
 }
 
-/// The newest version of each content, newest first. Released versions count only if there are no others.
+/// The newest version of each content, newest first. Hidden versions count only if there are no others.
 fn list_distinct_versions(record: &FileRecord) -> Vec<&Version> {
-    let mut versions: Vec<_> = record.versions.iter().filter(|version| !version.is_released).collect();
+    let is_shown = |version: &&Version| match version.release {
+        Release::None => true,
+        Release::AlwaysHidden => false,
+        Release::HiddenWithoutLink => !record.links.is_empty(),
+    };
+    let mut versions: Vec<_> = record.versions.iter().filter(is_shown).collect();
     if versions.is_empty() {
         versions.extend(&record.versions);
     }

@@ -7,7 +7,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_protocol::RequestId;
+use pandofs_crdt::Call;
 use pandofs_runtime::probe;
 use pandofs_transport::ShardId;
 
@@ -19,7 +19,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 impl NamespaceService {
     pub async fn pin_stable_cycles(self: Rc<Self>) {
         let (store, shard) = (&self.store, ShardId::TOPOLOGY);
-        let (client, mut sequence, mut checked_through) = (store.router.runtime.generate_random(), 0, 0);
+        let mut checked_through = 0;
         loop {
             store.router.runtime.sleep(CHECK_INTERVAL).await;
             // This is 0 unless the node leads the topology shard.
@@ -41,10 +41,7 @@ impl NamespaceService {
                 }
                 if self.state.topology.borrow().get_record(inode).is_some_and(|record| record.changed_at <= through) {
                     probe!("namespace.stable_cycle_pinned");
-                    sequence += 1;
-                    let started_at = store.router.clock.generate_timestamp();
-                    let request_id = RequestId { client, slot: 0, sequence, shard, started_at };
-                    if self.pin_directory(request_id, inode).await.is_err() {
+                    if self.run_internal_call(shard, &Call::PinDirectory { inode }).await.is_err() {
                         checked_through = 0;
                         break;
                     }

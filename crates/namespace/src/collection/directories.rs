@@ -5,10 +5,10 @@
 //!
 //! A merge does not read these writes. It need not, because collection changes no result of a later merge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use pandofs_crdt::{DirectoryRecord, Inode, PREFETCH_COUNT};
-use pandofs_runtime::{HashSet, probe};
+use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode, Write};
 use pandofs_transport::ShardId;
 
@@ -36,8 +36,24 @@ pub(crate) fn has_due_work(state: &NodeState) -> bool {
         || prunable.into_iter().any(|inode| prune_record(state, inode, horizon).is_some())
 }
 
+fn get_purgeable_timestamp(state: &NodeState) -> u64 {
+    state.get_stable_timestamps(ShardId::TOPOLOGY).get_unchanged_before(DIRECTORY_GRACE_GENERATIONS)
+}
+
+/// The parents that can be purged together with `inode`. `dropped_counts` has the references that the job has removed.
+fn list_released_parents(state: &NodeState, inode: Inode, dropped_counts: &mut HashMap<Inode, u32>) -> Vec<Inode> {
+    let placements = state.topology.borrow().get_record(inode).unwrap_or_default().placements;
+    let is_released = |&parent: &Inode| {
+        let count = dropped_counts.entry(parent).or_default();
+        *count += 1;
+        state.topology.borrow_index().becomes_purgeable(parent, *count, get_purgeable_timestamp(state))
+            && !state.leases.borrow().has_lease(parent)
+    };
+    placements.iter().map(|placement| placement.location.parent).filter(is_released).collect()
+}
+
 fn list_purgeable(state: &NodeState, limit: usize) -> Vec<Inode> {
-    let through = state.get_stable_timestamps(ShardId::TOPOLOGY).get_unchanged_before(DIRECTORY_GRACE_GENERATIONS);
+    let through = get_purgeable_timestamp(state);
     let Some(store) = state.store.upgrade().filter(|store| are_leases_restored(store, ShardId::TOPOLOGY)) else {
         return Vec::new();
     };
@@ -88,11 +104,15 @@ impl Collection {
         step: &mut JobStep,
     ) -> Result<BTreeMap<ShardId, Vec<Inode>>, JobAborted> {
         let (mut partitions, mut counts) = (BTreeMap::<_, Vec<_>>::new(), Counts::default());
-        for inode in list_purgeable(state, self.batch_size) {
+        let (mut pending, mut dropped_counts) =
+            (VecDeque::from(list_purgeable(state, self.batch_size)), HashMap::default());
+        for _ in 0..self.batch_size {
+            let Some(inode) = pending.pop_front() else { break };
             if !self.try_claim_record(step, inode)? {
                 continue;
             }
             probe!("namespace.directory_purged");
+            pending.extend(list_released_parents(state, inode, &mut dropped_counts));
             step.write(Write::Delete { key: RowKey::Directory(inode).encode_inline() });
             counts.tombstone_count -= 1;
             let home = state.shards.get_home_shard(inode).0;

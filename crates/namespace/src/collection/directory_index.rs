@@ -96,6 +96,12 @@ impl DirectoryIndex {
         self.purge_queue.list_inodes_before(if through < self.loaded_at { 0 } else { through + 1 })
     }
 
+    /// Whether [`Self::list_purgeable`] will have `inode` once purged records have dropped `dropped_count` references to it.
+    pub fn becomes_purgeable(&self, inode: Inode, dropped_count: u32, through: u64) -> bool {
+        self.reference_counts.get(&inode) == Some(&dropped_count)
+            && self.grace_starts.get(&inode).is_some_and(|&start| start <= through)
+    }
+
     /// At most `limit` directories with several placements, all below `horizon`.
     pub fn list_prunable(&self, horizon: u64, limit: usize) -> Vec<Inode> {
         self.prune_queue.list_inodes_before(horizon).take(limit).collect()

@@ -82,7 +82,7 @@ pub(super) fn list_live_versions((key, value): &Row) -> Vec<LiveVersion> {
         }
         Some(RowKey::Version { inode, .. }) => {
             let version: Version = decode_stored(value);
-            (inode, Vec::from_iter((!version.is_released).then_some(version)))
+            (inode, Vec::from_iter((!version.is_released()).then_some(version)))
         }
         _ => return Vec::new(),
     };

@@ -7,7 +7,8 @@ use std::mem;
 
 use bytes::Bytes;
 use pandofs_crdt::{
-    Change, ClaimChange, DiscardedMove, FileChange, FileRecord, Inode, Operation, PinTarget, diff_claims,
+    AccessRegister, Change, ClaimChange, DiscardedMove, FileChange, FileRecord, Inode, Operation, PinTarget,
+    diff_claims,
 };
 use pandofs_runtime::hash::mix_bits;
 use pandofs_storage::KeyRange;
@@ -15,6 +16,7 @@ use pandofs_store::{ComputePool, JobAborted, JobStep, LockId, LockMode, RemoteOp
 use pandofs_transport::ShardId;
 
 use super::NotPrefetched;
+use super::inherited_access::merge_inherited_access;
 use super::message::{DecodedCut, HeaderDeltas, Outbox};
 use super::move_log::append_moves;
 use crate::application::NodeState;
@@ -49,6 +51,7 @@ pub(super) async fn apply_plans(
         move || (output.apply_prefetched(&operations, values, &mut outbox), output, outbox.encode_messages())
     });
     let (mut outbox, mut discarded_moves) = (Outbox::new(state, shard), Vec::new());
+    let (mut writes, mut inherited_access) = (WriteBatch::default(), Vec::new());
     for (deferred, mut output, messages) in step.run_computations(parts).await? {
         for operations in group_by_record(&deferred) {
             step.yield_if_due().await?;
@@ -58,11 +61,14 @@ pub(super) async fn apply_plans(
         }
         step.lock_all(output.changed_copies.into_iter().map(|copy| (get_file_lock(copy), LockMode::Exclusive))).await?;
         output.totals.write_rows(&mut |write| output.writes.push(write));
-        step.write_all(output.writes);
+        writes.append(output.writes);
+        inherited_access.extend(output.inherited_access);
         output.displacements.write_rows(step);
         step.send_all(messages);
         discarded_moves.extend(output.discarded_moves);
     }
+    writes.append(merge_inherited_access(step, inherited_access, &writes).await?);
+    step.write_all(writes);
     step.send_all(outbox.encode_messages());
     append_moves(step, discarded_moves).await
 }
@@ -148,15 +154,26 @@ struct Output {
     changed_copies: Vec<Inode>,
     discarded_moves: Vec<DiscardedMove>,
     displacements: DisplacementLog,
+    inherited_access: Vec<(Inode, AccessRegister)>,
     /// Empty between records.
     claim_changes: Vec<ClaimChange>,
 }
 
 impl Output {
     fn new(timestamp: u64, xattr_horizon: u64) -> Self {
-        let (writes, changed_copies, discarded_moves, displacements, claim_changes) = Default::default();
+        let (writes, changed_copies, discarded_moves, displacements, inherited_access, claim_changes) =
+            Default::default();
         let totals = FileTotals::new(timestamp);
-        Self { xattr_horizon, writes, totals, changed_copies, discarded_moves, displacements, claim_changes }
+        Self {
+            xattr_horizon,
+            writes,
+            totals,
+            changed_copies,
+            discarded_moves,
+            displacements,
+            inherited_access,
+            claim_changes,
+        }
     }
 
     /// Returns the operations of the records that need more than `values`: a tombstone, or version rows.
@@ -192,6 +209,7 @@ impl Output {
         for operation in operations {
             let Change::File(change) = &operation.change else { continue };
             self.displacements.observe_file_change(&record, operation, change);
+            self.inherited_access.extend(record.list_inherited_access(operation.stamp.timestamp, change));
             record.apply_change(operation.stamp, change);
             has_move |= matches!(change, FileChange::Link { .. });
         }

@@ -18,6 +18,7 @@ mod entries;
 mod entry_source;
 mod evaluation;
 mod files;
+mod inherited_access;
 mod message;
 mod move_log;
 mod topology;

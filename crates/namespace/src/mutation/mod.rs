@@ -6,13 +6,17 @@
 
 mod apply;
 mod attributes;
+mod backups;
 mod commit_group;
 mod content;
+mod copy_location;
 mod entries;
 mod excerpt;
 mod file_locks;
+mod internal_calls;
 mod revival;
 mod truncation;
+mod union_access;
 mod view;
 
 use std::cell::Cell;
@@ -21,11 +25,11 @@ use bytes::Bytes;
 use pandofs_crdt::{CallContext, Entry, FileRecord, FileTime, Inode, Location, Plan, PlanError, plan_call};
 use pandofs_protocol::cache::{CacheRequest, get_access_key, get_inode_key};
 use pandofs_protocol::{
-    AccessMask, Call, Create, Credentials, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode,
-    compose_inode, get_inode_origin, is_directory_inode,
+    AccessMask, Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
+    get_inode_origin, is_directory_inode,
 };
 use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
-use pandofs_transport::{Role, ShardId};
+use pandofs_transport::ShardId;
 use smallvec::SmallVec;
 
 pub(crate) use self::commit_group::validate_group;
@@ -59,6 +63,8 @@ struct Mutation<'a, 'b> {
     checked_file: Option<(Inode, FileRecord)>,
     /// Replaces the topology unless `shard` is the topology shard.
     excerpt: Option<Box<Excerpt>>,
+    /// Set if the call can succeed only after these conflict copies are pinned.
+    required_pins: &'a mut Vec<Location>,
 }
 
 impl NamespaceService {
@@ -95,14 +101,6 @@ impl NamespaceService {
         }
     }
 
-    /// Records the effective placement of the popped directory `inode`. This node must lead the topology shard.
-    pub async fn pin_directory(&self, request_id: RequestId, inode: Inode) -> Result<Response, StoreError> {
-        let user = User::new(Credentials::ROOT, Role::Administrator);
-        let call = pandofs_crdt::Call::PinDirectory { inode };
-        let run = |mutation: &mut Mutation| mutation.execute_call(&call).map(|_| Reply::Done);
-        self.run_mutation(ShardId::TOPOLOGY, &user, request_id, run).await
-    }
-
     async fn run_mutation(
         &self,
         shard: ShardId,
@@ -110,12 +108,34 @@ impl NamespaceService {
         request_id: RequestId,
         run: impl Fn(&mut Mutation) -> CallResult<Reply>,
     ) -> Result<Response, StoreError> {
+        loop {
+            let (response, locations) = self.attempt_mutation(shard, user, request_id, &run).await?;
+            if locations.is_empty() || !matches!(response, Response::Redirect(_)) {
+                return Ok(response);
+            }
+            match Box::pin(self.run_internal_call(shard, &pandofs_crdt::Call::PinCopies { locations })).await? {
+                Response::Reply(_) => {}
+                response => return Ok(response),
+            }
+        }
+    }
+
+    /// Also returns the [`Mutation::required_pins`].
+    async fn attempt_mutation(
+        &self,
+        shard: ShardId,
+        user: &User,
+        request_id: RequestId,
+        run: impl Fn(&mut Mutation) -> CallResult<Reply>,
+    ) -> Result<(Response, Vec<Location>), StoreError> {
+        let mut required_pins = Vec::new();
         if shard == ShardId::TOPOLOGY {
             self.state.topology.wait_until_loaded().await?;
         }
         let (mut allocated_inode, mut copy_inodes) = (None, Vec::new());
         let body = |transaction: &mut Transaction| {
             let now = FileTime::from_nanoseconds(self.store.router.runtime.get_wall_time());
+            required_pins.clear();
             let mut mutation = Mutation {
                 service: self,
                 state: &self.state,
@@ -129,6 +149,7 @@ impl NamespaceService {
                 checked_entries: SmallVec::new(),
                 checked_file: None,
                 excerpt: None,
+                required_pins: &mut required_pins,
             };
             let response = create_response(run(&mut mutation))?;
             if matches!(response, Response::Redirect(_)) {
@@ -136,7 +157,7 @@ impl NamespaceService {
             }
             Ok(response)
         };
-        self.store.transactions.run_transaction(shard, request_id, body).await
+        Ok((self.store.transactions.run_transaction(shard, request_id, body).await?, required_pins))
     }
 }
 
@@ -264,11 +285,17 @@ impl Mutation<'_, '_> {
             PlanError::NotFound => Error::NotFound.into(),
             PlanError::AlreadyExists => Error::AlreadyExists.into(),
             PlanError::MoveIntoDescendant => Error::MoveIntoDescendant.into(),
+            // A redirect records no reply, so the request can run again.
+            PlanError::TooManyPins(locations) => {
+                *self.required_pins = locations;
+                Failure::Redirect(Redirect::Topology)
+            }
             PlanError::Inconsistent(inode) => {
                 tracing::error!("refusing {call:?}: the entries of inode {inode} are inconsistent with its record");
                 Error::Inconsistent.into()
             }
         })?;
+        self.keep_union_access(&mut plan)?;
         plan.directories.iter_mut().for_each(|(inode, record)| self.state.prepare_directory(*inode, record, time));
         plan.files.iter_mut().for_each(|update| self.state.prune_xattrs(self.shard, &mut update.after));
         Ok(plan)

@@ -97,15 +97,25 @@ impl NamespaceService {
     pub(super) async fn check_path(&self, shard: ShardId, user: &User, inode: Inode) -> QueryResult<Reply> {
         let is_directory = is_directory_inode(inode);
         for directory in if is_directory { vec![inode] } else { self.list_file_parents(shard, inode).await? } {
-            let request = PeerRequest::ListAncestors(directory);
-            let ancestors: Option<Vec<Inode>> = self.call_peer(ShardId::TOPOLOGY, &request).await?;
-            let ancestors = ancestors.ok_or(Error::StaleInode)?.into_iter().skip(usize::from(is_directory));
-            let mut ownerships = self.read_ownerships(ancestors.collect()).await?.into_values();
-            if ownerships.all(|each| user.check_access(each, FileKind::Directory, AccessMask::EXECUTE).is_ok()) {
+            if self.can_search_ancestors(user, directory, !is_directory).await? {
                 return Ok(Reply::Done);
             }
         }
         Err(Error::AccessDenied.into())
+    }
+
+    /// Whether `user` may search the ancestors of `directory`, and with `includes_directory` also that.
+    pub(crate) async fn can_search_ancestors(
+        &self,
+        user: &User,
+        directory: Inode,
+        includes_directory: bool,
+    ) -> QueryResult<bool> {
+        let ancestors: Option<Vec<Inode>> =
+            self.call_peer(ShardId::TOPOLOGY, &PeerRequest::ListAncestors(directory)).await?;
+        let ancestors = ancestors.ok_or(Error::StaleInode)?.into_iter().skip(usize::from(!includes_directory));
+        let mut ownerships = self.read_ownerships(ancestors.collect()).await?.into_values();
+        Ok(ownerships.all(|each| user.check_access(each, FileKind::Directory, AccessMask::EXECUTE).is_ok()))
     }
 
     /// From `directory` up to the root. This node must lead the topology shard.
@@ -120,13 +130,19 @@ impl NamespaceService {
     /// For a deleted file, its last parent.
     async fn list_file_parents(&self, shard: ShardId, inode: Inode) -> QueryResult<Vec<Inode>> {
         let file = self.store.reads.read(shard, |view| File::load(inode, view)).await?.ok_or(Error::StaleInode)?;
+        let others = self.list_first_links(shard, &file).await?.into_iter().skip(1).map(|link| link.location.parent);
+        Ok([file.get_last_location().parent].into_iter().chain(others).collect())
+    }
+
+    /// At most [`MAX_CHECKED_LINK_COUNT`]. For a conflict copy, the link beside which it is.
+    pub(crate) async fn list_first_links(&self, shard: ShardId, file: &File) -> Result<Vec<Link>, StoreError> {
         let link_count = if file.is_copy { 1 } else { MAX_CHECKED_LINK_COUNT };
         let mut links = Vec::from_iter(file.record.list_visible_links().into_iter().cloned());
         if let Some(first) = links.first().filter(|_| !file.is_copy && file.record.overflow.unloaded_link_count > 0) {
-            let rows = self.scan_rows(shard, ranges::get_link_range_after(inode, first.link_id)).await?.rows;
+            let rows = self.scan_rows(shard, ranges::get_link_range_after(file.inode, first.link_id)).await?.rows;
             links.extend(rows.iter().take(link_count).filter_map(|(_, value)| decode_stored::<Vec<Link>>(value).pop()));
         }
-        let others = links.into_iter().take(link_count).skip(1).map(|link| link.location.parent);
-        Ok([file.get_last_location().parent].into_iter().chain(others).collect())
+        links.truncate(link_count);
+        Ok(links)
     }
 }

@@ -1,12 +1,16 @@
 //! Changes of owner, group and mode that race between sites.
 
+use std::time::Duration;
+
 use pandofs_fsck::check_cluster;
 use pandofs_protocol::{AttributeChanges, ConflictKind, Inode, Ownership};
 use pandofs_runtime_sim::Simulation;
+use pandofs_transport::SiteId;
 
 use crate::collection::assert_collected;
 use crate::session::{Session, to_text};
 use crate::tree::read_common_tree;
+use crate::unions::run_test;
 use crate::{isolate_sites, merge_sites, start_cluster};
 
 const ROOT: Inode = Inode::ROOT;
@@ -63,4 +67,31 @@ fn newer_chgrp_keeps_an_older_chmod_and_is_listed_until_the_next_change() {
         assert_collected(&cluster).await;
         assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);
     });
+}
+
+#[test]
+fn entry_that_is_added_to_a_private_union_stays_private_without_the_restricting_member() {
+    for call in ["create", "mkdir", "rename"] {
+        run_test(2, 4000, async |cluster, [p, q, _]| {
+            let (own, other) = (p.make_directory(ROOT, "d").await.unwrap(), q.make_directory(ROOT, "d").await.unwrap());
+            q.set_mode(other, 0o700).await.unwrap();
+            // The third site relays in one direction only.
+            for (connected, isolated) in [(1, 0), (0, 1)] {
+                cluster.simulation.heal_network();
+                cluster.simulation.partition_sites(&[&[SiteId(connected), SiteId(2)], &[SiteId(isolated)]]);
+                cluster.simulation.sleep(Duration::from_secs(10)).await;
+            }
+            assert_eq!(p.get_attributes(own).await.unwrap().mode, 0o700);
+            p.create_file(ROOT, "key", "secret").await.unwrap();
+            match call {
+                "create" => p.create_file(own, "key", "secret").await.map(drop),
+                "mkdir" => p.make_directory(own, "key").await.map(drop),
+                _ => p.rename((ROOT, "key"), (own, "key")).await,
+            }
+            .unwrap();
+            q.remove(ROOT, "d", true).await.unwrap();
+            merge_sites(cluster).await;
+            assert_eq!(read_common_tree(cluster).await["d"].attributes.mode, 0o700, "{call}");
+        });
+    }
 }

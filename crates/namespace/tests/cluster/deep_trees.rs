@@ -8,6 +8,7 @@ use pandofs_protocol::limits::MAX_LISTED_PATH_BYTES;
 use pandofs_protocol::{Call, Inode, Reply};
 use pandofs_runtime_sim::Simulation;
 
+use crate::collection::assert_collected;
 use crate::session::Session;
 use crate::{isolate_sites, merge_sites, start_cluster};
 
@@ -83,5 +84,18 @@ fn steps_are_linear_in_the_depth() {
         merge_sites(&cluster).await;
         assert_linear("removing revived directories");
         assert_eq!(second.get_statistics().await.directory_count, 1);
+    });
+}
+
+#[test]
+fn tombstones_of_a_deep_tree_are_collected_together() {
+    Simulation::run(2, async |simulation| {
+        let cluster = start_cluster(simulation, 2, 4000).await;
+        let (session, mut chain) = (Session::open(&cluster, 0), vec![ROOT]);
+        while chain.len() < 2000 {
+            chain.push(session.make_directory(chain[chain.len() - 1], NAME).await.unwrap());
+        }
+        remove_chain(&session, &chain).await;
+        assert_collected(&cluster).await;
     });
 }

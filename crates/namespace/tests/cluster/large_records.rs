@@ -22,7 +22,7 @@ async fn assert_valid(cluster: &SimulatedCluster) {
 }
 
 /// Each commit is based on a version that another site has replaced, so it adds a conflict copy.
-async fn add_versions(cluster: &SimulatedCluster, file: Inode, version_count: usize) {
+pub async fn add_versions(cluster: &SimulatedCluster, file: Inode, version_count: usize) {
     let [first, second] = [0, 1].map(|site_index| Session::open(cluster, site_index));
     for index in 0..version_count {
         isolate_sites(&cluster.simulation);

@@ -1,8 +1,10 @@
 //! The namespace on a simulated cluster with the real store and consensus, driven through the wire protocol.
 
 mod access_races;
+mod backup_saves;
 mod calls;
 mod collection;
+mod conflict_copies;
 mod deep_trees;
 mod directory_times;
 mod histories;

@@ -39,7 +39,7 @@ pub fn run_test(seed: u64, split_threshold: u64, test: impl AsyncFnOnce(&Simulat
     });
 }
 
-async fn list_names(session: &Session, directory: Inode) -> Vec<String> {
+pub async fn list_names(session: &Session, directory: Inode) -> Vec<String> {
     let entries = session.list_directory(directory).await.unwrap();
     let mut names = Vec::from_iter(entries.iter().map(|entry| mask_suffix_ids(&to_text(&entry.name))));
     names.sort();

@@ -1,0 +1,76 @@
+//! The access, location and number of conflict copies.
+
+use pandofs_protocol::{Call, Inode, XattrMode};
+
+use crate::large_records::add_versions;
+use crate::session::{Session, to_bytes, to_text};
+use crate::unions::{list_names, run_test};
+use crate::{isolate_sites, merge_sites};
+
+const ROOT: Inode = Inode::ROOT;
+
+#[test]
+fn copy_gets_each_chmod_of_its_file_that_does_not_follow_a_call_on_it() {
+    run_test(1, 4000, async |cluster, [p, q, r]| {
+        let file = p.create_file(ROOT, "f", "").await.unwrap();
+        merge_sites(cluster).await;
+        add_versions(cluster, file, 2).await;
+        let [renamed, unchanged] = &p.list_conflicts().await[..] else { panic!("the file has two copies") };
+        let get_modes = async || {
+            merge_sites(cluster).await;
+            [r.get_attributes(renamed.inode).await, r.get_attributes(unchanged.inode).await]
+                .map(|each| each.unwrap().mode)
+        };
+        isolate_sites(&cluster.simulation);
+        q.rename((ROOT, &to_text(&renamed.path)), (ROOT, "kept")).await.unwrap();
+        p.set_mode(file, 0o600).await.unwrap();
+        assert_eq!(get_modes().await, [0o600, 0o600]);
+        p.rename((ROOT, "f"), (ROOT, "g")).await.unwrap();
+        p.set_mode(file, 0o660).await.unwrap();
+        assert_eq!(get_modes().await, [0o600, 0o660]);
+    });
+}
+
+#[test]
+fn copy_appears_beside_a_link_that_its_writer_can_reach() {
+    for link_count in [1, 12] {
+        run_test(2, 4000, async |cluster, [p, _, r]| {
+            let private = p.make_directory_with_mode(ROOT, "private", 0o700).await.unwrap();
+            let (nested, shared) =
+                (p.make_directory(private, "nested").await.unwrap(), p.make_directory(ROOT, "shared").await.unwrap());
+            let file = p.create_file(nested, "first", "").await.unwrap();
+            p.set_mode(file, 0o666).await.unwrap();
+            p.link(file, nested, "second").await.unwrap();
+            for index in 0..link_count {
+                p.link(file, shared, &index.to_string()).await.unwrap();
+            }
+            merge_sites(cluster).await;
+            isolate_sites(&cluster.simulation);
+            for site_index in 0..2 {
+                let writer = Session::open_as(cluster, site_index, 10, true);
+                writer.write_file(file, &site_index.to_string()).await.unwrap();
+            }
+            r.remove(nested, "first", false).await.unwrap();
+            merge_sites(cluster).await;
+            assert_eq!(list_names(&p, nested).await, ["second"]);
+            assert_eq!(list_names(&p, shared).await[1], "0.conflict-p");
+        });
+    }
+}
+
+#[test]
+fn file_with_many_copies_and_large_attributes_can_be_removed() {
+    const COPY_COUNT: usize = 200;
+    run_test(3, 4000, async |cluster, [p, _, _]| {
+        let inode = p.create_file(ROOT, "f", "").await.unwrap();
+        merge_sites(cluster).await;
+        add_versions(cluster, inode, COPY_COUNT).await;
+        for name in ["user.first", "user.second"].map(to_bytes) {
+            p.call(Call::SetXattr { inode, name, value: vec![1; 65_000].into(), mode: XattrMode::Create })
+                .await
+                .unwrap();
+        }
+        p.remove(ROOT, "f", false).await.unwrap();
+        assert_eq!(list_names(&p, ROOT).await.len(), COPY_COUNT);
+    });
+}

@@ -1,0 +1,14 @@
+# F89: `rmdir` of a member opened a private union
+
+**Found by** a model tester. A user wrote a file into a union of mode 700. The site whose member had that mode removed it, and others could read the file.
+
+**Cause.** A union's mode is computed from its current members.
+
+**Fix.** A call that adds an entry to a member which a `chmod`, `chown` or `chgrp` of another member restricts also assigns it the
+ownership that its site shows. Doing so for every difference would make the passing state between `mkdir` and `chmod 2775` permanent.
+
+**Cost.** If the other site widens its own member again before it has received the union, the union stays restricted, and the race is listed.
+
+**What remains.** A write to a file that the member had before the restriction assigns nothing.
+
+**Tests.** `removed_member_opens_union` and `entry_that_is_added_to_a_private_union_stays_private_without_the_restricting_member`.

@@ -1,0 +1,14 @@
+# F90: `chmod 600` missed a conflict copy
+
+**Found by** two model testers. The copy stayed readable after `mv` of its file, or if another site touched it at the same time.
+
+**Cause.** Both calls pin the copy, which makes it a record of its own, and an operation changed only one record.
+
+**Fix.** A file lists its detached copies. A change of its access applies to each of them, except those that its site had seen changed by a
+call. A site that merges the detachment after the change passes the file's register on then, so the order does not matter. A `chmod`
+of the copy itself still wins. Pinning the copies at each `chmod` would have removed them from the list of conflicts.
+
+**Cost.** A file's record keeps one inode for each copy that was ever detached, and a `chmod` reads those records. Copies that an earlier
+release has pinned stay independent.
+
+**Tests.** `copy_ignores_chmod_after_rename`, `chmod_misses_conflict_copy` and `copy_gets_each_chmod_of_its_file_that_does_not_follow_a_call_on_it`.

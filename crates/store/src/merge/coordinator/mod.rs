@@ -67,6 +67,9 @@ impl Merges {
             release_tracker: ReleaseTracker::default(),
             next_announcement: None,
         };
+        // The previous leader may have stopped before the watermarks passed its last job.
+        let committed = coordinator.merges.shards.get_replica(ShardId::TOPOLOGY).borrow().marks.committed;
+        coordinator.poller.raise_published(committed);
         coordinator.leader.spawn(coordinator.poller.clone().run());
         loop {
             coordinator.update_sites().await;
@@ -111,13 +114,11 @@ impl Coordinator {
             return;
         }
         if !has_merged || shards != [ShardId::TOPOLOGY] && start >= self.last_maintenance_end + MAINTENANCE_INTERVAL {
-            let result = self.run_maintenance_job(shards, self.merges.shards.load_merge_state()).await;
+            // A job with an unknown outcome can have committed too.
+            let _ = self.run_maintenance_job(shards, self.merges.shards.load_merge_state()).await;
             self.last_maintenance_end = self.get_time();
             count!("maintenance.jobs");
             count!("maintenance.time_us", time: self.last_maintenance_end - start);
-            if result.is_err() {
-                return;
-            }
         }
         // The rows that a job changed become stable only after the watermarks have passed it.
         self.poller.raise_published(self.leader.clock.get_highest_timestamp());

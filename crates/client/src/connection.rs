@@ -14,9 +14,9 @@ use pandofs_protocol::{
 };
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
-use tokio::sync::Semaphore;
 
 use crate::cache::{Cache, Mutation};
+use crate::call_permits::CallPermits;
 use crate::clock_recovery::ClockRecovery;
 use crate::hints::InodeCache;
 use crate::slots::{Slot, SlotPool};
@@ -99,7 +99,7 @@ pub(crate) struct Connection {
     pub outage_detector: Rc<OutageDetector>,
     pub tokens: TokenTable,
     slots: Rc<SlotPool>,
-    permits: Semaphore,
+    permits: CallPermits,
     split_directories: RefCell<InodeCache<()>>,
     clock_recovery: Rc<ClockRecovery>,
     /// Set when a node has refused a start time, which shows that this host's wall time is far from the site's.
@@ -114,7 +114,7 @@ impl Connection {
             cache: OnceCell::new(),
             tokens: TokenTable::default(),
             slots: SlotPool::new(router.runtime.generate_random()),
-            permits: Semaphore::new(MAX_CONCURRENT_CALLS),
+            permits: CallPermits::new(MAX_CONCURRENT_CALLS),
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
             outage_detector: OutageDetector::new(router.runtime.clone()),
             clock_recovery: Rc::default(),
@@ -254,10 +254,9 @@ impl Connection {
     }
 
     async fn deliver_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
-        let runtime = self.get_runtime();
-        let (start, mut shard) = (runtime.get_monotonic_time(), self.select_shard(call));
+        let mut shard = self.select_shard(call);
         tracing::trace!(call = ?call.request.call, "sending a call");
-        let Ok(_permit) = runtime.run_with_timeout(CALL_TIMEOUT, self.permits.acquire()).await else {
+        let Some((_permit, start)) = self.permits.acquire_permit(self.get_runtime()).await else {
             return Err(call.create_timeout_error(shard));
         };
         for _ in 0..MAX_REDIRECT_COUNT {
@@ -297,8 +296,7 @@ impl Connection {
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
                 Some(Response::WithTokens(..) | Response::WithClaim(..)) => return Err(Error::UnexpectedReply),
-                Some(Response::MissingToken(inode)) => match self.request_token(&call.request.credentials, inode).await
-                {
+                Some(Response::MissingToken(inode)) => match self.request_token(&call.request, inode).await {
                     Ok(()) => continue,
                     Err(_) if call.may_have_executed => return Err(call.create_timeout_error(shard)),
                     Err(error) => return Err(error),
@@ -358,6 +356,7 @@ impl Connection {
             match result {
                 Ok(mut response) => {
                     self.clock_recovery.cancel_recovery();
+                    self.permits.record_response(runtime);
                     if let Response::WithClaim(inner, session) = response {
                         (response, call.claim) = (*inner, Some(session));
                     }

@@ -19,6 +19,7 @@
 mod appends;
 mod attributes;
 mod cache;
+mod call_permits;
 mod cancellation;
 mod client;
 mod clock_recovery;

@@ -5,11 +5,11 @@
 
 use std::cell::RefCell;
 
-use pandofs_protocol::{Call, InodeToken, Reply, Response};
+use pandofs_protocol::{Call, InodeToken, Reply, Request, Response};
 use pandofs_runtime::HashMap;
 
 use crate::connection::{Connection, PendingCall};
-use crate::{Client, Credentials, Error, Inode};
+use crate::{Client, Error, Inode};
 
 const GENERATION_SIZE: usize = 400_000;
 
@@ -46,7 +46,12 @@ impl TokenTable {
     /// Keeps the tokens of `response`, and returns the rest.
     pub fn take_tokens(&self, response: Response) -> Response {
         let Response::WithTokens(response, tokens) = response else { return response };
-        tokens.into_iter().for_each(|(inode, token)| self.insert_token(inode, token));
+        for (inode, token) in tokens {
+            // A later lookup must not take its access from an open handle.
+            if self.find_token(inode).is_none_or(|known| known.access <= token.access) {
+                self.insert_token(inode, token);
+            }
+        }
         *response
     }
 
@@ -67,6 +72,13 @@ impl TokenTable {
         Some(token)
     }
 
+    /// Has no effect unless the token of `inode` is one of `refused`.
+    fn remove_token(&self, inode: Inode, refused: &[InodeToken]) {
+        if self.find_token(inode).is_some_and(|token| refused.contains(&token)) {
+            self.generations.borrow_mut()[0].remove(&inode);
+        }
+    }
+
     fn insert_token(&self, inode: Inode, token: InodeToken) {
         let [current, previous] = &mut *self.generations.borrow_mut();
         if current.len() >= self.generation_size {
@@ -79,8 +91,10 @@ impl TokenTable {
 }
 
 impl Connection {
-    pub(crate) async fn request_token(&self, credentials: &Credentials, inode: Inode) -> Result<(), Error> {
-        let mut call = PendingCall::new(credentials.clone(), Call::RequestToken { inode });
+    /// For a `request` that has lacked a valid token for `inode`.
+    pub(crate) async fn request_token(&self, request: &Request, inode: Inode) -> Result<(), Error> {
+        self.tokens.remove_token(inode, &request.tokens);
+        let mut call = PendingCall::new(request.credentials.clone(), Call::RequestToken { inode });
         Box::pin(self.send_call(&mut call)).await.map(drop)
     }
 }
@@ -95,15 +109,18 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
+    use pandofs_protocol::HandleAccess;
+
     use super::*;
 
     #[test]
     fn drops_only_tokens_that_are_neither_recent_nor_in_use() {
         let table = TokenTable { generation_size: 4, ..TokenTable::default() };
+        let create_token = |code| InodeToken { access: HandleAccess::None, code };
         table.add_use_check(|inode| inode == Inode(2));
-        (2..100).for_each(|number| table.insert_token(Inode(number), InodeToken(number.into())));
+        (2..100).for_each(|number| table.insert_token(Inode(number), create_token(number.into())));
         assert!(table.generations.borrow().iter().map(Tokens::len).sum::<usize>() <= 9);
         let tokens = [2, 3, 99].map(|number| table.find_token(Inode(number)));
-        assert_eq!(tokens, [Some(InodeToken(2)), None, Some(InodeToken(99))]);
+        assert_eq!(tokens, [Some(create_token(2)), None, Some(create_token(99))]);
     }
 }

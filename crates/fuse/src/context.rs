@@ -28,6 +28,8 @@ use crate::splices::Splices;
 
 pub(crate) struct MountState {
     pub client: Client,
+    /// The kernel enforces this for all requests but `ioctl`.
+    pub is_read_only: bool,
     pub page_notifications: Arc<PageNotifications>,
     pub kernel_cache: Rc<KernelCache>,
     pub files: HandleTable<OpenFile>,
@@ -61,9 +63,11 @@ impl MountState {
         page_notifications: PageNotifications,
         kernel_cache: Rc<KernelCache>,
         splices: Splices,
+        is_read_only: bool,
     ) -> Rc<Self> {
         let mount = Rc::new(Self {
             client,
+            is_read_only,
             page_notifications: Arc::new(page_notifications),
             file_nodes: FileNodes::default(),
             kernel_cache,

@@ -4,7 +4,7 @@
 //! time. These files take no lock that `execve` holds while it waits for the mount, unlike `/proc/TID/syscall`.
 //!
 //! That costs as much as the rest of a cached lookup. The kernel has already checked the permissions of a lookup or an open
-//! for reading, so those first try the credentials that the same user has last needed.
+//! for reading, so those first try the primary credentials, unless the same user has needed more before.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 
 use fuser::Request;
 use pandofs_client::{Capabilities, Client, Credentials, Error, MappedIds, NamespaceError};
-use pandofs_runtime::HashMap;
+use pandofs_runtime::HashSet;
 
 use crate::context::Context;
 
@@ -27,27 +27,28 @@ pub(crate) fn get_primary_credentials(request: &Request) -> Credentials {
     Credentials::new(request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID), Vec::new())
 }
 
-/// By uid and gid, the credentials that were last read after a refusal.
+/// The uids and gids whose primary credentials have been refused.
 #[derive(Default)]
-pub(crate) struct RecentCredentials(RefCell<HashMap<(u32, u32), Credentials>>);
+pub(crate) struct RecentCredentials(RefCell<HashSet<(u32, u32)>>);
 
 impl Context {
     /// Makes a read that the kernel has permitted, for a request with primary credentials. `read` can run twice.
     pub async fn read_as_caller<T>(&self, read: impl AsyncFn(&Client) -> Result<T, Error>) -> Result<T, Error> {
         let (primary, recent) = (self.client.get_credentials(), &self.mount.recent_credentials.0);
-        let guess = recent.borrow().get(&(primary.uid, primary.gid)).unwrap_or(primary).clone();
-        let client = self.client.with_credentials(guess);
-        match read(&client).await {
-            Err(Error::Namespace(NamespaceError::AccessDenied)) => {}
-            result => return result,
+        let tries_primary = !recent.borrow().contains(&(primary.uid, primary.gid));
+        if tries_primary {
+            match read(&self.client).await {
+                Err(Error::Namespace(NamespaceError::AccessDenied)) => {}
+                result => return result,
+            }
         }
         let credentials = read_credentials(primary.clone(), self.thread_id);
-        if credentials == *client.get_credentials() {
+        if tries_primary && credentials == *primary {
             return Err(NamespaceError::AccessDenied.into());
         } else if recent.borrow().len() >= MAX_USER_COUNT {
             recent.take();
         }
-        recent.borrow_mut().insert((primary.uid, primary.gid), credentials.clone());
+        recent.borrow_mut().insert((primary.uid, primary.gid));
         read(&self.client.with_credentials(credentials)).await
     }
 }

@@ -67,7 +67,8 @@ pub async fn serve_mount(
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(move |key| kernel_cache.recall_key(key)));
     }
     let page_notifications = PageNotifications::new(session.notifier(), session.as_fd().try_clone_to_owned()?);
-    let state = MountState::new(client, page_notifications, kernel_cache, Splices::new(walker.ok()));
+    let state =
+        MountState::new(client, page_notifications, kernel_cache, Splices::new(walker.ok()), flags.is_read_only);
 
     let (result_sender, mut session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse".into()).spawn(move || result_sender.send(session.run()))?;

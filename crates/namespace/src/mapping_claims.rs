@@ -80,7 +80,7 @@ impl NamespaceService {
             .read(shard, |view| Ok((load_handle_target(inode, OPENED_NOW, view)?, FileLocks::load(inode, view)?)));
         let (target, locks) = read.await?;
         match target {
-            Some(file) => user.check_handle_access(file.get_ownership(), AccessMask::READ_WRITE)?,
+            Some(file) => user.check_handle_access(inode, file.get_ownership(), AccessMask::READ_WRITE)?,
             // No other client can acquire the claim on a purged file.
             None if action == ClaimAction::Restore => {}
             None => return Err(Error::StaleInode.into()),

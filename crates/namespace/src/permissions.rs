@@ -1,7 +1,9 @@
 //! POSIX permission rules, with the choices of Linux where POSIX leaves one.
 
 use pandofs_crdt::{AttributeUpdate, FileKind, FileTime, Ownership};
-use pandofs_protocol::{AccessMask, AttributeChanges, Capability, Credentials, Error, TimeUpdate, mode_bits};
+use pandofs_protocol::{
+    AccessMask, AttributeChanges, Capability, Credentials, Error, HandleAccess, Inode, TimeUpdate, mode_bits,
+};
 use pandofs_transport::Role;
 
 const SET_UID: u32 = mode_bits::SET_UID as u32;
@@ -15,6 +17,8 @@ pub(crate) struct User {
     credentials: Credentials,
     pub is_root_trusted: bool,
     is_squashed: bool,
+    /// What the tokens of the request prove.
+    pub handle_accesses: Vec<(Inode, HandleAccess)>,
 }
 
 impl User {
@@ -24,7 +28,21 @@ impl User {
         if !is_root_trusted {
             credentials.squash_root();
         }
-        Self { credentials, is_root_trusted, is_squashed }
+        Self { credentials, is_root_trusted, is_squashed, handle_accesses: Vec::new() }
+    }
+
+    pub fn with_handle_accesses(self, handle_accesses: Vec<(Inode, HandleAccess)>) -> Self {
+        Self { handle_accesses, ..self }
+    }
+
+    /// The user of the commit to `inode` in a group that this user has sent.
+    pub fn create_writer(&self, credentials: &Credentials, inode: Inode) -> Self {
+        Self::new(credentials.clone(), Role::Client { is_root_trusted: self.is_root_trusted })
+            .with_handle_accesses(vec![(inode, self.get_handle_access(inode))])
+    }
+
+    pub fn get_handle_access(&self, inode: Inode) -> HandleAccess {
+        self.handle_accesses.iter().find(|(other, _)| *other == inode).map_or(HandleAccess::None, |(_, access)| *access)
     }
 
     pub fn is_root(&self) -> bool {
@@ -53,11 +71,13 @@ impl User {
 
     /// A handle keeps the rights with which it was opened. Nodes do not track handles, but a host can claim to be any
     /// owner except a squashed root, so believing that it has a handle grants nothing more unless root owns the file.
-    pub fn check_handle_access(&self, ownership: Ownership, mask: AccessMask) -> Result<(), Error> {
-        if self.is_root_trusted || ownership.uid != 0 {
+    /// For such a file, the token of `inode`, which the call names, proves the open.
+    pub fn check_handle_access(&self, inode: Inode, ownership: Ownership, mask: AccessMask) -> Result<(), Error> {
+        let mask = if mask == AccessMask::NONE { AccessMask::READ } else { mask };
+        if self.is_root_trusted || ownership.uid != 0 || self.get_handle_access(inode) >= mask.into() {
             return Ok(());
         }
-        self.check_access(ownership, FileKind::Regular, if mask == AccessMask::NONE { AccessMask::READ } else { mask })
+        self.check_access(ownership, FileKind::Regular, mask)
     }
 
     /// The rule of `fs.protected_hardlinks`, from which the kernel exempts root even if it is squashed.
@@ -220,8 +240,8 @@ mod tests {
         let user = User::new(Credentials::ROOT, Role::Client { is_root_trusted: false });
         let ownership = Ownership { uid: 0, gid: 0, mode: 0o660 };
         assert_eq!(user.check_access(ownership, FILE, AccessMask::READ), Err(Error::AccessDenied));
-        assert_eq!(user.check_handle_access(ownership, AccessMask::NONE), Err(Error::AccessDenied));
-        assert_eq!(user.check_handle_access(create_ownership(0), AccessMask::WRITE), Ok(()));
+        assert_eq!(user.check_handle_access(Inode::ROOT, ownership, AccessMask::NONE), Err(Error::AccessDenied));
+        assert_eq!(user.check_handle_access(Inode::ROOT, create_ownership(0), AccessMask::WRITE), Ok(()));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use crate::file_locks::{Leases, validate_locks};
 use crate::mapping_claims::MappingClaims;
 use crate::mutation::validate_group;
 use crate::permissions::User;
-use crate::query::tokens::{attach_tokens, find_missing_token};
+use crate::query::tokens::{attach_tokens, verify_tokens};
 use crate::query::{Listings, PartitionReads};
 use crate::rows::TokenSecret;
 use crate::union::successors::redirect_removed_member;
@@ -99,9 +99,10 @@ impl NamespaceService {
         }
         let is_squashed = caller.role == Role::Client { is_root_trusted: false };
         let secret = if is_squashed { Some(self.get_token_secret().await?) } else { None };
-        if let Some(inode) = secret.and_then(|secret| find_missing_token(secret, &body)) {
-            return Ok(Response::MissingToken(inode));
-        }
+        let handle_accesses = match secret.map(|secret| verify_tokens(secret, &body)).transpose() {
+            Ok(accesses) => accesses.unwrap_or_default(),
+            Err(inode) => return Ok(Response::MissingToken(inode)),
+        };
         // A call counts on arrival, because it can wait for a quorum or a disk.
         if let Call::SetLocks(SetLocks { holder, .. }) | Call::RenewLocks { holder, .. } = body.call {
             self.renew_lease(holder);
@@ -109,7 +110,7 @@ impl NamespaceService {
         if let Err(error) = self.wait_for_mapped_writes(&body).await {
             return Ok(Response::Error(error));
         }
-        let user = User::new(body.credentials, caller.role);
+        let user = User::new(body.credentials, caller.role).with_handle_accesses(handle_accesses);
         let start_time = self.store.router.runtime.get_monotonic_time();
         let mut response = match (body.request_id, &body.cache) {
             (_, &Some(CacheRequest::Read { session, is_under_lease })) if body.call.can_lease() => {
@@ -146,7 +147,7 @@ impl NamespaceService {
             None => self.changes_claimed_file(body.claimant, &body.call).then_some(None),
         };
         if let Some(secret) = secret {
-            response = attach_tokens(secret, &body.call, response);
+            response = attach_tokens(secret, &user, &body.call, response);
         }
         Ok(match claim {
             Some(session) => Response::WithClaim(Box::new(response), session),

@@ -47,7 +47,7 @@ pub use reply::{
     GroupOutcome, ListingId, OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
 };
 pub use routing::{NameHash, ShardMap, compose_inode, get_inode_origin, is_directory_inode};
-pub use token::InodeToken;
+pub use token::{HandleAccess, InodeToken};
 
 /// The version of the wire format. A node refuses a request with another version.
 pub const PROTOCOL_VERSION: u8 = 1;

@@ -6,11 +6,32 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Call, Commit, Create, Inode, ListDirectory, MappingClaim, Rename, SetLocks};
+use crate::{AccessMask, Call, Commit, Create, Inode, ListDirectory, MappingClaim, Rename, SetLocks};
 
-/// A message authentication code of an inode number, under a secret of the site's nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InodeToken(pub u128);
+pub struct InodeToken {
+    pub access: HandleAccess,
+    /// A message authentication code of the inode number and `access`, under a secret of the site's nodes.
+    pub code: u128,
+}
+
+/// The most for which a client can have opened an inode. An open for writing reveals the content too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HandleAccess {
+    None,
+    Read,
+    Write,
+}
+
+impl From<AccessMask> for HandleAccess {
+    fn from(mask: AccessMask) -> Self {
+        match mask {
+            AccessMask::NONE => Self::None,
+            _ if mask.0 & AccessMask::WRITE.0 == 0 => Self::Read,
+            _ => Self::Write,
+        }
+    }
+}
 
 impl Call {
     /// The inodes that need a token, in the order of [`Request::tokens`](crate::Request::tokens).

@@ -123,3 +123,33 @@ fn squashed_root_links_only_files_that_it_can_write() {
         }
     });
 }
+
+#[test]
+fn a_handle_keeps_its_access_to_a_file_that_root_takes() {
+    for has_cache in [false, true] {
+        run_test(1, async |fixture| {
+            let (root, client) = (fixture.create_client(AUSTIN), create_squashed_client(&fixture, 1000));
+            if has_cache {
+                client.enable_cache(LeasePolicy::Always, Box::new(|_| None));
+            }
+            let mut files = vec![client.create_and_open(Inode::ROOT, b"a", 0o644, OpenOptions::WRITE).await.unwrap()];
+            for (name, options) in [("b", OpenOptions::WRITE), ("c", OpenOptions::READ)] {
+                root.create_file(Inode::ROOT, name.as_bytes(), 0o666, b"").await.unwrap();
+                files.push(open_path(&client, name, options).await);
+            }
+            let changes = AttributeChanges { mode: Some(0o600), uid: Some(0), ..AttributeChanges::default() };
+            for name in [b"a", b"b", b"c"] {
+                root.set_attributes(root.resolve_path(name).await.unwrap(), changes).await.unwrap();
+                assert_eq!(client.read_file(name).await, Err(NamespaceError::AccessDenied.into()));
+            }
+            files[0].append(b"first").await.unwrap();
+            files[1].append(b"second").await.unwrap();
+            files[1].sync().await.unwrap();
+            assert_eq!(root.read_file(b"a").await.unwrap(), "first");
+            assert_eq!(root.read_file(b"b").await.unwrap(), "second");
+            root.write_file(b"c", b"third").await.unwrap();
+            files[2].get_attributes().await.unwrap();
+            assert_eq!(read_whole_file(&files[2]).await, "third");
+        });
+    }
+}

@@ -4,9 +4,12 @@ use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::{join, join_all, poll_immediate};
-use pandofs_client::{AttributeChanges, Client, Credentials, Error, FileTime, Inode, OpenOptions, TimeUpdate};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use pandofs_client::{
+    AccessMask, AttributeChanges, Client, Credentials, Error, FileTime, Inode, OpenOptions, TimeUpdate,
+};
 use pandofs_protocol::ShardMap;
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
@@ -212,4 +215,22 @@ fn queued_calls_are_refused_in_time_if_the_first_started_before_the_outage() {
             assert!(elapsed <= REFUSAL_TIMEOUT, "the last call was refused after {elapsed:?}");
         });
     }
+}
+
+#[test]
+fn queued_calls_wait_while_nodes_respond() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, client, _) = start_site(simulation, 3).await;
+        let mut calls =
+            FuturesUnordered::from_iter((0..80_000).map(|_| client.check_access(Inode::ROOT, AccessMask::READ)));
+        while let Some(result) = calls.next().await {
+            result.unwrap();
+            // These pauses limit the site to 5,000 calls per second.
+            if calls.len().is_multiple_of(1000) {
+                cluster.list_nodes().into_iter().for_each(|node| cluster.get_process(node).pause());
+                simulation.sleep(SECOND / 5).await;
+                cluster.list_nodes().into_iter().for_each(|node| cluster.get_process(node).resume());
+            }
+        }
+    });
 }

@@ -8,6 +8,7 @@
 //! notification for each name of a directory when the directory's lease is recalled.
 
 mod grants;
+mod late_replies;
 mod recalls;
 
 use std::cell::{Cell, RefCell};
@@ -22,7 +23,8 @@ use smallvec::SmallVec;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 pub(crate) use self::grants::Dentry;
-use self::grants::{Grants, Recipient};
+use self::grants::{Grants, Recipient, Subject};
+use self::late_replies::LateReplies;
 use crate::inode_numbers::InodeNumbers;
 use crate::nodes::{Location, NodeId};
 use crate::notifications::Notifications;
@@ -54,6 +56,7 @@ pub(crate) struct KernelCache {
     page_permits: Rc<Semaphore>,
     dentry_permits: Rc<Semaphore>,
     grants: RefCell<Grants>,
+    late_replies: LateReplies,
     /// The number of requests on each directory node.
     request_counts: NodeCounts,
     directory_released: Notify,
@@ -84,6 +87,7 @@ impl RequestGuard {
     /// Call if `thread_id` waits for this request, unlike for one of read-ahead.
     pub fn record_caller(&self, thread_id: u32) {
         self.cache.grants.borrow_mut().record_request(thread_id, self.start_time);
+        self.cache.late_replies.record_request(thread_id);
     }
 }
 
@@ -104,6 +108,7 @@ impl KernelCache {
             page_permits: Rc::new(Semaphore::new(MAX_PAGE_NOTIFICATIONS)),
             dentry_permits: Rc::new(Semaphore::new(MAX_DENTRY_NOTIFICATIONS)),
             grants: RefCell::default(),
+            late_replies: LateReplies::default(),
             request_counts: RefCell::default(),
             directory_released: Notify::new(),
             barrier_counts: RefCell::default(),
@@ -119,12 +124,13 @@ impl KernelCache {
     }
 
     /// Returns the timeout for `dentry`, on which the client has `lease`, in a reply to `thread_id`.
-    pub fn grant_dentry(&self, dentry: Dentry, lease: Duration, thread_id: u32) -> Duration {
+    pub fn grant_dentry(self: &Rc<Self>, dentry: Dentry, lease: Duration, thread_id: u32) -> Duration {
         let (timeout, now) = (compute_timeout(lease), self.get_time());
         if timeout.is_zero() || self.is_contended(dentry.location.0, now) || self.has_rival(&dentry, now) {
             return Duration::ZERO;
         }
         let recipient = Recipient { thread_id, reply_time: now };
+        self.record_reply(thread_id, Subject::Dentry(dentry.clone()), now);
         self.grants.borrow_mut().insert_dentry(dentry, now + timeout + TIMEOUT_MARGIN, recipient);
         timeout
     }
@@ -146,12 +152,13 @@ impl KernelCache {
     }
 
     /// Returns the timeout for the attributes of `inode`, on which the client has `lease`, in a reply to `thread_id`.
-    pub fn grant_attributes(&self, inode: Inode, lease: Duration, thread_id: u32) -> Duration {
+    pub fn grant_attributes(self: &Rc<Self>, inode: Inode, lease: Duration, thread_id: u32) -> Duration {
         let timeout = compute_timeout(lease);
         if !timeout.is_zero() {
             let reply_time = self.get_time();
             let end_time = reply_time + timeout + TIMEOUT_MARGIN;
             self.grants.borrow_mut().insert_attributes(inode, end_time, Recipient { thread_id, reply_time });
+            self.record_reply(thread_id, Subject::Attributes(inode), reply_time);
             self.inode_numbers.set_end_time(inode, end_time);
         }
         timeout

@@ -56,6 +56,7 @@ enum Reason {
 impl KernelCache {
     /// The result completes when no system call that starts afterwards can use what the kernel was given under `key`.
     pub fn recall_key(self: &Rc<Self>, key: LeaseKey) -> Option<LocalBoxFuture<'static, ()>> {
+        self.recall_late_names(key);
         let (grants, now) = (self.grants.borrow(), self.get_time());
         let subject = grants.find_grant(key, now).map(|grant| (grant.subject.clone(), grant.end_time));
         let owner_dentry = grants.find_owner_dentry(key, now).filter(|&(.., end_time)| end_time > now);

@@ -6,11 +6,9 @@ use std::ops::ControlFlow;
 use pandofs_crdt::{Call, EntryChange, Inode, NameGroup, Plan, View};
 use pandofs_protocol::limits::{MAX_GROUP_COMMIT_COUNT, MAX_GROUP_COUNT};
 use pandofs_protocol::{Commit, Credentials, Error, GroupOutcome, Truncation};
-use pandofs_transport::Role;
 
 use super::content::CheckedCommit;
 use super::{CallResult, Mutation};
-use crate::permissions::User;
 use crate::service::Failure;
 
 pub(crate) fn validate_group(commits: &[(Credentials, Commit)]) -> Result<(), Error> {
@@ -23,12 +21,11 @@ pub(crate) fn validate_group(commits: &[(Credentials, Commit)]) -> Result<(), Er
 
 impl Mutation<'_, '_> {
     pub(super) fn commit_group(&mut self, commits: &[(Credentials, Commit)]) -> CallResult<GroupOutcome> {
-        let role = Role::Client { is_root_trusted: self.user.is_root_trusted };
         let (mut calls, mut refusals, mut interruption) = (Vec::<CheckedCommit>::new(), Vec::new(), Ok(()));
         self.copy_inodes.resize(commits.len(), None);
         for (index, (credentials, commit)) in commits.iter().enumerate() {
             *self.new_inode = self.copy_inodes[index];
-            let result = self.check_commit(commit, &User::new(credentials.clone(), role));
+            let result = self.check_commit(commit, &self.user.create_writer(credentials, commit.inode));
             self.copy_inodes[index] = self.new_inode.take();
             match result {
                 // A transaction does not read its own writes, so it can change a file only once.

@@ -197,7 +197,7 @@ impl Mutation<'_, '_> {
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());
         }
-        user.check_handle_access(file.get_ownership(), AccessMask::WRITE)?;
+        user.check_handle_access(commit.inode, file.get_ownership(), AccessMask::WRITE)?;
         let deletion = file.record.is_deleted().then(|| file.load_location(site, source)).transpose()?;
         // Another client can read a commit to a file that this site has unlinked.
         let deletion =

@@ -9,7 +9,7 @@ use pandofs_crdt::Call::DemoteLink;
 use pandofs_crdt::FileRecord;
 use pandofs_protocol::{AccessMask, Call, Error, Inode};
 use pandofs_store::StoreError;
-use pandofs_transport::{Role, ShardId};
+use pandofs_transport::ShardId;
 
 use crate::file::File;
 use crate::permissions::User;
@@ -32,12 +32,11 @@ impl NamespaceService {
                 let _ = Box::pin(search).await;
             }
         };
-        let role = Role::Client { is_root_trusted: user.is_root_trusted };
         match call {
             Call::Commit(commit) => search(user, commit.inode).await,
             Call::CommitGroup(commits) => {
                 join_all(commits.iter().map(async |(credentials, commit)| {
-                    search(&User::new(credentials.clone(), role), commit.inode).await
+                    search(&user.create_writer(credentials, commit.inode), commit.inode).await
                 }))
                 .await;
             }
@@ -51,7 +50,7 @@ impl NamespaceService {
             return false;
         };
         (overflow.link_row_count > 0 || links.iter().any(|link| link.location.parent != links[0].location.parent))
-            && user.check_handle_access(attributes.ownership.get_value(), AccessMask::WRITE).is_ok()
+            && user.check_handle_access(inode, attributes.ownership.get_value(), AccessMask::WRITE).is_ok()
     }
 
     async fn demote_unreachable_links(

@@ -16,7 +16,7 @@ impl Mutation<'_, '_> {
         let source = &mut (&mut *self.transaction, self.shard);
         let (file, locks) = if request.is_new_holder {
             let file = load_handle_target(request.inode, request.opened_at, source)?.ok_or(Error::StaleInode)?;
-            self.user.check_handle_access(file.get_ownership(), AccessMask::NONE)?;
+            self.user.check_handle_access(request.inode, file.get_ownership(), AccessMask::NONE)?;
             let locks = FileLocks::load(file.inode, source)?;
             (Some(file), locks)
         } else {

@@ -189,7 +189,7 @@ impl NamespaceService {
         let header = if headers.len() > 1 { Some(Header::combine_members(headers.iter())) } else { headers.pop() };
         let header = header.filter(Header::is_visible).ok_or(Error::NotFound)?;
         match request.is_open {
-            true => user.check_handle_access(header.get_ownership(), AccessMask::READ)?,
+            true => user.check_handle_access(request.directory, header.get_ownership(), AccessMask::READ)?,
             false => user.check_access(header.get_ownership(), FileKind::Directory, AccessMask::READ)?,
         }
         let Part { shard, members } = &parts[usize::from(index)];

@@ -127,7 +127,7 @@ impl PointReader<'_, '_> {
         }
         let file = handle.load_file(self.view)?;
         if is_open {
-            user.check_handle_access(file.get_ownership(), mask)?;
+            user.check_handle_access(handle.inode, file.get_ownership(), mask)?;
         } else if file.inode != handle.inode || file.get_link_count() == 0 {
             return Err(Error::StaleInode.into());
         } else {

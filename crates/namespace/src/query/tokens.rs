@@ -2,11 +2,13 @@
 //!
 //! The secret is a row of the topology shard, so tokens outlast restarts. It is created at its first use, and never changes.
 
+use std::collections::BTreeMap;
+
 use pandofs_crdt::Link;
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    AccessMask, Call, CommitOutcome, Error, FileKind, Inode, InodeToken, LockOutcome, Reply, Request, Response,
-    is_directory_inode,
+    AccessMask, Call, Commit, CommitOutcome, Error, FileKind, HandleAccess, Inode, InodeToken, LockOutcome, Reply,
+    Request, Response, is_directory_inode,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_store::{StoreError, Write, WriteBatch};
@@ -23,30 +25,63 @@ use crate::service::NamespaceService;
 /// A file with more links gets a token without a lookup only through one of the first.
 const MAX_CHECKED_LINK_COUNT: usize = 8;
 
-fn compute_token(secret: &TokenSecret, inode: Inode) -> InodeToken {
-    let hash = blake3::keyed_hash(secret, &inode.0.to_le_bytes());
-    InodeToken(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+fn compute_token(secret: &TokenSecret, inode: Inode, access: HandleAccess) -> InodeToken {
+    let hash = blake3::Hasher::new_keyed(secret).update(&inode.0.to_le_bytes()).update(&[access as u8]).finalize();
+    InodeToken { access, code: u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) }
 }
 
-/// The first inode of `request` without a valid token.
-pub(crate) fn find_missing_token(secret: &TokenSecret, request: &Request) -> Option<Inode> {
+/// What the tokens of `request` prove. The error is the first inode without a valid one.
+pub(crate) fn verify_tokens(secret: &TokenSecret, request: &Request) -> Result<Vec<(Inode, HandleAccess)>, Inode> {
     let mut tokens = request.tokens.iter();
-    request.call.list_protected_inodes().into_iter().find(|&inode| tokens.next() != Some(&compute_token(secret, inode)))
+    let verify_token = |inode| match tokens.next() {
+        Some(token) if *token == compute_token(secret, inode, token.access) => Ok((inode, token.access)),
+        _ => Err(inode),
+    };
+    request.call.list_protected_inodes().into_iter().map(verify_token).collect()
+}
+
+/// What the success of `call` proves for the inode in its `reply`. A handle keeps its access through a revival.
+fn get_opened_access(user: &User, call: &Call, reply: &Reply) -> HandleAccess {
+    match (call, reply) {
+        (Call::Open { mask, .. } | Call::RefreshFile { mask, .. }, _) => (*mask).into(),
+        (Call::Create(_), Reply::File(file)) if file.is_created => HandleAccess::Write,
+        (Call::Create(create), _) => create.open_existing.unwrap_or_default().into(),
+        (Call::CheckAccess { mask: AccessMask::READ, .. }, _) => HandleAccess::Read,
+        (Call::LocateFile { inode, .. } | Call::Commit(Commit { inode, .. }), _) => user.get_handle_access(*inode),
+        (Call::Revive(revive), _) => user.get_handle_access(revive.commit.inode),
+        _ => HandleAccess::None,
+    }
+}
+
+/// The inode that `user` can open for reading with `value` alone.
+fn find_readable_inode(user: &User, value: &LeasedValue) -> Option<Inode> {
+    let (directory, ownership) = match value {
+        LeasedValue::Inode { attributes, content: Some(_) } => return Some(attributes.inode),
+        LeasedValue::Inode { attributes, .. } if attributes.kind == FileKind::Directory => {
+            (attributes.inode, attributes.get_ownership())
+        }
+        LeasedValue::Access { directory, ownership, .. } => (*directory, *ownership),
+        _ => return None,
+    };
+    user.check_access(ownership, FileKind::Directory, AccessMask::READ).is_ok().then_some(directory)
 }
 
 /// Adds the tokens of the inodes to which `call` has led. A listing gives none, because it needs no search permission.
-pub(crate) fn attach_tokens(secret: &TokenSecret, call: &Call, response: Response) -> Response {
+pub(crate) fn attach_tokens(secret: &TokenSecret, user: &User, call: &Call, response: Response) -> Response {
     let (reply, values) = match &response {
         Response::Reply(reply) => (Some(reply), &[][..]),
         Response::Leased(result, values) => (result.as_ref().ok(), &values[..]),
         // The caller has a token for a member of the same union.
         &Response::Error(Error::MemberRemoved { successor, .. }) => {
-            return Response::WithTokens(Box::new(response), vec![(successor, compute_token(secret, successor))]);
+            return Response::WithTokens(
+                Box::new(response),
+                vec![(successor, compute_token(secret, successor, HandleAccess::None))],
+            );
         }
         _ => return response,
     };
     let replied = reply.and_then(|reply| match (call, reply) {
-        (Call::RequestToken { inode }, _) => Some(*inode),
+        (Call::RequestToken { inode } | Call::CheckAccess { inode, mask: AccessMask::READ }, _) => Some(*inode),
         (_, Reply::Entry(entry)) => Some(entry.inode),
         (_, Reply::Locks(LockOutcome::Granted { inode, .. })) => Some(*inode),
         (_, Reply::File(file)) => Some(file.attributes.inode),
@@ -59,11 +94,22 @@ pub(crate) fn attach_tokens(secret: &TokenSecret, call: &Call, response: Respons
         _ => None,
     });
     let leased = values.iter().filter_map(|value| match value {
-        LeasedValue::Name { target: Some((inode, _)), .. } if Some(*inode) != replied => Some(*inode),
+        LeasedValue::Name { target: Some((inode, _)), .. } => Some(*inode),
         _ => None,
     });
-    let inodes = replied.filter(|inode| !call.list_protected_inodes().contains(inode)).into_iter().chain(leased);
-    let tokens = Vec::from_iter(inodes.map(|inode| (inode, compute_token(secret, inode))));
+    let mut accesses = BTreeMap::from_iter(leased.map(|inode| (inode, HandleAccess::None)));
+    accesses.extend(user.handle_accesses.iter().copied());
+    accesses.extend(replied.zip(reply).map(|(inode, reply)| (inode, get_opened_access(user, call, reply))));
+    for inode in values.iter().filter_map(|value| find_readable_inode(user, value)) {
+        accesses.entry(inode).and_modify(|access| *access = HandleAccess::Read.max(*access));
+    }
+    for (inode, known) in user.handle_accesses.iter() {
+        if accesses.get(inode) <= Some(known) {
+            accesses.remove(inode);
+        }
+    }
+    let tokens =
+        Vec::from_iter(accesses.into_iter().map(|(inode, access)| (inode, compute_token(secret, inode, access))));
     if tokens.is_empty() { response } else { Response::WithTokens(Box::new(response), tokens) }
 }
 

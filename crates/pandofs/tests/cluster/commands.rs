@@ -145,3 +145,19 @@ fn a_failed_start_shows_the_cause_and_leaves_nothing_running() {
     assert!(cluster.load_summary().sites[0].nodes.iter().all(|node| node.pid.is_none()));
     cluster.assert_failure("dev heal DIR", 1, "is not running");
 }
+
+#[test]
+fn a_read_only_mount_removes_no_file_through_its_control_interface() {
+    let cluster = TestCluster::start("--sites 1 --shards 1");
+    fs::write(cluster.list_mounts()[0].join("file"), "content").unwrap();
+    let mount_point = cluster.get_directory().join("extra");
+    fs::create_dir(&mount_point).unwrap();
+
+    cluster.run_command("mount --cluster DIR --site austin --read-only --log-file DIR/logs/extra.log DIR/extra");
+    let result = fs::File::open(&mount_point)
+        .map(pandofs_fuse::MountControl)
+        .and_then(|control| control.remove_unchanged_file("file".as_ref(), control.get_change_token("file".as_ref())?));
+    assert!(Command::new("fusermount3").arg("-uz").arg(&mount_point).status().unwrap().success());
+
+    assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::ReadOnlyFilesystem);
+}

@@ -6,8 +6,8 @@ Found by a model tester.
 - **Cause.** A truncation was an edit, which the rebase replayed on the newer version.
 - **Fix.** A truncation to zero marks the version in a site-local row before it returns. Whichever client commits next
   applies it, once, so readers still see a rewrite in one step. Committing it at once would have shown an empty file in every
-  rewrite. Comparing versions cannot tell old bytes from equal new ones. Any other shrinking is committed at once, and growth
-  is replayed as a maximum. Other writers ignore a mark after 30 s, and its client then gets an error.
+  rewrite. Any other shrinking is committed at once, and growth is replayed as a maximum. Other writers ignore a mark after
+  10 s, and its client then gets an error. The first version had [four faults](bug-truncation-mark-is-ignored.md).
 - **Cost.** One more log write for each rewrite, a protocol change and a new row. A client that is killed during a rewrite
-  leaves that row behind. Rewrites that overlap on two mounts of a site can now mix, as on a local disk.
+  leaves that row behind.
 - **Test.** `crates/client/tests/cluster/truncation.rs`, `tests/cases/open_truncation_is_replayed.py`.

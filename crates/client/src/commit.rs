@@ -173,6 +173,7 @@ impl Client {
                     self.rebase_state(state, attributes, content).await?;
                 }
                 Ok(CommitOutcome::Truncated) => self.clear_base(state).await,
+                Ok(CommitOutcome::TruncationPending(_)) => return Err(Error::UnexpectedReply),
                 Ok(CommitOutcome::Deleted(_)) => state.is_unlinked.set(true),
                 Err(Error::Namespace(NamespaceError::StaleInode)) if state.is_unlinked.get() => {}
                 Err(Error::Namespace(NamespaceError::AlreadyRevived)) => {

@@ -74,6 +74,7 @@ impl Client {
         }
         let mut file = File::new(self.clone(), self.join_state(file, access, epoch).await?, access);
         file.early_claim = claim.map(Box::new);
+        file.wait_for_truncation().await?;
         if options.truncate {
             file.set_size(0).await?;
         }
@@ -120,10 +121,14 @@ impl Client {
             }
             result => result?,
         };
-        let (needs_truncation, mut file) =
-            (options.truncate && !file.is_created, File::new(self.clone(), state, access));
+        let (is_created, mut file) = (file.is_created, File::new(self.clone(), state, access));
         file.early_claim = claim.map(Box::new);
-        if needs_truncation {
+        if is_created {
+            self.shared.created_files.borrow_mut().insert(file.state.get_inode(), ());
+            return Ok(file);
+        }
+        file.wait_for_truncation().await?;
+        if options.truncate {
             file.set_size(0).await?;
         }
         Ok(file)

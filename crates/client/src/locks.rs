@@ -275,6 +275,9 @@ impl Client {
         locks.insert_lock(lock);
         let granted_version = self.store_locks(state, locks).await?;
         drop(guard);
+        if state.writer_count.get() > 0 && !state.locks.delegation.is_held() {
+            self.wait_for_truncation(state).await?;
+        }
         // Another client can have written without a lock, also to a mapping, for whose stores this call waits.
         let version = match self.fetch_attributes(state.get_inode(), false).await {
             Err(error) if error.is_not_found() => None,

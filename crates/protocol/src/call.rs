@@ -65,6 +65,8 @@ pub enum Call {
     /// With `follows_remote`, a `base` that another site has overwritten leads to the visible version.
     /// Permissions are checked as for `Open` with `is_open`.
     CheckVersion { inode: Inode, base: VersionId, follows_remote: bool },
+    /// `Truncation`.
+    CheckTruncation { inode: Inode, version: VersionId },
     /// `File`. Like `Open` with `is_open`, for the inode in which a handle with this [`Commit::opened_at`] continues.
     /// `base` is set for a writer.
     RefreshFile { inode: Inode, mask: AccessMask, opened_at: u64, base: Option<VersionId> },
@@ -254,8 +256,12 @@ pub struct Commit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Truncation {
     None,
-    /// Creates no version, but marks the base as truncated.
+    /// Creates no version, but marks the base as truncated, unless another client has.
     Announce,
+    /// Like `Announce`, from the client that has marked the base.
+    Renew,
+    /// Creates no version, but asks the client that has marked the base to commit.
+    Await,
     /// The content does not build on that of the base, which is marked.
     Applied,
 }
@@ -398,6 +404,7 @@ impl Call {
             | Self::CheckVersion { inode, .. }
             | Self::LocateFile { inode, .. }
             | Self::RefreshFile { inode, .. }
+            | Self::CheckTruncation { inode, .. }
             | Self::PinCopy { inode }
             | Self::RequestToken { inode }
             | Self::SetAttributes { inode, .. }

@@ -65,6 +65,9 @@ pub enum Reply {
     Peer(Bytes),
     Parent(Inode),
     PendingFiles(PendingFilePage),
+    /// Whether another client waits for the [truncation](crate::Truncation) of the version, or `None` if there is none.
+    /// It can have expired.
+    Truncation(Option<bool>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +104,8 @@ pub enum CommitOutcome {
     Deleted(FileLocation),
     /// The base is marked as [truncated](crate::Truncation). The caller applies its edits to an empty file instead.
     Truncated,
+    /// No version was created or marked. The caller waits for another client's truncation, for at most this long.
+    TruncationPending(std::time::Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,6 +50,7 @@ impl Call {
             | Self::CheckVersion { inode, .. }
             | Self::LocateFile { inode, .. }
             | Self::RefreshFile { inode, .. }
+            | Self::CheckTruncation { inode, .. }
             | Self::PinCopy { inode }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use pandofs_client::{OpenOptions, ThreadId};
+use futures_util::future::join_all;
+use pandofs_client::{Inode, OpenOptions, ThreadId};
 use pandofs_transport::NodeId;
 
 use crate::fixture::{AUSTIN, open_path, run_test};
@@ -67,5 +68,22 @@ fn the_change_of_another_thread_publishes_no_half_of_a_rewrite() {
         let _file = open_path(&client.with_thread(ThreadId(1)), "f", TRUNCATE).await;
         client.with_thread(ThreadId(2)).write_file(b"unrelated", b"x").await.unwrap();
         assert_eq!(other.read_file(b"f").await.unwrap(), "old");
+    });
+}
+
+#[test]
+fn racing_rewrites_leave_one_whole_content() {
+    run_test(5, async |fixture| {
+        let clients = [1, 2, 3].map(|length| (fixture.create_client(AUSTIN), vec![length; length.into()]));
+        // Each name is new in its first round.
+        for name in (0..40).map(|round| (round / 2).to_string()) {
+            join_all(clients.iter().map(async |(client, content)| {
+                let file = client.create_and_open(Inode::ROOT, name.as_bytes(), 0o644, TRUNCATE).await.unwrap();
+                file.write_at(0, content).await.and(file.close().await).unwrap();
+            }))
+            .await;
+            let actual = clients[0].0.read_file(name.as_bytes()).await.unwrap();
+            assert!(clients.iter().any(|(_, content)| actual == *content), "{name}: {actual:?}");
+        }
     });
 }

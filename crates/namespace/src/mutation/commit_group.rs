@@ -14,7 +14,8 @@ use crate::service::Failure;
 pub(crate) fn validate_group(commits: &[(Credentials, Commit)]) -> Result<(), Error> {
     let is_valid = (1..=MAX_GROUP_COMMIT_COUNT).contains(&commits.len())
         && commits.iter().all(|(credentials, commit)| {
-            credentials.groups.len() <= MAX_GROUP_COUNT && commit.truncation != Truncation::Announce
+            credentials.groups.len() <= MAX_GROUP_COUNT
+                && matches!(commit.truncation, Truncation::None | Truncation::Applied)
         });
     is_valid.then_some(()).ok_or(Error::InvalidArgument)
 }

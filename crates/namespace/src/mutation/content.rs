@@ -204,10 +204,9 @@ impl Mutation<'_, '_> {
             deletion.filter(|location| !(location.is_local_unlink && self.state.leases.borrow().is_shared(inode)));
         let successor = file.find_successor(commit.base, &lineage, commit.rebase_on_remote, source)?;
         if !deletion.as_ref().is_some_and(|location| location.is_local_unlink)
-            && self.check_truncation(inode, commit, successor.is_some())?
+            && let Some(outcome) = self.check_truncation(inode, commit, successor.is_some())?
         {
-            self.update_truncation_mark(inode, commit);
-            return Ok(ControlFlow::Break(CommitOutcome::Truncated));
+            return Ok(ControlFlow::Break(outcome));
         }
         match (deletion, successor) {
             // After a remote unlink, the file comes back with what the other writers of this site had saved.

@@ -18,6 +18,7 @@ use crate::permissions::User;
 use crate::revival::{Handle, OPENED_NOW};
 use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
 use crate::service::Failure;
+use crate::truncation::TruncationMark;
 use crate::union::StoredEntries;
 use crate::xattrs::{get_xattr, list_xattr_names};
 
@@ -46,6 +47,10 @@ impl PointReader<'_, '_> {
             }
             Call::Open { inode, mask, is_open } => {
                 Reply::File(self.open_file(user, create_handle(inode), *mask, *is_open)?.to_open_file(false))
+            }
+            &Call::CheckTruncation { inode, version } => {
+                let mark = TruncationMark::load(inode, version, self.view)?;
+                Reply::Truncation(mark.map(|mark| mark.is_awaited))
             }
             &Call::RefreshFile { inode, mask, opened_at, base } => Reply::File(
                 self.open_file(user, Handle { site, inode, opened_at, base }, mask, true)?.to_open_file(false),

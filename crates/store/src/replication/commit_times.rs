@@ -60,7 +60,6 @@ impl Replication {
     pub(crate) async fn sample_commit_times(self: Rc<Self>) {
         let (shards, runtime) = (&self.shards, &self.shards.router.runtime);
         loop {
-            runtime.sleep(SAMPLE_INTERVAL).await;
             let now = runtime.get_monotonic_time();
             for (shard, times) in shards.router.layout.list_shards().zip(&self.commit_times) {
                 let (replica, mut times) = (shards.get_replica(shard).borrow(), times.borrow_mut());
@@ -69,6 +68,7 @@ impl Replication {
                     .filter(|&start| start <= replica.marks.operation);
                 times.trim_samples(now.saturating_sub(shards.options.retention_time), log_start.unwrap_or(u64::MAX));
             }
+            runtime.sleep(SAMPLE_INTERVAL).await;
         }
     }
 }

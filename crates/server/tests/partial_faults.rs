@@ -115,3 +115,39 @@ fn streams_avoid_a_broken_link_and_a_node_without_a_wan_route() {
         });
     }
 }
+
+#[test]
+fn a_site_relays_an_origin_that_has_lost_the_quorum_of_one_shard() {
+    Simulation::run(1, async |simulation| {
+        let (layout, third_site) = (Layout::create_uniform(&["austin", "munich", "bengaluru"], 5, 4), SiteId(2));
+        let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+        simulation.partition_sites(&[&[SITE, REMOTE_SITE], &[third_site]]);
+        create_client(&cluster, SITE).write_file(b"first", b"").await.unwrap();
+        simulation.sleep(2 * SECOND).await;
+        (3..5).for_each(|index| cluster.kill_node(get_node(index)));
+        simulation.heal_network();
+        create_client(&cluster, REMOTE_SITE).write_file(b"second", b"").await.unwrap();
+        simulation.sleep(30 * SECOND).await;
+        create_client(&cluster, third_site).resolve_path(b"second").await.unwrap();
+    });
+}
+
+#[test]
+fn peers_adopt_the_reports_of_a_site_whose_terms_have_gone_back() {
+    Simulation::run(2, async |simulation| {
+        let layout = Layout::create_uniform(&["austin", "munich"], 3, 2);
+        let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+        simulation.sleep(5 * SECOND).await;
+        let backups = [0, 1, 2].map(|index| (get_node(index), cluster.get_storage(get_node(index)).create_copy()));
+        for _ in 0..5 {
+            (0..3).for_each(|index| cluster.restart_node(get_node(index)));
+            simulation.sleep(5 * SECOND).await;
+        }
+        backups.into_iter().for_each(|(node, storage)| cluster.restart_node_with_storage(node, storage));
+        let client = create_client(&cluster, REMOTE_SITE);
+        client.create_directory(Inode::ROOT, b"removed", 0o755).await.unwrap();
+        client.remove_directory(Inode::ROOT, b"removed").await.unwrap();
+        simulation.sleep(60 * SECOND).await;
+        assert_eq!(client.get_statistics().await.unwrap().tombstone_count, 0);
+    });
+}

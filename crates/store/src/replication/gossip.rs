@@ -1,6 +1,7 @@
 //! Topology leaders tell each other how far every site has got. Reports are forwarded, so they pass a broken link.
 //! They decide when logs are trimmed, what lag is reported, and which site relays an origin that another cannot hear.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use super::Replication;
 use crate::merge::job::Epoch;
 use crate::replication::continuity::StreamPosition;
 use crate::replication::stability::Announcement;
+use crate::replication::stall::Stall;
 use crate::replication::stream::PeerRequest;
 use crate::shard::leader::Leader;
 use crate::{StoreError, VersionVector};
@@ -36,7 +38,12 @@ pub(crate) struct SiteReport {
 pub(crate) struct Gossip {
     reports: Vec<SiteReport>,
     last_contact: Vec<Duration>,
+    stalls: BTreeMap<SiteId, Stall>,
     change_count: u64,
+    /// The greatest version of the own report that another site has sent back.
+    echoed_version: Epoch,
+    /// The least term in that version. It exceeds the leader's term after a restore of this site.
+    min_term: u64,
     /// For the own report.
     pub awaited_sites: Vec<SiteId>,
 }
@@ -80,7 +87,7 @@ impl Gossip {
         positions.any(|position| position.retirements.get(site).is_some() || position.restored_sites.contains(&site))
     }
 
-    /// Raises the own report of `site`, and chooses relays for the origins that are silent.
+    /// Raises the own report of `site`, and chooses relays for the origins that are silent or stalled.
     pub fn update_report(
         &mut self,
         site: SiteId,
@@ -90,6 +97,7 @@ impl Gossip {
         announcement: &Announcement,
     ) {
         let previous = &self.reports[site.to_index()];
+        let (term, received) = (term.max(self.min_term), position.received.clone());
 
         position.received.raise_all(&previous.position.received);
 
@@ -115,7 +123,18 @@ impl Gossip {
             candidates.max_by_key(|(_, report)| rank(&report.position)).map(|(relay, _)| (origin, relay))
         };
         let origins = self.iterate().map(|(origin, _)| origin).filter(|origin| is_silent(origin) || is_held(*origin));
-        let relay_requests: Vec<_> = origins.filter_map(choose_relay).collect();
+        let mut relay_requests: Vec<_> = origins.filter_map(choose_relay).collect();
+        let peers = Vec::from_iter(self.iterate().map(|(other, _)| other).filter(|&other| other != site));
+        for &origin in &peers {
+            let is_holder = |other: &SiteId| {
+                *other != origin
+                    && !position.silent_sites.contains(other)
+                    && self.reports[other.to_index()].position.merged.get(origin) > received.get(origin)
+            };
+            let holders = Vec::from_iter(peers.iter().copied().filter(is_holder));
+            let relays = self.stalls.entry(origin).or_default().select_relays(now, received.get(origin), &holders);
+            relay_requests.extend(relays.iter().map(|&relay| (origin, relay)));
+        }
         if position != previous.position
             || *announcement != previous.announcement
             || relay_requests != previous.relay_requests
@@ -143,6 +162,21 @@ impl Replication {
         gossip.last_contact = vec![leader.runtime.get_monotonic_time(); site_count];
         for peer in self.shards.list_peer_sites() {
             leader.spawn(self.clone().send_gossip(peer));
+        }
+        gossip.stalls.clear();
+        leader.spawn(self.clone().supersede_lost_reports(leader.clone()));
+    }
+
+    /// A restore lowers this site's terms, and the other sites would then ignore its reports.
+    async fn supersede_lost_reports(self: Rc<Self>, leader: Rc<Leader>) {
+        loop {
+            leader.runtime.sleep(HEARTBEAT_INTERVAL).await;
+            let echoed_version = self.gossip.borrow().echoed_version;
+            let own_version = self.gossip.borrow().reports[self.shards.site.to_index()].version;
+            // A deposed leader sees the reports of its successor.
+            if echoed_version > own_version && leader.confirm_leadership().await.is_ok() {
+                self.gossip.borrow_mut().min_term = echoed_version.0.saturating_add(1);
+            }
         }
     }
 
@@ -180,7 +214,9 @@ impl Replication {
         *gossip.last_contact.get_mut(sender.to_index()).ok_or(StoreError::InvalidRequest)? =
             leader.runtime.get_monotonic_time();
         for (index, (known, report)) in gossip.reports.iter_mut().zip(reports).enumerate() {
-            if index != self.shards.site.to_index() && report.version > known.version {
+            if index == self.shards.site.to_index() {
+                gossip.echoed_version = gossip.echoed_version.max(report.version);
+            } else if report.version > known.version {
                 *known = report;
                 gossip.change_count += 1;
             }

@@ -10,6 +10,7 @@ mod progress;
 mod retirement;
 mod round_trip;
 pub(crate) mod stability;
+mod stall;
 mod standby;
 pub(crate) mod stream;
 pub(crate) mod verification;

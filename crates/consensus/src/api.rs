@@ -1,5 +1,6 @@
 //! The types that the users of [`Consensus`](crate::Consensus) see.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -66,8 +67,8 @@ pub struct ConsensusOptions {
     pub checkpoint_dirty_bytes: u64,
     /// A checkpoint starts when the log has grown by this many bytes since the previous one.
     pub checkpoint_log_bytes: u64,
-    /// The log that is kept on disk for an unreachable follower, which receives a snapshot if it lags further. For a
-    /// follower that is catching up, 16 times this value is kept.
+    /// The log that is kept on disk for an unreachable or stalled follower, which receives a snapshot if it lags further.
+    /// For a follower that is catching up, 16 times this value is kept.
     pub retained_log_bytes: u64,
     /// Memory for applied entries that a follower still needs, over all groups. Older ones are read from the disk.
     pub entry_cache_bytes: u64,
@@ -112,6 +113,8 @@ pub struct ConsensusStatus {
     pub installed_snapshot_count: u64,
     /// By event loop. A session identifies this process in a [`ReplicaMove`](pandofs_transport::ReplicaMove).
     pub sessions: Vec<u64>,
+    /// The nodes that share a shard with this one, and have sent it nothing for 2.4 s.
+    pub silent_peers: BTreeSet<u16>,
     /// Whether the disk has less than its reserve, or has refused a write for lack of space.
     pub is_disk_full: bool,
     /// The disk error that has stopped this node from taking part in any group.
@@ -128,6 +131,7 @@ impl ConsensusStatus {
         self.checkpoint_count += next.checkpoint_count;
         self.installed_snapshot_count += next.installed_snapshot_count;
         self.sessions.extend(next.sessions);
+        self.silent_peers.extend(next.silent_peers);
         self.is_disk_full |= next.is_disk_full;
         self.failure = self.failure.take().or(next.failure);
     }
@@ -144,6 +148,8 @@ pub struct GroupStatus {
     pub is_voter: bool,
     /// The nodes that this replica must hear before it can vote, because they may have writes that it lacks.
     pub awaited_nodes: Vec<u16>,
+    /// On the leader, the voters that are over 2 s behind its commits.
+    pub lagging_nodes: Vec<u16>,
     /// Whether this replica's answer alone can admit the successor of the last move, in place of the predecessor's.
     pub can_admit_successor: bool,
     /// The generation of this replica's placement.

@@ -67,7 +67,7 @@ pub struct Node {
     write_latency: WriteLatency,
     pub load_meter: LoadMeter,
     pub disk_space: DiskSpace,
-    /// The process is about to exit, so it must not lead.
+    /// The process is about to exit or cannot serve its shards, so it must not lead.
     pub is_resigning: bool,
     idle_detector: IdleDetector,
     is_checkpointing: bool,
@@ -338,6 +338,7 @@ impl Node {
     }
 
     pub fn get_status(&self) -> ConsensusStatus {
+        let voters = self.groups.iter().flat_map(|group| self.map.get_placement(group.shard).list_voters());
         ConsensusStatus {
             groups: self.groups.iter().map(|group| group.get_status(self.load_meter.get_load(group.shard))).collect(),
             log_bytes: self.wal.get_byte_count(),
@@ -346,6 +347,7 @@ impl Node {
             checkpoint_count: self.checkpoint_count,
             installed_snapshot_count: self.installed_snapshot_count,
             sessions: vec![self.peers.own_session],
+            silent_peers: voters.filter(|&index| self.peers.is_unreachable(index)).collect(),
             is_disk_full: self.disk_space.is_full(),
             failure: self.failure.clone(),
         }

@@ -29,6 +29,8 @@ const QUIET_TICKS: usize = 10;
 pub const QUIET_HEARTBEAT_TICKS: usize = 3;
 /// A silent peer is greeted in this many ticks, after which election timeouts take over.
 const SUSPECT_TICKS: usize = 5;
+/// A peer is unreachable after this long without a message, which is four leases.
+pub const UNREACHABLE_TICKS: usize = 24;
 
 #[derive(Default)]
 struct Peer {
@@ -153,6 +155,11 @@ impl Peers {
 
     pub fn is_silent(&self, node_index: u16) -> bool {
         self.peers.iter().any(|peer| peer.node_index == node_index && peer.count_overdue_ticks().is_some())
+    }
+
+    /// Unlike [`Self::is_silent`], this ignores a few late packets.
+    pub fn is_unreachable(&self, node_index: u16) -> bool {
+        self.peers.iter().any(|peer| peer.node_index == node_index && peer.silent_ticks > UNREACHABLE_TICKS)
     }
 
     /// A peer to greet now. The caller passes the outcome to [`Self::complete_greeting`].

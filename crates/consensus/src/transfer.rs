@@ -34,6 +34,7 @@ impl Transfer {
         options: &ConsensusOptions,
         next_page_time: &Cell<Duration>,
         should_continue: impl Fn() -> bool,
+        record_progress: impl Fn(),
     ) -> bool {
         let follower = router.layout.get_shard_address(NodeId { site, index: self.node_index }, self.shard);
         let transfer_id = router.runtime.generate_random();
@@ -44,6 +45,7 @@ impl Transfer {
         let mut reply = send_step(SnapshotStep::Begin { applied: self.applied }).await;
         let (mut range, mut page_index) = (get_replicated_keys(), 0);
         while reply == SnapshotReply::Accepted {
+            record_progress();
             let rows = self
                 .snapshot
                 .scan(&range, ScanLimit { row_count: usize::MAX, byte_count: options.snapshot_page_bytes });

@@ -9,6 +9,7 @@ mod balancer;
 #[cfg(feature = "production")]
 mod data_directory;
 mod disk_health;
+mod founding;
 mod planes;
 #[cfg(feature = "production")]
 mod production;

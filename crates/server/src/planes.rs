@@ -13,6 +13,7 @@ use pandofs_store::{Store, StoreOptions, find_attachment_epoch};
 use pandofs_transport::{Layout, LoopAddress, Plane, ShardId, ShardRouter, SharedNetwork};
 
 use crate::balancer::{BalancerOptions, start_balancer};
+use crate::founding::guard_founding;
 use crate::scrub::{ScrubbedTables, run_scrub};
 use crate::status::StatusService;
 use crate::{DiskMonitor, ServerError};
@@ -54,6 +55,7 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
     let site = address.node.site;
     let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());
     let consensus = Consensus::open(router.clone(), address, disk.clone(), database.clone(), options.consensus)?;
+    runtime.spawn(guard_founding(router.clone(), site, consensus.clone()));
     let store_options = StoreOptions { is_added_site: layout.is_added_site(site), ..options.store };
     let store = Store::new(router.clone(), site, &database, consensus.clone(), store_options);
     let chunks = ChunkClient::new(runtime, network, layout, site, ChunkOptions::default());

@@ -176,3 +176,30 @@ fn a_full_site_refuses_new_files_but_serves_reads_and_deletions() {
         client.write_file(b"new", b"").await.unwrap();
     });
 }
+
+#[test]
+fn removed_and_emptied_founding_nodes_do_not_found_the_site_again() {
+    for node_count in [3, 6] {
+        Simulation::run(node_count.into(), async |simulation| {
+            let layout = Layout::create_uniform(&["austin"], node_count, 2);
+            let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+            create_client(&cluster, AUSTIN).write_file(b"old", b"content").await.unwrap();
+            for _ in node_count..6 {
+                cluster.add_node(AUSTIN).await.unwrap();
+            }
+            cluster.wait_for_map(AUSTIN, |map| map.nodes.iter().all(|node| node.state == NodeState::Active)).await;
+            for index in 0..3 {
+                cluster.drain_node(get_node(index)).await.unwrap();
+                cluster.wait_for_map(AUSTIN, |map| map.is_vacant(index)).await;
+                cluster.remove_node(get_node(index)).await.unwrap();
+            }
+            (0..6).for_each(|index| cluster.kill_node(get_node(index)));
+            (0..3).for_each(|index| cluster.wipe_and_restart_node(get_node(index)));
+            simulation.sleep(10 * SECOND).await;
+            let status = get_node_status(&cluster.administrator, get_node(0), SECOND).await.unwrap();
+            assert!(status.consensus.groups.iter().all(|group| group.last_index == 0), "{status:?}");
+            (3..6).for_each(|index| cluster.restart_node(get_node(index)));
+            assert_eq!(create_client(&cluster, AUSTIN).read_file(b"old").await.unwrap(), &b"content"[..]);
+        });
+    }
+}

@@ -202,7 +202,7 @@ impl Membership {
     }
 
     /// Returns whether `source` has answered.
-    async fn fetch_map(&self, source: LoopAddress, site: SiteId) -> bool {
+    pub async fn fetch_map(&self, source: LoopAddress, site: SiteId) -> bool {
         let is_own_site = source.node.site == site;
         let start = self.runtime.get_monotonic_time();
         let version = self.peek_map(site).version;

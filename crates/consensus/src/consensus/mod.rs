@@ -182,6 +182,12 @@ impl Consensus {
         groups.iter_mut().filter_map(|group| group.accept_loss(node_index).then_some(group.shard)).collect()
     }
 
+    /// While `is_blocked`, the present replicas do not start a new group, as three empty ones otherwise do.
+    pub fn set_founding_blocked(&self, is_blocked: bool) {
+        self.node.borrow_mut().groups.iter_mut().for_each(|group| group.is_founding_blocked = is_blocked);
+        self.schedule_turn();
+    }
+
     pub fn get_status(&self) -> ConsensusStatus {
         self.node.borrow().get_status()
     }

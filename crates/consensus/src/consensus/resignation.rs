@@ -6,10 +6,14 @@ use super::Consensus;
 const ANNOUNCEMENT_TICKS: usize = 3;
 
 impl Consensus {
-    /// Returns when other nodes lead all local shards, which is never if a shard has no follower that is ready to lead.
-    /// This node asks for no leadership again.
-    pub async fn resign_leaderships(&self) {
+    /// From now on, this node hands over each leadership as soon as a follower can take it, and asks for none.
+    pub fn refuse_leaderships(&self) {
         self.node.borrow_mut().is_resigning = true;
+    }
+
+    /// Returns when other nodes lead all local shards, which is never if a shard has no follower that is ready to lead.
+    pub async fn resign_leaderships(&self) {
+        self.refuse_leaderships();
         let own_index = Some(self.node.borrow().own_index);
         loop {
             // Two ticks pass before the leaders of the other shards have heard that this node is no successor.

@@ -214,8 +214,21 @@ impl Consensus {
                 .find_group(transfer.shard)
                 .is_some_and(|group| group.should_continue_transfer(&transfer))
         };
-        let is_complete =
-            transfer.send_snapshot(&self.router, self.site, &self.options, &self.next_page_time, should_continue).await;
+        let record_progress = || {
+            if let Some(group) = self.node.borrow_mut().find_group(transfer.shard) {
+                group.record_transfer_progress(&transfer);
+            }
+        };
+        let is_complete = transfer
+            .send_snapshot(
+                &self.router,
+                self.site,
+                &self.options,
+                &self.next_page_time,
+                should_continue,
+                record_progress,
+            )
+            .await;
         if let Some(group) = self.node.borrow_mut().find_group(transfer.shard) {
             group.end_transfer(&transfer, is_complete);
         }

@@ -296,6 +296,9 @@ impl Group {
 
     /// The promotion is recorded together with the entries that justify it, or after them.
     pub(super) fn promote_if_caught_up(&mut self) {
+        if self.is_founding_blocked && self.get_last_entry().index == 0 {
+            return;
+        }
         if matches!(self.admission, Admission::CatchingUp { target, .. } if self.get_last_entry() >= target) {
             tracing::debug!("the replica of {} is a voter from index {}", self.shard, self.get_last_entry().index);
             probe!("consensus.voter_readmitted" if self.get_last_entry().index > 1);

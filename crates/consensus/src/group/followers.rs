@@ -2,14 +2,13 @@
 
 use raft::ProgressState;
 
+use super::lag::Lag;
 use super::{DiskState, EXTRA_ID, Group, LEASE_TICKS, MAX_INFLIGHT_APPEND_COUNT, get_rank, get_replicated_keys};
-use crate::peers::QUIET_HEARTBEAT_TICKS;
+use crate::peers::{QUIET_HEARTBEAT_TICKS, UNREACHABLE_TICKS};
 use crate::transfer::Transfer;
 
 /// How long a follower must keep up before it can receive the leadership.
 const STABLE_TICKS: usize = 5;
-/// A follower is unreachable after this long without a heartbeat reply.
-const UNREACHABLE_TICKS: usize = 4 * LEASE_TICKS;
 
 #[derive(Default)]
 pub struct Follower {
@@ -21,6 +20,7 @@ pub struct Follower {
     /// The leader's last index at the previous tick, and the consecutive ticks at which the follower had reached it.
     target_index: u64,
     stable_ticks: usize,
+    lag: Lag,
     /// The index of the last snapshot for this follower, which needs the entries after it.
     snapshot_index: u64,
     /// Increases whenever a snapshot transfer starts or becomes obsolete. It is unique among the followers, because
@@ -33,6 +33,10 @@ impl Follower {
         (self.silent_ticks, self.can_lead, self.is_disk_full, self.write_ticks) =
             (0, can_lead, is_disk_full, write_ticks);
     }
+
+    fn is_available(&self) -> bool {
+        self.can_lead && self.silent_ticks <= QUIET_HEARTBEAT_TICKS + 1
+    }
 }
 
 impl Group {
@@ -43,7 +47,13 @@ impl Group {
 
     pub(super) fn find_ready_learner(&self) -> Option<u16> {
         self.find_node_index(EXTRA_ID)
-            .filter(|_| self.is_raft_leader() && self.has_learner() && self.is_ready_to_lead(EXTRA_ID))
+            .filter(|_| self.is_raft_leader() && self.has_learner() && self.is_keeping_up(EXTRA_ID))
+    }
+
+    /// The voters that would delay a commit if the other follower failed.
+    pub(super) fn list_lagging_nodes(&self) -> Vec<u16> {
+        let is_lagging = |&id: &u64| self.is_raft_leader() && self.followers[get_rank(id)].lag.is_lagging();
+        self.list_peer_ids().filter(is_lagging).map(|id| self.get_holder_index(id)).collect()
     }
 
     /// Whether full disks leave this leader without a quorum that has space.
@@ -64,10 +74,14 @@ impl Group {
     pub(super) fn tick_followers(&mut self) {
         for id in self.list_follower_ids() {
             let (matched_index, last_index) = (self.get_matched_index(id), self.raft.raft_log.last_index());
+            let is_leader = self.is_raft_leader();
             let follower = &mut self.followers[get_rank(id)];
-            let is_stable = follower.can_lead
-                && follower.silent_ticks <= QUIET_HEARTBEAT_TICKS + 1
-                && matched_index >= follower.target_index;
+            if is_leader {
+                follower.lag.handle_tick(matched_index, self.raft.raft_log.committed);
+            } else {
+                follower.lag = Lag::default();
+            }
+            let is_stable = follower.is_available() && matched_index >= follower.target_index;
             follower.stable_ticks = if is_stable { follower.stable_ticks + 1 } else { 0 };
             follower.target_index = last_index;
             follower.silent_ticks += 1;
@@ -76,6 +90,12 @@ impl Group {
 
     pub(super) fn is_ready_to_lead(&self, id: u64) -> bool {
         self.followers[get_rank(id)].stable_ticks >= STABLE_TICKS
+    }
+
+    /// Unlike [`Self::is_ready_to_lead`], this holds for a slow disk under load.
+    pub(super) fn is_keeping_up(&self, id: u64) -> bool {
+        let follower = &self.followers[get_rank(id)];
+        follower.is_available() && follower.lag.is_bounded(follower.write_ticks)
     }
 
     /// The last index that the follower `id` does not need.
@@ -91,9 +111,10 @@ impl Group {
         self.list_follower_ids().map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
     }
 
-    /// The last index that no reachable follower of this replica needs.
+    /// The last index that no reachable follower of this replica needs, unless that follower is stalled.
     pub(super) fn get_reachable_replicated_index(&self) -> u64 {
-        let reachable = self.list_follower_ids().filter(|&id| self.is_raft_leader() && self.is_reachable(id));
+        let is_advancing = |id| self.is_reachable(id) && !self.followers[get_rank(id)].lag.is_stalled();
+        let reachable = self.list_follower_ids().filter(|&id| self.is_raft_leader() && is_advancing(id));
         reachable.map(|id| self.get_follower_index(id)).fold(u64::MAX, u64::min)
     }
 
@@ -145,6 +166,12 @@ impl Group {
 
     pub fn should_continue_transfer(&self, transfer: &Transfer) -> bool {
         self.find_transfer_receiver(transfer).is_some_and(|id| self.is_reachable(id))
+    }
+
+    pub fn record_transfer_progress(&mut self, transfer: &Transfer) {
+        if let Some(id) = self.find_transfer_receiver(transfer) {
+            self.followers[get_rank(id)].lag.record_progress();
+        }
     }
 
     /// After a failure, the next heartbeat reply starts a probe, which leads to another transfer.

@@ -197,19 +197,20 @@ impl Group {
     /// A handover refuses proposals for three log writes, so it must not alternate between equally slow disks.
     fn is_better_leader(&self, id: u64) -> bool {
         let follower_ticks = self.followers[get_rank(id)].write_ticks;
+        let is_preferred = |id| id == self.get_preferred_id();
+        let is_moving = self.placement.replica_move.is_some_and(|each| each.get_rank() == get_rank(self.raft.id));
+        let is_usable = self.is_ready_to_lead(id) || self.is_keeping_up(id);
         match self.disk_state {
-            DiskState::Full | DiskState::Resigning => true,
-            DiskState::Stalled => follower_ticks <= self.write_ticks / LATENCY_RATIO,
-            DiskState::Healthy => {
-                let is_moving =
-                    self.placement.replica_move.is_some_and(|each| each.get_rank() == get_rank(self.raft.id));
-                id == self.get_preferred_id() && (follower_ticks <= SLOW_WRITE_TICKS || is_moving)
-            }
+            DiskState::Full | DiskState::Resigning => is_usable,
+            DiskState::Stalled => is_usable && follower_ticks <= self.write_ticks / LATENCY_RATIO,
+            DiskState::Healthy if is_moving && !is_preferred(self.raft.id) => is_usable,
+            DiskState::Healthy => is_preferred(id) && self.is_ready_to_lead(id) && follower_ticks <= SLOW_WRITE_TICKS,
         }
     }
 
     pub(super) fn tick_leadership(&mut self) {
-        let target = self.list_peer_ids().find(|&id| self.is_better_leader(id) && self.is_ready_to_lead(id));
+        let candidates = self.list_peer_ids().filter(|&id| self.is_better_leader(id));
+        let target = candidates.min_by_key(|&id| (!self.is_ready_to_lead(id), id != self.get_preferred_id()));
         let Some(leadership) = self.get_leadership() else { return };
         match &mut leadership.handover {
             Some(handover) => handover.elapsed_ticks += 1,

@@ -12,6 +12,7 @@ mod deferral;
 mod followers;
 mod input;
 mod install;
+mod lag;
 mod leadership;
 mod log;
 mod placement;
@@ -62,7 +63,7 @@ pub enum DiskState {
     Healthy,
     Stalled,
     Full,
-    /// The process is about to exit.
+    /// The process is about to exit, or cannot serve its shards.
     Resigning,
 }
 
@@ -109,6 +110,8 @@ pub struct Group {
     learner_session: Option<u64>,
     /// False until both peers have had the opportunity to report that this node's disk is old.
     is_started: bool,
+    /// While set, an empty log makes no voter.
+    pub is_founding_blocked: bool,
     has_seen_leader: bool,
     /// Set in a replica that need not wait for its election timeout, until a leader is known or an election starts.
     is_campaigning: bool,
@@ -211,6 +214,7 @@ impl Group {
             is_given_up: false,
             learner_session: state.learner_session,
             is_started: false,
+            is_founding_blocked: false,
             has_seen_leader: false,
             is_campaigning: false,
             disk_state: DiskState::Healthy,
@@ -304,6 +308,7 @@ impl Group {
             is_leading: self.is_accepting_proposals(),
             is_voter: self.is_intact() && !self.is_rebuilding,
             awaited_nodes: self.list_awaited_nodes(),
+            lagging_nodes: self.list_lagging_nodes(),
             can_admit_successor: self.is_voter() && self.learner_session.is_some(),
             generation: self.placement.get_generation(),
             ready_learner_index: self.find_ready_learner(),

@@ -383,3 +383,28 @@ fn a_predecessor_passes_on_its_entries_once_the_loss_of_the_leader_is_accepted()
         });
     }
 }
+
+#[test]
+fn a_learner_with_a_slow_disk_is_promoted_under_load() {
+    Simulation::run(12, async |simulation| {
+        let mut cluster = Cluster::new(simulation, 4, 1, ConsensusOptions::default());
+        cluster.start_stopped_nodes();
+        cluster.check_convergence().await;
+        cluster.get_process(3).set_blocking_delay(from_millis(600));
+        cluster.load_bytes.set(200);
+        cluster.add_learner().await;
+        cluster.complete_move().await;
+    });
+}
+
+#[test]
+fn an_outgoing_leader_hands_over_although_the_preferred_replica_cannot_lead() {
+    Simulation::run(13, async |simulation| {
+        let cluster = start_cluster(simulation).await;
+        cluster.get_machine(1).consensus.resign_leaderships().await;
+        let learning = Some(ReplicaMove::Learning { rank: 0, node_index: 3 });
+        cluster.commit_placement(|placement| (placement.replica_move, placement.leader_rank) = (learning, 1)).await;
+        let is_ready = || cluster.get_group_status(2).ready_learner_index == Some(3);
+        simulation.wait_until(from_millis(10_000), is_ready).await;
+    });
+}

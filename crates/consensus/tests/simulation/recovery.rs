@@ -324,3 +324,16 @@ fn a_replica_that_was_answered_by_an_empty_peer_votes_once_that_peer_has_recover
         });
     }
 }
+
+#[test]
+fn a_follower_with_a_blocked_disk_retains_no_more_log_than_a_dead_one() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::start(simulation, create_tiny_options()).await;
+        cluster.get_process(2).set_blocking_delay(from_millis(1_000_000_000));
+        cluster.run_load(200, from_millis(10_000)).await;
+        simulation.wait_until(from_millis(40_000), || cluster.get_status(0).log_bytes < 128 << 10).await;
+        cluster.cut_power(2);
+        cluster.start_node(2);
+        cluster.check_convergence().await;
+    });
+}

@@ -114,14 +114,18 @@ impl Balancer {
         let start = self.router.runtime.get_monotonic_time();
         let statuses = join_all((0..).zip(&map.nodes).map(async |(index, record)| {
             let node = Some(NodeId { site: self.site, index }).filter(|_| record.state != NodeState::Removed)?;
-            Some(get_node_status(&self.router, node, STATUS_TIMEOUT).await.ok()?.consensus)
+            get_node_status(&self.router, node, STATUS_TIMEOUT).await.ok()
         }))
         .await;
         let elapsed = interval + STATUS_TIMEOUT.min(self.router.runtime.get_monotonic_time() - start);
         silences.resize(map.nodes.len(), Duration::ZERO);
         let observations = statuses.into_iter().zip(silences).map(|(status, silence)| {
             *silence = if status.is_some() { Duration::ZERO } else { *silence + elapsed };
-            Observation { status, has_timed_out: *silence >= self.options.dead_node_timeout }
+            Observation {
+                is_disk_failing: status.as_ref().is_some_and(|status| !status.disk_health.failures.is_empty()),
+                status: status.map(|status| status.consensus),
+                has_timed_out: *silence >= self.options.dead_node_timeout,
+            }
         });
         let planned = plan_map(&self.router.layout, &map, &Vec::from_iter(observations), self.options.max_move_count);
         if planned == *map { Ok(()) } else { self.commit_map(&map, planned).await }

@@ -12,6 +12,7 @@ use super::utilization::{has_spare_capacity, predict_relief};
 pub struct Observation {
     /// `None` if the node did not answer in this round.
     pub status: Option<ConsensusStatus>,
+    pub is_disk_failing: bool,
     pub has_timed_out: bool,
 }
 
@@ -70,6 +71,12 @@ impl Planner<'_> {
     fn can_receive(&self, node_index: u16) -> bool {
         self.get_state(node_index) == NodeState::Active
             && self.find_status(node_index).is_some_and(|status| !status.is_disk_full)
+            && !self.observations[usize::from(node_index)].is_disk_failing
+    }
+
+    /// The nodes to which a replica of `placement` can move.
+    fn list_targets(&self, placement: &Placement) -> impl Iterator<Item = u16> {
+        self.map.list_members().filter(|&index| self.can_receive(index) && placement.find_rank(index).is_none())
     }
 
     fn update_node_states(&mut self) {
@@ -118,7 +125,11 @@ impl Planner<'_> {
                 let is_ready = self.list_other_nodes(shard, rank).any(|index| {
                     self.find_group(index, shard).is_some_and(|group| group.ready_learner_index == Some(node_index))
                 });
-                if self.get_state(node_index) != NodeState::Active || self.list_other_nodes(shard, rank).any(is_lost) {
+                let has_bad_disk = self.find_status(node_index).is_some() && !self.can_receive(node_index);
+                if self.get_state(node_index) != NodeState::Active
+                    || has_bad_disk
+                    || self.list_other_nodes(shard, rank).any(is_lost)
+                {
                     placement.replica_move = None;
                 } else if let Some(status) = self.find_status(node_index)
                     && let Some(&session) = status.sessions.get(usize::from(self.layout.get_loop_index(shard)))
@@ -163,11 +174,7 @@ impl Planner<'_> {
         let mut candidates = Vec::new();
         for shard in self.layout.list_shards() {
             let placement = self.map.get_placement(shard);
-            let targets = self
-                .map
-                .list_members()
-                .filter(|&index| self.can_receive(index) && placement.find_rank(index).is_none());
-            let Some(target) = targets.min_by_key(|&index| get_load(index)) else { continue };
+            let Some(target) = self.list_targets(placement).min_by_key(|&index| get_load(index)) else { continue };
             let ranks = (0..REPLICA_COUNT)
                 .filter(|&rank| placement.replica_move.is_none() && self.are_others_voters(shard, rank));
             for rank in ranks {

@@ -29,6 +29,7 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
             is_leading: false,
             is_voter: placement.find_rank(node_index)? < placement.replicas.len(),
             awaited_nodes: Vec::new(),
+            lagging_nodes: Vec::new(),
             can_admit_successor: true,
             generation: placement.get_generation(),
             ready_learner_index: placement
@@ -42,7 +43,7 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
         })
     });
     let status = ConsensusStatus { groups: groups.collect(), sessions: vec![0], ..ConsensusStatus::default() };
-    Observation { status: (!is_dead).then_some(status), has_timed_out: is_dead }
+    Observation { status: (!is_dead).then_some(status), is_disk_failing: false, has_timed_out: is_dead }
 }
 
 fn run_until_stable(mut map: SiteMap, dead_indexes: &[u16]) -> SiteMap {
@@ -118,6 +119,21 @@ fn a_predecessor_is_kept_until_each_peer_can_admit_its_dead_successor() {
         observations[1].status.as_mut().unwrap().groups[0].can_admit_successor = can_admit_successor;
         let planned = plan_map(&create_layout(4), &map, &observations, 0);
         assert_eq!(planned.placements[0].replica_move.is_none(), can_admit_successor);
+    }
+}
+
+#[test]
+fn a_move_leaves_a_learner_whose_disk_is_full_or_failing() {
+    for is_disk_full in [false, true] {
+        let map = (3..5).fold(create_map(3), |map, index| apply_change(&map, &create_addition(index), None).unwrap());
+        let observe_nodes = |map: &SiteMap| Vec::from_iter((0..5).map(|index| observe_node(map, index, index == 1)));
+        let map = plan_map(&create_layout(3), &map, &observe_nodes(&map), 1);
+        assert_eq!([3, 4].map(|index| map.count_replicas(index)), [1, 0]);
+        let mut observations = observe_nodes(&map);
+        observations[3].is_disk_failing = !is_disk_full;
+        observations[3].status.as_mut().unwrap().is_disk_full = is_disk_full;
+        let map = plan_map(&create_layout(3), &map, &observations, 1);
+        assert_eq!([3, 4].map(|index| map.count_replicas(index)), [0, 1]);
     }
 }
 

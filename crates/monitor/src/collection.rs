@@ -130,7 +130,7 @@ impl SiteAnswers {
             Some(sites.iter().map(|each| each.site).filter(|site| listed.contains(site)).map(get_name).collect())
         };
         let lag = Vec::from_iter(peers.iter().map(create_lag_report));
-        let nodes = Vec::from_iter(self.map.list_members().map(|index| self.create_node_report(index)));
+        let nodes = Vec::from_iter(self.map.list_members().map(|index| self.create_node_report(index, sites)));
         let unavailable_shards = self.progress.unavailable_shards.clone();
         let is_degraded = |shard: &ShardId| !unavailable_shards.contains(shard) && !self.has_all_voters(*shard);
         let (position, site_names) = (self.progress.position.as_ref(), layout.list_site_names());
@@ -195,10 +195,23 @@ impl SiteAnswers {
             let consensus = self.statuses[usize::from(index)].as_ref().map(|status| &status.consensus);
             let groups = consensus.filter(|consensus| consensus.failure.is_none()).map(|consensus| &consensus.groups);
             groups.into_iter().flatten().any(|group| group.shard == shard && group.is_voter)
+                && !self.is_lagging(index, |lagging_shard| lagging_shard == shard)
         })
     }
 
-    fn create_node_report(&self, index: u16) -> NodeReport {
+    /// Whether a leader reports that node `index` would delay the commits of a shard that `is_included` selects.
+    fn is_lagging(&self, index: u16, is_included: impl Fn(ShardId) -> bool) -> bool {
+        let mut groups = self.statuses.iter().flatten().flat_map(|status| &status.consensus.groups);
+        groups.any(|group| is_included(group.shard) && group.lagging_nodes.contains(&index))
+    }
+
+    /// The name of `node`, if it belongs to this site and answers.
+    fn find_answering_node(&self, node: NodeId) -> Option<String> {
+        self.statuses.get(usize::from(node.index))?.as_ref().filter(|_| node.site == self.site)?;
+        Some(self.map.find_node(node.index)?.name.clone())
+    }
+
+    fn create_node_report(&self, index: u16, sites: &[Self]) -> NodeReport {
         let (record, status) = (&self.map.nodes[usize::from(index)], self.statuses[usize::from(index)].as_ref());
         let has_rank = |shard: ShardId| {
             self.map.placements.get(shard.to_index()).is_some_and(|placement| placement.list_voters().contains(&index))
@@ -212,12 +225,21 @@ impl SiteAnswers {
             Some(consensus) if consensus.groups.iter().any(|group| !group.is_voter && has_rank(group.shard)) => {
                 NodeState::CatchingUp
             }
+            Some(_) if self.is_lagging(index, |_| true) => NodeState::CatchingUp,
             Some(_) => NodeState::Up,
         };
+        let find_name = |&node: &NodeId| sites.iter().find_map(|site| site.find_answering_node(node));
+        let site_count = self.progress.position.as_ref().map_or(0, |position| usize::from(position.site_count));
         NodeReport {
             name: record.name.clone(),
             state,
             membership: record.state,
+            unreachable_nodes: status
+                .iter()
+                .flat_map(|status| &status.unreachable_nodes)
+                .filter_map(find_name)
+                .collect(),
+            has_outdated_cluster_file: status.is_some_and(|status| status.site_count < site_count),
             replica_count: self.map.count_replicas(index),
             data: status.and_then(|status| status.chunks),
             disk: status.and_then(|status| status.disk_usage),

@@ -53,7 +53,7 @@ const LINK_GAUGES: &[Definition<LinkValue>] = &[
 #[rustfmt::skip]
 const NODE_GAUGES: &[Definition<NodeValue>] = &[
     ("node_uptime_seconds", "Time since the node started", |_, status| Some(status.uptime.as_secs_f64())),
-    ("node_catching_up", "1 while the node copies its shards and does not vote",
+    ("node_catching_up", "1 while the node copies its shards, or lags behind a leader",
         |node, _| Some((node.state == NodeState::CatchingUp).into())),
     ("node_replicas", "Shards with a replica on the node", |node, _| Some(node.replica_count as f64)),
     ("node_leaders", "Shards that the node leads",

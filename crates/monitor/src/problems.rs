@@ -62,7 +62,7 @@ struct NodeRule {
     action: &'static str,
 }
 
-const NODE_RULES: [NodeRule; 11] = [
+const NODE_RULES: [NodeRule; 12] = [
     NodeRule {
         severity: Degraded,
         description: "no answer",
@@ -97,7 +97,13 @@ const NODE_RULES: [NodeRule; 11] = [
         severity: Degraded,
         description: "catching up",
         is_affected: |node, _| node.state == NodeState::CatchingUp,
-        action: "Wait, and stop no other node of the site meanwhile.",
+        action: "Wait, and stop no other node of the site meanwhile. If this lasts, check its disk and network.",
+    },
+    NodeRule {
+        severity: Degraded,
+        description: "cluster file lacks an added site",
+        is_affected: |node, _| node.has_outdated_cluster_file,
+        action: "Copy the current cluster file to the node, and restart it. Until then it gives up its leaderships.",
     },
     NodeRule {
         severity: Healthy,
@@ -210,6 +216,7 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         problems.push(create_problem(Healthy, description, "`pandofs sync --cluster DIR` waits for the data."));
     }
     problems.extend(describe_failing_disks(site));
+    problems.extend(describe_broken_node_links(site));
     if let Some(description) = site.job_failure.clone() {
         let action = "Check the logs, disks and network of the site's nodes. The job is repeated until it succeeds.";
         problems.push(Problem { effect: Effect::Lag, ..create_problem(Degraded, description, action) });
@@ -248,6 +255,16 @@ fn describe_failing_disks(site: &SiteReport) -> Option<Problem> {
     let description = format!("disk failing: {}{causes}", format_names(nodes().map(|node| &node.name)));
     let action = "Check the kernel log of the machine, and replace the disk. Stop no other node of the site meanwhile.";
     Some(Problem::new(Degraded, &site.name, description, action))
+}
+
+fn describe_broken_node_links(site: &SiteReport) -> Option<Problem> {
+    let list_links = |node: &NodeReport| {
+        Vec::from_iter(node.unreachable_nodes.iter().map(|peer| format!("{} to {peer}", node.name)))
+    };
+    let links = format_names(site.nodes.iter().flat_map(list_links));
+    let action = "Check the network and the firewalls of these nodes. Stop no other node of the site meanwhile.";
+    let problem = Problem::new(Degraded, &site.name, format!("no working link between nodes: {links}"), action);
+    (!links.is_empty()).then_some(Problem { effect: Effect::Links, ..problem })
 }
 
 fn format_shards(shards: &[ShardId]) -> Option<String> {
@@ -410,6 +427,14 @@ mod tests {
         let mut sites = create_sites(2, 3);
         sites[1].damaged_file_count = Some(2);
         assert_eq!(list_lines(&sites), ["Degraded munich: files with data that no running node holds: 2"]);
+    }
+
+    #[test]
+    fn a_broken_link_between_nodes_is_named() {
+        let mut sites = create_sites(2, 3);
+        sites[0].nodes[1].unreachable_nodes = vec!["austin-2".into(), "munich-1".into()];
+        let expected = "Degraded austin: no working link between nodes: austin-1 to austin-2, austin-1 to munich-1";
+        assert_eq!(list_lines(&sites), [expected]);
     }
 
     #[test]

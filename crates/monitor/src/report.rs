@@ -101,6 +101,10 @@ pub struct NodeReport {
     pub state: NodeState,
     /// The state in the site's map.
     pub membership: pandofs_transport::NodeState,
+    /// The nodes that answer this machine, but to which this node has no working link.
+    pub unreachable_nodes: Vec<String>,
+    /// Whether its cluster file lacks a site that its own site knows.
+    pub has_outdated_cluster_file: bool,
     pub replica_count: usize,
     pub data: Option<ChunkStatus>,
     pub disk: Option<DiskUsage>,
@@ -115,7 +119,7 @@ pub struct NodeReport {
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Up,
-    /// It started with an empty or old disk, and does not vote yet.
+    /// It started with an empty or old disk, and does not vote yet; or its log is over 2 s behind a leader's.
     CatchingUp,
     DiskFull,
     /// It runs, but calls to one of its disks fail or are blocked.

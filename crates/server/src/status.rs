@@ -2,6 +2,7 @@
 //! for the node, and asks each other one for its [`LoopStatus`] through the same service.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +23,7 @@ use crate::{DiskHealth, DiskMonitor};
 const DATA_PLANE_TIMEOUT: Duration = Duration::from_millis(500);
 const LOOP_TIMEOUT: Duration = Duration::from_secs(5);
 
-type LoopStatus = (ConsensusStatus, CallLatencies);
+type LoopStatus = (ConsensusStatus, CallLatencies, BTreeSet<NodeId>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -31,6 +32,8 @@ pub struct NodeStatus {
     /// The number of sites in the node's cluster file.
     pub site_count: usize,
     pub consensus: ConsensusStatus,
+    /// The nodes of any site that this one needs, and does not hear or reaches only through another.
+    pub unreachable_nodes: BTreeSet<NodeId>,
     /// The file system of the Raft log, or `None` if it cannot be queried.
     pub disk_usage: Option<DiskUsage>,
     pub disk_health: DiskHealth,
@@ -89,21 +92,25 @@ impl StatusService {
     }
 
     fn get_loop_status(&self) -> LoopStatus {
-        (self.consensus.get_status(), *self.latencies.borrow())
+        let consensus = self.consensus.get_status();
+        let silent_nodes = consensus.silent_peers.iter().map(|&index| NodeId { index, ..self.address.node });
+        let unreachable_nodes = silent_nodes.chain(self.router.list_forwarded_nodes()).collect();
+        (consensus, *self.latencies.borrow(), unreachable_nodes)
     }
 
     async fn collect_status(&self, start_time: Duration) -> Result<NodeStatus, CallError> {
         let (router, node, disk) = (&self.router, self.address.node, self.disk.clone());
         let uptime = router.runtime.get_monotonic_time() - start_time;
         let disk_usage = router.runtime.run_blocking(move || disk.get_usage().ok());
-        let (mut consensus, mut latencies) = self.get_loop_status();
+        let (mut consensus, mut latencies, mut unreachable_nodes) = self.get_loop_status();
         let query_loop =
             |loop_index| request_status::<LoopStatus>(router, LoopAddress { node, loop_index }, LOOP_TIMEOUT);
-        for (loop_consensus, loop_latencies) in
+        for (loop_consensus, loop_latencies, loop_nodes) in
             try_join_all((1..router.layout.event_loop_count).map(query_loop)).await?
         {
             consensus.append_loop(loop_consensus);
             latencies.add_latencies(&loop_latencies);
+            unreachable_nodes.extend(loop_nodes);
         }
         let queries = join(self.chunks.get_node_status(node), self.chunks.list_link_statuses(node));
         let (chunks, links) = router.runtime.run_with_timeout(DATA_PLANE_TIMEOUT, queries).await.unwrap_or_default();
@@ -112,6 +119,7 @@ impl StatusService {
             uptime,
             site_count: router.layout.sites.len(),
             consensus,
+            unreachable_nodes,
             disk_usage: disk_usage.await,
             disk_health: self.disk_monitor.get_health(),
             chunks,

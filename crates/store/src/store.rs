@@ -97,8 +97,11 @@ impl Store {
         }
         // A merge would skip the operations of an unknown site.
         if replica.state.received.iterate().skip(self.router.layout.sites.len()).any(|(_, through)| through > 0) {
-            tracing::error!("the cluster file of this node lacks a site that was added; {} is stopped", leader.shard);
-            return;
+            tracing::error!(
+                "the cluster file of this node lacks a site that was added; it hands over {}",
+                leader.shard
+            );
+            return self.shards.consensus.refuse_leaderships();
         }
         leader.is_serving.set(true);
         self.router.clock.observe_timestamp(replica.state.ceiling.max(replica.marks.committed));

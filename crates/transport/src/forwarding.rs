@@ -28,6 +28,8 @@ const PING_TIMEOUT: Duration = Duration::from_millis(300);
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Both durations are this many times longer between sites.
 const REMOTE_FACTOR: u32 = 7;
+/// At the end of an outage, a forwarder can be in use for fewer checks without a broken link.
+const REPORTED_CHECK_COUNT: u32 = 3;
 
 type WeakHandler = Weak<dyn Fn(Request)>;
 
@@ -48,6 +50,7 @@ struct Route {
     forwarder: Option<NodeId>,
     /// Since the last check. A ping can time out behind the calls of a connection that works.
     has_direct_reply: bool,
+    check_count: u32,
 }
 
 #[derive(Default)]
@@ -94,7 +97,8 @@ impl ShardRouter {
 
     /// The nodes that this process reaches only through another.
     pub fn list_forwarded_nodes(&self) -> Vec<NodeId> {
-        self.forwarding.routes.borrow().iter().filter_map(|(&node, route)| route.forwarder.map(|_| node)).collect()
+        let is_lasting = |route: &Route| route.forwarder.is_some() && route.check_count >= REPORTED_CHECK_COUNT;
+        self.forwarding.routes.borrow().iter().filter(|(_, route)| is_lasting(route)).map(|(&node, _)| node).collect()
     }
 
     pub(crate) fn register_forwardable_handler(&self, service: Service, handler: Handler) {
@@ -196,6 +200,7 @@ impl ShardRouter {
         let mut routes = self.forwarding.routes.borrow_mut();
         let route = routes.entry(node).or_default();
         let previous = mem::take(route);
+        route.check_count = previous.check_count.saturating_add(1);
         route.forwarder = forwarder.filter(|_| !previous.has_direct_reply);
         if let (None, Some(forwarder)) = (previous.forwarder, route.forwarder) {
             probe!("transport.calls_forwarded");

@@ -14,7 +14,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Let the shards that wait for a node continue without it, at the risk of losing writes
 ///
-/// Two restarted replicas wait for the third, because one of them could have an old disk. If neither disk was emptied or
+/// A restarted replica waits for one that is down, because its disk could be old. If neither other disk was emptied or
 /// restored from a copy, nothing is lost. Otherwise, the writes that only the named node has are lost permanently: if it
 /// returns, it discards these shards and copies them again.
 #[derive(Args)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use pandofs_runtime_host::{Identity, run_with_router};
@@ -18,8 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Wait until a node can stop without failing a call
 ///
-/// That is when the other nodes of its site are up, and have caught up on their shards and file data. The command
-/// reserves nothing, so stop one node of a site at a time.
+/// That is when the other nodes of its site are up, reach each other, and have caught up on their shards and file data.
+/// The command reserves nothing, so stop one node of a site at a time.
 #[derive(Args)]
 #[command(after_help = "\
 Example:
@@ -44,7 +44,7 @@ impl OkToStopCommand {
             loop {
                 router.runtime.sleep(POLL_INTERVAL).await;
                 let sample = SiteSample::collect(&router, node.site).await;
-                let Err(reason) = sample.check_redundancy(node.index, &earlier) else {
+                let Err(reason) = sample.check_redundancy(node.index, &self.name, &earlier) else {
                     return print_line(format_args!("{} can stop.", self.name));
                 };
                 ensure!(router.runtime.get_monotonic_time() < deadline, "{} must not stop: {reason}", self.name);
@@ -74,8 +74,14 @@ impl SiteSample {
     }
 
     /// Fails with the first reason for which the site needs node `node_index`.
-    fn check_redundancy(&self, node_index: u16, earlier: &Self) -> Result<()> {
+    fn check_redundancy(&self, node_index: u16, name: &str, earlier: &Self) -> Result<()> {
+        if let Some(record) = self.map.find_node(node_index) {
+            ensure!(record.name == name, "the cluster file lists {name} where the site has {}", record.name);
+        }
         if self.map.is_vacant(node_index) {
+            // Without an answer, the map is the site's first one, in which every added node is vacant.
+            let is_confirmed = [earlier, self].iter().all(|sample| sample.find_leader(ShardId::TOPOLOGY).is_some());
+            ensure!(is_confirmed, "no leader of the topology shard answers");
             return Ok(());
         }
         let others = || self.map.list_members().filter(|&index| index != node_index && !self.map.is_vacant(index));
@@ -103,14 +109,28 @@ impl SiteSample {
     /// A replica has caught up if it has applied what was committed in the `earlier` sample.
     fn check_shard(&self, shard: ShardId, placement: &Placement, node_index: u16, earlier: &Self) -> Result<()> {
         ensure!(placement.replica_move.is_none(), "a replica of {shard} is moving");
-        let voters = placement.list_voters();
-        let leader = voters.iter().filter_map(|&index| earlier.find_group(index, shard)).find(|group| group.is_leading);
-        let commit_index = leader.with_context(|| format!("{shard} has no leader"))?.commit_index;
-        for index in voters.into_iter().filter(|&index| index != node_index) {
+        let commit_index = earlier.find_leader(shard).with_context(|| format!("{shard} has no leader"))?.commit_index;
+        let others = placement.list_nodes().filter(|&index| index != node_index);
+        for index in others.clone() {
+            let name = self.get_name(index);
+            let silent_peers = &self.statuses[&index].consensus.silent_peers;
+            if let Some(peer_index) = others.clone().find(|peer_index| silent_peers.contains(peer_index)) {
+                bail!("{name} has no working link to {}", self.get_name(peer_index));
+            }
             let is_current = |group: &GroupStatus| group.is_voter && group.applied_index >= commit_index;
-            ensure!(self.find_group(index, shard).is_some_and(is_current), "{} is catching up", self.get_name(index));
+            ensure!(self.find_group(index, shard).is_some_and(is_current), "{name} is catching up");
         }
+        let get_site_count = |index| self.statuses.get(&index).map(|status| status.site_count);
+        ensure!(
+            others.map(get_site_count).any(|site_count| site_count >= get_site_count(node_index)),
+            "the cluster files of the other nodes of {shard} lack an added site"
+        );
         Ok(())
+    }
+
+    fn find_leader(&self, shard: ShardId) -> Option<&GroupStatus> {
+        let voters = self.map.get_placement(shard).list_voters();
+        voters.into_iter().filter_map(|index| self.find_group(index, shard)).find(|group| group.is_leading)
     }
 
     fn find_group(&self, node_index: u16, shard: ShardId) -> Option<&GroupStatus> {

@@ -49,9 +49,8 @@ impl Merges {
         leader.wait_for_last_job().await;
         let shards = &self.shards;
         if shards.load_merge_state().site_count > shards.router.layout.sites.len() as u16 {
-            return tracing::error!(
-                "the cluster file of this node lacks a site that was added; replication is stopped"
-            );
+            tracing::error!("the cluster file of this node lacks a site that was added; it hands over the merges");
+            return shards.consensus.refuse_leaderships();
         }
         let flow_control = FlowControl::new(&shards.options);
         let mut coordinator = Coordinator {

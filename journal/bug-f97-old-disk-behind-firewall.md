@@ -19,7 +19,7 @@ A witness now also passes on the third replica's term, and its entries that are 
 the one, and acknowledged the others.
 
 **Cost.** Availability: if two replicas have crashed, at any distance in time, the shard needs both back, or `accept-loss`. Before,
-one was enough if the survivor saw refusals. Rolling restarts do not wait. SIGTERM takes 0.1 s longer. Messages changed.
+one was enough if the survivor saw refusals. Rolling restarts do not wait. SIGTERM waits for the log writes in progress. Messages changed.
 
 **Tests.** The cases, `a_copy_of_a_running_node_that_is_restored_at_once_waits_for_the_third_replica`,
 `an_announced_stop_is_no_evidence_once_a_later_process_has_committed`. The tests that restarted a crashed replica beside another

@@ -238,8 +238,9 @@ impl Node {
         self.groups[index].handle_snapshot_request(node_index, request, has_capacity, &mut self.wal)
     }
 
-    pub fn announce_stop(&mut self) {
-        self.groups.iter_mut().for_each(|group| group.announce_stop(&self.peers));
+    /// Returns whether the announcement is complete.
+    pub fn announce_stop(&mut self) -> bool {
+        self.groups.iter_mut().fold(true, |is_complete, group| group.announce_stop(&self.peers) & is_complete)
     }
 
     pub fn handle_tick(&mut self) {

@@ -32,6 +32,7 @@ const CLOCK_OFFSET_LIMITS: [Duration; 3] =
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     CrashNode,
+    StopNode,
     CutNodePower,
     CutSitePower,
     /// A power loss followed by a restart before the peers notice.
@@ -71,6 +72,7 @@ enum Fault {
 
 const FAULT_WEIGHTS: &[(Fault, usize)] = &[
     (Fault::CrashNode, 2),
+    (Fault::StopNode, 2),
     (Fault::CutNodePower, 3),
     (Fault::CutSitePower, 2),
     (Fault::RebootNode, 3),
@@ -177,6 +179,7 @@ impl<'a> FaultInjector<'a> {
         tracing::info!("{:?}: {fault:?} at {node:?}, other site {other_site:?}", simulation.get_time());
         match fault {
             Fault::CrashNode => cluster.kill_node(node),
+            Fault::StopNode => cluster.stop_node(node).await,
             Fault::CutNodePower => cluster.kill_node_with_power_loss(node),
             Fault::CutSitePower => {
                 self.list_nodes(site).for_each(|node| cluster.kill_node_with_power_loss(node));

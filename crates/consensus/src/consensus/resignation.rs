@@ -2,8 +2,8 @@
 
 use super::Consensus;
 
-/// A stop is announced in this many ticks, because a log write can be in progress.
-const ANNOUNCEMENT_TICKS: usize = 3;
+/// An announcement waits this long for the log writes in progress, and for the requests of the peers.
+const MAX_ANNOUNCEMENT_TICKS: usize = 50;
 
 impl Consensus {
     /// From now on, this node hands over each leadership as soon as a follower can take it, and asks for none.
@@ -27,10 +27,14 @@ impl Consensus {
     /// Ends this process's part in all groups, and makes its peers witnesses of that. Until it returns, the node still
     /// names the leaders to its callers.
     pub async fn announce_stop(&self) {
-        for _ in 0..ANNOUNCEMENT_TICKS {
-            self.node.borrow_mut().announce_stop();
+        for _ in 0..MAX_ANNOUNCEMENT_TICKS {
+            let is_complete = self.node.borrow_mut().announce_stop();
             self.schedule_turn();
             self.router.runtime.sleep(self.options.tick_interval).await;
+            if is_complete {
+                return;
+            }
         }
+        tracing::warn!("the stop is not announced to all peers, so one that restarts can wait for this node");
     }
 }

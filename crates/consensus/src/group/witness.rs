@@ -16,6 +16,8 @@
 //! Nothing here depends on time, or on the failure of a connection. A silent or refusing peer can be running behind a
 //! firewall, and this replica can be suspended with its clocks.
 
+use std::collections::BTreeSet;
+
 use pandofs_runtime::probe;
 use pandofs_transport::REPLICA_COUNT;
 use raft::{INVALID_ID, StateRole};
@@ -72,6 +74,7 @@ impl Witness {
 pub struct Stop {
     /// The only peer that it heard. Two such witnesses could each verify one copy of its disk.
     witness_id: Option<u64>,
+    answered_ids: BTreeSet<u64>,
 }
 
 impl Group {
@@ -81,13 +84,17 @@ impl Group {
     }
 
     /// From now on, this process neither leads nor votes, and acknowledges no further entry. Each call tells the peers.
-    pub fn announce_stop(&mut self, peers: &Peers) {
+    /// Returns whether all that it hears have been sent their evidence.
+    pub fn announce_stop(&mut self, peers: &Peers) -> bool {
         let heard_ids = Vec::from_iter(self.list_peer_ids().filter(|&id| !peers.is_silent(self.get_holder_index(id))));
-        self.stop.get_or_insert(Stop { witness_id: heard_ids.first().copied().filter(|_| heard_ids.len() == 1) });
+        let witness_id = heard_ids.first().copied().filter(|_| heard_ids.len() == 1);
+        let stop = self.stop.get_or_insert(Stop { witness_id, answered_ids: BTreeSet::new() });
+        let is_announced = heard_ids.iter().all(|id| stop.answered_ids.contains(id)) || !self.is_intact();
         if self.raft.state != StateRole::Follower {
             self.raft.become_follower(self.raft.term, INVALID_ID);
         }
         self.list_peer_ids().for_each(|id| self.send_message(id, self.raft.term, Body::Stopped));
+        is_announced
     }
 
     pub(super) fn request_evidence(&mut self, id: u64) {
@@ -97,12 +104,21 @@ impl Group {
     pub(super) fn answer_evidence_request(&mut self, from: u64, round: u64) {
         // An entry that is not durable here can still be committed with an acknowledgement of the restarted peer.
         let last = self.get_last_entry();
-        let state = match self.stop {
-            _ if !self.is_intact() => return,
+        if !self.is_intact() {
+            return;
+        }
+        let state = match &mut self.stop {
             None => ProcessState::Running,
             // No replica could reach a final entry that this process takes with it.
             Some(_) if self.raft.raft_log.persisted < last.index => return,
-            Some(Stop { witness_id }) => ProcessState::Stopped { is_only_witness: witness_id == Some(from) },
+            Some(stop) => {
+                stop.answered_ids.insert(from);
+                match stop.witness_id {
+                    // That witness verifies the next process without `from`.
+                    Some(id) if id != from => ProcessState::Running,
+                    id => ProcessState::Stopped { is_only_witness: id.is_some() },
+                }
+            }
         };
         self.witness.forget_evidence();
         self.send_message(from, self.raft.term, Body::EvidenceReply { round, last, state });

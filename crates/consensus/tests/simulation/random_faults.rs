@@ -18,7 +18,7 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
     let (simulation, node_count) = (cluster.simulation, cluster.storages.len());
     let generate_index = || simulation.generate_random_below(node_count as u64) as usize;
     let index = generate_index();
-    match simulation.generate_random_below(18) {
+    match simulation.generate_random_below(21) {
         0 | 1 => cluster.cut_power(index),
         2 => cluster.kill_node(index),
         3 => (0..node_count).for_each(|index| cluster.cut_power(index)),
@@ -43,13 +43,19 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
         }
         16 | 17 if cluster.are_all_voters() => {
             let stale_index = (index + 1 + generate_index() % (node_count - 1)) % node_count;
-            cluster.kill_node(index);
-            let old_storage = cluster.storages[index].create_copy();
-            match simulation.generate_random_below(3) {
+            match simulation.generate_random_below(5) {
                 0 => cluster.kill_node(stale_index),
                 1 => simulation.isolate_node(get_node_id(stale_index)),
+                2 => simulation.reject_connections(get_node_id(stale_index)),
+                3 if cluster.is_running(stale_index) => cluster.stop_node(stale_index).await,
                 _ => simulation.cut_link(get_node_id(index), get_node_id(stale_index)),
             }
+            if simulation.generate_random_below(2) == 0 && cluster.is_running(index) {
+                simulation.sleep(from_millis(simulation.generate_random_below(1000))).await;
+                cluster.stop_node(index).await;
+            }
+            cluster.kill_node(index);
+            let old_storage = cluster.storages[index].create_copy();
             cluster.start_node(index);
             simulation.sleep(from_millis(simulation.generate_random_below(3000))).await;
             (0..node_count).filter(|&other| other != stale_index).for_each(|other| cluster.kill_node(other));
@@ -60,6 +66,7 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
                 cluster.start_node(stale_index);
             }
         }
+        18..21 if cluster.is_running(index) => cluster.stop_node(index).await,
         10 | 11 => simulation.heal_network(),
         _ => cluster.start_stopped_nodes(),
     }

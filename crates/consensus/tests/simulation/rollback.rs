@@ -1,5 +1,6 @@
 //! Old disks that no reachable peer can detect, and the ordinary restarts that resemble them.
 
+use futures_util::future::join;
 use pandofs_consensus::ConsensusOptions;
 use pandofs_runtime_sim::Simulation;
 
@@ -230,6 +231,43 @@ fn an_announced_stop_is_no_evidence_once_a_later_process_has_committed() {
                 assert_eq!(cluster.get_group_status(old).awaited_nodes, [third as u16], "{roles:?}");
             });
         }
+    }
+}
+
+#[test]
+fn a_peer_that_returns_during_a_stop_is_no_second_witness() {
+    for (seed, roles @ [old, stale, third]) in (0..).zip(ROLE_ORDERS) {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            cluster.begin_absence(stale, Absence::Isolated);
+            simulation.sleep(from_millis(2000)).await;
+            let end_isolation = async {
+                simulation.sleep(from_millis(10)).await;
+                simulation.heal_network();
+            };
+            join(cluster.stop_node(third), end_isolation).await;
+            cluster.begin_absence(stale, Absence::Isolated);
+            cluster.start_node(third);
+            cluster.commit_on_any([old, third], 5000).await;
+            cluster.roll_back_beside(roles, Absence::Isolated).await;
+            cluster.end_absence(stale);
+            cluster.assert_no_commit().await;
+        });
+    }
+}
+
+#[test]
+fn a_stop_is_announced_after_slow_log_writes() {
+    for seed in 0..5 {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            cluster.get_process(2).set_blocking_delay(from_millis(1500));
+            cluster.run_load(100, from_millis(3000)).await;
+            cluster.stop_node(2).await;
+            cluster.cut_power(1);
+            cluster.start_node(1);
+            cluster.commit_on_any([0, 1], 1200).await;
+        });
     }
 }
 

@@ -25,15 +25,21 @@ impl FaultInjector<'_> {
         let stale_peer = peers.swap_remove(simulation.generate_index(peers.len()));
         self.repair_nodes(site);
         simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT / 4)).await;
-        cluster.kill_node(node);
-        let backup = cluster.get_storage(node).create_copy();
-        match simulation.generate_index(5) {
+        match simulation.generate_index(6) {
             0 => cluster.get_process(stale_peer).pause(),
             1 => simulation.isolate_node(stale_peer),
             2 => simulation.cut_link(node, stale_peer),
             3 => simulation.reject_connections(stale_peer),
+            4 => cluster.stop_node(stale_peer).await,
             _ => cluster.kill_node(stale_peer),
         }
+        // After a crash, `node` mostly waits for the stale peer, and so commits nothing.
+        if simulation.generate_bool(75) {
+            simulation.sleep(SILENCE_DETECTION_TIME).await;
+            cluster.stop_node(node).await;
+        }
+        cluster.kill_node(node);
+        let backup = cluster.get_storage(node).create_copy();
         self.repair_node(node);
         simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT)).await;
         peers.into_iter().for_each(|peer| cluster.kill_node_with_power_loss(peer));

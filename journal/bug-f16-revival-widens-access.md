@@ -9,6 +9,7 @@ Found by a model tester.
 - **Fix.** The node takes them from the deleted records, and reuses only a directory of the same access class. The leader
   of a data shard leases the last parent of each leased tombstone on the topology shard, which keeps all its ancestors. If
   a record is purged anyway, only the file's owner gets access.
-- **Cost.** A deleted directory stays for as long as a file in it is open.
+- **Cost.** A deleted directory stays for as long as a file in it is open. Each data shard makes one call in 2 s, and a
+  new topology leader purges no directory until it has heard from all.
 - **Test.** `revival_widens_access.py`, `revival_undoes_chmod.py`, `revival_uses_outdated_ancestors.py`,
   `client/tests/cluster/revival_access.rs`.

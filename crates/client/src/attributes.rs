@@ -3,7 +3,7 @@
 //! Attributes that reach the application include this client's uncommitted writes, and are never older than its commits.
 
 use bytes::Bytes;
-use pandofs_protocol::Call;
+use pandofs_protocol::{Call, Reply};
 
 use crate::dependencies::Trigger;
 use crate::error::expect_reply;
@@ -101,7 +101,7 @@ impl Client {
         if let (Some(state), Some(_)) = (self.shared.files.get_state(inode), changes.mtime) {
             state.set_mtime(self.thread, attributes.mtime, attributes.ctime);
         }
-        Ok(Attributes { inode, ..self.complete_attributes(attributes, epoch).await })
+        Ok(self.complete_attributes(attributes, epoch).await)
     }
 
     /// Like [`Self::set_attributes`], but the mtime is that of the version that `file` reads, even if another is visible.
@@ -114,8 +114,10 @@ impl Client {
         if state.can_become_current() {
             return self.set_attributes(inode, changes).await;
         }
-        let current =
-            expect_reply!(self.send_call(Call::SetAttributes { inode, changes, version }).await?, Attributes)?;
+        let current = expect_reply!(
+            self.send_inode_call(inode, |inode| Call::SetAttributes { inode, changes, version }).await?,
+            Attributes
+        )?;
         state.change_known_attributes(changes, current.ctime, current.link_count);
         Ok(state.get_attributes())
     }
@@ -144,29 +146,60 @@ impl Client {
         inode: Inode,
         changes: AttributeChanges,
     ) -> Result<Attributes, Error> {
-        expect_reply!(self.send_call(Call::SetAttributes { inode, changes, version: None }).await?, Attributes)
+        expect_reply!(
+            self.send_inode_call(inode, |inode| Call::SetAttributes { inode, changes, version: None }).await?,
+            Attributes
+        )
+    }
+
+    /// Sends a call on the record of `inode`, or on that of the file in which its handles continue.
+    pub(crate) async fn send_inode_call(
+        &self,
+        mut inode: Inode,
+        create_call: impl Fn(Inode) -> Call,
+    ) -> Result<Reply, Error> {
+        let mut copy_of = self.shared.files.get_state(inode).and_then(|state| state.copy_of.get());
+        loop {
+            inode = match self.send_call(create_call(inode)).await {
+                Err(Error::Namespace(NamespaceError::AlreadyRevived)) => Box::pin(self.locate_file(inode)).await?.inode,
+                // A conflict copy that has lost its name still has the attributes of its file.
+                Err(error) if error.is_not_found() && !create_call(inode).is_mutation() => {
+                    copy_of.take().ok_or(error)?
+                }
+                result => return result,
+            };
+        }
     }
 
     pub async fn check_access(&self, inode: Inode, mask: AccessMask) -> Result<(), Error> {
-        expect_reply!(self.send_call(Call::CheckAccess { inode, mask }).await?, Done)
+        expect_reply!(self.send_inode_call(inode, |inode| Call::CheckAccess { inode, mask }).await?, Done)
     }
 
     pub async fn get_xattr(&self, inode: Inode, name: &[u8]) -> Result<Bytes, Error> {
         let name = Bytes::copy_from_slice(name);
-        expect_reply!(self.send_call(Call::GetXattr { inode, name }).await?, Xattr)
+        expect_reply!(self.send_inode_call(inode, |inode| Call::GetXattr { inode, name: name.clone() }).await?, Xattr)
     }
 
     pub async fn list_xattrs(&self, inode: Inode) -> Result<Vec<Bytes>, Error> {
-        expect_reply!(self.send_call(Call::ListXattrs { inode }).await?, XattrNames)
+        expect_reply!(self.send_inode_call(inode, |inode| Call::ListXattrs { inode }).await?, XattrNames)
     }
 
     pub async fn set_xattr(&self, inode: Inode, name: &[u8], value: Bytes, mode: XattrMode) -> Result<(), Error> {
         let name = Bytes::copy_from_slice(name);
-        expect_reply!(self.send_call(Call::SetXattr { inode, name, value, mode }).await?, Done)
+        expect_reply!(
+            self.send_inode_call(inode, |inode| Call::SetXattr {
+                inode,
+                name: name.clone(),
+                value: value.clone(),
+                mode
+            })
+            .await?,
+            Done
+        )
     }
 
     pub async fn remove_xattr(&self, inode: Inode, name: &[u8]) -> Result<(), Error> {
         let name = Bytes::copy_from_slice(name);
-        expect_reply!(self.send_call(Call::RemoveXattr { inode, name }).await?, Done)
+        expect_reply!(self.send_inode_call(inode, |inode| Call::RemoveXattr { inode, name: name.clone() }).await?, Done)
     }
 }

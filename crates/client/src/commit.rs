@@ -248,7 +248,7 @@ impl Client {
     async fn fetch_open_file(&self, state: &Rc<FileState>, mask: AccessMask) -> Result<OpenFile, Error> {
         loop {
             let (inode, opened_at) = (state.get_inode(), state.opened_at);
-            let base = (state.writer_count.get() > 0 || state.is_dirty()).then(|| state.get_base_version());
+            let base = state.get_writer_base();
             let result = self.send_call(Call::RefreshFile { inode, mask, opened_at, base }).await;
             let file = expect_reply!(result.inspect_err(|&error| state.observe_error(error))?, File)?;
             if state.get_inode() == inode {

@@ -26,6 +26,7 @@ impl Client {
     pub async fn lookup_component(&self, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
         let move_count = self.shared.move_count.get();
         let attributes = self.lookup(parent, name).await?;
+        self.locate_predecessors(&attributes).await?;
         if attributes.kind == FileKind::Directory {
             let known = KnownDirectory { parent, move_count };
             self.shared.directories.borrow_mut().insert(attributes.inode, known);
@@ -146,7 +147,10 @@ impl Client {
     pub async fn create_link(&self, inode: Inode, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
         let name = Bytes::copy_from_slice(name);
         let epoch = self.shared.files.get_epoch();
-        let attributes = expect_reply!(self.send_call(Call::Link { inode, parent, name }).await?, Attributes)?;
+        let attributes = expect_reply!(
+            self.send_inode_call(inode, |inode| Call::Link { inode, parent, name: name.clone() }).await?,
+            Attributes
+        )?;
         Ok(self.complete_attributes(attributes, epoch).await)
     }
 

@@ -42,10 +42,6 @@ impl OpenOptions {
     pub fn get_required_access(self) -> AccessMask {
         AccessMask(self.access.0 | if self.truncate { AccessMask::WRITE.0 } else { 0 })
     }
-
-    fn is_writable(self) -> bool {
-        self.get_required_access().0 & AccessMask::WRITE.0 != 0
-    }
 }
 
 /// A handle of a regular file. Dropping it commits in the background, where an error can only be logged.
@@ -61,6 +57,7 @@ pub struct File {
     pub(crate) early_claim: Option<Box<HeldClaim>>,
     thread: Cell<ThreadId>,
     is_closed: bool,
+    is_append_only: bool,
 }
 
 impl Client {
@@ -69,9 +66,6 @@ impl Client {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
         let open = self.start_open(self.get_home_shard(inode));
         let (file, claim) = open.client.fetch_permitted_file(inode, access, options.claims_mapping).await?;
-        if file.content.is_copy && options.is_writable() {
-            Box::pin(self.send_call(Call::PinCopy { inode })).await?;
-        }
         let mut file = File::new(self.clone(), self.join_state(file, access, epoch).await?, access);
         file.early_claim = claim.map(Box::new);
         file.wait_for_truncation().await?;
@@ -106,11 +100,15 @@ impl Client {
         options: OpenOptions,
     ) -> Result<File, Error> {
         let (access, epoch) = (options.get_required_access(), self.shared.files.get_epoch());
-        let open = self.start_open(self.shared.connection.get_entry_shard(parent, name));
+        let start_open = || self.start_open(self.shared.connection.get_entry_shard(parent, name));
+        let open = start_open();
         let open_existing = (!options.exclusive).then_some(access);
         let (name, file) = (Bytes::copy_from_slice(name), NewFile::Regular(NewContent::EMPTY));
         let create = Call::Create(Create { parent, name, mode, file, open_existing });
-        let (file, claim) = open.client.send_open(create, options.claims_mapping).await?;
+        let result = open.client.send_open(create, options.claims_mapping).await;
+        // After a redirect, the lease must be released on another shard.
+        drop(start_open());
+        let (file, claim) = result?;
         let state = match self.join_state(file.clone(), access, epoch).await {
             // The file exists now, so the call must succeed. Its first use repeats the refresh.
             Err(_) if file.is_created => {
@@ -157,6 +155,11 @@ impl Client {
             FileKind::Directory => return Err(NamespaceError::IsDirectory.into()),
             _ => return Err(NamespaceError::InvalidArgument.into()),
         }
+        self.locate_predecessors(&file.attributes).await?;
+        let copy_of = match file.content.is_copy {
+            true => Box::pin(self.find_copy_owner(file.attributes.inode)).await?,
+            false => None,
+        };
         let (table, mut diverged_ids) = (&self.shared.files, Vec::new());
         loop {
             let inode = file.attributes.inode;
@@ -164,7 +167,7 @@ impl Client {
             let is_candidate = |state: &Rc<FileState>| state.can_become_current() && !diverged_ids.contains(&state.id);
             let Some(state) = table.list_states(inode).into_iter().find(is_candidate) else {
                 if !table.has_changed_since(inode, epoch) {
-                    return FileState::register(self, file);
+                    return FileState::register(self, file).inspect(|state| state.copy_of.set(copy_of));
                 }
                 epoch = table.get_epoch();
                 file = self.fetch_file(inode, mask, true).await?;
@@ -201,6 +204,7 @@ impl File {
             early_claim: None,
             thread,
             is_closed: false,
+            is_append_only: false,
         };
         file.state.record_observer(file.client.thread, true);
         file.state.handle_count.update(|count| count + 1);
@@ -223,6 +227,14 @@ impl File {
     /// Call before the first suspension, during which another thread can call [`Self::set_thread`].
     pub(crate) fn get_caller(&self) -> Client {
         self.client.with_thread(self.thread.get())
+    }
+
+    /// Declares that this writable handle only appends. Once its appends are saved, it then no longer keeps the readers of
+    /// this client from a version with which another site has replaced them.
+    pub fn set_append_only(&mut self) {
+        if self.is_writable() && !std::mem::replace(&mut self.is_append_only, true) {
+            self.state.appender_count.update(|count| count + 1);
+        }
     }
 
     pub fn is_readable(&self) -> bool {
@@ -300,6 +312,15 @@ impl File {
                 Err(Error::Namespace(NamespaceError::AccessDenied)) if !is_outdated => {}
                 result => result?,
             }
+        }
+        let has_only_appenders = state.writer_count.get() == state.appender_count.get();
+        if is_outdated
+            && state.is_diverged.get()
+            && has_only_appenders
+            && state.reader_count.get() > 0
+            && state.check_not_fenced().is_ok()
+        {
+            caller.follow_remote_write(state).await?;
         }
         caller.commit_appends(state, false).await?;
         let known @ Attributes { inode, size, allocated_bytes, mtime, version, .. } = self.get_known_attributes();
@@ -497,6 +518,7 @@ impl Drop for File {
         self.state.reader_count.update(|count| count - usize::from(self.is_readable()));
         self.state.writer_count.update(|count| count - usize::from(self.is_writable()));
         self.state.executor_count.update(|count| count - usize::from(self.access == AccessMask::EXECUTE));
+        self.state.appender_count.update(|count| count - usize::from(self.is_append_only));
         self.start_handle_unlock();
         self.start_delegation_return();
         if self.find_write_back_error().is_some() {

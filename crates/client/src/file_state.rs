@@ -57,6 +57,8 @@ pub(crate) struct FileState {
     pub handle_count: Cell<usize>,
     pub reader_count: Cell<usize>,
     pub writer_count: Cell<usize>,
+    /// The writers that neither read nor write at an offset.
+    pub appender_count: Cell<usize>,
     /// The handles of running programs, which keep their version.
     pub executor_count: Cell<usize>,
     /// This site has removed the last name, as of the last reply. Edits are then visible only to the remaining handles.
@@ -70,6 +72,8 @@ pub(crate) struct FileState {
     /// A node has reported another version than the base.
     pub is_outdated: Cell<bool>,
     pub has_background_commit: Cell<bool>,
+    /// The file of which this was a conflict copy at its open.
+    pub copy_of: Cell<Option<Inode>>,
     pub last_location: RefCell<Option<Location>>,
     /// Its age, in the ticks of [`crate::handle_leases`].
     pub tick_count: Cell<u64>,
@@ -109,6 +113,7 @@ impl FileState {
             handle_count: Cell::new(0),
             reader_count: Cell::new(0),
             writer_count: Cell::new(0),
+            appender_count: Cell::new(0),
             executor_count: Cell::new(0),
             is_unlinked: Cell::new(false),
             has_edits_in_base: Cell::new(false),
@@ -116,6 +121,7 @@ impl FileState {
             reported_version: Cell::new((Some(file.content.version), file.attributes.ctime)),
             is_outdated: Cell::new(false),
             has_background_commit: Cell::new(false),
+            copy_of: Cell::new(None),
             last_location: RefCell::default(),
             tick_count: Cell::new(0),
             has_commit_timer: Cell::new(false),
@@ -137,6 +143,11 @@ impl FileState {
 
     pub fn get_base_version(&self) -> VersionId {
         self.base_version.get()
+    }
+
+    /// `None` if the state only reads.
+    pub fn get_writer_base(&self) -> Option<VersionId> {
+        (self.writer_count.get() > 0 || self.is_dirty()).then(|| self.get_base_version())
     }
 
     pub fn get_last_edit(&self) -> EditMark {
@@ -228,17 +239,7 @@ impl FileState {
 
     /// Changes the attributes of a base that no reply describes: its record is purged, or another version is visible.
     pub fn change_known_attributes(&self, changes: AttributeChanges, now: FileTime, link_count: u32) {
-        let resolve_time = |update| if let TimeUpdate::At(time) = update { time } else { now };
-        self.base.update(|base| Attributes {
-            mode: changes.mode.unwrap_or(base.mode),
-            uid: changes.uid.unwrap_or(base.uid),
-            gid: changes.gid.unwrap_or(base.gid),
-            atime: changes.atime.map_or(base.atime, resolve_time),
-            mtime: changes.mtime.map_or(base.mtime, resolve_time),
-            ctime: now,
-            link_count,
-            ..base
-        });
+        self.base.update(|base| Attributes { link_count, ..base.apply_changes(changes, now) });
     }
 
     fn apply_edits(&self, attributes: Attributes) -> Attributes {

@@ -5,7 +5,7 @@
 
 use std::rc::{Rc, Weak};
 
-use pandofs_protocol::{Call, FileLocation, Location};
+use pandofs_protocol::{Call, FileLocation, Location, Reply};
 
 use crate::error::expect_reply;
 use crate::file_state::FileState;
@@ -20,8 +20,7 @@ impl Client {
 
     /// Holds no reference during the call: that would keep the edits of a failed `close` for the next handle to commit.
     pub(crate) async fn check_location(&self, state: &Weak<FileState>) -> Result<(), Error> {
-        let describe_handle =
-            |state: Rc<FileState>| (state.get_inode(), state.opened_at, Some(state.get_base_version()));
+        let describe_handle = |state: Rc<FileState>| (state.get_inode(), state.opened_at, state.get_writer_base());
         let Some((inode, opened_at, base)) = state.upgrade().map(describe_handle) else { return Ok(()) };
         let result = self.send_call(Call::LocateFile { inode, opened_at, base }).await;
         let Some(state) = state.upgrade().filter(|state| state.get_inode() == inode) else { return Ok(()) };
@@ -30,13 +29,34 @@ impl Client {
             result => expect_reply!(result?, Location)?,
         };
         let link_count = u32::from(!location.is_deleted);
-        state.follow_revival(Attributes { inode: location.inode, link_count, ..state.get_attributes() });
+        let known = state.get_attributes();
+        let representative = known.representative.or(Some(inode));
+        state.follow_revival(Attributes { inode: location.inode, representative, link_count, ..known });
         state.is_unlinked.set(location.is_local_unlink);
         state.last_location.replace(Some(Location::new(location.parent, location.name)));
         if state.is_savable() {
             self.start_commit_timer(&state);
         }
         Ok(())
+    }
+
+    /// Moves the handles that continue in `file` there, so that new handles share their state.
+    pub(crate) async fn locate_predecessors(&self, file: &Attributes) -> Result<(), Error> {
+        let Some(first_inode) = file.representative.filter(|_| file.version.is_some()) else { return Ok(()) };
+        for state in self.shared.files.list_all_states() {
+            let Attributes { inode, representative, .. } = state.get_attributes();
+            if inode != file.inode && representative.unwrap_or(inode) == first_inode {
+                Box::pin(self.check_location(&Rc::downgrade(&state))).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn find_copy_owner(&self, inode: Inode) -> Result<Option<Inode>, Error> {
+        match self.send_call(Call::LocateCopyOwner { inode }).await? {
+            Reply::Done => Ok(None),
+            reply => expect_reply!(reply, Location).map(|owner| Some(owner.inode)),
+        }
     }
 
     pub(crate) async fn locate_file(&self, inode: Inode) -> Result<FileLocation, Error> {

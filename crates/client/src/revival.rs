@@ -18,7 +18,11 @@ impl Revival {
     /// The call that must follow `result`, which is that of a commit of `state`, or of the `previous` call of its revival.
     pub fn find_next_call(state: &FileState, previous: Option<Self>, result: &Result<Reply, Error>) -> Option<Self> {
         let create_purged_call = |location| Self {
-            purged: Some(PurgedFile { location, ownership: state.get_attributes().get_ownership() }),
+            purged: Some(PurgedFile {
+                location,
+                ownership: state.get_attributes().get_ownership(),
+                copy_of: state.copy_of.get(),
+            }),
         };
         match (result, previous.as_ref().and_then(|previous| previous.purged.as_ref())) {
             (Ok(Reply::Done), _) => previous,

@@ -172,7 +172,7 @@ impl SiteChecker {
                 let key = RowKey::Revival { inode, successor: None }.encode();
                 tables.index_rows.stored.insert((shard, key.into(), Vec::new()));
             }
-            RowKey::RemoteUnlink(_) | RowKey::Lineage(_) => {}
+            RowKey::RemoteUnlink(_) | RowKey::Lineage(_) | RowKey::DirectoryRevival(_) => {}
             RowKey::Alias(_)
             | RowKey::AccessRace(_)
             | RowKey::LinkIndex { .. }

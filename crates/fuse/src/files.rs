@@ -106,6 +106,9 @@ impl Context {
         let is_plain_append = file.is_writable() && flags.0 & (libc::O_APPEND | libc::O_DSYNC) == libc::O_APPEND;
         let is_direct = if is_read_write { !is_mappable } else { is_plain_append };
         let node = self.mount.file_nodes.get_open_node(&self.mount, id, is_mappable);
+        if !is_read_write && flags.0 & libc::O_APPEND != 0 {
+            file.set_append_only();
+        }
         file.attach_cache(node.clone(), !is_direct);
         node.change_inode(file.get_known_attributes().inode);
         let page_version = file.get_known_attributes().version.filter(|_| !file.has_writers());

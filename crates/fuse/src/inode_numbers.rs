@@ -46,6 +46,8 @@ struct Traversal {
 pub(crate) struct InodeNumbers {
     /// Whether numbers must fit 32 bits.
     pub is_narrow: bool,
+    /// The inode number behind each 32-bit number that has been shown.
+    wide_numbers: RefCell<HashMap<u32, u64>>,
     /// Of the directories in the kernel's cache.
     histories: RefCell<HashMap<Inode, History>>,
     /// By thread.
@@ -57,14 +59,20 @@ impl InodeNumbers {
         Self { is_narrow, ..Self::default() }
     }
 
-    /// The high bits name a shard and a site, whose inodes keep distinct numbers. Others collide at random.
+    /// The high bits name a shard and a site, whose inodes keep distinct numbers. If others collide, the later one gets the
+    /// next free number of its own sequence.
     pub fn narrow_number(&self, number: u64) -> u64 {
         if !self.is_narrow {
             return number;
         }
         let offset = (number >> NARROW_BITS).wrapping_mul(MULTIPLIER) >> NARROW_BITS;
+        let (mut narrow, mut wide_numbers) =
+            ((number as u32).wrapping_add(offset as u32), self.wide_numbers.borrow_mut());
         // Some programs skip an entry with number 0.
-        u64::from((number as u32).wrapping_add(offset as u32).max(1))
+        while narrow == 0 || *wide_numbers.entry(narrow).or_insert(number) != number {
+            narrow = narrow.wrapping_add(MULTIPLIER as u32);
+        }
+        narrow.into()
     }
 
     /// Records that `directory` has `number`. Returns whether that holds for all threads, so that the kernel may cache it.
@@ -222,6 +230,15 @@ mod tests {
         let read_own_age = || read_process_age(nix::unistd::gettid().as_raw() as u32).unwrap();
         assert!(std::thread::spawn(read_own_age).join().unwrap() >= earlier_age + pause);
         assert_eq!(read_process_age(0), None);
+    }
+
+    #[test]
+    fn colliding_inodes_get_distinct_and_stable_narrow_numbers() {
+        let (numbers, first) = (InodeNumbers::new(true), 1 << 41);
+        let second = numbers.narrow_number(first);
+        let narrow = [first, second].map(|inode| numbers.narrow_number(inode));
+        assert_ne!(narrow[0], narrow[1]);
+        assert_eq!([first, second].map(|inode| numbers.narrow_number(inode)), narrow);
     }
 
     #[test]

@@ -173,7 +173,7 @@ impl File {
             link_count: self.get_link_count(),
             size: version.content.size,
             allocated_bytes,
-            representative: None,
+            representative: self.record.predecessors.first().copied().filter(|_| !self.is_copy),
             device: self.record.device_number,
             atime: self.record.attributes.atime.value,
             mtime: version.mtime.value,

@@ -10,7 +10,13 @@ use crate::stream::attach_manifest;
 pub(crate) fn is_site_local(key: &[u8]) -> bool {
     matches!(
         RowKey::decode(key),
-        Some(RowKey::SplitRequest(_) | RowKey::TokenSecret | RowKey::RemoteUnlink(_) | RowKey::Lineage(_))
+        Some(
+            RowKey::SplitRequest(_)
+                | RowKey::TokenSecret
+                | RowKey::RemoteUnlink(_)
+                | RowKey::Lineage(_)
+                | RowKey::DirectoryRevival(_)
+        )
     )
 }
 

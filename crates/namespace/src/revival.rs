@@ -98,3 +98,13 @@ impl Handle {
         Ok(location)
     }
 }
+
+/// For a call that would otherwise act on the deleted record of `file`, although its handles continue in another inode.
+pub(crate) fn check_not_revived(
+    file: &File,
+    source: &mut impl RowSource<Error = Interrupt>,
+) -> Result<(), Failure<Interrupt>> {
+    let is_revived = file.record.is_deleted()
+        && load_handle_target(file.inode, OPENED_NOW, source)?.is_some_and(|target| target.inode != file.inode);
+    if is_revived { Err(Error::AlreadyRevived.into()) } else { Ok(()) }
+}

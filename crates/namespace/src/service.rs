@@ -9,8 +9,8 @@ use pandofs_protocol::limits::{
     MAX_GROUP_COUNT, MAX_ID_RANGE_COUNT, MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT, validate_name,
 };
 use pandofs_protocol::{
-    Call, Create, Error, Inode, ListDirectory, PROTOCOL_VERSION, Redirect, Rename, Reply, Request, Response, SetLocks,
-    is_directory_inode,
+    Call, Create, Error, HandleRenewal, Inode, ListDirectory, PROTOCOL_VERSION, Redirect, Rename, Reply, Request,
+    Response, SetLocks, is_directory_inode,
 };
 use pandofs_store::{Interrupt, Store, StoreError};
 use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_service_with_polls};
@@ -199,7 +199,11 @@ impl NamespaceService {
             }
             Call::CommitGroup(commits) => validate_group(commits)?,
             Call::SetLocks(request) => validate_locks(&request.locks)?,
-            Call::Peer { .. } if !matches!(role, Role::Node(_)) => return Err(Error::NotPermitted),
+            Call::Peer { .. } | Call::RenewHandles(HandleRenewal { shard: ShardId::TOPOLOGY, .. })
+                if !matches!(role, Role::Node(_)) =>
+            {
+                return Err(Error::NotPermitted);
+            }
             _ => {}
         }
         let is_served = (shard == ShardId::TOPOLOGY && call.is_mutation())

@@ -36,7 +36,7 @@ impl AccessMask {
 pub struct Attributes {
     /// What calls refer to. For a union of directories it is any member, and can differ between sites.
     pub inode: Inode,
-    /// For a union of directories, the oldest member.
+    /// For a union of directories, the oldest member. For a file that this site has revived, its first inode.
     pub representative: Option<Inode>,
     pub kind: FileKind,
     /// Permission, set-id and sticky bits, without the file type.
@@ -61,7 +61,7 @@ pub struct Attributes {
 impl Attributes {
     /// `st_ino`, which is equal at all sites. That of a directory can change when it is united or separated.
     pub fn get_inode_number(&self) -> u64 {
-        self.representative.unwrap_or(self.inode).0
+        self.representative.filter(|_| self.kind == FileKind::Directory).unwrap_or(self.inode).0
     }
 
     /// Checks no permission, and has no side effect on the mode.

@@ -74,8 +74,8 @@ pub enum Call {
     Create(Create),
     /// `Commit`, or `Done` if the call has only recreated an ancestor, and must be sent again.
     Revive(Box<Revive>),
-    /// `Done`. Makes a conflict copy an independent file. Needs write permission.
-    PinCopy { inode: Inode },
+    /// `Location`, of the file whose conflict copy `inode` is, or else `Done`.
+    LocateCopyOwner { inode: Inode },
     /// `Done`.
     RenewHandles(HandleRenewal),
     /// `Attributes`.
@@ -174,6 +174,8 @@ pub struct PurgedFile {
     /// The user must be permitted to create it. `None` selects `/recovered-INODE`.
     pub location: Option<Location>,
     pub ownership: Ownership,
+    /// A conflict copy leaves no tombstone. If this file has a record, it is used instead of the other fields.
+    pub copy_of: Option<Inode>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -303,7 +305,6 @@ impl Call {
                 | Self::RemoveXattr { .. }
                 | Self::Commit(_)
                 | Self::Revive(_)
-                | Self::PinCopy { .. }
                 | Self::CommitGroup(_)
                 | Self::SetLocks(_)
         )
@@ -405,7 +406,7 @@ impl Call {
             | Self::LocateFile { inode, .. }
             | Self::RefreshFile { inode, .. }
             | Self::CheckTruncation { inode, .. }
-            | Self::PinCopy { inode }
+            | Self::LocateCopyOwner { inode }
             | Self::RequestToken { inode }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }

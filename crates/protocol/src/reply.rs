@@ -159,7 +159,7 @@ pub struct DirectoryEntry {
 impl DirectoryEntry {
     /// `d_ino`. See [`Attributes::get_inode_number`].
     pub fn get_inode_number(&self) -> u64 {
-        self.representative.unwrap_or(self.inode).0
+        self.representative.filter(|_| self.kind == FileKind::Directory).unwrap_or(self.inode).0
     }
 }
 

@@ -51,7 +51,7 @@ impl Call {
             | Self::LocateFile { inode, .. }
             | Self::RefreshFile { inode, .. }
             | Self::CheckTruncation { inode, .. }
-            | Self::PinCopy { inode }
+            | Self::LocateCopyOwner { inode }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }
             | Self::ListXattrs { inode }
@@ -70,7 +70,11 @@ impl Call {
             | Self::ListConflicts { directory: inode, .. } => vec![*inode],
             Self::Revive(revive) => {
                 let parent = revive.purged.as_ref().and_then(|purged| Some(purged.location.as_ref()?.parent));
-                [revive.commit.inode].into_iter().chain(parent).collect()
+                [revive.commit.inode]
+                    .into_iter()
+                    .chain(parent)
+                    .chain(revive.purged.as_ref().and_then(|purged| purged.copy_of))
+                    .collect()
             }
             Self::CommitGroup(commits) => commits.iter().map(|(_, commit)| commit.inode).collect(),
             Self::Link { inode, parent, .. } => vec![*inode, *parent],

@@ -126,3 +126,20 @@ fn the_clients_of_a_site_share_their_saves_to_an_unlinked_file() {
         });
     }
 }
+
+#[test]
+fn leases_outlast_a_pause_of_all_nodes() {
+    run_test(6, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        let file = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::WRITE).await.unwrap();
+        client.remove_file(Inode::ROOT, b"f").await.unwrap();
+        fixture.sleep(Duration::from_secs(20)).await;
+        let nodes = [0, 1, 2].map(|index| fixture.cluster.get_process(NodeId { site: AUSTIN, index }));
+        nodes.iter().for_each(|node| node.pause());
+        fixture.sleep(HANDLE_LEASE_TIME * 2).await;
+        nodes.iter().for_each(|node| node.resume());
+        fixture.sleep(Duration::from_secs(20)).await;
+        assert_eq!(get_tombstone_count(&client).await, 1);
+        drop(file);
+    });
+}

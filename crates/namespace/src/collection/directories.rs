@@ -13,7 +13,6 @@ use pandofs_store::{JobAborted, JobStep, LockMode, Write};
 use pandofs_transport::ShardId;
 
 use super::DIRECTORY_GRACE_GENERATIONS;
-use super::leases::are_leases_restored;
 use crate::application::NodeState;
 use crate::locks::{get_directory_lock, get_header_lock};
 use crate::rows::{Counts, RowKey};
@@ -54,11 +53,10 @@ fn list_released_parents(state: &NodeState, inode: Inode, dropped_counts: &mut H
 
 fn list_purgeable(state: &NodeState, limit: usize) -> Vec<Inode> {
     let through = get_purgeable_timestamp(state);
-    let Some(store) = state.store.upgrade().filter(|store| are_leases_restored(store, ShardId::TOPOLOGY)) else {
+    let leases = state.leases.borrow();
+    if !state.store.upgrade().is_some_and(|store| leases.has_all_parent_leases(&store)) {
         return Vec::new();
-    };
-    let leases = &mut state.leases.borrow_mut();
-    leases.prune_sets(&store);
+    }
     state
         .topology
         .borrow_index()
@@ -165,6 +163,7 @@ pub(crate) async fn delete_partitions(
         if state.shards.list_partition_shards(directory, is_split).any(|partition| partition == shard) {
             step.write(Write::Delete { key: RowKey::Header(directory).encode() });
             step.write(Write::Delete { key: RowKey::Inactive(directory).encode() });
+            step.write(Write::Delete { key: RowKey::DirectoryRevival(directory).encode() });
             step.write(Write::Delete { key: RowKey::AccessRace(directory).encode() });
         }
         if is_split {

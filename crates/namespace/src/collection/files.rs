@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_crdt::Inode;
 use pandofs_runtime::codec::encode;
-use pandofs_runtime::{HashSet, probe};
+use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{Store, StoreError, Write, WriteBatch};
 use pandofs_transport::ShardId;
@@ -37,11 +37,12 @@ struct ExpiryRow {
 /// Runs while this node leads `shard`.
 pub(crate) async fn purge_files(state: Rc<NodeState>, store: Rc<Store>, shard: ShardId) {
     let (runtime, table, mut batch_size) = (&store.router.runtime, state.get_table(shard), MAX_BATCH_SIZE);
-    let mut parent_leases = ParentLeases::new();
+    let (mut parent_leases, mut parents) = (ParentLeases::default(), HashMap::default());
+    let mut is_complete = false;
     loop {
         runtime.sleep(PASS_INTERVAL).await;
         state.leases.borrow_mut().prune_sets(&store);
-        let mut parents = Vec::new();
+        let mut is_full_pass = are_leases_restored(&store, shard);
         let through = state.get_stable_timestamps(shard).get_unchanged_before(FILE_GRACE_GENERATIONS);
         let mut range = ranges::get_expiry_range(through);
         while let rows = scan_batch(&table, &range, batch_size)
@@ -51,13 +52,14 @@ pub(crate) async fn purge_files(state: Rc<NodeState>, store: Rc<Store>, shard: S
             if purge_batch(&state, &store, shard, rows, &mut parents).await.is_err() {
                 // On a slow disk, the locks can expire while a large batch is read.
                 batch_size = batch_size.div_ceil(4);
-                parents.extend(&parent_leases.directories);
+                is_full_pass = false;
                 break;
             }
             batch_size = MAX_BATCH_SIZE.min(2 * batch_size);
             runtime.yield_now().await;
         }
-        parent_leases.replace_directories(&store, shard, parents).await;
+        is_complete |= is_full_pass && through > 0;
+        parent_leases.replace_directories(&store, shard, parents.values().copied().collect(), is_complete).await;
     }
 }
 
@@ -79,13 +81,14 @@ fn scan_batch(table: &Table, range: &KeyRange, mut file_count: usize) -> Vec<Exp
     rows
 }
 
-/// A file that is locked or has a lease stays in its row, for a later pass. Adds the last parent of each to `parents`.
+/// A file that is locked or has a lease stays in its row, for a later pass. `parents` has the last parent of each
+/// such file, until it is purged or visible again.
 async fn purge_batch(
     state: &NodeState,
     store: &Store,
     shard: ShardId,
     rows: Vec<ExpiryRow>,
-    parents: &mut Vec<Inode>,
+    parents: &mut HashMap<Inode, Inode>,
 ) -> Result<(), StoreError> {
     let transaction = store.transactions.begin_shard_transaction(shard).await?;
     let (mut table, is_restored) = (transaction.get_table(), are_leases_restored(store, shard));
@@ -103,13 +106,16 @@ async fn purge_batch(
     let (mut writes, mut totals, mut finished) = (WriteBatch::default(), FileTotals::default(), HashSet::default());
     for ((inode, changed_at, is_locked), value) in files.into_iter().zip(read.finish().await) {
         let Ok(record) = value.map(|value| complete_record(inode, &value, &mut table)).transpose();
+        if record.as_ref().is_none_or(|record| record.changed_at == changed_at) {
+            parents.remove(&inode);
+        }
         // A later change has its own `Expiry` row.
         if let Some(record) = record.filter(|record| record.changed_at == changed_at) {
             // The handles of a predecessor continue in this file.
             if !is_locked || record.predecessors.iter().any(has_lease) {
                 probe!("namespace.purge_deferred");
                 let parent = record.tombstones.last().map(|tombstone| tombstone.link.location.parent);
-                parents.extend(parent.filter(|&parent| parent != Inode::ROOT));
+                parents.extend(parent.filter(|&parent| parent != Inode::ROOT).map(|parent| (inode, parent)));
                 continue;
             }
             probe!("namespace.file_purged");

@@ -1,7 +1,8 @@
 //! The [leases](pandofs_protocol::HandleRenewal) that keep deleted inodes from being purged.
 //!
 //! Clients lease their open files. The leader of each data shard leases, on the topology shard, the last parents of those
-//! that are deleted. That keeps all their ancestors, from which a revival takes the path and its permissions.
+//! that are deleted. That keeps all their ancestors, from which a revival takes the path and its permissions. These
+//! sets do not expire, because the clients of a shard without a leader still have their files open.
 
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
@@ -71,6 +72,15 @@ impl Leases {
         self.counts.by_inode.get(&inode).is_some_and(|&count| count > 1)
     }
 
+    /// Whether this topology leader has the complete set of each data shard.
+    pub fn has_all_parent_leases(&self, store: &Store) -> bool {
+        let leading_since = store.shards.get_leadership_start(ShardId::TOPOLOGY);
+        store.router.layout.list_shards().skip(1).all(|shard| {
+            let set = self.sets.get(&(ShardId::TOPOLOGY, shard.0.into()));
+            set.is_some_and(|set| Some(set.leading_since) == leading_since && set.complete_before > 0)
+        })
+    }
+
     /// Drops the sets that have expired, or are from an earlier leadership.
     pub fn prune_sets(&mut self, store: &Store) {
         let now = store.router.runtime.get_monotonic_time();
@@ -79,7 +89,7 @@ impl Leases {
         }
         self.pruned_at = now;
         let has_ended = |&(shard, _): &(ShardId, u64), set: &mut LeaseSet| {
-            self.pauses.get_running_time(set.renewed_at..now) > HANDLE_LEASE_TIME
+            shard != ShardId::TOPOLOGY && self.pauses.get_running_time(set.renewed_at..now) > HANDLE_LEASE_TIME
                 || store.shards.get_leadership_start(shard) != Some(set.leading_since)
         };
         for (_, set) in self.sets.extract_if(has_ended) {
@@ -146,38 +156,35 @@ impl NamespaceService {
 }
 
 /// The set that the leader of one data shard has on the topology shard.
+#[derive(Default)]
 pub(super) struct ParentLeases {
     /// Sorted.
-    pub directories: Vec<Inode>,
-    /// `None` if there is nothing to renew or to release.
-    next_renewal: Option<Duration>,
+    directories: Vec<Inode>,
+    next_renewal: Duration,
 }
 
 impl ParentLeases {
-    /// The set of the previous leader must be replaced even by an empty one.
-    pub fn new() -> Self {
-        Self { directories: Vec::new(), next_renewal: Some(Duration::ZERO) }
-    }
-
-    pub async fn replace_directories(&mut self, store: &Store, shard: ShardId, mut inodes: Vec<Inode>) {
+    pub async fn replace_directories(
+        &mut self,
+        store: &Store,
+        shard: ShardId,
+        mut inodes: Vec<Inode>,
+        is_complete: bool,
+    ) {
         let (router, now) = (&store.router, store.router.runtime.get_monotonic_time());
         inodes.sort_unstable();
         inodes.dedup();
-        if inodes == self.directories && self.next_renewal.is_none_or(|time| now < time) {
+        if inodes == self.directories && now < self.next_renewal || inodes.is_empty() && !is_complete {
             return;
         }
         self.directories.clone_from(&inodes);
         let ticket = HandleTicket { holder: shard.0.into(), number: router.clock.generate_timestamp() };
-        let is_complete = are_leases_restored(store, shard);
         let complete_before = if is_complete { ticket.number } else { 0 };
         let renewal = HandleRenewal { shard: ShardId::TOPOLOGY, ticket, complete_before, inodes };
         let request = Request::new(Credentials::ROOT, None, Call::RenewHandles(renewal));
         let response =
             router.call_leader(store.site, ShardId::TOPOLOGY, Service::Namespace, &request, HANDLE_RENEWAL_INTERVAL);
-        self.next_renewal = match response.await {
-            Ok(Response::Reply(_)) if is_complete && self.directories.is_empty() => None,
-            Ok(Response::Reply(_)) => Some(now + HANDLE_RENEWAL_INTERVAL),
-            _ => Some(now),
-        };
+        self.next_renewal =
+            if let Ok(Response::Reply(_)) = response.await { now + HANDLE_RENEWAL_INTERVAL } else { now };
     }
 }

@@ -24,7 +24,7 @@ impl Mutation<'_, '_> {
         authorize: impl FnOnce(FileKind, &StoredAttributes) -> Result<AttributeUpdate, Error>,
     ) -> CallResult<Attributes> {
         if !is_directory_inode(inode) {
-            let file = self.lock_file(inode)?;
+            let file = self.lock_unrevived_file(inode)?;
             let mut update = authorize(file.record.kind, &file.record.attributes)?
                 .observe_ownership(&file.record.attributes.ownership);
             let other_version = version.filter(|version| *version != file.get_version().timestamp);

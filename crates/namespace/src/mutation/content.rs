@@ -80,16 +80,12 @@ impl Mutation<'_, '_> {
         Ok(())
     }
 
-    /// A conflict copy can disappear without a tombstone, so one that is opened for writing becomes an independent file.
-    pub(super) fn open_existing_file(&mut self, inode: Inode, mask: AccessMask) -> CallResult<OpenFile> {
+    fn open_existing_file(&mut self, inode: Inode, mask: AccessMask) -> CallResult<OpenFile> {
         if is_directory_inode(inode) {
             return Err(Error::IsDirectory.into());
         }
         let file = self.lock_file(inode)?;
         self.user.check_open(file.get_ownership(), file.record.kind, mask)?;
-        if file.is_copy && mask.0 & AccessMask::WRITE.0 != 0 {
-            self.execute_call(&Call::PinFile { inode })?;
-        }
         Ok(file.to_open_file(false))
     }
 

@@ -1,6 +1,7 @@
 //! Calls that add, remove and move names. Their checks are in the order of Linux, which decides the error.
 
-use pandofs_crdt::{Call, Claim, DirectoryState, Entry, FileKind, Inode, Location, Ownership, Plan};
+use bytes::Bytes;
+use pandofs_crdt::{Call, Change, Claim, DirectoryState, Entry, FileKind, Inode, Location, Ownership, Plan};
 use pandofs_protocol::limits::{MAX_DIRECTORY_DEPTH, MAX_LINK_COUNT};
 use pandofs_protocol::{AccessMask, Attributes, ChangeToken, Error, NameHash, RemovedLink, Rename, is_directory_inode};
 use pandofs_store::LockMode;
@@ -46,11 +47,20 @@ impl Mutation<'_, '_> {
     pub(super) fn make_directory(&mut self, location: Location, mode: u16) -> CallResult<Attributes> {
         let slot = self.look_up_slot(&location)?;
         slot.check_insertable(self.user)?;
-        self.insert_directory(location, self.user.create_ownership(slot.directory, FileKind::Directory, mode))
+        self.insert_directory(
+            location,
+            self.user.create_ownership(slot.directory, FileKind::Directory, mode),
+            Vec::new(),
+        )
     }
 
     /// Checks no permission.
-    pub(super) fn insert_directory(&mut self, location: Location, ownership: Ownership) -> CallResult<Attributes> {
+    pub(super) fn insert_directory(
+        &mut self,
+        location: Location,
+        ownership: Ownership,
+        xattrs: Vec<(Bytes, Option<Bytes>)>,
+    ) -> CallResult<Attributes> {
         let parent = self.choose_parent(&location, None)?;
         let inode = self.allocate_inode(self.state.shards.choose_directory_shard(parent, &location.name), true)?;
         let header_lock = self.lock_home_header(inode, LockMode::Exclusive).map(drop);
@@ -59,14 +69,21 @@ impl Mutation<'_, '_> {
         self.fetch_excerpt(ExcerptRequest { directory: inode, source_parent: None, target_parent: Some(parent) })?;
         own_locks?;
         self.check_depth(parent)?;
-        let plan = self.execute_call(&Call::MakeDirectory { location, inode, ownership })?;
+        let mut plan = self.create_plan(&Call::MakeDirectory { location, inode, ownership })?;
+        for operation in plan.operations.iter_mut().filter(|operation| operation.inode == inode) {
+            if let Change::DirectoryAttributes(update) = &mut operation.change {
+                update.xattrs.clone_from(&xattrs);
+            }
+        }
+        self.execute_plan(&plan)?;
         let mut header = Header { state: DirectoryState::Live, ..Header::default() };
         list_own_deltas(&plan, inode).for_each(|delta| header.apply_delta(&delta));
         Ok(header.to_attributes(inode, None))
     }
 
     pub(super) fn link_file(&mut self, inode: Inode, target: Location) -> CallResult<Attributes> {
-        let file = if is_directory_inode(inode) { Err(Error::NotPermitted.into()) } else { self.lock_file(inode) };
+        let file =
+            if is_directory_inode(inode) { Err(Error::NotPermitted.into()) } else { self.lock_unrevived_file(inode) };
         self.look_up_slot(&target)?.check_insertable(self.user)?;
         let file = file?;
         self.user.check_link_source(file.get_ownership(), file.record.kind)?;

@@ -15,10 +15,13 @@ impl Mutation<'_, '_> {
         }
         let source = &mut (&mut *self.transaction, self.shard);
         let (file, locks) = if request.is_new_holder {
-            let file = load_handle_target(request.inode, request.opened_at, source)?.ok_or(Error::StaleInode)?;
-            self.user.check_handle_access(request.inode, file.get_ownership(), AccessMask::NONE)?;
-            let locks = FileLocks::load(file.inode, source)?;
-            (Some(file), locks)
+            // A conflict copy that has lost its name has no record.
+            let file = load_handle_target(request.inode, request.opened_at, source)?;
+            file.iter().try_for_each(|file| {
+                self.user.check_handle_access(request.inode, file.get_ownership(), AccessMask::NONE)
+            })?;
+            let locks = FileLocks::load(file.as_ref().map_or(request.inode, |file| file.inode), source)?;
+            (file, locks)
         } else {
             let locks = FileLocks::load_for_holder(request.inode, request.holder, source)?.ok_or(Error::LocksLost)?;
             (File::load(locks.inode, source)?, locks)

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use pandofs_crdt::{CallContext, Entry, FileRecord, FileTime, Inode, Location, Plan, PlanError, plan_call};
 use pandofs_protocol::cache::{CacheRequest, get_access_key, get_inode_key};
 use pandofs_protocol::{
-    AccessMask, Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
+    Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
     get_inode_origin, is_directory_inode,
 };
 use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
@@ -190,7 +190,6 @@ impl Mutation<'_, '_> {
             Call::Rename(rename) => self.rename_entry(rename).map(Reply::Removed),
             Call::Commit(commit) => self.commit_content(commit).map(Reply::Commit),
             Call::Revive(revive) => Ok(self.revive_file(revive)?.map_or(Reply::Done, Reply::Commit)),
-            Call::PinCopy { inode } => self.open_existing_file(*inode, AccessMask::WRITE).map(|_| Reply::Done),
             Call::CommitGroup(commits) => self.commit_group(commits).map(Reply::CommitGroup),
             Call::SetLocks(request) => self.set_locks(request).map(Reply::Locks),
             Call::SetAttributes { inode, changes, version } => {
@@ -303,9 +302,13 @@ impl Mutation<'_, '_> {
 
     fn execute_call(&mut self, call: &pandofs_crdt::Call) -> CallResult<Plan> {
         let plan = self.create_plan(call)?;
-        self.apply_plan(&plan)?;
-        self.record_kept_copies(&plan)?;
-        record_local_departures(self.state, &self.service.store, self.shard, &plan, self.transaction);
-        Ok(plan)
+        self.execute_plan(&plan).map(|()| plan)
+    }
+
+    fn execute_plan(&mut self, plan: &Plan) -> CallResult<()> {
+        self.apply_plan(plan)?;
+        self.record_kept_copies(plan)?;
+        record_local_departures(self.state, &self.service.store, self.shard, plan, self.transaction);
+        Ok(())
     }
 }

@@ -5,23 +5,25 @@
 
 use std::ops::ControlFlow;
 
+use bytes::Bytes;
 use pandofs_crdt::{
-    AccessClass, AttributeUpdate, Call, Content, DirectoryState, FileChange, FileKind, FileRecord, FileUpdate, Inode,
-    Location, Name, Ownership, Plan, TopologyLock, View, format_conflict_name,
+    AccessClass, AttributeUpdate, Attributes, Call, Content, DirectoryState, FileChange, FileKind, FileRecord,
+    FileTime, FileUpdate, Inode, Location, Name, Ownership, Plan, TopologyLock, View, format_conflict_name,
 };
-use pandofs_protocol::{Commit, CommitOutcome, Error, NewContent, PurgedFile, Revive};
+use pandofs_protocol::{AccessMask, Commit, CommitOutcome, Error, NewContent, PurgedFile, Revive};
 use pandofs_runtime::codec::encode;
 use pandofs_store::{LockMode, Write};
 
 use super::attributes::{append_file_change, append_file_update, take_file};
 use super::content::{get_next_stamp, validate_manifest};
 use super::{CallResult, Mutation};
-use crate::file::File;
+use crate::file::{File, RowSource};
 use crate::file_locks::FileLocks;
 use crate::lineage::Lineage;
+use crate::locks::get_file_lock;
 use crate::permissions::resolve_time;
 use crate::revival::Revival;
-use crate::rows::RowKey;
+use crate::rows::{RowKey, decode_stored};
 use crate::service::Failure;
 
 const OWNER_PERMISSIONS: u32 = 0o700;
@@ -31,7 +33,11 @@ const MAX_DELETED_ANCESTOR_COUNT: usize = 64;
 struct DeletedDirectory {
     inode: Inode,
     name: Name,
-    ownership: Ownership,
+    attributes: Attributes,
+}
+
+fn copy_xattrs(attributes: &Attributes) -> Vec<(Bytes, Option<Bytes>)> {
+    attributes.list_xattrs().map(|(name, value)| (name.clone(), Some(value.clone()))).collect()
 }
 
 /// The location and the ownership of the file `inode` if its ancestors are unknown.
@@ -43,26 +49,53 @@ fn get_recovery_target(inode: Inode, ownership: Ownership) -> (Location, Ownersh
 impl Mutation<'_, '_> {
     /// Returns `None` if it has only recreated an ancestor.
     pub(super) fn revive_file(&mut self, Revive { commit, purged }: &Revive) -> CallResult<Option<CommitOutcome>> {
-        let deleted = match (self.check_commit(commit, self.user), purged) {
-            (Ok(ControlFlow::Break(CommitOutcome::Deleted(location))), _) if !location.is_local_unlink => location,
+        // `source` has the path and the attributes.
+        let (source, deleted) = match (self.check_commit(commit, self.user), purged) {
+            (Ok(ControlFlow::Break(CommitOutcome::Deleted(location))), _) if !location.is_local_unlink => {
+                (self.lock_file(location.inode)?, Some(self.lock_file(location.inode)?))
+            }
             (Ok(ControlFlow::Break(outcome)), _) => return Ok(Some(outcome)),
             (Ok(ControlFlow::Continue(_)), _) => return Err(Error::AlreadyRevived.into()),
-            (Err(Failure::Error(Error::StaleInode)), Some(purged)) => {
-                let target = self.check_purged_file(commit.inode, purged)?;
-                return self.create_successor(commit, None, target).map(Some);
-            }
+            (Err(Failure::Error(Error::StaleInode)), Some(purged)) => match self.lock_copy_owner(purged)? {
+                Some(owner) => (owner, None),
+                None => {
+                    let target = self.check_purged_file(commit.inode, purged)?;
+                    return self.create_successor(commit, None, None, target).map(Some);
+                }
+            },
             (Err(failure), _) => return Err(failure),
         };
-        let file = self.lock_file(deleted.inode)?;
-        let ownership = self.user.get_ownership_after_write(file.get_ownership()).unwrap_or(file.get_ownership());
-        let Some((mut parent, ancestors)) = self.list_deleted_ancestors(deleted.parent)? else {
-            return self.create_successor(commit, Some(file), get_recovery_target(deleted.inode, ownership)).map(Some);
+        let (Location { parent, name }, attributes) =
+            (source.get_last_location().clone(), Some(&source.record.attributes));
+        let ownership = self.user.get_ownership_after_write(source.get_ownership()).unwrap_or(source.get_ownership());
+        let Some((mut parent, ancestors)) = self.list_deleted_ancestors(parent)? else {
+            return self
+                .create_successor(commit, deleted, attributes, get_recovery_target(source.inode, ownership))
+                .map(Some);
         };
         for ancestor in ancestors.iter().rev() {
-            let Some(existing) = self.revive_directory(parent, ancestor)? else { return Ok(None) };
-            parent = existing;
+            let (successor, is_new) = self.revive_directory(parent, ancestor)?;
+            let (key, value) = (
+                RowKey::DirectoryRevival(ancestor.inode).encode(),
+                encode(&(successor, ancestor.attributes.ctime.value)),
+            );
+            self.transaction.write(self.state.shards.get_home_shard(ancestor.inode), Write::Put { key, value });
+            // A transaction does not read its own writes.
+            if is_new {
+                return Ok(None);
+            }
+            parent = successor;
         }
-        self.create_successor(commit, Some(file), (Location::new(parent, deleted.name), ownership)).map(Some)
+        self.create_successor(commit, deleted, attributes, (Location::new(parent, name), ownership)).map(Some)
+    }
+
+    /// A user who may write a file can give it a conflict copy anyway.
+    fn lock_copy_owner(&mut self, purged: &PurgedFile) -> CallResult<Option<File>> {
+        let Some(inode) = purged.copy_of else { return Ok(None) };
+        let owner = File::load(inode, &mut (&mut *self.transaction, self.state.shards.get_home_shard(inode)))?;
+        let Some(owner) = owner.filter(|owner| owner.record.kind == FileKind::Regular) else { return Ok(None) };
+        self.user.check_handle_access(inode, owner.get_ownership(), AccessMask::WRITE)?;
+        Ok(Some(owner))
     }
 
     /// A host can act as any user but a squashed root, so it gains nothing from a false `purged`.
@@ -80,14 +113,18 @@ impl Mutation<'_, '_> {
     /// The first visible directory from `inode` upwards, and those before it. `None` if one of them is purged.
     fn list_deleted_ancestors(&mut self, mut inode: Inode) -> CallResult<Option<(Inode, Vec<DeletedDirectory>)>> {
         let mut ancestors = Vec::new();
-        loop {
+        for _ in 0..=MAX_DELETED_ANCESTOR_COUNT {
             let header = self.lock_home_header(inode, LockMode::Shared)?;
             if header.is_visible() {
                 return Ok(Some((inode, ancestors)));
-            } else if !header.is_known() || ancestors.len() == MAX_DELETED_ANCESTOR_COUNT {
-                return Ok(None);
+            } else if !header.is_known() {
+                break;
             }
-            let ownership = header.get_ownership();
+            let attributes = header.attributes.common.clone();
+            if let Some(successor) = self.find_directory_successor(inode, &attributes)? {
+                inode = successor;
+                continue;
+            }
             self.lock_topology(TopologyLock::Read(inode))?;
             let named = self.state.topology.borrow().find_named_member(inode);
             self.lock_topology(TopologyLock::Read(named))?;
@@ -96,23 +133,37 @@ impl Mutation<'_, '_> {
                 return Ok(Some((named, ancestors)));
             }
             let Some(placement) = topology.get_placement(named) else { return Ok(None) };
-            ancestors.push(DeletedDirectory { inode: named, name: placement.location.name, ownership });
+            ancestors.push(DeletedDirectory { inode, name: placement.location.name, attributes });
             inode = placement.location.parent;
         }
+        Ok(None)
     }
 
-    /// Returns the directory in `parent` that has the name or a conflict name of `deleted`, and gives the same access.
-    /// Without one, creates it and returns `None`, because a transaction does not read its own writes.
-    fn revive_directory(&mut self, parent: Inode, deleted: &DeletedDirectory) -> CallResult<Option<Inode>> {
+    /// The directory that has stood for `inode` in an earlier revival, unless that is purged or `inode` has changed since.
+    fn find_directory_successor(&mut self, inode: Inode, attributes: &Attributes) -> CallResult<Option<Inode>> {
+        let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(inode));
+        let value = source.get_row(get_file_lock(inode), &RowKey::DirectoryRevival(inode).encode_inline())?;
+        let Some((successor, ctime)) = value.map(|value| decode_stored::<(Inode, FileTime)>(&value)) else {
+            return Ok(None);
+        };
+        let is_valid =
+            ctime == attributes.ctime.value && self.lock_home_header(successor, LockMode::Shared)?.is_known();
+        Ok(is_valid.then_some(successor))
+    }
+
+    /// Finds or creates a directory in `parent` that has the name or a conflict name of `deleted`, and gives the same access.
+    /// Also returns whether it is new.
+    fn revive_directory(&mut self, parent: Inode, deleted: &DeletedDirectory) -> CallResult<(Inode, bool)> {
+        let ownership = deleted.attributes.ownership.get_value();
         for location in self.generate_locations(Location::new(parent, deleted.name.clone()), deleted.inode) {
             let Some(entry) = self.read_visible_entry(&location)? else {
-                return self.insert_directory(location, deleted.ownership).map(|_| None);
+                return Ok((self.insert_directory(location, ownership, copy_xattrs(&deleted.attributes))?.inode, true));
             };
             let (inode, home) = (entry.claim.inode, self.state.shards.get_home_shard(entry.claim.inode));
             if entry.claim.is_directory()
-                && AccessClass::from(self.lock_directory_ownership(home, inode)?) == deleted.ownership.into()
+                && AccessClass::from(self.lock_directory_ownership(home, inode)?) == ownership.into()
             {
-                return Ok(Some(inode));
+                return Ok((inode, false));
             }
         }
         Err(Error::AlreadyExists.into())
@@ -123,6 +174,7 @@ impl Mutation<'_, '_> {
         &mut self,
         commit: &Commit,
         deleted: Option<File>,
+        attributes: Option<&Attributes>,
         (location, ownership): (Location, Ownership),
     ) -> CallResult<CommitOutcome> {
         let (predecessor, site) = (deleted.as_ref().map_or(commit.inode, |file| file.inode), self.service.store.site);
@@ -137,12 +189,10 @@ impl Mutation<'_, '_> {
         let call = Call::CreateFile { location, inode, kind, device_number: 0, ownership, content };
         let mut plan =
             self.run_at_time(resolve_time(commit.ctime, self.now)?, |mutation| mutation.create_plan(&call))?;
-        let attributes = deleted.as_ref().map(|file| &file.record.attributes);
-        let xattrs = attributes.into_iter().flat_map(|attributes| attributes.list_xattrs());
         let atime = commit.atime.map(|update| resolve_time(update, self.now)).transpose()?;
         let update = AttributeUpdate {
             atime: atime.or(attributes.map(|attributes| attributes.atime.value)),
-            xattrs: xattrs.map(|(name, value)| (name.clone(), Some(value.clone()))).collect(),
+            xattrs: attributes.map(copy_xattrs).unwrap_or_default(),
             ..AttributeUpdate::default()
         };
         let stamp = get_next_stamp(&plan);

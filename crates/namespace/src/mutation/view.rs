@@ -17,6 +17,7 @@ use super::{CallResult, Mutation};
 use crate::file::{File, load_copy_owner, load_partial_record};
 use crate::locks::{get_directory_lock, get_group_lock, get_header_lock, get_token_lock};
 use crate::overflow::Selection;
+use crate::revival::check_not_revived;
 use crate::rows::{Header, RowKey, decode_entry, decode_name_group, decode_stored, ranges};
 use crate::service::Failure;
 
@@ -146,6 +147,12 @@ impl Mutation<'_, '_> {
         let shard = self.state.shards.get_home_shard(inode);
         let file = File::load(inode, &mut (&mut *self.transaction, shard))?;
         Ok(file.ok_or(Error::StaleInode)?)
+    }
+
+    /// Like [`Self::lock_file`], for a call that the client repeats on the revived file, if there is one.
+    pub(super) fn lock_unrevived_file(&mut self, inode: Inode) -> CallResult<File> {
+        let file = self.lock_file(inode)?;
+        check_not_revived(&file, &mut (&mut *self.transaction, self.state.shards.get_home_shard(inode))).map(|()| file)
     }
 
     fn read_entry_on(

@@ -11,11 +11,11 @@ use pandofs_store::{Interrupt, ReadView};
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::application::NodeState;
-use crate::file::File;
+use crate::file::{File, load_copy_owner};
 use crate::lineage::Lineage;
 use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
 use crate::permissions::User;
-use crate::revival::{Handle, OPENED_NOW};
+use crate::revival::{Handle, OPENED_NOW, check_not_revived};
 use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
 use crate::service::Failure;
 use crate::truncation::TruncationMark;
@@ -32,7 +32,7 @@ pub(super) struct PointReader<'a, 'b> {
 
 impl PointReader<'_, '_> {
     pub fn serve_call(&mut self, site: SiteId, user: &User, call: &Call) -> ReadResult<Reply> {
-        let create_handle = |&inode| Handle { site, inode, opened_at: OPENED_NOW, base: None };
+        let create_handle = |&inode: &Inode| Handle { site, inode, opened_at: OPENED_NOW, base: None };
         Ok(match call {
             Call::Lookup { parent, name } => {
                 Reply::Entry(self.look_up_entry(user, Location::new(*parent, name.clone()))?)
@@ -78,6 +78,12 @@ impl PointReader<'_, '_> {
                 let handle = Handle { site, inode, opened_at, base };
                 Reply::Location(handle.load_location(&handle.load_file(self.view)?, self.state, self.view)?)
             }
+            Call::LocateCopyOwner { inode } => match load_copy_owner(*inode, self.view)? {
+                Some(owner) => {
+                    Reply::Location(create_handle(&owner).load_file(self.view)?.load_location(site, self.view)?)
+                }
+                None => Reply::Done,
+            },
             Call::LeaseNames { .. } | Call::LeasePartition { .. } => Reply::Done,
             Call::GetStatistics { .. } => Reply::Statistics(self.read_statistics()?),
             _ => unreachable!("{call:?} is not a point read"),
@@ -158,7 +164,9 @@ impl PointReader<'_, '_> {
                 .filter(Header::is_known)
                 .map(|header| (FileKind::Directory, header.attributes.common))
         } else {
-            self.read_file(inode)?.map(|file| (file.record.kind, file.record.attributes))
+            let file = self.read_file(inode)?;
+            file.iter().try_for_each(|file| check_not_revived(file, self.view))?;
+            file.map(|file| (file.record.kind, file.record.attributes))
         };
         Ok(attributes.ok_or(Error::StaleInode)?)
     }

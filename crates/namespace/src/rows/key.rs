@@ -26,6 +26,7 @@ const PARTITION: u8 = 16;
 const REVIVAL: u8 = 17;
 const REMOTE_UNLINK: u8 = 18;
 const LINEAGE: u8 = 19;
+const DIRECTORY_REVIVAL: u8 = 20;
 const ACCESS_RACE: u8 = 24;
 const LINK: u8 = 25;
 const LINK_INDEX: u8 = 26;
@@ -74,6 +75,7 @@ pub enum RowKey {
     Revival { inode: Inode, successor: Option<Inode> },
     RemoteUnlink(Inode),
     Lineage(Inode),
+    DirectoryRevival(Inode),
     AccessRace(Inode),
     Link { inode: Inode, link_id: LinkId },
     LinkIndex { inode: Inode, timestamp: Timestamp },
@@ -126,6 +128,7 @@ impl RowKey {
             Self::Revival { inode, successor: None } => encode_prefix(&[REVIVAL], *inode, &[]),
             Self::Revival { inode, successor: Some(new) } => encode_prefix(&[REVIVAL], *inode, &new.0.to_be_bytes()),
             Self::RemoteUnlink(inode) => encode_prefix(&[REMOTE_UNLINK], *inode, &[]),
+            Self::DirectoryRevival(inode) => encode_prefix(&[DIRECTORY_REVIVAL], *inode, &[]),
             Self::Lineage(inode) => encode_prefix(&[LINEAGE], *inode, &[]),
             Self::AccessRace(inode) => encode_prefix(&[ACCESS_RACE], *inode, &[]),
             Self::Link { inode, link_id } => encode_prefix(&[LINK], *inode, &encode_link_id(*link_id)),
@@ -184,6 +187,7 @@ impl RowKey {
             (REVIVAL, []) => Some(Self::Revival { inode, successor: None }),
             (REVIVAL, rest) => Some(Self::Revival { inode, successor: Some(decode_inode(rest)?) }),
             (REMOTE_UNLINK, []) => Some(Self::RemoteUnlink(inode)),
+            (DIRECTORY_REVIVAL, []) => Some(Self::DirectoryRevival(inode)),
             (LINEAGE, []) => Some(Self::Lineage(inode)),
             (ACCESS_RACE, []) => Some(Self::AccessRace(inode)),
             (LINK, []) => Some(Self::Link { inode, link_id: LinkId::Initial }),
@@ -409,6 +413,7 @@ mod tests {
             RowKey::Revival { inode, successor: Some(Inode(9)) },
             RowKey::RemoteUnlink(inode),
             RowKey::Lineage(inode),
+            RowKey::DirectoryRevival(inode),
             RowKey::AccessRace(inode),
             RowKey::Link { inode, link_id: LinkId::Derived { timestamp, inode: Inode(9) } },
             RowKey::LinkIndex { inode, timestamp },

@@ -26,6 +26,7 @@
 //! | `Revival` | `11` inode of a deleted file, and from version 3 its new inode | the new inode, the base version of that, and the timestamp | the home of both |
 //! | `RemoteUnlink` | `12` inode with several tombstones that a merge has deleted | empty | the inode's home |
 //! | `Lineage` | `13` inode | the ancestry of its local versions (see `lineage`) | the inode's home |
+//! | `DirectoryRevival` | `14` deleted directory | the directory that stands for it in revivals, and its own ctime at that time | its home |
 //! | `AccessRace` | `18` inode whose concurrent ownerships differ | [`AccessRace`] | the inode's home |
 //! | `Link` | `19` inode link id | the placements of a link other than the first, if the file has many | the inode's home |
 //! | `LinkIndex` | `1A` inode timestamp of a placement in a `Link` row | its link id | the inode's home |

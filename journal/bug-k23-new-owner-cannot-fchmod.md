@@ -1,0 +1,11 @@
+# A new owner's `fchmod` fails with `EPERM` (open)
+
+Found by reading the documented limits.
+
+- **Symptom.** After another mount's `chown`, the new owner's `fchmod` on an earlier descriptor fails until a call such as
+  `fstat`.
+- **Cause.** The kernel decides by the owner that it has cached, even if that has expired. The call fails at once while
+  the mount is stopped with `SIGSTOP`, so it sends no request.
+- **Fix.** None. No FUSE notification sets an owner. Mounting without `default_permissions` would avoid the check, but the
+  kernel's cached names rely on that option. It was not tried.
+- **Test.** `new_owner_cannot_fchmod.py`, which is expected to fail.

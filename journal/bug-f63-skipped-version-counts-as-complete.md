@@ -14,6 +14,19 @@ all gaps (`store/src/attachment/gaps.rs`). A version that shrinks to under half 
 log.1; truncate log`. Gaps overlap for ever beside a writer that outruns the link, so the topology leader then picks a
 barrier, and the shards fetch the versions that were current there.
 
+A second tester broke that first fix in six ways, each with a case:
+
+| Case | Change |
+|---|---|
+| `sync_passes_rewritten_file`: the state after the gap was an empty file or a fragment | A waiting `sync` tells all shards of its targets its position, and they fetch the versions that were current there |
+| `restarts_starve_sync`: each new leader dropped the barrier | The same. A new leader skips nothing for 4 s |
+| `sync_passes_file_deleted_by_peer`: the gap ended too early | It also covers all that the site has merged of the origin |
+| `lag_omits_regrown_log`: the truncation was not seen | The scan records the operation that replaces each pending version |
+| `sync_waits_for_later_file`, a regression | A gap ends at the position of a `sync`, if the origin had replaced the version by then |
+| `replaced_small_files_fill_link`, a regression | The transfers of small files are rechecked too. They had ended only when the origin freed the data |
+
+Without a waiting `sync`, a position outside the lag can still be within a rewrite. The origin had that state too.
+
 Rejected on paper: one limit per origin above which nothing is skipped. It ships every temporary file while a large transfer
 runs, and makes `sync` wait for large files that were written after it.
 

@@ -20,3 +20,6 @@ round.
 **Tests.** `a_lease_at_another_site_protects_what_that_site_lacks_even_while_it_is_cut_off`,
 `a_handle_reads_a_deleted_file_that_its_site_never_fetched`; the cases `reader_of_growing_log_gets_eio`,
 `edit_racing_delete_is_lost` and `open_file_loses_remote_data`.
+
+**Regression.** One cut link stopped collection although a third site relayed (`cut_link_stops_collection`). The leases are
+now listed through that site.

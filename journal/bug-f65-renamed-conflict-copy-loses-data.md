@@ -17,3 +17,6 @@ another, and marks both instead of its log. Merely ignoring the log would bring 
 
 **Tests.** `a_conflict_copy_that_is_renamed_in_a_partition_keeps_its_data`,
 `two_sites_whose_disks_are_full_of_replaced_versions_converge`; the case `renamed_conflict_copy_loses_data`.
+
+**Regression.** Deleted files behind one long transfer filled the disks, and saves failed until the next round
+(`lag_fills_origin_disks`). The exchange now starts when a disk would be full within 90 s.

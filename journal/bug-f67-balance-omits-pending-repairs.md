@@ -15,3 +15,6 @@ with `Pending` no longer counts as delivered. Drains use the old condition.
 
 **Tests.** The two `a_site_is_not_balanced_until_*` tests; the cases `disk_replacement_loses_data` and
 `missed_writes_count_as_balanced`.
+
+**Regression.** `ok-to-stop` refused the very node that lacked the chunks (`full_node_cannot_stop`; `failing_disk_cannot_stop`
+had failed before too). A node now reports its only incomplete peer, and `ok-to-stop` accepts that node.

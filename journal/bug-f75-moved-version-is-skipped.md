@@ -13,5 +13,6 @@ that has left its record is fetched if the source holds it. An entry counts as i
 
 **Cost.** An added site can fetch a version that was overwritten during its import.
 
-**Tests.** `sync_waits_for_a_version_that_was_renamed_as_the_equal_one_of_another_site`; the cases `equal_version_skips_data`
+**Tests.** `an_added_site_fetches_a_conflict_copy_whose_file_changes_during_the_import`,
+`sync_waits_for_a_version_that_was_renamed_as_the_equal_one_of_another_site`; the cases `equal_version_skips_data`
 and `added_site_never_fetches_copy`.

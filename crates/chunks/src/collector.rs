@@ -26,7 +26,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use pandofs_runtime::HashSet;
-use pandofs_transport::{NodeId, REPLICA_COUNT, Service, SiteId};
+use pandofs_transport::{NodeId, Service, SiteId};
 use tokio::sync::OnceCell;
 
 use crate::chunk::{ChunkId, Fingerprint};
@@ -78,6 +78,11 @@ impl NodePoll {
 
     pub fn has_full_disk(&self) -> bool {
         self.nodes.iter().any(|(_, state)| state.is_full)
+    }
+
+    /// Whether a disk is full or about to be.
+    pub fn needs_space(&self) -> bool {
+        self.nodes.iter().any(|(_, state)| state.is_full || state.is_filling)
     }
 
     /// Identifies the processes that have answered. While it stays the same, no disk has been replaced or lost.
@@ -232,7 +237,8 @@ impl Collector {
     ) -> Result<bool, R::Error> {
         self.replicas.runtime.sleep(LEASE_DELAY).await;
         let polled_nodes = poll.nodes.iter().map(|(node, _)| *node).collect();
-        let mut leases = self.list_leases(self.replicas.site, polled_nodes).await.ok_or(ChunkError::Unavailable)?;
+        let mut leases =
+            self.replicas.list_leases(self.replicas.site, polled_nodes).await.ok_or(ChunkError::Unavailable)?;
         let peer_leases = self.list_peer_leases(poll.peer_leases.keys()).await;
         if poll.is_blocked_by(&peer_leases) {
             return Ok(true);
@@ -261,26 +267,26 @@ impl Collector {
         Ok(has_deferred || nodes.len() < poll.nodes.len())
     }
 
+    /// A site that does not answer is asked through one that does.
     async fn list_peer_leases(&self, sites: impl Iterator<Item = &SiteId>) -> PeerLeases {
+        let (replicas, membership) = (&self.replicas, &self.replicas.membership);
         let list_site_leases =
-            async |&site: &SiteId| (site, self.list_leases(site, list_members(&self.replicas.membership, site)).await);
-        join_all(sites.map(list_site_leases)).await.into_iter().collect()
-    }
-
-    /// Asks `nodes` for the leases of `site`. `None` if all nodes of one lease can be among those that have not answered.
-    async fn list_leases(&self, site: SiteId, nodes: Vec<NodeId>) -> Option<BTreeSet<Subtree>> {
-        let request = Request::ListLeases { includes_stored_chunks: site == self.replicas.site };
-        let query_node = async |node: NodeId| match self.replicas.send_query(node, &request).await? {
-            (Reply::Leases(subtrees), _) => Some((node.index, subtrees)),
-            _ => None,
-        };
-        let answers = BTreeMap::from_iter(join_all(nodes.into_iter().map(query_node)).await.into_iter().flatten());
-        let chunk_nodes = &self.replicas.membership.get_map(site).chunk_nodes;
-        let count_silent = |indexes: &Vec<u16>| indexes.iter().filter(|index| !answers.contains_key(index)).count();
-        let mut node_sets = chunk_nodes.previous.iter().chain([&chunk_nodes.current]);
-        node_sets
-            .all(|indexes| count_silent(indexes) < REPLICA_COUNT)
-            .then(|| answers.into_values().flatten().collect())
+            async |&site: &SiteId| (site, replicas.list_leases(site, list_members(membership, site)).await);
+        let mut leases = PeerLeases::from_iter(join_all(sites.map(list_site_leases)).await);
+        let find_relay =
+            |site| list_members(membership, site).into_iter().find(|&node| !replicas.rpc.check_suspect(node));
+        let relays =
+            Vec::from_iter(leases.iter().filter(|(_, each)| each.is_some()).filter_map(|(&site, _)| find_relay(site)));
+        for relay in relays {
+            for (&site, site_leases) in leases.iter_mut().filter(|(_, each)| each.is_none()) {
+                if let Some((Reply::Leases(subtrees), _)) =
+                    replicas.send_query(relay, &Request::ListSiteLeases { site }).await
+                {
+                    *site_leases = Some(subtrees.into_iter().collect());
+                }
+            }
+        }
+        leases
     }
 
     /// Removes the nodes that fail from `nodes`. Every node gets all marks, because chunks can be moving between nodes.

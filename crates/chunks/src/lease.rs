@@ -5,11 +5,12 @@
 //! serve availability alone: after a lapse a read or a commit can fail, but neither can yield wrong bytes.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use pandofs_transport::{NodeId, REPLICA_COUNT, SiteId};
 
 use crate::chunk::ChunkId;
 use crate::placement::place_chunk;
@@ -82,5 +83,23 @@ impl Lease {
             }
         }
         self.is_renewing.set(false);
+    }
+}
+
+impl Replicas {
+    /// Asks `nodes` for the leases of `site`. `None` if all nodes of one lease can be among those that have not answered.
+    pub async fn list_leases(&self, site: SiteId, nodes: Vec<NodeId>) -> Option<BTreeSet<Subtree>> {
+        let request = Request::ListLeases { includes_stored_chunks: site == self.site };
+        let query_node = async |node: NodeId| match self.send_query(node, &request).await? {
+            (Reply::Leases(subtrees), _) => Some((node.index, subtrees)),
+            _ => None,
+        };
+        let answers = BTreeMap::from_iter(join_all(nodes.into_iter().map(query_node)).await.into_iter().flatten());
+        let chunk_nodes = &self.membership.get_map(site).chunk_nodes;
+        let count_silent = |indexes: &Vec<u16>| indexes.iter().filter(|index| !answers.contains_key(index)).count();
+        let mut node_sets = chunk_nodes.previous.iter().chain([&chunk_nodes.current]);
+        node_sets
+            .all(|indexes| count_silent(indexes) < REPLICA_COUNT)
+            .then(|| answers.into_values().flatten().collect())
     }
 }

@@ -72,6 +72,10 @@ pub enum Request {
         /// If false, the reply omits the data chunks that the node's site holds.
         includes_stored_chunks: bool,
     },
+    /// Asks the node to list the leases of another site, which the sender does not reach.
+    ListSiteLeases {
+        site: SiteId,
+    },
     /// Refused unless the node still has `incarnation`.
     Sweep {
         incarnation: u64,
@@ -122,6 +126,7 @@ impl Request {
             self,
             Self::GetState
                 | Self::ListLeases { .. }
+                | Self::ListSiteLeases { .. }
                 | Self::Sweep { .. }
                 | Self::Balance { .. }
                 | Self::StoreEpoch { .. }
@@ -140,6 +145,8 @@ pub struct NodeState {
     pub change_count: u64,
     pub has_chunks: bool,
     pub is_full: bool,
+    /// At the recent rate of writes, the disk is full within a few rounds.
+    pub is_filling: bool,
 }
 
 /// The marks within one range of fingerprints. Both lists are sorted.

@@ -11,6 +11,8 @@ pub struct ChunkStatus {
     pub reclaimable_bytes: u64,
     /// Whether the node has found each of its chunks on all the nodes that should hold it.
     pub is_balanced: bool,
+    /// The index of a node, if what that node lacks is the only reason why `is_balanced` is false.
+    pub only_incomplete_peer: Option<u16>,
     /// Whether the last write was refused for lack of space.
     pub is_full: bool,
     pub counters: ChunkCounters,

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, ChunkError, Manifest, Priority};
-use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Version};
+use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Release, Version};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_storage::Table;
 use pandofs_store::{AttachmentData, FetchError, NeededVersion, Subject, SubjectNeeds};
@@ -13,7 +13,7 @@ use pandofs_transport::SiteId;
 use crate::application::NodeState;
 use crate::file::load_record;
 use crate::rows::RowKey;
-use crate::stream::peek_operation;
+use crate::stream::{peek_operation, peek_payload_inode};
 
 pub(crate) struct FileData {
     pub state: Rc<NodeState>,
@@ -42,6 +42,15 @@ impl AttachmentData for FileData {
             _ => None,
         };
         Some(Subject { id: operation.inode.0, related_id })
+    }
+
+    fn identify_replacement(&self, payload: &[u8], is_relevant: &dyn Fn(u64) -> bool) -> Option<u64> {
+        let Inode(id) = peek_payload_inode(payload).filter(|inode| is_relevant(inode.0))?;
+        match peek_operation(payload)?.change {
+            Change::File(FileChange::Write { .. }) => Some(id),
+            Change::File(FileChange::Unlink { release, .. }) if release != Release::None => Some(id),
+            _ => None,
+        }
     }
 
     fn identify_row(&self, key: &[u8]) -> Option<Subject> {

@@ -106,7 +106,7 @@ impl ContentCollector {
         let Self { store, collector, scan_time, merge_history, .. } = self;
         snapshots.push(SiteSnapshot::create(&store.router, store.site).await?);
         // Replaced versions normally stay until the sites have fetched the newer data, for which a full site has no room.
-        let needs_space = poll.has_full_disk() && store.attachments.exchange_operations().await;
+        let needs_space = poll.needs_space() && store.attachments.exchange_operations().await;
         if needs_space {
             snapshots.push(SiteSnapshot::create(&store.router, store.site).await?);
         }
@@ -115,7 +115,7 @@ impl ContentCollector {
             for snapshot in &*snapshots {
                 let unmerged = UnmergedOperations::load(store, snapshot, !needs_space).await?;
                 let aged = find_aged_merges(store, merge_history, &unmerged.merged);
-                let fallbacks = match needs_space {
+                let fallbacks = match needs_space && poll.has_full_disk() {
                     true => Some(NeededFallbacks::load(store, snapshot, &unmerged.complete, aged).await?),
                     false => None,
                 };
@@ -129,7 +129,7 @@ impl ContentCollector {
             Ok(has_deferred
                 || references.has_log_references
                 || has_recent_displacements
-                || poll.has_full_disk() != needs_space)
+                || poll.needs_space() != needs_space)
         };
         run_with_snapshots(store, snapshots, round).await?
     }

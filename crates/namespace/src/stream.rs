@@ -60,7 +60,11 @@ pub(crate) fn attach_manifest(manifest: Manifest) -> Attachment {
 
 /// The first field of what [`decode_operation`] returns.
 pub(crate) fn peek_inode(item: &RemoteOperations) -> Option<Inode> {
-    decode_prefix(item.payload.get(1..)?)
+    peek_payload_inode(&item.payload)
+}
+
+pub(crate) fn peek_payload_inode(payload: &[u8]) -> Option<Inode> {
+    decode_prefix(payload.get(1..)?)
 }
 
 /// The operation of a `payload` of any version.

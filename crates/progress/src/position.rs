@@ -134,6 +134,8 @@ pub fn format_site_name(site_names: &[String], site: SiteId) -> String {
 pub enum ProgressRequest {
     /// For the topology shard.
     GetPositions,
+    /// For the topology shard. For some seconds, its site skips no data that was current at these positions of the origins.
+    AwaitPosition(VersionVector),
     /// Holds the position of each site, as last heard.
     GetBacklog(Vec<SitePosition>),
 }

@@ -1,16 +1,20 @@
 //! Waits until sites hold what others have written.
 
+use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, select, try_join_all};
 use pandofs_transport::ShardRouter;
-use pandofs_types::{SiteId, VersionVector};
+use pandofs_types::{ShardId, SiteId, VersionVector};
 
 use crate::position::{ATTEMPT_TIMEOUT, get_reported_position, send_request};
 use crate::{ProgressRequest, SitePosition, SyncError, get_site_position};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Requirement {
@@ -92,28 +96,51 @@ async fn wait_for_positions(
     for vector in try_join_all(origins.iter().copied().map(get_required_vector)).await? {
         required.raise_all(&vector);
     }
-    for &site in targets {
-        let reporter =
-            origins.first().copied().filter(|_| site.to_index() >= router.layout.sites.len()).unwrap_or(site);
-        loop {
-            let position =
-                get_reported_position(router, reporter, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?;
-            // The position of a retired origin also passes the data that was lost with it.
-            if let Some(&site) = origins.iter().find(|&&origin| position.retirements.get(origin).is_some()) {
-                return Err(SyncError::Retired { site });
-            }
-            let reached = if requirement == Requirement::Merged { position.merged } else { position.complete };
-            match required.iterate().find(|&(origin, timestamp)| origin != site && reached.get(origin) < timestamp) {
-                None if position.damaged_file_count == 0
-                    || matches!(requirement, Requirement::Merged | Requirement::Fetched) =>
-                {
-                    break;
+    let poll_targets = async {
+        for &site in targets {
+            let reporter =
+                origins.first().copied().filter(|_| site.to_index() >= router.layout.sites.len()).unwrap_or(site);
+            loop {
+                let position =
+                    get_reported_position(router, reporter, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?;
+                // The position of a retired origin also passes the data that was lost with it.
+                if let Some(&site) = origins.iter().find(|&&origin| position.retirements.get(origin).is_some()) {
+                    return Err(SyncError::Retired { site });
                 }
-                None if get_remaining_time().is_zero() => return Err(SyncError::Damaged { site }),
-                Some((origin, _)) if get_remaining_time().is_zero() => return Err(SyncError::Behind { site, origin }),
-                _ => router.runtime.sleep(POLL_INTERVAL).await,
+                let reached = if requirement == Requirement::Merged { position.merged } else { position.complete };
+                match required.iterate().find(|&(origin, timestamp)| origin != site && reached.get(origin) < timestamp)
+                {
+                    None if position.damaged_file_count == 0
+                        || matches!(requirement, Requirement::Merged | Requirement::Fetched) =>
+                    {
+                        break;
+                    }
+                    None if get_remaining_time().is_zero() => return Err(SyncError::Damaged { site }),
+                    Some((origin, _)) if get_remaining_time().is_zero() => {
+                        return Err(SyncError::Behind { site, origin });
+                    }
+                    _ => router.runtime.sleep(POLL_INTERVAL).await,
+                }
             }
         }
+        Ok(())
+    };
+    let announcements = async {
+        let sites = targets
+            .iter()
+            .filter(|site| requirement != Requirement::Merged && site.to_index() < router.layout.sites.len());
+        let shards = sites.flat_map(|&site| router.layout.list_shards().map(move |shard| (site, shard)));
+        join_all(shards.map(|(site, shard)| announce_position(router, site, shard, &required))).await;
+        pending().await
+    };
+    select(pin!(poll_targets), pin!(announcements)).await.factor_first().0
+}
+
+/// Keeps `shard` of `site` from skipping the versions that were current at `required`: a later one can be the fragment of a rewrite.
+async fn announce_position(router: &Rc<ShardRouter>, site: SiteId, shard: ShardId, required: &VersionVector) {
+    let request = ProgressRequest::AwaitPosition(required.clone());
+    loop {
+        let _ = send_request(router, site, shard, &request, ANNOUNCEMENT_TIMEOUT).await;
+        router.runtime.sleep(ANNOUNCEMENT_INTERVAL).await;
     }
-    Ok(())
 }

@@ -6,7 +6,7 @@
 //! leader that it has nothing left to hand over. It stores the map first, so that a restart does not take it back to an
 //! earlier placement epoch.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
@@ -38,11 +38,20 @@ pub struct Balancer {
     repair: Rc<Repair>,
     /// The epoch of the chunk nodes for which the last pass has reached all nodes.
     balanced_epoch: Cell<Option<u64>>,
+    /// The epoch of the last pass and the nodes that it has not reached. `None` while a pass runs.
+    last_pass: RefCell<Option<(u64, BTreeSet<NodeId>)>>,
 }
 
 impl Balancer {
     pub fn start(node: NodeId, store: Rc<Store>, replicas: Rc<Replicas>, repair: Rc<Repair>) -> Rc<Self> {
-        let balancer = Rc::new(Self { node, store, replicas, repair, balanced_epoch: Cell::new(None) });
+        let balancer = Rc::new(Self {
+            node,
+            store,
+            replicas,
+            repair,
+            balanced_epoch: Cell::new(None),
+            last_pass: RefCell::default(),
+        });
         balancer.store.runtime.spawn(balancer.clone().watch_nodes());
         balancer.store.runtime.spawn(balancer.clone().run_passes());
         balancer
@@ -54,6 +63,13 @@ impl Balancer {
 
     pub fn is_balanced(&self) -> bool {
         self.balanced_epoch.get() == Some(self.get_map().chunk_nodes.epoch) && !self.store.needs_balancing.get()
+    }
+
+    /// The nodes that keep this one from being balanced. `None` while a pass is due or running.
+    pub fn list_failed_nodes(&self) -> Option<BTreeSet<NodeId>> {
+        let (epoch, nodes) = self.last_pass.borrow().clone()?;
+        let is_current = epoch == self.get_map().chunk_nodes.epoch && !self.store.needs_balancing.get();
+        is_current.then(|| if self.is_balanced() { BTreeSet::new() } else { nodes })
     }
 
     async fn watch_nodes(self: Rc<Self>) {
@@ -76,11 +92,13 @@ impl Balancer {
             let is_retry_due = start >= retry_time && failed_nodes.iter().any(|&node| !rpc.check_suspect(node));
             if self.store.needs_balancing.take() || is_retry_due || pass_epoch != map.chunk_nodes.epoch {
                 self.balanced_epoch.set(None);
+                self.last_pass.take();
                 pass_epoch = map.chunk_nodes.epoch;
                 if pass_epoch > 0 {
                     self.store.index.set_map(&map);
                 }
                 failed_nodes = self.run_pass(pass_epoch).await;
+                self.last_pass.replace(Some((pass_epoch, failed_nodes.clone())));
                 let end = runtime.get_monotonic_time();
                 retry_time = end + RETRY_DELAY.max(end - start);
             }

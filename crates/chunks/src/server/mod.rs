@@ -11,6 +11,7 @@ mod scrub;
 mod segment;
 mod shipping;
 mod small_chunks;
+mod space_forecast;
 mod store;
 mod sweep;
 mod wan;
@@ -39,6 +40,7 @@ use self::sweep::{Leases, omit_stored_chunks};
 use self::wan::Wan;
 use crate::chunk::ChunkId;
 use crate::manifest::MAX_HEIGHT;
+use crate::placement::list_members;
 use crate::protocol::{
     MAX_BATCH_LENGTH, NodeState, PENDING_TIMEOUT, Purpose, Reply, Request, Subtree, decode_message, encode_message,
     is_valid_batch, take_chunk_bytes,
@@ -116,19 +118,27 @@ impl ChunkServer {
 
     pub fn get_status(&self) -> ChunkStatus {
         let segments = self.store.index.list_segments();
+        let incomplete_peers = self.list_incomplete_peers();
         ChunkStatus {
             stored_bytes: segments.iter().map(|(_, usage)| usage.live_bytes).sum(),
             reclaimable_bytes: segments.iter().map(|(_, usage)| usage.written_bytes - usage.live_bytes).sum(),
-            is_balanced: self.balancer.is_balanced() && !self.has_pending_repair(),
+            is_balanced: incomplete_peers.as_ref().is_some_and(Vec::is_empty),
+            only_incomplete_peer: if let Some(&[index]) = incomplete_peers.as_deref() { Some(index) } else { None },
             is_full: self.store.is_full(),
             counters: *self.store.counters.borrow(),
         }
     }
 
-    fn has_pending_repair(&self) -> bool {
-        let (site, map) = (self.replicas.site, self.replicas.membership.get_map(self.replicas.site));
-        let mut peers = map.list_members().filter(|&index| !map.is_vacant(index)).map(|index| NodeId { site, index });
-        peers.any(|peer| self.repair.has_unconfirmed_record(peer) || self.announcer.has_pending_announcement(peer))
+    /// The indexes of the nodes that have yet to confirm a chunk or an announcement. `None` until the balancer has checked.
+    fn list_incomplete_peers(&self) -> Option<Vec<u16>> {
+        let (site, failed_nodes) = (self.replicas.site, self.balancer.list_failed_nodes()?);
+        let map = self.replicas.membership.get_map(site);
+        let is_incomplete = |peer: NodeId| {
+            failed_nodes.contains(&peer)
+                || !map.is_vacant(peer.index)
+                    && (self.repair.has_unconfirmed_record(peer) || self.announcer.has_pending_announcement(peer))
+        };
+        Some(map.list_members().filter(|&index| is_incomplete(NodeId { site, index })).collect())
     }
 
     fn accept_request(
@@ -163,6 +173,7 @@ impl ChunkServer {
         match request {
             Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState | Request::ListLinks => true,
             Request::ListLeases { .. } | Request::Balance { .. } | Request::StoreEpoch { .. } => true,
+            Request::ListSiteLeases { site } => site.to_index() < self.layout.sites.len(),
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
             Request::Put { chunks, .. } => is_valid_batch(chunks),
@@ -259,6 +270,7 @@ impl ChunkServer {
                     + self.leases.expire_leases(self.runtime.get_monotonic_time()),
                 has_chunks: self.get_status().stored_bytes > 0,
                 is_full: self.store.is_full(),
+                is_filling: self.store.space_forecast.borrow().is_filling(self.runtime.get_monotonic_time()),
             }),
             Request::ListLeases { includes_stored_chunks } => {
                 match self.leases.list_subtrees(self.runtime.get_monotonic_time()) {
@@ -266,6 +278,11 @@ impl ChunkServer {
                     Some(subtrees) if includes_stored_chunks => Reply::Leases(subtrees),
                     Some(subtrees) => Reply::Leases(Box::pin(omit_stored_chunks(&self.replicas, subtrees)).await),
                 }
+            }
+            Request::ListSiteLeases { site } => {
+                let leases =
+                    Box::pin(self.replicas.list_leases(site, list_members(&self.replicas.membership, site))).await;
+                leases.map_or(Reply::Failed(ChunkError::Unavailable), |leases| Reply::Leases(Vec::from_iter(leases)))
             }
             Request::Sweep { incarnation, .. } if incarnation != self.incarnation => return Err(CallError::Rejected),
             Request::Sweep { batch, .. } => Reply::Swept { has_deferred: self.store.sweep_chunks(&batch).await },

@@ -18,6 +18,7 @@ use tokio::sync::{Mutex, Notify, Semaphore};
 
 use super::index::{Index, RecordRow};
 use super::segment::{Position, Record, Segments, get_io_cost, get_record_bytes};
+use super::space_forecast::SpaceForecast;
 use super::write_queue::WriteQueue;
 use crate::cache::Cache;
 use crate::chunk::{ChunkId, MAX_CHUNK_BYTES};
@@ -57,6 +58,7 @@ pub struct Store {
     pub records_added: Notify,
     /// The chunks whose existing records were protected in a new epoch. A peer that has missed that can free its replica.
     pub restamped_chunks: RefCell<Vec<ChunkId>>,
+    pub space_forecast: RefCell<SpaceForecast>,
     membership: Membership,
     node: NodeId,
     segments: Arc<Segments>,
@@ -92,6 +94,7 @@ impl Store {
             tail: Mutex::default(),
             queue: WriteQueue::default(),
             records_added: Notify::new(),
+            space_forecast: RefCell::default(),
             restamped_chunks: RefCell::default(),
             cache: RefCell::new(Cache::new(CACHE_BYTES)),
             added_count: Cell::new(0),
@@ -229,11 +232,14 @@ impl Store {
             if !may_use_reserve && usage.available_bytes < compute_reserve(usage) + byte_count {
                 return Err(io::Error::from(io::ErrorKind::StorageFull));
             }
-            Ok((segments.append_records(start, &records, cached_count)?, compute_reserve(usage) / SEGMENTS_PER_RESERVE))
+            Ok((segments.append_records(start, &records, cached_count)?, usage))
         };
         let result = self.access_disk(append).await;
         self.queue.record_progress(self.runtime.get_monotonic_time());
-        let (positions, segment_bytes) = result?;
+        let (positions, usage) = result?;
+        let available_bytes = usage.available_bytes.saturating_sub(compute_reserve(usage));
+        self.space_forecast.borrow_mut().record_usage(self.runtime.get_monotonic_time(), available_bytes);
+        let segment_bytes = compute_reserve(usage) / SEGMENTS_PER_RESERVE;
         let end = positions.last().map_or(start, |(chunk, position)| position.skip_record(chunk));
         *tail = if end.offset < segment_bytes { end } else { Position { segment: end.segment + 1, offset: 0 } };
         Ok(positions)

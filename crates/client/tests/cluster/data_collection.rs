@@ -74,6 +74,8 @@ fn a_cut_off_site_skips_replaced_versions_and_finds_the_data_that_it_revives() {
         rename_path(&munich, "b", "c").await;
         fixture.cluster.simulation.heal_network();
         fixture.cluster.wait_for_replication().await;
+        let status = fixture.create_chunk_client(MUNICH).get_node_status(NodeId { site: MUNICH, index: 0 }).await;
+        assert_eq!(status.unwrap().counters.written_bytes as usize / MIB, contents.len());
         for site in [MUNICH, AUSTIN] {
             assert!(fixture.measure_collected_mib(site).await.iter().all(|&mib| mib <= 3));
         }

@@ -1,12 +1,14 @@
 //! Versions that are replaced or deleted before their data has reached another site.
 
 use std::cell::RefCell;
+use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join, select};
 use pandofs_client::{Client, Inode, OpenOptions, recover_lost_files};
-use pandofs_progress::{get_site_progress, retire_sites, wait_for_merges, wait_for_replication};
+use pandofs_progress::{get_site_position, get_site_progress, retire_sites, wait_for_merges, wait_for_replication};
+use pandofs_server::import_added_site;
 use pandofs_transport::SiteId;
 
 use crate::fixture::{
@@ -52,6 +54,18 @@ impl Fixture {
         content
     }
 
+    async fn destroy_austin(&self) {
+        let cluster = &self.cluster;
+        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
+        let retirements = retire_sites(&cluster.administrator, &[AUSTIN], TIMEOUT).await.unwrap();
+        recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, drop).await.unwrap();
+    }
+
+    fn set_capacity(&self, site: SiteId, byte_count: u64) {
+        let cluster = &self.cluster;
+        cluster.layout.list_nodes(site).for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(byte_count));
+    }
+
     async fn sync_austin(&self) {
         wait_for_replication(&self.cluster.administrator, &[AUSTIN], &[MUNICH], TIMEOUT).await.unwrap();
     }
@@ -76,9 +90,7 @@ fn check_site_loss(method: SaveMethod, find_safe_time: impl AsyncFn(&Fixture) ->
             }
         });
         let Either::Left((safe_time, _)) = select(pin!(find_safe_time(&fixture)), save_versions).await;
-        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
-        let retirements = retire_sites(&cluster.administrator, &[AUSTIN], TIMEOUT).await.unwrap();
-        recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, drop).await.unwrap();
+        fixture.destroy_austin().await;
 
         let (content, versions) = (fixture.create_client(MUNICH).read_file(b"f").await.unwrap(), versions.take());
         let index = versions.iter().position(|(_, version)| *version == content);
@@ -111,23 +123,39 @@ fn the_lag_of_a_writer_that_outruns_the_link_is_bounded_and_covers_the_loss() {
 }
 
 #[test]
-fn sync_waits_for_the_copy_of_a_file_that_is_then_deleted_or_truncated() {
-    for remaining_bytes in [None, Some(0), Some(100_000)] {
+fn a_file_that_is_copied_and_then_deleted_or_truncated_stays_in_the_lag_until_the_copy_arrives() {
+    // The site that changes the file, and the lengths with which it overwrites it. Without any, it deletes the file.
+    for (site, lengths) in
+        [(AUSTIN, &[][..]), (MUNICH, &[]), (AUSTIN, &[0]), (AUSTIN, &[100_000]), (AUSTIN, &[0, 5 * MIB])]
+    {
         run_test(2, async |fixture| {
             let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
             fixture.start_transfer().await;
-            let archive = fixture.generate_bytes(FILE_BYTES);
+            // Its priority is lower than that of the other versions.
+            let archive = [fixture.generate_bytes(FILE_BYTES), vec![1; 60 * MIB]].concat();
             let rotate_file = pin!(async {
                 simulation.sleep(Duration::from_secs(1)).await;
                 austin.create_directories(b"old", 0o755).await.unwrap();
                 austin.write_file(b"old/f.gz", &archive).await.unwrap();
-                match remaining_bytes {
-                    None => austin.remove_file(Inode::ROOT, b"f").await.unwrap(),
-                    Some(length) => austin.write_file(b"f", &fixture.generate_bytes(length)).await.unwrap(),
+                let client = fixture.create_client(site);
+                wait_for_merges(&fixture.cluster.administrator, &[AUSTIN], site, TIMEOUT).await.unwrap();
+                if lengths.is_empty() {
+                    client.remove_file(Inode::ROOT, b"f").await.unwrap();
                 }
-                std::future::pending::<()>().await;
+                for &length in lengths {
+                    client.write_file(b"f", &fixture.generate_bytes(length)).await.unwrap();
+                }
+                pending::<()>().await;
             });
-            select(pin!(fixture.sync_austin()), rotate_file).await;
+            let wait_for_lag = pin!(async {
+                let get_position =
+                    async || get_site_position(&fixture.cluster.administrator, MUNICH, TIMEOUT).await.unwrap();
+                let written = get_position().await.merged.get(AUSTIN);
+                while get_position().await.complete.get(AUSTIN) < written {
+                    simulation.sleep(Duration::from_millis(100)).await;
+                }
+            });
+            select(wait_for_lag, rotate_file).await;
             simulation.cut_link(AUSTIN, MUNICH);
             assert!(fixture.create_client(MUNICH).read_file(b"old/f.gz").await.unwrap() == archive);
         });
@@ -166,10 +194,7 @@ fn a_conflict_copy_that_is_renamed_in_a_partition_keeps_its_data() {
             rename_path(&munich, &list_names(&munich, Inode::ROOT).await[1], "kept").await;
             austin.write_file(b"f", b"second").await.unwrap();
             if is_origin_full {
-                cluster
-                    .layout
-                    .list_nodes(AUSTIN)
-                    .for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(9 << 20));
+                fixture.set_capacity(AUSTIN, 9 << 20);
                 austin.write_file(b"f", &fixture.generate_bytes(MIB)).await.unwrap_err();
             }
             fixture.measure_collected_mib(AUSTIN).await;
@@ -205,17 +230,12 @@ fn a_full_site_keeps_the_earlier_content_of_a_file_that_it_cannot_fetch() {
         run_test(6, async |fixture| {
             let (cluster, austin, content) =
                 (&fixture.cluster, fixture.create_client(AUSTIN), fixture.generate_bytes(MIB));
-            cluster
-                .layout
-                .list_nodes(MUNICH)
-                .for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(6 << 20));
+            fixture.set_capacity(MUNICH, 6 << 20);
             austin.write_file(b"f", &content).await.unwrap();
             cluster.wait_for_replication().await;
             method.save_file(&austin, &fixture.generate_bytes(FILE_BYTES)).await;
             cluster.simulation.sleep(TIMEOUT).await;
-            cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
-            let retirements = retire_sites(&cluster.administrator, &[AUSTIN], TIMEOUT).await.unwrap();
-            recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, drop).await.unwrap();
+            fixture.destroy_austin().await;
             assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == content, "{method:?}");
         });
     }
@@ -276,13 +296,10 @@ fn an_append_to_a_version_that_has_returned_from_another_site_waits_for_its_data
         rename_path(&munich, &list_names(&munich, Inode::ROOT).await[1], "kept").await;
         austin.write_file(b"f", b"second").await.unwrap();
         // Only a full disk makes a site collect during a partition.
-        let set_capacity = |bytes| {
-            cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(bytes))
-        };
-        set_capacity(9 << 20);
+        fixture.set_capacity(AUSTIN, 9 << 20);
         austin.write_file(b"f", &fixture.generate_bytes(MIB)).await.unwrap_err();
         assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [0; 3]);
-        set_capacity(1 << 30);
+        fixture.set_capacity(AUSTIN, 1 << 30);
 
         cluster.simulation.heal_network();
         wait_for_merges(&cluster.administrator, &[MUNICH], AUSTIN, TIMEOUT).await.unwrap();
@@ -291,5 +308,119 @@ fn an_append_to_a_version_that_has_returned_from_another_site_waits_for_its_data
         file.close().await.unwrap();
         cluster.simulation.cut_link(AUSTIN, MUNICH);
         assert!(austin.read_file(b"kept").await.unwrap() == [&content[..], b"line"].concat());
+    });
+}
+
+#[test]
+fn the_fragment_of_a_rewrite_is_no_substitute_for_the_version_that_sync_waits_for() {
+    for method in [SaveMethod::Unlink, SaveMethod::Truncate] {
+        run_test(9, async |fixture| {
+            let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+            let content = fixture.start_transfer().await;
+            let rewrite_file = pin!(async {
+                simulation.sleep(Duration::from_secs(1)).await;
+                method.save_file(&austin, b"").await;
+                pending::<()>().await;
+            });
+            select(pin!(fixture.sync_austin()), rewrite_file).await;
+            fixture.start_transfer().await;
+            fixture.destroy_austin().await;
+            assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == content, "{method:?}");
+        });
+    }
+}
+
+#[test]
+fn an_added_site_fetches_a_conflict_copy_whose_file_changes_during_the_import() {
+    for should_rename in [false, true] {
+        run_test(10, async |original| {
+            let (simulation, content) = (&original.cluster.simulation, original.generate_bytes(FILE_BYTES));
+            original.create_client(AUSTIN).write_file(b"f", b"base").await.unwrap();
+            original.cluster.wait_for_replication().await;
+            simulation.cut_link(AUSTIN, MUNICH);
+            original.create_client(MUNICH).write_file(b"f", &content).await.unwrap();
+            original.create_client(AUSTIN).write_file(b"f", &original.generate_bytes(2 * MIB)).await.unwrap();
+            simulation.heal_network();
+            original.cluster.wait_for_replication().await;
+
+            let fixture = Fixture { cluster: original.cluster.append_site("sydney", 3) };
+            let cluster = &fixture.cluster;
+            cluster
+                .list_nodes()
+                .into_iter()
+                .filter(|node| node.site != SYDNEY)
+                .for_each(|node| cluster.restart_node(node));
+            simulation.sleep(Duration::from_secs(5)).await;
+            simulation.set_wan_bandwidth(Some(LINK_MBIT));
+            import_added_site(&cluster.administrator, SYDNEY, AUSTIN, &|_| {}).await.unwrap();
+            let sydney = fixture.create_client(SYDNEY);
+            if should_rename {
+                rename_path(&sydney, &list_names(&sydney, Inode::ROOT).await[1], "kept").await;
+            }
+            fixture.create_client(AUSTIN).write_file(b"f", &fixture.generate_bytes(2 * MIB)).await.unwrap();
+            cluster.wait_for_replication().await;
+            simulation.partition_sites(&[&[AUSTIN, MUNICH], &[SYDNEY]]);
+            let name = &list_names(&sydney, Inode::ROOT).await[1];
+            assert!(sydney.read_file(name.as_bytes()).await.unwrap() == content);
+        });
+    }
+}
+
+#[test]
+fn sync_does_not_wait_for_a_later_file_because_of_an_earlier_deletion() {
+    run_test(11, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        fixture.start_transfer().await;
+        austin.remove_file(Inode::ROOT, b"f").await.unwrap();
+        let write_later_file = async {
+            simulation.sleep(Duration::from_millis(500)).await;
+            austin.write_file(b"f", &fixture.generate_bytes(4 * FILE_BYTES)).await.unwrap();
+        };
+        let start = simulation.get_time();
+        join(fixture.sync_austin(), write_later_file).await;
+        assert!(simulation.get_time() - start < Duration::from_secs(10));
+    });
+}
+
+#[test]
+fn the_transfers_of_small_files_end_when_the_files_are_replaced() {
+    run_test(12, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        for _ in 0..50 {
+            SaveMethod::Rename.save_file(&austin, &fixture.generate_bytes(1_000_000)).await;
+            simulation.sleep(Duration::from_millis(200)).await;
+        }
+        let start = simulation.get_time();
+        fixture.sync_austin().await;
+        assert!(simulation.get_time() - start < Duration::from_secs(30));
+    });
+}
+
+#[test]
+fn deleted_files_in_the_lag_are_freed_before_they_fill_the_disks() {
+    run_test(13, async |fixture| {
+        let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        fixture.set_capacity(AUSTIN, 40 << 20);
+        fixture.set_capacity(MUNICH, 1 << 20);
+        austin.write_file(b"in_lag", &fixture.generate_bytes(2 * MIB)).await.unwrap();
+        for _ in 0..80 {
+            SaveMethod::Rename.save_file(&austin, &fixture.generate_bytes(MIB)).await;
+            cluster.simulation.sleep(Duration::from_secs(2)).await;
+        }
+        fixture.set_capacity(MUNICH, 1 << 30);
+        assert_eq!(fixture.read_converged_files("").await.len(), 2);
+    });
+}
+
+#[test]
+fn a_site_collects_while_it_reaches_another_only_through_a_third() {
+    run_test_with_sites(14, &["austin", "munich", "sydney"], Default::default(), async |fixture| {
+        let austin = fixture.create_client(AUSTIN);
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+        austin.write_file(b"f", &fixture.generate_bytes(2 * MIB)).await.unwrap();
+        austin.remove_file(Inode::ROOT, b"f").await.unwrap();
+        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [0; 3]);
     });
 }

@@ -100,7 +100,10 @@ impl SiteSample {
         }
         // While a node is down, no other can confirm its third replicas.
         for (&index, status) in self.statuses.iter().filter(|_| self.statuses.contains_key(&node_index)) {
-            let is_balanced = status.chunks.as_ref().is_none_or(|chunks| chunks.is_balanced);
+            let is_balanced = status
+                .chunks
+                .as_ref()
+                .is_none_or(|chunks| chunks.is_balanced || chunks.only_incomplete_peer == Some(node_index));
             ensure!(is_balanced, "{} is still checking or copying file data", self.get_name(index));
         }
         Ok(())

@@ -1,29 +1,35 @@
-//! The versions that a plan skips without a substitute in their own subject. Each leaves a gap, or is fetched for the barrier.
+//! The versions that a plan skips without a substitute in their own subject. Each leaves a gap, or is fetched after all.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::slice;
 
 use super::fetcher::Fetcher;
-use super::queue::Entry;
+use super::queue::{Entry, PendingItem};
 use super::{Attachment, NeededVersion, identify_subject};
 use crate::replication::log::read_segment;
 
 /// A version is no substitute for one that has over this many times its bytes.
 const MAX_SHRINK_FACTOR: u64 = 2;
 
-#[derive(Default)]
 pub(super) struct DiscardedVersions {
-    /// From the first of them to beyond the operation that has deleted or truncated the last.
-    gap: Range<u64>,
-    /// The one that can have been current at the barrier, and the timestamp up to which it then closes `gap`.
-    at_barrier: Option<(NeededVersion, u64)>,
-    /// The imported ones that the rows no longer have. They have no related subject, but can have moved to one.
+    /// Those of the versions without a substitute, sorted.
+    timestamps: Vec<u64>,
+    /// Covers what the origin had written when the last of them was deleted or truncated, at any site.
+    gap_end: u64,
+    /// The positions that no gap may contain, sorted, each with the version to fetch for that.
+    exempt_positions: Vec<(u64, Option<NeededVersion>)>,
+    /// The imported versions that the rows no longer have. They have no related subject, but can have moved to one.
     imported: Vec<NeededVersion>,
 }
 
 impl DiscardedVersions {
+    pub fn has_gap(&self) -> bool {
+        !self.timestamps.is_empty()
+    }
+
     pub fn list_fetched_versions(&self) -> impl Iterator<Item = &NeededVersion> + Clone {
-        self.at_barrier.iter().map(|(version, _)| version).chain(&self.imported)
+        self.exempt_positions.iter().flat_map(|(_, version)| version).chain(&self.imported)
     }
 }
 
@@ -36,31 +42,40 @@ impl Fetcher {
         through: u64,
         needed: &[NeededVersion],
     ) -> DiscardedVersions {
-        let mut pages =
-            Vec::from_iter(entry.items.iter().map(|item| item.timestamp).take_while(|&each| each <= self.imported));
-        pages.dedup();
-        let mut imported =
-            Vec::from_iter(pages.into_iter().flat_map(|page| self.list_logged_versions(id, entry, page)));
-        imported.retain(|version| needed.iter().all(|each| each.descriptor != version.descriptor));
+        let list_unneeded_versions = |timestamp| {
+            let versions = self.list_logged_versions(id, entry, timestamp).into_iter();
+            versions.filter(|version| needed.iter().all(|each| each.descriptor != version.descriptor))
+        };
+        let pages = entry.items.iter().map(|item| item.timestamp).take_while(|&each| each <= self.imported);
+        let imported = BTreeSet::from_iter(pages).into_iter().flat_map(list_unneeded_versions).collect();
 
         let items = entry.items.iter().filter(|item| self.imported < item.timestamp && item.timestamp <= through);
         let needed_bytes = needed.iter().map(|version| version.byte_count).max().unwrap_or(0);
-        let items = items.filter(|item| item.byte_count > needed_bytes.saturating_mul(MAX_SHRINK_FACTOR));
-        let timestamps = Vec::from_iter(items.map(|item| item.timestamp));
-        let Some(&start) = timestamps.first() else {
-            return DiscardedVersions { imported, ..DiscardedVersions::default() };
+        let lacks_substitute = |item: &&PendingItem| {
+            let byte_count = item.replacement.map_or(needed_bytes, |next| next.byte_count.min(needed_bytes));
+            item.byte_count > byte_count.saturating_mul(MAX_SHRINK_FACTOR)
+                && needed.iter().all(|version| (version.writer, version.timestamp) != (self.origin, item.timestamp))
         };
+        let timestamps = Vec::from_iter(items.clone().filter(lacks_substitute).map(|item| item.timestamp));
+
+        let (barrier, mut exempt_positions) = (self.get_progress().gaps.borrow().get_barrier(), Vec::new());
+        for position in
+            BTreeSet::from_iter(self.store.replication.list_awaited_positions(self.origin).into_iter().chain([barrier]))
+        {
+            let item = items.clone().rfind(|item| item.was_current_at(position));
+            let has_gap = item.is_some_and(|item| timestamps.binary_search(&item.timestamp).is_ok());
+            let is_replaced_by_origin = item.is_some_and(|item| item.replacement.is_some());
+            // A site that has replaced it can have relied on later writes of the origin.
+            if has_gap && !is_replaced_by_origin && position != barrier {
+                continue;
+            }
+            let item = item.filter(|_| if position == barrier { has_gap } else { is_replaced_by_origin });
+            let version = item.and_then(|item| list_unneeded_versions(item.timestamp).next_back());
+            exempt_positions.push((position, version));
+        }
         // The rows can reflect a merge of which no poll has told yet.
-        let gap = start..self.store.shards.get_replica(self.leader.shard).borrow().state.last_items.get(self.origin);
-        let barrier = self.get_progress().gaps.borrow().get_barrier();
-        let find_barrier_version = || {
-            let (earlier, later) = timestamps.split_at(timestamps.partition_point(|&timestamp| timestamp <= barrier));
-            Some((
-                self.list_logged_versions(id, entry, *earlier.last()?).pop()?,
-                later.first().copied().unwrap_or(gap.end),
-            ))
-        };
-        DiscardedVersions { at_barrier: gap.contains(&barrier).then(find_barrier_version).flatten(), gap, imported }
+        let last_item = self.store.shards.get_replica(self.leader.shard).borrow().state.last_items.get(self.origin);
+        DiscardedVersions { timestamps, gap_end: last_item.max(through), exempt_positions, imported }
     }
 
     /// The versions of the items of `entry` with `timestamp`.
@@ -81,21 +96,28 @@ impl Fetcher {
     }
 
     /// Fetches the versions that must not be skipped, and returns the gaps that remain. After `None` the caller tries again.
-    pub async fn fetch_discarded_versions(&self, discarded: &DiscardedVersions) -> Option<[Range<u64>; 2]> {
-        let DiscardedVersions { gap, at_barrier, imported } = discarded;
-        for version in imported {
+    pub async fn fetch_discarded_versions(&self, discarded: &DiscardedVersions) -> Option<Vec<Range<u64>>> {
+        for version in &discarded.imported {
             if !self.fetch_versions(slice::from_ref(version)).await {
                 self.is_missing_at_origin(version.descriptor.clone()).await.then_some(())?;
             }
         }
-        if let Some((version, current_until)) = at_barrier {
-            if self.fetch_versions(slice::from_ref(version)).await {
-                return Some([gap.start..version.timestamp, *current_until..gap.end]);
+        let (mut gaps, mut timestamps) = (Vec::new(), &discarded.timestamps[..]);
+        for (position, version) in &discarded.exempt_positions {
+            if let Some(version) = version
+                && !self.fetch_versions(slice::from_ref(version)).await
+            {
+                let is_unobtainable = self.get_progress().is_out_of_space(self.leader.runtime.get_monotonic_time())
+                    || self.is_missing_at_origin(version.descriptor.clone()).await;
+                is_unobtainable.then_some(())?;
+            } else {
+                let earlier;
+                (earlier, timestamps) =
+                    timestamps.split_at(timestamps.partition_point(|timestamp| timestamp <= position));
+                gaps.extend(earlier.first().map(|&start| start..discarded.gap_end.min(*position)));
             }
-            let is_unobtainable = self.get_progress().is_out_of_space(self.leader.runtime.get_monotonic_time())
-                || self.is_missing_at_origin(version.descriptor.clone()).await;
-            is_unobtainable.then_some(())?;
         }
-        Some([gap.clone(), Range::default()])
+        gaps.extend(timestamps.first().map(|&start| start..discarded.gap_end));
+        Some(gaps)
     }
 }

@@ -4,7 +4,6 @@
 //! now, which completes all of them. So the transfers follow the live data, not the number of versions.
 
 use std::cell::{Cell, RefCell};
-use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -27,10 +26,12 @@ pub(super) const SIZE_CLASSES: [(u64, usize); 3] = [(1 << 20, 2048), (64 << 20, 
 /// The data of a deleted subject is fetched only if its rows outlast this, as they do while any site is cut off.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(5);
 const PURGE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Lets a new leader learn the positions for which a `sync` waits.
+const FIRST_GAP_DELAY: Duration = Duration::from_secs(4);
 /// How often a running fetch checks that its versions are still needed.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A small version is checked only if it is older than [`OLD_VERSION_AGE`]. It is then part of a backlog, and the origin
-/// may have freed it, which takes longer to find out than its transfer would.
+/// For a small version that is older than [`OLD_VERSION_AGE`] and that its origin has replaced. It is part of a backlog, and
+/// the origin may have freed it, which takes longer to find out than its transfer would.
 const SMALL_RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 const OLD_VERSION_AGE: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -191,7 +192,10 @@ impl Fetcher {
             plan = self.create_plan(class, key).await;
         }
         let Some(plan) = plan else { return self.fetch_newest(class, key, slot, may_abandon).await };
-        if plan.is_purge_expected && self.leader.runtime.get_monotonic_time() < purge_deadline {
+        let now = self.leader.runtime.get_monotonic_time();
+        if plan.is_purge_expected && now < purge_deadline
+            || plan.discarded.has_gap() && now < self.leader.started_at + FIRST_GAP_DELAY
+        {
             drop(slot);
             self.leader.runtime.sleep(PURGE_POLL_INTERVAL).await;
             return Attempt::Postponed;
@@ -213,7 +217,10 @@ impl Fetcher {
         let Some(gaps) = Box::pin(self.fetch_discarded_versions(&plan.discarded)).await else { return false };
         for versions in [&plan.versions].into_iter().chain(&plan.alternative) {
             if self.fetch_versions(versions).await {
-                gaps.into_iter().for_each(|gap| self.get_progress().gaps.borrow_mut().add_gap(gap));
+                for gap in gaps {
+                    let awaited_positions = self.store.replication.list_awaited_positions(self.origin);
+                    self.get_progress().gaps.borrow_mut().add_gap(gap, &awaited_positions);
+                }
                 return true;
             }
         }
@@ -362,18 +369,19 @@ impl Fetcher {
         let now = self.leader.runtime.get_wall_time();
         let is_old =
             |version: &NeededVersion| Duration::from_nanos(now.saturating_sub(version.timestamp)) > OLD_VERSION_AGE;
-        let may_abandon = if is_small { versions.clone().all(is_old) } else { may_abandon };
-        let get_last_timestamp = || class.queue.borrow().get_entry(key).get_last_timestamp();
-        let last_timestamp = get_last_timestamp();
+        let is_small_and_old = is_small && versions.clone().all(is_old);
+        let may_abandon = may_abandon || is_small_and_old;
+        let last_index = class.queue.borrow().get_entry(key).items.len() - 1;
+        let is_replaced = || class.queue.borrow().get_entry(key).items[last_index].replacement.is_some();
         let wait_for_replacement = async {
-            if is_small && !may_abandon {
-                return pending().await;
-            }
             loop {
-                self.leader.runtime.sleep(if is_small { SMALL_RECHECK_INTERVAL } else { RECHECK_INTERVAL }).await;
+                self.leader
+                    .runtime
+                    .sleep(if is_small_and_old { SMALL_RECHECK_INTERVAL } else { RECHECK_INTERVAL })
+                    .await;
                 let is_fetched =
                     |needed: &NeededVersion| versions.clone().any(|each| each.descriptor == needed.descriptor);
-                if (!is_small || get_last_timestamp() > last_timestamp)
+                if (!is_small_and_old || is_replaced())
                     && let Some(plan) = Box::pin(self.create_plan(class, key)).await
                     && (may_abandon || plan.versions.is_empty())
                     && !plan.list_fetched_versions().any(is_fetched)

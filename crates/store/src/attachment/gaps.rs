@@ -43,7 +43,7 @@ impl Gaps {
         self.barrier
     }
 
-    pub fn add_gap(&mut self, mut gap: Range<u64>) {
+    pub fn add_gap(&mut self, mut gap: Range<u64>, awaited_positions: &[u64]) {
         if gap.is_empty() {
             return;
         }
@@ -52,7 +52,12 @@ impl Gaps {
             gap = gap.start.min(other.start)..gap.end.max(other.end);
         }
         self.ranges.insert(self.ranges.partition_point(|other| other.start < gap.start), gap);
-        let is_joinable = |pair: &[Range<u64>]| !(pair[0].end..pair[1].start).contains(&self.barrier);
+        let is_joinable = |pair: &[Range<u64>]| {
+            !awaited_positions
+                .iter()
+                .chain([&self.barrier])
+                .any(|position| (pair[0].end..pair[1].start).contains(position))
+        };
         if self.ranges.len() > MAX_GAP_COUNT
             && let Some(index) = self.ranges.windows(2).rposition(is_joinable)
         {
@@ -146,7 +151,7 @@ mod tests {
     fn joined_gaps_cover_their_parts_and_not_the_barrier() {
         let mut gaps = Gaps::default();
         [0, 157].into_iter().for_each(|barrier| gaps.follow_site(0, barrier));
-        (1..30).for_each(|index| gaps.add_gap(10 * index..10 * index + 5));
+        (1..30).for_each(|index| gaps.add_gap(10 * index..10 * index + 5, &[]));
         let is_covered = |position| gaps.ranges.iter().any(|gap| gap.contains(&position));
         assert!((1..30).all(|index| is_covered(10 * index) && is_covered(10 * index + 4)));
         assert_eq!((is_covered(157), gaps.ranges.len()), (false, MAX_GAP_COUNT));

@@ -98,6 +98,12 @@ pub trait AttachmentData {
         None
     }
 
+    /// The id of the subject whose version an operation overwrites or deletes, if it passes `is_relevant`. It runs for every
+    /// operation while any attachment is pending.
+    fn identify_replacement(&self, _payload: &[u8], _is_relevant: &dyn Fn(u64) -> bool) -> Option<u64> {
+        None
+    }
+
     /// The subject of the attachments of an imported row. Without one, they are needed if the source holds them.
     fn identify_row(&self, _key: &[u8]) -> Option<Subject> {
         None

@@ -26,6 +26,21 @@ pub(super) struct PendingItem {
     pub timestamp: u64,
     pub byte_count: u64,
     pub related_id: Option<u64>,
+    /// The origin's next operation that overwrites or deletes the subject, if the scan has found one.
+    pub replacement: Option<Replacement>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Replacement {
+    pub timestamp: u64,
+    /// That of its attachment, or 0.
+    pub byte_count: u64,
+}
+
+impl PendingItem {
+    pub fn was_current_at(&self, position: u64) -> bool {
+        self.timestamp <= position && self.replacement.is_none_or(|replacement| position < replacement.timestamp)
+    }
 }
 
 /// The pending versions of one subject. One task fetches for all of them.
@@ -87,11 +102,21 @@ impl Queue {
         let mut items = self.take_entry(key).map(|entry| entry.items).unwrap_or_default();
         let is_new = items.is_empty();
         let related_id = subject.and_then(|subject| subject.related_id);
-        items.push_back(PendingItem { timestamp, byte_count: attachment.byte_count, related_id });
+        items.push_back(PendingItem { timestamp, byte_count: attachment.byte_count, related_id, replacement: None });
         // A slice would keep the whole inbox row in memory.
         let newest = Attachment { descriptor: Bytes::copy_from_slice(&attachment.descriptor), ..attachment };
         self.insert_entry(key, Entry { items, newest });
         is_new.then_some(key)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn add_replacement(&mut self, key: EntryKey, replacement: Replacement) {
+        if let Some(item) = self.entries.get_mut(&key).and_then(|entry| entry.items.back_mut()) {
+            item.replacement.get_or_insert(replacement);
+        }
     }
 
     /// Removes the items of `key` up to the timestamp `through`. Returns whether it has later ones.

@@ -12,7 +12,7 @@ use futures_util::{FutureExt, StreamExt};
 
 use super::fetcher::{Fetcher, SizeClass};
 use super::identify_subject;
-use super::queue::EntryKey;
+use super::queue::{EntryKey, Replacement};
 use crate::replication::log::{Segment, read_segment};
 
 const SCAN_BYTES: usize = 128 << 10;
@@ -71,6 +71,15 @@ impl Fetcher {
         let mut queue = self.classes[class_index].queue.borrow_mut();
         queue.scanned = segment.through;
         for item in &segment.items {
+            let is_pending = |id| queue.find_entry(EntryKey::Subject(id)).is_some();
+            if !queue.is_empty()
+                && !item.is_merge_record
+                && item.timestamp > self.imported
+                && let Some(id) = self.data.identify_replacement(&item.payload, &is_pending)
+            {
+                let byte_count = item.attachment.as_ref().map_or(0, |attachment| attachment.byte_count);
+                queue.add_replacement(EntryKey::Subject(id), Replacement { timestamp: item.timestamp, byte_count });
+            }
             let is_of_class = |byte_count| SizeClass::find_index(byte_count) == class_index;
             let Some(attachment) = item.attachment.as_ref().filter(|each| is_of_class(each.byte_count)) else {
                 continue;

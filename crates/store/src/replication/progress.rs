@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use pandofs_progress::{Lag, ProgressReply, ProgressRequest, SitePosition};
 use pandofs_storage::ScanLimit;
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteId};
 
 use super::Replication;
-use crate::StoreError;
 use crate::replication::log::read_segment;
 use crate::shard::leader::Leader;
 use crate::shard::rows::{Series, Volume, decode_stored, get_volume_interval};
+use crate::{StoreError, VersionVector};
+
+const AWAITED_POSITION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_AWAITED_POSITION_COUNT: usize = 256;
 
 impl Replication {
     pub(crate) async fn report_progress(
@@ -22,6 +25,10 @@ impl Replication {
             return Err(StoreError::InvalidRequest);
         }
         leader.confirm_leadership().await?;
+        if let ProgressRequest::AwaitPosition(position) = &request {
+            self.add_awaited_position(position);
+            return Ok(ProgressReply::default());
+        }
         let ProgressRequest::GetBacklog(positions) = request else {
             let site_names = self.shards.router.layout.list_site_names();
             return Ok(ProgressReply { positions: self.list_positions(), site_names, ..ProgressReply::default() });
@@ -46,6 +53,26 @@ impl Replication {
             }
         });
         Ok(ProgressReply { last_operation, lag: lag.collect(), ..ProgressReply::default() })
+    }
+
+    fn add_awaited_position(&self, position: &VersionVector) {
+        let (mut awaited, now) = (self.awaited_positions.borrow_mut(), self.shards.router.runtime.get_monotonic_time());
+        awaited.retain(|_, expiry| now < *expiry);
+        for key in self.shards.list_peer_sites().map(|origin| (origin, position.get(origin))) {
+            if awaited.len() < MAX_AWAITED_POSITION_COUNT || awaited.contains_key(&key) {
+                awaited.insert(key, now + AWAITED_POSITION_TIMEOUT);
+            }
+        }
+    }
+
+    /// The positions of `origin` in the recent [`ProgressRequest::AwaitPosition`] requests.
+    pub(crate) fn list_awaited_positions(&self, origin: SiteId) -> Vec<u64> {
+        let (awaited, now) = (self.awaited_positions.borrow(), self.shards.router.runtime.get_monotonic_time());
+        awaited
+            .range((origin, 1)..=(origin, u64::MAX))
+            .filter(|(_, expiry)| now < **expiry)
+            .map(|(key, _)| key.1)
+            .collect()
     }
 
     /// The own report is empty or outdated until a new leader has polled, so what is stored replaces those parts of it.

@@ -10,3 +10,5 @@ its leader lost power before it moved the watermarks past that job. Without a fu
 **Cost.** One more round of empty batches after such a failover.
 
 **Test.** The simulator's check that all tombstones go. The seed passed with the fix, but seeds change with the code.
+
+`an_idle_site_purges_a_directory_whose_last_reference_an_earlier_leader_has_pruned` shows it whatever the seeds do.

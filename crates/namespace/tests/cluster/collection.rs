@@ -281,3 +281,19 @@ fn oversized_directory_is_split_after_a_restart() {
         assert!(session.get_attributes(Inode::ROOT).await.unwrap().is_split);
     });
 }
+
+#[test]
+fn an_idle_site_purges_a_directory_whose_last_reference_an_earlier_leader_has_pruned() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_cluster(simulation, 1, 0).await;
+        let session = Session::open(&cluster, 0);
+        let parent = session.make_directory(Inode::ROOT, "parent").await.unwrap();
+        session.make_directory(parent, "child").await.unwrap();
+        session.rename((parent, "child"), (Inode::ROOT, "child")).await.unwrap();
+        session.remove(Inode::ROOT, "parent", true).await.unwrap();
+        simulation.sleep(Duration::from_secs(1)).await;
+        cluster.list_nodes().into_iter().for_each(|node| cluster.restart_node(node));
+        simulation.sleep(2 * COLLECTION_TIME).await;
+        assert_eq!(session.get_statistics().await.tombstone_count, 0);
+    });
+}

@@ -240,6 +240,12 @@ impl Fetcher {
             let entry = queue.get_entry(key);
             (self.get_newest_version(class, key), entry.get_first_timestamp(), entry.items.len())
         };
+        let is_replaced = class.queue.borrow().get_entry(key).items[item_count - 1].replacement.is_some();
+        if is_replaced && SizeClass::find_index(newest.byte_count) > 0 {
+            drop(slot);
+            self.get_progress().wait_for_merge(first_timestamp).await;
+            return Attempt::Postponed;
+        }
         let (descriptor, versions) = (newest.descriptor.clone(), [newest]);
         let fetch = self.fetch_versions(&versions);
         let Some(is_fetched) = self.fetch_unless_replaced(class, key, versions.iter(), fetch, may_abandon).await else {

@@ -9,4 +9,4 @@ than one create holds it.
 
 **Cost.** A deadlock between two calls that have already restarted takes longer to end.
 
-**Test.** `chmod_of_busy_split_directory_starves`.
+**Tests.** `chmod_of_busy_split_directory_starves` and `chmod_of_a_busy_split_directory_gets_all_its_locks`.

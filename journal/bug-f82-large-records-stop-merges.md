@@ -8,7 +8,7 @@ were one log entry, which is refused above 48 MiB. A step's messages had the sam
 another shard was idle meanwhile).
 
 **Fix.**
-- Writes are staged, and messages sent, in parts of 1 MiB.
+- Writes and locks are staged, and messages sent, in parts of 1 MiB.
 - Cuts are also sized by their writes, 4 MiB for each shard. A merge that has read 16 MiB of records gives up, and a failed cut is
   halved down to one transaction. Parts alone would have let one cut hold gigabytes in memory.
 - The timeout of a step counts only the time without progress, and each poll renews the job's locks.
@@ -16,6 +16,6 @@ another shard was idle meanwhile).
 
 **Cost.** Smaller cuts when records are large. The messages between the nodes of a site changed.
 
-**What remains.** A replica applies the writes of a job without yielding, and its `Prepare` lists its locks, 8 bytes each. See F84.
+**What remains.** A replica applies the writes of a job without yielding. See F84.
 
 **Tests.** `large_records_stop_merges`, and the last three tests of `store/tests/ledger/merge_steps.rs`.

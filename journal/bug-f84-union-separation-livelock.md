@@ -15,7 +15,7 @@ The first attempt made all directory calls wait for the thread. It had no electi
 **Cost.** Path queries, and directory calls that meet a conflict, wait during such an evaluation.
 
 **What remains**, by reading. Each replica applies the merge's rows without yielding, which for a far larger tree can cost one election,
-but after the commit. The `Prepare` lists four locks of 8 bytes for each pair of directories, and so exceeds a log entry at 1.5 million pairs.
+but after the commit.
 
 **Tests.** `large_trees_are_separated_off_the_event_loop_beside_directory_calls` and `separating_large_union_stalls`. The simulator
 detaches the topology for almost every change of a union.

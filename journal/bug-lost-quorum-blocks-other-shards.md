@@ -9,4 +9,4 @@ prepared transaction after 15 s, so that retries do not accumulate.
 
 **Cost.** None known. Path queries and `conflicts list` still wait for every prepared transaction of the shards that they read.
 
-**Test.** `lost_quorum_blocks_other_shards`.
+**Tests.** `lost_quorum_blocks_other_shards` and `listing_does_not_wait_for_an_unrelated_transaction_without_a_quorum`.

@@ -99,6 +99,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.lock_contended", 200),
     ("store.locks_expired", 200),
     ("store.locks_of_deposed_coordinator_released", 2000),
+    ("store.locks_staged", 200),
     ("store.merge_aborted", 200),
     ("store.next_cut_polled_during_merge", 200),
     ("store.prepared_intent_inherited", 200),

@@ -2,6 +2,7 @@
 
 mod access_races;
 mod backup_saves;
+mod blocked_calls;
 mod calls;
 mod collection;
 mod conflict_copies;

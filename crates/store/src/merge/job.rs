@@ -378,6 +378,8 @@ pub(crate) struct JobState {
     is_offloaded: bool,
     worker: Option<Box<dyn JobWorker>>,
     pub(super) staged_part_count: u32,
+    /// The first this many locks of the job are staged.
+    pub staged_lock_count: usize,
     /// Those that are not staged.
     pub writes: WriteBatch,
 }

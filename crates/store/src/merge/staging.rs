@@ -1,28 +1,49 @@
-//! Logs the writes of a job ahead of its commit, in parts, so that no log entry grows with the job.
+//! Logs the writes and locks of a job ahead of its commit, in parts, so that no log entry grows with the job.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use pandofs_runtime::probe;
 use tokio::sync::oneshot;
 
 use super::Merges;
-use crate::StoreError;
 use crate::shard::command::{Command, TransactionId};
 use crate::shard::leader::Leader;
+use crate::{LockId, StoreError, WriteBatch};
 
 /// The longest wait for a checkpoint before each part of a job that exceeds its write budget.
 const MAX_CHECKPOINT_WAIT: Duration = Duration::from_millis(500);
 
+enum Part {
+    Writes(WriteBatch),
+    Locks(Bytes),
+}
+
+/// The whole parts of the locks of the job `id` that are not staged yet.
+fn take_lock_parts(leader: &Leader, id: TransactionId, part_bytes: usize) -> impl Iterator<Item = Part> {
+    std::iter::from_fn(move || {
+        let mut transactions = leader.transactions.borrow_mut();
+        let participant = transactions.participants.get_mut(&id)?;
+        let staged_count = &mut participant.job.as_mut()?.staged_lock_count;
+        let end = Some(*staged_count + part_bytes.div_ceil(size_of::<LockId>()))
+            .filter(|&end| end <= participant.locks.get_count())?;
+        probe!("store.locks_staged");
+        Some(Part::Locks(participant.locks.encode(std::mem::replace(staged_count, end)..end)))
+    })
+}
+
 impl Merges {
-    /// Stages the writes of the job `id`, if they exceed `max_unstaged_bytes`. At most two parts precede a local call in the
-    /// log. Nothing waits for the last two, which the `Prepare` follows there.
+    /// Stages the writes of the job `id`, if they exceed `max_unstaged_bytes`, and its locks. At most two parts precede a local
+    /// call in the log. Nothing waits for the last two, which the `Prepare` follows there.
     pub(super) async fn stage_writes(&self, leader: &Leader, id: TransactionId) -> Result<(), StoreError> {
         let options = &self.shards.options;
         let writes = leader.update_job(id, |state| {
             (state.writes.get_byte_count() > options.max_unstaged_bytes).then(|| std::mem::take(&mut state.writes))
         })?;
         let mut unapplied: [Option<oneshot::Receiver<()>>; 2] = [None, None];
-        for (index, writes) in writes.unwrap_or_default().split_into_parts(options.job_part_bytes).enumerate() {
+        let writes = writes.unwrap_or_default();
+        let parts = writes.split_into_parts(options.job_part_bytes).map(Part::Writes);
+        for (index, part) in parts.chain(take_lock_parts(leader, id, options.job_part_bytes)).enumerate() {
             let slot = &mut unapplied[index % 2];
             if let Some(applied) = slot.take() {
                 probe!("store.writes_staged_in_parts");
@@ -40,7 +61,10 @@ impl Merges {
                 state.staged_part_count += 1;
                 state.staged_part_count - 1
             })?;
-            *slot = Some(leader.try_propose(Command::Stage { id, part_index, writes })?);
+            *slot = Some(leader.try_propose(match part {
+                Part::Writes(writes) => Command::Stage { id, part_index, writes },
+                Part::Locks(locks) => Command::StageLocks { id, part_index, locks },
+            })?);
         }
         Ok(())
     }

@@ -84,6 +84,12 @@ pub(crate) enum Command {
         writes: WriteBatch,
     },
     StoreCommits(CommitRecord),
+    /// Like `Stage`, for a part of the encoded `LockList` that the job's `Prepare` omits.
+    StageLocks {
+        id: TransactionId,
+        part_index: u32,
+        locks: Bytes,
+    },
 }
 
 #[cfg(test)]

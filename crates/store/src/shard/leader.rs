@@ -130,7 +130,7 @@ impl Leader {
             }
             probe!("store.prepared_intent_inherited");
             transactions.add(id, None, Phase::Prepared, timestamp - 1, Duration::ZERO);
-            for (lock, mode) in LockList::decode(&intent.locks) {
+            for (lock, mode) in LockList::decode(replica.get_staged_locks(id)).chain(LockList::decode(&intent.locks)) {
                 let is_locked = transactions.try_lock(id, Phase::Prepared, lock, mode) == Some(true);
                 assert!(is_locked, "two intents of {} hold {lock:?}", self.shard);
                 transactions.job = (lock == LockId::JOB).then_some(id).or(transactions.job);
@@ -249,6 +249,7 @@ impl Leader {
             | Command::Import(_)
             | Command::StoreCommits(_)
             | Command::Stage { .. }
+            | Command::StageLocks { .. }
             | Command::DeleteSessions(_)
             | Command::Trim { .. } => false,
         };

@@ -34,11 +34,12 @@ pub struct AppliedCommit {
     pub writes: Vec<Write>,
 }
 
-/// The writes that a job has logged ahead of its commit.
+/// The writes and locks that a job has logged ahead of its commit.
 pub(crate) struct StagedWrites {
     pub id: TransactionId,
     part_count: u32,
     writes: WriteBatch,
+    locks: Vec<u8>,
 }
 
 pub(crate) struct Replica {
@@ -88,17 +89,33 @@ impl Replica {
         for (_, value) in scan_prefix(&self.table, STAGED_PREFIX) {
             probe!("store.staged_writes_loaded");
             match decode_stored(&value) {
-                Command::Stage { id, writes, .. } => self.add_staged_part(id, writes),
+                Command::Stage { id, writes, .. } => self.add_staged_part(id, writes, &[]),
+                Command::StageLocks { id, locks, .. } => self.add_staged_part(id, WriteBatch::default(), &locks),
                 command => panic!("a staged row of {} holds {command:?}", self.shard),
             }
         }
     }
 
-    fn add_staged_part(&mut self, id: TransactionId, writes: WriteBatch) {
-        let staged = self.staged.get_or_insert(StagedWrites { id, part_count: 0, writes: WriteBatch::default() });
+    fn add_staged_part(&mut self, id: TransactionId, writes: WriteBatch, locks: &[u8]) {
+        let staged = self.staged.get_or_insert(StagedWrites {
+            id,
+            part_count: 0,
+            writes: WriteBatch::default(),
+            locks: Vec::new(),
+        });
         assert_eq!(staged.id, id, "the staged parts of {} belong to two jobs", self.shard);
         staged.part_count += 1;
         staged.writes.append(writes);
+        staged.locks.extend_from_slice(locks);
+    }
+
+    fn store_staged_part(&mut self, part_index: u32, entry: &Bytes) {
+        self.take_staged_writes(|_| part_index == 0);
+        self.table.insert(encode_staged_key(part_index), entry);
+    }
+
+    pub fn get_staged_locks(&self, id: TransactionId) -> &[u8] {
+        self.staged.as_ref().filter(|staged| staged.id == id).map_or(&[], |staged| &staged.locks)
     }
 
     /// Deletes the staged writes if `predicate` holds for their job, and returns them.
@@ -141,9 +158,12 @@ impl Replica {
                 return;
             }
             Command::Stage { id, part_index, writes } => {
-                self.take_staged_writes(|_| part_index == 0);
-                self.table.insert(encode_staged_key(part_index), entry);
-                return self.add_staged_part(id, writes);
+                self.store_staged_part(part_index, entry);
+                return self.add_staged_part(id, writes, &[]);
+            }
+            Command::StageLocks { id, part_index, locks } => {
+                self.store_staged_part(part_index, entry);
+                return self.add_staged_part(id, WriteBatch::default(), &locks);
             }
             Command::Import(request) => self.apply_import(application, request),
             Command::RaiseCeiling(ceiling) => self.state.ceiling = self.state.ceiling.max(ceiling),

@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::num::NonZeroU64;
+use std::slice::SliceIndex;
 
 use bytes::Bytes;
 use pandofs_runtime::HashMap;
@@ -24,8 +25,12 @@ impl LockList {
         Self::decode(self.0.as_flattened())
     }
 
-    pub fn encode(&self) -> Bytes {
-        Bytes::copy_from_slice(self.0.as_flattened())
+    pub fn get_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn encode(&self, indexes: impl SliceIndex<[[u8; 8]], Output = [[u8; 8]]>) -> Bytes {
+        Bytes::copy_from_slice(self.0[indexes].as_flattened())
     }
 
     pub fn decode(bytes: &[u8]) -> impl Iterator<Item = (LockId, LockMode)> {

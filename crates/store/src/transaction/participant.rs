@@ -210,6 +210,7 @@ async fn prepare(
     let (applied, reply) = {
         let transactions = &mut *leader.transactions.borrow_mut();
         let participant = transactions.participants.get_mut(&id).expect("the transaction has joined");
+        let staged_lock_count = participant.job.as_ref().map_or(0, |job| job.staged_lock_count);
         if let Some(job) = participant.job.take() {
             let coordinator_writes = std::mem::replace(&mut effects.writes, job.writes);
             effects.writes.append(coordinator_writes);
@@ -217,7 +218,7 @@ async fn prepare(
         let (command, phase, reply) = if proposal.shards.len() == 1 {
             (Command::Commit { id, timestamp, effects }, Phase::Committing, ParticipantReply::Committed)
         } else {
-            let locks = participant.locks.encode();
+            let locks = participant.locks.encode(staged_lock_count..);
             (Command::Prepare(Intent { proposal, locks, effects }), Phase::Preparing, ParticipantReply::Prepared)
         };
         let applied = leader.try_propose(command);

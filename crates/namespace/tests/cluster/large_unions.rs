@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_protocol::cache::LeasedValue;
-use pandofs_protocol::{Call, Inode};
+use pandofs_protocol::{Call, Inode, ListDirectory, NameHash};
 use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
 use pandofs_transport::SiteId;
 
@@ -76,7 +76,12 @@ fn queries_return_bounded_parts_of_a_large_name_group() {
         }
         merge_sites(cluster).await;
         let directory = p.look_up(ROOT, "d").await.unwrap();
-        assert!(p.list_page(create_listing(directory)).await.unwrap().entries.len() < 100);
+        let mut next_cursor = Some(NameHash::START);
+        while let Some(cursor) = next_cursor {
+            let page = p.list_page(ListDirectory { cursor, ..create_listing(directory) }).await.unwrap();
+            assert!(page.entries.len() < 100);
+            next_cursor = page.next_cursor;
+        }
         let names = Vec::from_iter(p.list_directory(directory).await.unwrap().into_iter().map(|entry| entry.name));
         assert_eq!([names.len(), BTreeSet::from_iter(&names).len()], [2 * FILE_COUNT; 2]);
         assert_eq!(p.list_conflicts().await.len(), FILE_COUNT);

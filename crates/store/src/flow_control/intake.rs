@@ -7,14 +7,16 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use pandofs_consensus::Consensus;
-use pandofs_runtime::SharedRuntime;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
+use crate::shard::leader::Leader;
+
 /// The batches that are proposed and not yet applied have at most this multiple of `stream_batch_bytes`.
 const MAX_UNAPPLIED_BATCH_COUNT: usize = 4;
-/// A batch waits this long for an overdue checkpoint, so that local calls alone cannot stop replication.
+/// A batch waits this long for an overdue checkpoint at its site, so that local calls alone cannot stop replication.
 const MAX_CHECKPOINT_WAIT: Duration = Duration::from_millis(500);
+const CHECKPOINT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A batch of less than `stream_batch_bytes` divided by this belongs to a stream without a backlog, and needs no permit.
 const SMALL_BATCH_DIVISOR: usize = 8;
 
@@ -38,13 +40,18 @@ impl Intake {
         &self,
         byte_count: usize,
         consensus: &Consensus,
-        runtime: &SharedRuntime,
+        leader: &Leader,
     ) -> Option<SemaphorePermit<'_>> {
         if !self.needs_permit(byte_count) {
             return None;
         }
         let permit = self.permits.acquire_many(byte_count.min(self.batch_bytes) as u32).await.ok();
-        let _ = runtime.run_with_timeout(MAX_CHECKPOINT_WAIT, consensus.wait_for_checkpoint()).await;
+        let is_overdue =
+            || consensus.is_checkpoint_overdue() || leader.streams.directive.borrow().is_checkpoint_overdue;
+        let deadline = leader.runtime.get_monotonic_time() + MAX_CHECKPOINT_WAIT;
+        while is_overdue() && leader.runtime.get_monotonic_time() < deadline {
+            leader.runtime.sleep(CHECKPOINT_CHECK_INTERVAL).await;
+        }
         permit
     }
 }

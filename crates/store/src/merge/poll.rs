@@ -59,6 +59,8 @@ pub(crate) struct Directive {
     pub cut_bytes: usize,
     /// The most local transactions per second, indexed by shard. Empty if there is no limit.
     pub call_rates: Vec<u32>,
+    /// At the leader of any shard, which can also be a follower of this one.
+    pub is_checkpoint_overdue: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -67,6 +69,7 @@ pub(crate) struct ShardReport {
     pub watermark: u64,
     pub needs_maintenance: bool,
     pub demand: Demand,
+    pub is_checkpoint_overdue: bool,
     pub restored_sites: Vec<SiteId>,
     pub commits: CommitReport,
     pub received: VersionVector,
@@ -216,6 +219,7 @@ impl Merges {
             watermark: leader.streams.get_log(self.shards.site).available.get(),
             needs_maintenance: self.shards.get_application().needs_maintenance(leader.shard),
             demand: leader.admission.take_demand(now),
+            is_checkpoint_overdue: self.shards.consensus.is_checkpoint_overdue(),
             restored_sites: leader.streams.continuity.list_restored_sites(),
             fetches: FetchReport::new(leader, self.shards.list_peer_sites()),
             commits,

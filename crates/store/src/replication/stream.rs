@@ -342,7 +342,7 @@ impl Replication {
             entry.wait_until_first().await;
             let position = leader.streams.get_log(batch.origin).accepted.get().through;
             let byte_count = if (batch.after..batch.through).contains(&position) { byte_count } else { 0 };
-            self.intake.acquire_permit(byte_count, &self.shards.consensus, &leader.runtime).await
+            self.intake.acquire_permit(byte_count, &self.shards.consensus, &leader).await
         };
         let Ok(_permit) = leader.runtime.run_with_timeout(MAX_QUEUE_TIME, admission).await else {
             return Ok(leader.streams.get_log(batch.origin).accepted.get());

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pandofs_consensus::{Consensus, ConsensusOptions};
+use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::decode;
 use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
 use pandofs_storage::{Database, KeyRange, MemoryEngine};
@@ -20,6 +21,8 @@ pub struct Cluster {
     pub layout: Rc<Layout>,
     pub administrator: Rc<ShardRouter>,
     pub step_faults: BTreeMap<SiteId, Rc<StepFaults>>,
+    /// For the nodes that start while it is set: the runtime of their checkpoints, and their `checkpoint_dirty_bytes`.
+    pub checkpoint_settings: RefCell<Option<(SharedRuntime, u64)>>,
     storage: RefCell<BTreeMap<NodeId, Storage>>,
     processes: RefCell<BTreeMap<NodeId, (Process, Rc<Store>)>>,
 }
@@ -56,6 +59,7 @@ impl Cluster {
             simulation: simulation.clone(),
             administrator: simulation.start_administrator().create_router(layout.clone()),
             step_faults: layout.list_sites().map(|site| (site, Rc::default())).collect(),
+            checkpoint_settings: RefCell::default(),
             storage: RefCell::new(storage),
             processes: RefCell::default(),
             layout,
@@ -67,10 +71,12 @@ impl Cluster {
     pub fn start_node(&self, node: NodeId) {
         let (process, (disk, engine)) = (self.simulation.start_node(node), self.storage.borrow()[&node].clone());
         let router = process.create_router(self.layout.clone());
-        let database = Database::new(router.runtime.clone(), engine);
+        let (checkpoint_runtime, checkpoint_dirty_bytes) =
+            self.checkpoint_settings.borrow().clone().unwrap_or((router.runtime.clone(), 64 << 10));
+        let database = Database::new(checkpoint_runtime, engine);
         let options = ConsensusOptions {
             segment_bytes: 64 << 10,
-            checkpoint_dirty_bytes: 64 << 10,
+            checkpoint_dirty_bytes,
             retained_log_bytes: 64 << 10,
             ..ConsensusOptions::default()
         };

@@ -109,15 +109,25 @@ fn a_backlog_behind_a_shard_without_a_leader_delays_no_call() {
 fn a_catch_up_yields_slow_disks_to_local_calls() {
     Simulation::run(0, async |simulation| {
         let cluster = Cluster::start(simulation, 3);
-        let (remote, local) = (create_clients(&cluster, &SITES[..2], FLOOD), create_clients(&cluster, &SITES[2..], 4));
-        simulation.sleep(2 * SECOND).await;
+        let checkpoints = simulation.start_administrator();
+        // A checkpoint has 256 batches, as with the default options.
+        cluster.checkpoint_settings.replace(Some((checkpoints.get_runtime(), 1 << 20)));
+        for node in cluster.layout.list_nodes(SITES[2]) {
+            cluster.crash_node(node);
+            cluster.start_node(node);
+            cluster.get_process(node).set_blocking_delay(CALL_INTERVAL);
+        }
+        simulation.sleep(3 * SECOND).await;
         simulation.partition_sites(&[&SITES[..2], &SITES[2..]]);
-        run_load(simulation, &remote, 2 * SECOND).await;
-        let disk_delay = Duration::from_millis(100);
-        cluster.layout.list_nodes(SITES[2]).for_each(|node| cluster.get_process(node).set_blocking_delay(disk_delay));
+        run_load(simulation, &create_clients(&cluster, &SITES[..2], FLOOD), 2 * SECOND).await;
+        checkpoints.set_blocking_delay(2 * SECOND);
         simulation.heal_network();
-        let latency = run_load(simulation, &local, 20 * SECOND).await;
-        assert!(latency < 5 * disk_delay, "{latency:?}");
-        wait_for_replication(&cluster.administrator, &SITES, &SITES, 60 * SECOND).await.unwrap();
+        let local = create_clients(&cluster, &SITES[2..], 1);
+        for _ in 0..80 {
+            let latency = run_load(simulation, &local, CALL_INTERVAL).await;
+            assert!(latency < SECOND / 10, "{latency:?}");
+            simulation.sleep(SECOND / 4).await;
+        }
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 300 * SECOND).await.unwrap();
     });
 }

@@ -152,6 +152,7 @@ impl Poller {
         let (shard_count, now) = (replies.len(), self.leader.runtime.get_monotonic_time());
         let get_report = |reply| if let Ok(CoordinatorReply::Report(report)) = reply { Some(report) } else { None };
         let reports: Vec<_> = replies.into_iter().filter_map(get_report).collect();
+        self.directive.borrow_mut().is_checkpoint_overdue = reports.iter().any(|report| report.is_checkpoint_overdue);
         self.raise_published(reports.iter().map(|report| report.published).max()?);
         if reports.len() < shard_count {
             return None;

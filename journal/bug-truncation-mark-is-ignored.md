@@ -12,4 +12,5 @@ Found by a model tester.
   saves later than that, the two rewrites still mix. A truncation to zero discards the earlier edits.
 - **Cost.** One more read for each such call, and a wait of up to 10 s after a mount has died in a rewrite.
 - **Test.** `racing_rewrites_leave_one_whole_content`, and in `tests/cases`: `abandoned_truncation_erases_file.py`,
-  `truncation_drops_later_stores.py`, `overlapping_rewrites_are_mixed.py`, `truncation_fails_on_full_disk.py`.
+  `truncation_drops_later_stores.py`, `overlapping_rewrites_are_mixed.py`, `truncation_fails_on_full_disk.py`,
+  `failed_rewrite_erases_file.py`.

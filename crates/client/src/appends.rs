@@ -19,6 +19,8 @@ const APPEND_TIMEOUT: Duration = Duration::from_millis(100);
 const RUNNING_APPEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a read into the page cache, whose locked pages can be what that system call is waiting for.
 const PAGE_READ_TIMEOUT: Duration = Duration::from_millis(20);
+/// Longer than the interval of `tail -f`.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(2);
 const APPEND_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// An append that may be one part of a longer one.
@@ -49,6 +51,17 @@ impl Appends {
 }
 
 impl File {
+    /// Call after the last part of a cached append, which the cache shows to a running read without a request. Returns whether
+    /// another thread is following the file, in which case the append is committed.
+    pub async fn commit_for_followers(&self) -> bool {
+        let (caller, state) = (self.get_caller(), &self.state);
+        let now = caller.get_runtime().get_monotonic_time();
+        let is_followed = !state.appends.is_unfinished(caller.thread)
+            && state.pages.reads.find_other_time(caller.thread).is_some_and(|time| now < time + FOLLOWER_TIMEOUT);
+        // The next `sync` reports an error.
+        is_followed && caller.commit_appends(state, false).await.is_ok()
+    }
+
     /// Like [`Self::append_part`]. `cached_offset` is where a write-through cache has put `data`.
     pub async fn append_through_cache(
         &self,

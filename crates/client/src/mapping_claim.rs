@@ -14,7 +14,7 @@ use pandofs_protocol::{
 use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
 
-use crate::dependencies::Trigger;
+use crate::dependencies::{ThreadId, Trigger};
 use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::{AccessMask, Client, Error, File, Inode};
@@ -129,7 +129,7 @@ impl File {
             return Ok(false);
         }
         let start_watch = || {
-            runtime.spawn(client.clone().watch_claims(claim.get_shard(), request.claimant));
+            runtime.spawn(client.with_thread(ThreadId::UNKNOWN).watch_claims(claim.get_shard(), request.claimant));
             ShardClaims::new()
         };
         let mut shards = claims.shards.borrow_mut();

@@ -55,7 +55,8 @@ impl PageReads {
         }
     }
 
-    fn find_other_time(&self, thread: ThreadId) -> Option<Duration> {
+    /// The end of the last read of any thread but `thread`.
+    pub fn find_other_time(&self, thread: ThreadId) -> Option<Duration> {
         self.last.get().filter(|(last, _)| *last != thread).map(|(_, time)| time).or(self.other_time.get())
     }
 }

@@ -28,6 +28,8 @@ const PAGE_BYTES: u64 = 4096;
 const MIN_FULL_WRITE_BYTES: u64 = 30 * PAGE_BYTES;
 /// The same without the page cache, where each buffer of a `writev` counts as one of 256 pages.
 const MIN_FULL_DIRECT_WRITE_BYTES: u64 = 256;
+/// An invalidation that takes longer is waiting for the page of the cached write that awaits it.
+const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(10);
 /// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
 /// long, further reads of that page fail at once.
 const FAULT_RETRY_TIME: Duration = Duration::from_millis(100);
@@ -214,6 +216,10 @@ impl Context {
             };
             let may_continue = ends_at_page || length >= min_length;
             self.use_file(&file).append_through_cache(&data, may_continue, (!file.is_direct).then_some(offset)).await?;
+            if !file.is_direct && self.use_file(&file).commit_for_followers().await {
+                let _ =
+                    self.client.get_runtime().run_with_timeout(LOCKED_PAGE_TIMEOUT, node.wait_for_invalidation()).await;
+            }
         }
         node.has_pages.set(true);
         if file.is_direct {

@@ -59,6 +59,8 @@ impl PageNotifications {
     /// Raises the kernel's size of `node` to `size`, and writes back and drops its pages from `offset` on. The kernel
     /// waits for requests on those pages, so this must not run on the event loop that answers them.
     pub fn invalidate_pages(&self, node: NodeId, offset: u64, size: &TargetSize) -> io::Result<()> {
+        // A running append can have put its bytes past the old size.
+        self.notifier.inval_inode(INodeNo(node), offset as i64, 0)?;
         size.send_size(|size| {
             if let Some(last_offset) = size.checked_sub(1) {
                 self.raise_size(node, last_offset);

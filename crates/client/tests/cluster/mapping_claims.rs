@@ -95,8 +95,10 @@ fn a_silent_claimant_delays_readers_once_and_is_fenced() {
         client.write_file(b"f", b"old").await.unwrap();
         let file = claim_file(&client).await.unwrap();
         simulation.sleep(Duration::from_secs(1)).await;
+        let mut rival = open_path(&other, "f", OpenOptions::READ_WRITE).await;
         process.pause();
         let start = simulation.get_time();
+        assert!(!rival.claim_mapping().await.unwrap());
         for _ in 0..10 {
             assert_eq!(other.read_file(b"f").await.unwrap(), "old");
         }

@@ -1,0 +1,11 @@
+# A read beside another thread's `open` or `stat` can return pages of two versions (open, but narrower)
+
+Listed as a limit of 0.2.0.
+
+- **Symptom.** From the limits of P3.
+- **Cause.** FUSE reports no end of a read that uses the page cache.
+- **Fix.** Partial. Each `read` now starts with a request, and a refresh waits until 10 ms after it, as for a read that
+  fetches pages. A reader that is slower than that, or a rebase in a commit, can still mix pages, like a read beside a write
+  on ext4.
+- **Cost.** A refresh can wait 10 ms more.
+- **Test.** None. The mix was not reproduced.

@@ -1,6 +1,6 @@
 //! Whether file data still exists, after the loss of a site or of replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures_util::future::join_all;
@@ -60,18 +60,30 @@ impl Replicas {
         if probe_nodes(replicas.collect()).await.contains(&Some(true)) {
             return Ok(false);
         }
-        // `None` if a node holds the chunk.
-        let count_silent = async |&site: &SiteId| {
+        // The number of silent chunk nodes, or `None` if a node holds the chunk.
+        let probe_site = async |&site: &SiteId| {
             let (nodes, chunk_nodes) = (list_members(&self.membership, site), list_chunk_nodes(&self.membership, site));
             let nodes = Vec::from_iter(
                 nodes.into_iter().filter(|node| chunk_nodes.contains(node) || !self.rpc.check_suspect(*node)),
             );
             let answers = probe_nodes(nodes.clone()).await;
-            let silent =
-                nodes.iter().zip(&answers).filter(|(node, answer)| answer.is_none() && chunk_nodes.contains(node));
-            (!answers.contains(&Some(true))).then(|| silent.count())
+            if answers.contains(&Some(true)) {
+                return None;
+            }
+            let count_silent = |chunk_nodes: BTreeSet<NodeId>| {
+                let answered =
+                    nodes.iter().zip(&answers).filter(|(node, answer)| answer.is_some() && chunk_nodes.contains(node));
+                chunk_nodes.len() - answered.count()
+            };
+            let silent_count = count_silent(chunk_nodes);
+            if silent_count <= max_silent_count {
+                return Some(silent_count);
+            }
+            // The silent nodes can have been drained a moment ago.
+            self.membership.refresh_map(site).await;
+            Some(count_silent(list_chunk_nodes(&self.membership, site)))
         };
-        match join_all(sites.iter().map(count_silent)).await.into_iter().collect::<Option<Vec<_>>>() {
+        match join_all(sites.iter().map(probe_site)).await.into_iter().collect::<Option<Vec<_>>>() {
             None => Ok(false),
             Some(silent_counts) if silent_counts.iter().all(|&count| count <= max_silent_count) => Ok(true),
             Some(_) => Err(ChunkError::Unavailable),

@@ -3,7 +3,7 @@
 others. It then runs `sync` while a job keeps replacing the files faster than the link ships them. As soon as `sync` succeeds,
 austin is destroyed and retired. SEED and STEP_COUNT vary the run. Control: the job does not run.
 Right outcome: munich reads every byte. Each path has its content from before the `sync` or a later one, and each race has
-kept both versions."""
+kept both versions. If a path was absent then and its new file is lost, it is empty or has content that it once had."""
 
 import os
 import random
@@ -74,9 +74,13 @@ class Workload:
 def check_survival(work_directory: Path) -> Result:
     cluster = Cluster(work_directory, "--sites 2 --shards 3 --wan-mbit 40")
     workload = Workload(cluster)
+    states = [dict(workload.contents)]
     for _ in range(STEP_COUNT):
         workload.run_step()
-    allowed_contents = {name: [workload.contents.get(name)] for name in NAMES}
+        states.append(dict(workload.contents))
+    allowed_contents = {
+        name: [state.get(name) for state in (states[-1:] if name in states[-1] else states)] for name in NAMES
+    }
     sync = subprocess.Popen([BINARY, "sync", workload.austin, "--timeout", "150"], stdout=subprocess.DEVNULL)
     while not wait_until(lambda: sync.poll() is not None, 0.7):
         if not IS_CONTROL:

@@ -18,8 +18,8 @@ without the survivor noticing. It names a witness for its own return only if it 
 A witness now also passes on the third replica's term, and its entries that are not yet durable. The old process can have voted for
 the one, and acknowledged the others.
 
-**Cost.** Availability: if two replicas have crashed, at any distance in time, the shard needs both back, or `accept-loss`. Before,
-one was enough if the survivor saw refusals. Rolling restarts do not wait. SIGTERM waits for the log writes in progress. Messages changed.
+**Cost.** Availability: if two replicas have crashed, at any distance in time, the shard needs both back, or `accept-loss`. So
+it does if one crashes while another is stopped for maintenance: the crashed one must return. Before, either one was enough if the survivor saw refusals. Rolling restarts do not wait. SIGTERM waits for the log writes in progress. Messages changed.
 
 **Tests.** The cases, `a_copy_of_a_running_node_that_is_restored_at_once_waits_for_the_third_replica`,
 `an_announced_stop_is_no_evidence_once_a_later_process_has_committed`. The tests that restarted a crashed replica beside another

@@ -245,7 +245,7 @@ impl Node {
 
     pub fn handle_tick(&mut self) {
         self.peers.handle_tick(self.wal.get_position());
-        self.write_latency.handle_tick(self.wal.is_writing, self.is_write_buffer_full());
+        self.write_latency.handle_tick(self.wal.is_writing, self.is_checkpointing, self.is_write_buffer_full());
         let disk_state = match self.write_latency.get_delay_ticks() {
             _ if self.disk_space.is_full() => DiskState::Full,
             _ if self.is_resigning => DiskState::Resigning,
@@ -310,10 +310,12 @@ impl Node {
     /// The next checkpoint includes the changes of the one that the disk has refused.
     pub fn retry_checkpoint(&mut self) {
         (self.is_checkpointing, self.needs_checkpoint) = (false, true);
+        self.write_latency.checkpoint_ticks = 0;
     }
 
     pub fn complete_checkpoint(&mut self) {
         (self.is_checkpointing, self.disk_space.is_checkpoint_refused) = (false, false);
+        self.write_latency.checkpoint_ticks = 0;
         self.checkpoint_count += 1;
         for group in &mut self.groups {
             self.installed_snapshot_count += u64::from(group.complete_checkpoint());

@@ -1,12 +1,16 @@
-//! How long this node's disk delays new entries, in ticks: by a log write, or by a checkpoint that a full write buffer waits for.
+//! How long this node's disk delays new entries, in ticks: by a log write, or by a checkpoint.
 
 /// A write counts for one to two times this long.
 const WINDOW_TICKS: usize = 100;
+/// A checkpoint delays only merges until the write buffer is full, so it counts from this age on.
+const NORMAL_CHECKPOINT_TICKS: usize = 50;
 
 #[derive(Default)]
 pub struct WriteLatency {
     /// The age of the write that is in progress.
     pub current_ticks: usize,
+    /// The age of the checkpoint that is in progress.
+    pub checkpoint_ticks: usize,
     /// How long the write buffer has been full.
     full_buffer_ticks: usize,
     /// The longest write of the previous window, and of this one.
@@ -15,7 +19,8 @@ pub struct WriteLatency {
 }
 
 impl WriteLatency {
-    pub fn handle_tick(&mut self, is_writing: bool, is_buffer_full: bool) {
+    pub fn handle_tick(&mut self, is_writing: bool, is_checkpointing: bool, is_buffer_full: bool) {
+        self.checkpoint_ticks += usize::from(is_checkpointing);
         self.full_buffer_ticks = if is_buffer_full { self.full_buffer_ticks + 1 } else { 0 };
         self.current_ticks += usize::from(is_writing);
         self.window_ticks += 1;
@@ -27,7 +32,9 @@ impl WriteLatency {
     }
 
     pub fn get_delay_ticks(&self) -> usize {
-        self.current_ticks.max(self.full_buffer_ticks)
+        self.current_ticks
+            .max(self.full_buffer_ticks)
+            .max(self.checkpoint_ticks.saturating_sub(NORMAL_CHECKPOINT_TICKS))
     }
 
     /// The longest recent write.

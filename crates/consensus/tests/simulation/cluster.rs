@@ -1,12 +1,13 @@
 //! One site, with its disks and fault operations.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pandofs_consensus::{Consensus, ConsensusError, ConsensusOptions, ConsensusStatus, GroupStatus};
-use pandofs_runtime_sim::{Process, SimulatedDisk, Simulation};
+use pandofs_runtime_sim::{GatedRuntime, Process, SimulatedDisk, Simulation};
 use pandofs_storage::{Database, MemoryEngine};
 use pandofs_transport::{Layout, Membership, NodeId, Placement, REPLICA_COUNT, ShardId, SiteId, SiteMap};
 
@@ -58,6 +59,8 @@ pub struct Cluster<'a> {
     options: ConsensusOptions,
     pub history: Rc<RefCell<History>>,
     pub storages: Vec<Storage>,
+    /// By node index. They run the checkpoints.
+    pub engine_runtimes: BTreeMap<usize, Rc<GatedRuntime>>,
     newest_map: RefCell<Rc<SiteMap>>,
     nodes: Vec<Option<(Process, Rc<Machine>)>>,
     /// The size of the commands that each node proposes to a random shard every `load_interval`; 0 for no load.
@@ -76,6 +79,7 @@ impl<'a> Cluster<'a> {
             history: Rc::default(),
             storages: (0..node_count).map(|_| Storage::create_empty(simulation)).collect(),
             nodes: (0..node_count).map(|_| None).collect(),
+            engine_runtimes: BTreeMap::new(),
             load_bytes: Rc::default(),
             load_interval: Rc::new(Cell::new(from_millis(5))),
         }
@@ -93,7 +97,8 @@ impl<'a> Cluster<'a> {
         let (process, Storage { disk, engine }) =
             (self.simulation.start_node(get_node_id(index)), &self.storages[index]);
         let (runtime, router) = (process.get_runtime(), process.create_router(self.layout.clone()));
-        let database = Database::new(runtime.clone(), engine.clone());
+        self.engine_runtimes.insert(index, GatedRuntime::new(runtime.clone()));
+        let database = Database::new(self.engine_runtimes[&index].clone(), engine.clone());
         let consensus = Consensus::open(
             router,
             get_node_id(index).into(),

@@ -337,3 +337,16 @@ fn a_follower_with_a_blocked_disk_retains_no_more_log_than_a_dead_one() {
         cluster.check_convergence().await;
     });
 }
+
+#[test]
+fn a_leader_whose_checkpoint_blocks_hands_over_before_its_write_buffer_is_full() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, create_tiny_options()).await;
+        cluster.engine_runtimes[&0].hold_jobs();
+        cluster.commit_command(0, 80 << 10).await;
+        simulation.sleep(from_millis(10_000)).await;
+        assert!((1..3).any(|index| cluster.get_group_status(index).is_leading));
+        cluster.engine_runtimes[&0].release_jobs();
+        cluster.check_convergence().await;
+    });
+}

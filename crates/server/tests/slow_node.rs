@@ -1,16 +1,18 @@
 //! Leaders leave a slow node under load, stay away, and return when the load ends.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_client::{Client, Credentials};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_transport::{Layout, NodeId, SiteId};
+use pandofs_transport::{Layout, NodeId, ShardId, SiteId};
 
 const SITE: SiteId = SiteId(0);
 const SECOND: Duration = Duration::from_secs(1);
+const MAX_MOVE_COUNT: u64 = 9;
 const SLOW_NODE: NodeId = NodeId { site: SITE, index: 1 };
 
 /// Returns the leaderships of [`SLOW_NODE`] before, during and after the load. Its requests cost twice `request_cost`.
@@ -35,12 +37,22 @@ fn count_leaderships(request_cost: Duration) -> [usize; 3] {
             }
         };
         let observe_map = async {
-            let mut version = None;
-            while version.replace(cluster.get_map(SITE).version) != version {
-                assert!(version < Some(10), "leaders keep moving");
-                // More than two measurements of the load.
-                simulation.sleep(70 * SECOND).await;
+            let (mut previous, mut moved_shards) = (cluster.get_map(SITE), BTreeSet::new());
+            // A site makes one move for each measurement of the load.
+            for _ in 0..=MAX_MOVE_COUNT {
+                simulation.sleep(30 * SECOND).await;
+                let map = cluster.get_map(SITE);
+                let has_moved = |&shard: &ShardId| map.get_placement(shard) != previous.get_placement(shard);
+                for shard in cluster.layout.list_shards().filter(has_moved) {
+                    assert!(moved_shards.insert(shard), "the leader of {shard} has moved twice");
+                }
+                previous = map;
             }
+            let version = previous.version;
+            assert!(version <= MAX_MOVE_COUNT, "leaders have moved {version} times");
+            // More than two measurements of the load.
+            simulation.sleep(70 * SECOND).await;
+            assert_eq!(cluster.get_map(SITE).version, version, "leaders keep moving");
             is_stopped.set(true);
             count_led_shards()
         };

@@ -10,6 +10,10 @@
 
 The last fix also covers an emptied replica whose source dies while the other peer is behind. That shard used to await no node at all.
 
+Once the random faults of the consensus tests included `accept-loss`, 2 of 1,800 seeds found one more deadlock. A learner had restarted just before its
+promotion, so it needed both peers. One of those had discarded its log or had an old disk, and needed the learner. The predecessor's answer now
+replaces that peer's. A peer that campaigns also no longer counts as awaited, which would have made that learner refuse a further decision.
+
 Remembering a refused decision in the replica was rejected: it could take effect long after the operator was told that it had none.
 
 **Cost.** The command takes 1.5 s longer for each round.

@@ -75,6 +75,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("simulator.edit_survived_unlink", 200),
     ("simulator.elected_on_slow_disks", 200),
     ("simulator.import_repeated", 5000),
+    ("simulator.loss_accepted_during_move", 2000),
     ("simulator.lost_file_restored", 2000),
     ("simulator.node_replaced", 200),
     ("simulator.outcome_unknown", 20_000),

@@ -63,6 +63,7 @@ enum Fault {
     WipeDisks,
     RollBackDisks,
     RollBackBesideStalePeer,
+    AcceptLossDuringMove,
     RestartBesideRunningPeer,
     FailOverOnSlowDisks,
     CorruptChunks,
@@ -97,6 +98,7 @@ const FAULT_WEIGHTS: &[(Fault, usize)] = &[
     (Fault::WipeDisks, 2),
     (Fault::RollBackDisks, 1),
     (Fault::RollBackBesideStalePeer, 2),
+    (Fault::AcceptLossDuringMove, 3),
     (Fault::RestartBesideRunningPeer, 1),
     (Fault::FailOverOnSlowDisks, 1),
     (Fault::CorruptChunks, 2),
@@ -239,6 +241,7 @@ impl<'a> FaultInjector<'a> {
                 self.replace_storage(node, |_| backup).await;
             }
             Fault::RollBackBesideStalePeer => self.roll_back_beside_stale_peer(self.backups[&site].0).await,
+            Fault::AcceptLossDuringMove => self.accept_loss_during_move(self.backups[&site].0).await,
             Fault::RestartBesideRunningPeer => self.check_restart_beside_running_peer(node).await,
             Fault::FailOverOnSlowDisks => self.check_failover_on_slow_disks(node).await,
             Fault::CorruptChunks => {

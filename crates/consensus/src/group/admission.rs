@@ -17,8 +17,11 @@
 //! leader.
 //!
 //! The answer of the rank's predecessor, which has durably stopped, replaces both others, and it passes on the end of its
-//! log. So a planned move survives the loss of a peer or of its disk. That answer is valid only for the rank's first admission, which
+//! log, after a snapshot if necessary.
+//! So a planned move survives the loss of a peer or of its disk. That answer is valid only for the rank's first admission, which
 //! the map ensures by naming the one process that may use it. A later process may too, if it has that one's disk intact.
+//! For any other former learner, it replaces the answer of a peer that has lost its state and waits for this replica: that is
+//! the one lost disk, so the other three have every committed entry.
 //!
 //! So does the answer of one peer that has stored, in this generation, that it has all entries which were committed in
 //! earlier ones. The balancer drops the predecessor of an unadmitted successor only when both peers have.
@@ -91,7 +94,7 @@ impl Group {
 
     /// Forgets the answers of an earlier generation.
     pub(super) fn restart_queries(&mut self) {
-        self.last_candidate = None;
+        (self.last_candidate, self.recovering_peer_id) = (None, None);
         if let Admission::Querying { answers } = &mut self.admission {
             *answers = Default::default();
         }
@@ -151,7 +154,7 @@ impl Group {
     }
 
     /// Without a leader, the peer that has the target may have lost its disk.
-    fn needs_answers(&self) -> bool {
+    pub(super) fn needs_answers(&self) -> bool {
         !self.is_voter() && self.raft.leader_id == INVALID_ID
     }
 
@@ -183,6 +186,9 @@ impl Group {
                 let Some(floor) = self.find_floor() else { return };
                 let (previous, entries) = self.get_log().read_suffix(sender_last, commit_index, MAX_APPEND_BYTES);
                 let entries = if last >= floor { entries } else { Vec::new() };
+                if last >= floor && self.is_successor(from) && previous > sender_last {
+                    self.request_transfer(from);
+                }
                 Body::PredecessorReply { last: last.max(floor), previous, entries }
             }
             _ if self.raft.id == EXTRA_ID => return,
@@ -201,7 +207,10 @@ impl Group {
                 Body::LastEntryReply { last, is_complete: false, learner_session: None }
             }
             // A former learner could reach an incomplete target by itself, and then elect a leader that lacks entries.
-            Admission::Querying { .. } => return,
+            Admission::Querying { .. } => {
+                self.recovering_peer_id = Some(from).filter(|&id| id != EXTRA_ID);
+                return;
+            }
         };
         self.send_message(from, self.raft.term, body);
     }
@@ -266,13 +275,18 @@ impl Group {
         }
         // As for a voter, a stored state counts only once the peers could have reported the disk as old.
         let has_learner_disk = self.is_started && self.learner_session == Some(successor_session);
-        if !self.needs_answers()
-            || !self.is_successor(self.raft.id)
-            || successor_session != own_session && !has_learner_disk
-        {
+        if !self.needs_answers() || !self.is_successor(self.raft.id) {
             return;
         }
-        self.record_sufficient_answer(answer);
+        if successor_session == own_session || has_learner_disk {
+            self.record_sufficient_answer(answer);
+        } else if matches!(self.admission, Admission::Querying { .. }) {
+            let has_any_learner_disk = self.is_started && self.learner_session.is_some();
+            match self.recovering_peer_id.filter(|&id| has_any_learner_disk && self.has_complete_peer_without(id)) {
+                Some(id) => self.record_admission_answer(id, answer),
+                None => return,
+            }
+        }
         self.copy_predecessor_entries(answer.last, previous, entries);
     }
 

@@ -1,6 +1,7 @@
 //! What a leader knows about its followers in addition to Raft's progress, and the snapshots that it sends them.
 
 use raft::ProgressState;
+use raft::eraftpb::{self, MessageType};
 
 use super::lag::Lag;
 use super::{DiskState, EXTRA_ID, Group, LEASE_TICKS, MAX_INFLIGHT_APPEND_COUNT, get_rank, get_replicated_keys};
@@ -138,9 +139,25 @@ impl Group {
         progress
     }
 
+    fn can_send_snapshot(&self) -> bool {
+        self.is_raft_leader() || self.is_predecessor()
+    }
+
+    /// Makes this predecessor send a snapshot to its successor `id`, for as long as that node keeps asking for entries.
+    pub(super) fn request_transfer(&mut self, id: u64) {
+        self.followers[get_rank(id)].silent_ticks = 0;
+        if !self.is_sending_snapshot(id) {
+            self.raft.msgs.push(eraftpb::Message { msg_type: MessageType::MsgSnapshot, to: id, ..Default::default() });
+        }
+    }
+
+    fn is_sending_snapshot(&self, id: u64) -> bool {
+        self.raft.prs().get(id).is_some_and(|progress| progress.state == ProgressState::Snapshot)
+    }
+
     pub(super) fn start_transfer(&mut self, id: u64) -> Option<Transfer> {
         let applied = self.applied;
-        let node_index = self.find_node_index(id).filter(|_| self.is_raft_leader())?;
+        let node_index = self.find_node_index(id).filter(|_| self.can_send_snapshot())?;
         self.raft.mut_store().release_fetched_entries(u64::MAX);
         self.reset_follower(id).become_snapshot(applied.index);
         let follower = &mut self.followers[get_rank(id)];
@@ -158,9 +175,9 @@ impl Group {
     /// The Raft id of the receiver of `transfer`, unless the transfer is obsolete.
     fn find_transfer_receiver(&self, transfer: &Transfer) -> Option<u64> {
         self.find_peer_id(transfer.node_index).filter(|&id| {
-            (self.is_raft_leader() && self.raft.term == transfer.term)
+            (self.can_send_snapshot() && self.raft.term == transfer.term)
                 && self.followers[get_rank(id)].transfer_number == transfer.number
-                && self.raft.prs().get(id).is_some_and(|progress| progress.state == ProgressState::Snapshot)
+                && self.is_sending_snapshot(id)
         })
     }
 
@@ -177,7 +194,7 @@ impl Group {
     /// After a failure, the next heartbeat reply starts a probe, which leads to another transfer.
     pub fn end_transfer(&mut self, transfer: &Transfer, is_complete: bool) {
         let Some(id) = self.find_transfer_receiver(transfer) else { return };
-        if is_complete {
+        if is_complete && self.is_raft_leader() {
             self.raft.mut_prs().get_mut(id).expect("each replica has a progress").become_probe();
             self.raft.send_append(id);
         } else {

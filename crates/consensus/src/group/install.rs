@@ -15,7 +15,7 @@
 use pandofs_runtime::probe;
 
 use super::retention::TableState;
-use super::{Group, GroupLog, create_raft, get_replicated_keys};
+use super::{EXTRA_ID, Group, GroupLog, create_raft, get_replicated_keys};
 use crate::message::{EntryId, SnapshotReply, SnapshotRequest, SnapshotStep};
 use crate::wal::{HardState, LogChange, Wal};
 
@@ -50,13 +50,16 @@ impl Group {
         has_capacity: bool,
         wal: &mut Wal,
     ) -> SnapshotReply {
-        let is_from_leader = term == self.raft.term && self.find_peer_id(node_index) == Some(self.raft.leader_id);
-        if !is_from_leader || !self.is_participating() {
+        let from = self.find_peer_id(node_index);
+        let is_from_leader = term == self.raft.term && from == Some(self.raft.leader_id);
+        let is_from_predecessor =
+            term <= self.raft.term && from == Some(EXTRA_ID) && self.is_successor(self.raft.id) && self.needs_answers();
+        if !(is_from_leader || is_from_predecessor) || !self.is_participating() {
             return SnapshotReply::Refused;
         }
         if let SnapshotStep::Begin { applied } | SnapshotStep::Finish { applied } = step {
             let log = &self.raft.raft_log;
-            if !applied.is_valid() || applied.term > term {
+            if !applied.is_valid() || applied.term > term || is_from_predecessor && applied < self.get_last_entry() {
                 return SnapshotReply::Refused;
             } else if applied.index <= log.committed || log.match_term(applied.index, applied.term) {
                 return SnapshotReply::Complete;

@@ -98,6 +98,8 @@ pub struct Group {
     /// The id and the last entry of the last peer that has asked for a vote, until a leader is known. Only an intact
     /// replica campaigns.
     last_candidate: Option<(u64, EntryId)>,
+    /// A peer that has asked for its own admission in this generation, and so has lost its state.
+    recovering_peer_id: Option<u64>,
     /// Also of the messages that Raft does not see.
     highest_peer_term: u64,
     /// `Some` from a restart until the log is known to be complete.
@@ -210,6 +212,7 @@ impl Group {
             witness: Witness::default(),
             stop: None,
             last_candidate: None,
+            recovering_peer_id: None,
             highest_peer_term: 0,
             is_given_up: false,
             learner_session: state.learner_session,

@@ -117,7 +117,8 @@ impl Group {
         self.campaign_at_start();
     }
 
-    /// Whether the verification needs an answer of the peer `id`, or entries that only this peer has.
+    /// Whether the verification needs an answer of the peer `id`, or entries that only this peer has and does not offer
+    /// as a candidate.
     pub(super) fn is_verification_blocked_by(&self, id: u64) -> bool {
         let Some(verification) = self.verification.as_ref().filter(|_| !self.is_learner()) else { return false };
         let get_answer = |id| verification.last_entries[get_rank(id)];
@@ -125,6 +126,7 @@ impl Group {
             None => get_answer(id).is_none(),
             Some(floor) => {
                 self.raft.leader_id == INVALID_ID
+                    && self.last_candidate.is_none_or(|(candidate_id, _)| candidate_id != id)
                     && get_answer(id).is_none_or(|last| last >= floor)
                     && self.list_required_ids().all(|other| other == id || get_answer(other) < Some(floor))
             }

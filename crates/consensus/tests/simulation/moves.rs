@@ -209,9 +209,17 @@ async fn roll_back_during_promotion(cluster: &mut Cluster<'_>) {
 
 #[test]
 fn an_old_disk_forms_no_quorum_with_a_successor_that_is_not_admitted() {
+    check_rollback_during_promotion(64 << 20);
+}
+
+#[test]
+fn a_predecessor_that_has_trimmed_its_log_passes_on_a_snapshot() {
+    check_rollback_during_promotion(8 << 10);
+}
+
+fn check_rollback_during_promotion(retained_log_bytes: u64) {
     Simulation::run(9, async |simulation| {
-        // A predecessor passes on only entries that are still in its log.
-        let options = ConsensusOptions { retained_log_bytes: 64 << 20, ..create_tiny_options() };
+        let options = ConsensusOptions { retained_log_bytes, ..create_tiny_options() };
         let mut cluster = Cluster::new(simulation, 4, 1, options);
         cluster.start_stopped_nodes();
         cluster.check_convergence().await;

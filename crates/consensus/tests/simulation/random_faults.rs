@@ -18,7 +18,7 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
     let (simulation, node_count) = (cluster.simulation, cluster.storages.len());
     let generate_index = || simulation.generate_random_below(node_count as u64) as usize;
     let index = generate_index();
-    match simulation.generate_random_below(21) {
+    match simulation.generate_random_below(23) {
         0 | 1 => cluster.cut_power(index),
         2 => cluster.kill_node(index),
         3 => (0..node_count).for_each(|index| cluster.cut_power(index)),
@@ -67,8 +67,33 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
             }
         }
         18..21 if cluster.is_running(index) => cluster.stop_node(index).await,
+        21 | 22 if cluster.are_all_voters() => accept_loss_during_moves(cluster, index).await,
         10 | 11 => simulation.heal_network(),
         _ => cluster.start_stopped_nodes(),
+    }
+}
+
+/// All nodes lose power while moves advance, and all but `lost_index` return with their disks. No command may be lost.
+async fn accept_loss_during_moves(cluster: &mut Cluster<'_>, lost_index: usize) {
+    let (simulation, node_count) = (cluster.simulation, cluster.storages.len());
+    simulation.sleep(from_millis(300)).await;
+    if !cluster.are_all_voters() {
+        return;
+    }
+    for shard in cluster.layout.list_shards() {
+        cluster.advance_random_move(shard);
+        simulation.sleep(from_millis(simulation.generate_random_below(20))).await;
+    }
+    (0..node_count).for_each(|index| cluster.cut_power(index));
+    simulation.heal_network();
+    let survivors = (0..node_count).filter(|&index| index != lost_index);
+    survivors.clone().for_each(|index| cluster.start_node(index));
+    loop {
+        simulation.sleep(from_millis(1500)).await;
+        let accept_loss = |index| cluster.get_machine(index).consensus.accept_loss(lost_index as u16);
+        if survivors.clone().flat_map(accept_loss).count() == 0 {
+            return;
+        }
     }
 }
 
@@ -115,7 +140,7 @@ fn run_seed(seed: u64) -> Outcome {
 #[test]
 fn replicas_apply_one_history_under_random_faults() {
     let (mut command_count, mut snapshot_count, mut move_count) = (0, 0, 0);
-    for seed in select_seeds(0..40) {
+    for seed in select_seeds(0..120) {
         println!("seed {seed}");
         let outcome = run_seed(seed);
         command_count += outcome.command_count;

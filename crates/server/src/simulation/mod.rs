@@ -149,7 +149,8 @@ impl SimulatedCluster {
 
     /// Ends the process as SIGTERM does.
     pub async fn stop_node(&self, node: NodeId) {
-        let loops = self.loops.borrow_mut().remove(&node).unwrap_or_default();
+        let loops =
+            self.loops.borrow_mut().remove(&node).filter(|_| self.get_process(node).is_alive()).unwrap_or_default();
         let loops = Vec::from_iter(loops.iter().filter_map(Weak::upgrade));
         let handover = join_all(loops.iter().map(|consensus| consensus.resign_leaderships()));
         let _ = self.simulation.get_runtime().run_with_timeout(HANDOVER_TIMEOUT, handover).await;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_runtime::probe;
-use pandofs_transport::{NodeId, REPLICA_COUNT, Service, SiteId};
+use pandofs_server::accept_loss;
+use pandofs_transport::{NodeId, Placement, REPLICA_COUNT, ReplicaMove, Service, SiteId};
 
 use super::FaultInjector;
 use crate::random::Random;
@@ -12,6 +13,7 @@ use crate::random::Random;
 /// Enough for a restarted node to be verified beside a silent peer, and for an election.
 const RESTART_TIMEOUT: Duration = Duration::from_millis(3000);
 const SILENCE_DETECTION_TIME: Duration = Duration::from_millis(600);
+const MAP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const SLOW_DISK_DELAYS: [Duration; 2] = [Duration::from_millis(1500), Duration::from_millis(4000)];
 /// The log writes that an election can wait for: two votes and an entry, each after a write that was in progress.
 const ELECTION_WRITE_COUNT: u32 = 6;
@@ -49,6 +51,31 @@ impl FaultInjector<'_> {
         self.repair_node(stale_peer);
         probe!("simulator.rolled_back_beside_stale_peer");
         simulation.sleep(simulation.generate_duration(RESTART_TIMEOUT / 2)).await;
+    }
+
+    /// The site loses power at the next promotion of a learner, and continues without `lost`. No saved write may be lost.
+    pub(super) async fn accept_loss_during_move(&mut self, lost: NodeId) {
+        let (cluster, simulation, site) = (self.cluster, self.simulation, lost.site);
+        if self.scenario.replacing_site != Some(site) {
+            return;
+        }
+        self.repair_local_networks();
+        self.repair_nodes(site);
+        let is_promoting =
+            |placement: &Placement| matches!(placement.replica_move, Some(ReplicaMove::Promoting { .. }));
+        let promotion = async {
+            while !cluster.administrator.membership.refresh_map(site).await.placements.iter().any(is_promoting) {
+                simulation.sleep(MAP_POLL_INTERVAL).await;
+            }
+        };
+        if simulation.get_runtime().run_with_timeout(RESTART_TIMEOUT, promotion).await.is_err() {
+            return;
+        }
+        self.list_nodes(site).for_each(|node| cluster.kill_node_with_power_loss(node));
+        self.list_nodes(site).filter(|&node| node != lost).for_each(|node| self.repair_node(node));
+        simulation.sleep(RESTART_TIMEOUT / 2).await;
+        let accepted = accept_loss(&cluster.administrator, lost, RESTART_TIMEOUT).await;
+        probe!("simulator.loss_accepted_during_move" if !accepted.shards.is_empty());
     }
 
     /// With `stopped` down, a restart of another node must not wait for it if either has announced its stop.

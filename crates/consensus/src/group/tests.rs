@@ -148,7 +148,15 @@ fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
         15 => Body::WitnessReply { last: id, is_intact: generate_bool(), witnessed_entry: Some(last) },
         16 => Body::Stopped,
         17 => Body::EvidenceRequest { round: index },
-        18 => Body::EvidenceReply { round: index, last: id, state: ProcessState::Running },
+        18 => Body::EvidenceReply {
+            round: index,
+            last: id,
+            state: if generate_bool() {
+                ProcessState::Running
+            } else {
+                ProcessState::Stopped { is_only_witness: generate_bool() }
+            },
+        },
         _ => Body::LastEntryReply { last: id, is_complete: generate_bool(), learner_session: None },
     }
 }

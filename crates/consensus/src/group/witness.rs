@@ -71,10 +71,13 @@ impl Witness {
 }
 
 /// The end of this process's part in a group.
+#[derive(Default)]
 pub struct Stop {
-    /// The only peer that it heard. Two such witnesses could each verify one copy of its disk.
-    witness_id: Option<u64>,
-    answered_ids: BTreeSet<u64>,
+    /// The peers that have asked for evidence since the stop, or since `witness_ids` was set.
+    requester_ids: BTreeSet<u64>,
+    /// The peers that it hears, once each has asked or is silent. Only a single one may verify the next process, because
+    /// two could each verify one copy of its disk.
+    witness_ids: Option<Vec<u64>>,
 }
 
 impl Group {
@@ -87,14 +90,17 @@ impl Group {
     /// Returns whether all that it hears have been sent their evidence.
     pub fn announce_stop(&mut self, peers: &Peers) -> bool {
         let heard_ids = Vec::from_iter(self.list_peer_ids().filter(|&id| !peers.is_silent(self.get_holder_index(id))));
-        let witness_id = heard_ids.first().copied().filter(|_| heard_ids.len() == 1);
-        let stop = self.stop.get_or_insert(Stop { witness_id, answered_ids: BTreeSet::new() });
-        let is_announced = heard_ids.iter().all(|id| stop.answered_ids.contains(id)) || !self.is_intact();
+        let stop = self.stop.get_or_insert_default();
+        let have_all_asked = heard_ids.iter().all(|id| stop.requester_ids.contains(id));
+        let is_announced = have_all_asked && stop.witness_ids.is_some();
+        if have_all_asked && !is_announced {
+            *stop = Stop { requester_ids: BTreeSet::new(), witness_ids: Some(heard_ids) };
+        }
         if self.raft.state != StateRole::Follower {
             self.raft.become_follower(self.raft.term, INVALID_ID);
         }
         self.list_peer_ids().for_each(|id| self.send_message(id, self.raft.term, Body::Stopped));
-        is_announced
+        is_announced || !self.is_intact()
     }
 
     pub(super) fn request_evidence(&mut self, id: u64) {
@@ -112,11 +118,11 @@ impl Group {
             // No replica could reach a final entry that this process takes with it.
             Some(_) if self.raft.raft_log.persisted < last.index => return,
             Some(stop) => {
-                stop.answered_ids.insert(from);
-                match stop.witness_id {
-                    // That witness verifies the next process without `from`.
-                    Some(id) if id != from => ProcessState::Running,
-                    id => ProcessState::Stopped { is_only_witness: id.is_some() },
+                stop.requester_ids.insert(from);
+                match &stop.witness_ids {
+                    Some(ids) if ids.contains(&from) => ProcessState::Stopped { is_only_witness: ids.len() == 1 },
+                    // The other peer may verify the next process without `from`.
+                    _ => ProcessState::Running,
                 }
             }
         };

@@ -170,7 +170,6 @@ fn a_planned_restart_beside_a_running_peer_does_not_wait_for_the_third_replica()
                 Simulation::run(seed, async |simulation| {
                     let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
                     cluster.begin_absence(third, absence);
-                    simulation.sleep(from_millis(600)).await;
                     // The pair may be in an election, busy or quiet.
                     for uptime_millis in [0, 300, 600, 900, 3000] {
                         simulation.sleep(from_millis(uptime_millis)).await;
@@ -241,8 +240,9 @@ fn a_peer_that_returns_during_a_stop_is_no_second_witness() {
             let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
             cluster.begin_absence(stale, Absence::Isolated);
             simulation.sleep(from_millis(2000)).await;
+            // The witness is chosen after one tick.
             let end_isolation = async {
-                simulation.sleep(from_millis(10)).await;
+                simulation.sleep(from_millis(110)).await;
                 simulation.heal_network();
             };
             join(cluster.stop_node(third), end_isolation).await;

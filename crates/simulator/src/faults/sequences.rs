@@ -12,7 +12,6 @@ use crate::random::Random;
 
 /// Enough for a restarted node to be verified beside a silent peer, and for an election.
 const RESTART_TIMEOUT: Duration = Duration::from_millis(3000);
-const SILENCE_DETECTION_TIME: Duration = Duration::from_millis(600);
 const MAP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const SLOW_DISK_DELAYS: [Duration; 2] = [Duration::from_millis(1500), Duration::from_millis(4000)];
 /// The log writes that an election can wait for: two votes and an entry, each after a write that was in progress.
@@ -37,7 +36,6 @@ impl FaultInjector<'_> {
         }
         // After a crash, `node` mostly waits for the stale peer, and so commits nothing.
         if simulation.generate_bool(75) {
-            simulation.sleep(SILENCE_DETECTION_TIME).await;
             cluster.stop_node(node).await;
         }
         cluster.kill_node(node);
@@ -87,7 +85,6 @@ impl FaultInjector<'_> {
             let announcing_node = simulation.choose(&[stopped, restarted]);
             for node in [stopped, restarted] {
                 if node == announcing_node {
-                    simulation.sleep(SILENCE_DETECTION_TIME).await;
                     cluster.stop_node(node).await;
                 }
                 cluster.kill_node_with_power_loss(node);

@@ -1,0 +1,21 @@
+# A write during a failover can exceed 2 s under load (open)
+
+**Found by** the history checker, on five sites of 40 machines above their highest rate: one write, of several system calls, took 3.5 s while a node
+was paused. Their p99 was about 1 s before the fault. Nothing was lost, and no call failed.
+
+**Cause.** Not established. An election after a pause takes 0.8 s, and each system call also waits in the queues of a saturated site.
+
+**Tried.** The workload of `server/tests/failover.rs` ran with 8 and with 256 clients, to find a timeout or a retry that grows with the load. These are
+the slowest calls of 12 seeds, in virtual seconds:
+
+| Fault of one node | 8 clients | 256 clients |
+|---|---|---|
+| Killed | 0.51 | 1.18 |
+| Paused | 0.91 | 0.93 |
+| Its packets to its peers are dropped | 0.89 | 0.93 |
+| All packets to it are dropped | 1.86 | 1.99 |
+
+None exceeds 2 s, but the simulator does not model saturated processors, and the machines were not available. So there is no fix, and no test that shows it.
+
+The last row is slow because a leader that hears nobody keeps sending heartbeats for one to two leases. A shorter time would depose leaders of overloaded
+followers more often, and was not tried.

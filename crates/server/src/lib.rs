@@ -39,6 +39,10 @@ pub use simulation::{LoopStorage, NodeStorage, SimulatedCluster};
 pub use site_import::{SiteImportError, import_added_site};
 pub use status::{NodeStatus, get_node_status};
 
+/// How long a planned stop waits for other nodes to take its leaderships.
+#[cfg(any(feature = "production", feature = "simulation"))]
+const HANDOVER_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
     #[error("{}: {cause}", path.display())]

@@ -1,15 +1,11 @@
 //! The planned stop of a node. It is an optimisation: safety never depends on its completion.
 
-use std::time::Duration;
-
 use pandofs_consensus::Consensus;
 use pandofs_runtime::SharedRuntime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Barrier;
 
-use crate::ServerError;
-
-pub(crate) const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::{HANDOVER_TIMEOUT, ServerError};
 
 /// Returns after SIGTERM, when the process can exit without causing an election. Each metadata event loop calls it,
 /// and waits for the others at `handover_ended`.

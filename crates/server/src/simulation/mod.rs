@@ -17,9 +17,9 @@ use pandofs_store::wait_for_verification;
 use pandofs_transport::{Layout, LoopAddress, NodeId, NodeState, Plane, ShardId, ShardRouter, SiteId};
 
 use crate::planes::list_tables;
-use crate::shutdown::HANDOVER_TIMEOUT;
 use crate::{
-    LoopResources, NodeOptions, NodeStatus, ServerError, get_node_status, start_data_plane, start_metadata_loop,
+    HANDOVER_TIMEOUT, LoopResources, NodeOptions, NodeStatus, ServerError, get_node_status, start_data_plane,
+    start_metadata_loop,
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(100);

@@ -63,9 +63,10 @@ def check_rollback(work_directory: Path) -> Result:
     os.kill(pids["austin-1"], signal.SIGSTOP)
     time.sleep(2)
     os.kill(pids["austin-2"], signal.SIGTERM)
-    # The announcement of the stop starts with this line, and lasts 300 ms.
+    # The announcement of the stop starts with this line, and lasts 300 ms. The witness is chosen after 100 ms.
     assert wait_until(lambda: "stopping a" in (cluster.directory / "logs" / "austin-2.log").read_text(), 10)
     if not IS_CONTROL:
+        time.sleep(0.11)
         os.kill(pids["austin-1"], signal.SIGCONT)
     assert wait_until(lambda: pids["austin-2"] not in find_processes(cluster.directory), 10)
     os.kill(pids["austin-1"], signal.SIGCONT)
@@ -79,7 +80,12 @@ def check_rollback(work_directory: Path) -> Result:
     run_command("cp", "-a", data_directory, backup)
     cluster.run_dev("node start", "austin-0")
     time.sleep(3)
-    written_path.write_text("new")
+    try:
+        written_path.write_text("new")
+    except OSError as error:
+        # If austin-2 has heard both peers before its choice, its restart rightly waits for the isolated one.
+        awaited_nodes = cluster.get_status()["sites"][0]["awaited_nodes"]
+        return Result(awaited_nodes == [ISOLATED_NODE], f"the save was refused: {error}; {awaited_nodes=}")
     cluster.kill_nodes(["austin-0", "austin-2"])
     time.sleep(1)
     shutil.rmtree(data_directory)

@@ -9,4 +9,5 @@ Found by a model tester.
 - **Fix.** Only the owner's `utimens` joins a commit. A commit uses the credentials of the last edit. An open directory keeps
   its access, like an open file.
 - **Cost.** Root's `utimens` of another user's unsaved file takes one more call. A protocol change.
-- **Test.** `tests/cases/squashed_root_sets_times.py`, `tests/cases/descriptor_permissions_differ.py`.
+- **Test.** `tests/cases/squashed_root_sets_times.py`, `tests/cases/descriptor_permissions_differ.py`,
+  `tests/cases/squashed_root_sets_times_of_root_file.py`.

@@ -30,7 +30,6 @@ struct UnfinishedAppend {
     /// The [write count](crate::ProcessModel::get_write_count) of `thread` during that part.
     write_count: Option<u64>,
     time: Duration,
-    is_cached: bool,
 }
 
 #[derive(Default)]
@@ -88,13 +87,8 @@ impl File {
                 state.appends.pauses.closed().await;
             }
             self.append_bytes(data, cached_offset).await?;
-            let (time, is_cached) = (client.get_runtime().get_monotonic_time(), cached_offset.is_some());
-            state.appends.unfinished.set(may_continue.then_some(UnfinishedAppend {
-                thread,
-                write_count,
-                time,
-                is_cached,
-            }));
+            let time = client.get_runtime().get_monotonic_time();
+            state.appends.unfinished.set(may_continue.then_some(UnfinishedAppend { thread, write_count, time }));
             Ok(())
         })
         .await
@@ -117,12 +111,9 @@ impl Client {
         let _pause = state.appends.pause_appends();
         if has_locked_pages {
             let wait = self.wait_for_appends(Trigger::Edit, std::slice::from_ref(state));
-            // An uncached append needs the pages only after its last part. A cached one is already visible in them.
+            // A provisional offset is better than a split in the saved file.
             if self.get_runtime().run_with_timeout(PAGE_READ_TIMEOUT, wait).await.is_err() {
-                state.appends.unfinished.update(|append| append.filter(|append| append.is_cached));
-                if state.appends.unfinished.get().is_some() {
-                    return Ok(());
-                }
+                return Ok(());
             }
         }
         match Box::pin(self.commit_edits(state, Trigger::Edit)).await {

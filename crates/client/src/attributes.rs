@@ -71,8 +71,15 @@ impl Client {
             return Err(NamespaceError::InvalidArgument.into());
         }
         if let Some(state) = self.shared.files.get_state(inode) {
-            // Only a node knows whether root is squashed.
-            let is_owner = self.credentials.uid == state.get_attributes().uid;
+            // Only a client whose root is squashed gets tokens.
+            let is_squashed = self.credentials.uid == 0
+                && !self
+                    .shared
+                    .connection
+                    .tokens
+                    .list_tokens(&Call::SetAttributes { inode, changes, version: None })
+                    .is_empty();
+            let is_owner = !is_squashed && self.credentials.uid == state.get_attributes().uid;
             // `tar` and `cp -p` set the times between the last write and the close. One commit does all three.
             if let AttributeChanges { mode: None, uid: None, gid: None, atime, mtime } = changes
                 && let Some(TimeUpdate::At(mtime)) = mtime

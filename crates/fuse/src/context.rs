@@ -7,7 +7,6 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use pandofs_client::{Client, Error};
 
-use crate::append_flag::SYSTEM_CALL_TIMEOUT;
 use crate::credentials::RecentCredentials;
 use crate::directories::OpenDirectory;
 use crate::file_nodes::FileNodes;
@@ -25,6 +24,7 @@ use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 use crate::processes::Processes;
 use crate::revalidation::Denials;
 use crate::splices::Splices;
+use crate::system_call::SYSTEM_CALL_TIMEOUT;
 
 pub(crate) struct MountState {
     pub client: Client,

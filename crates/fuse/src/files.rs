@@ -14,13 +14,13 @@ use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, Whence, WriteFlags};
 use pandofs_client::{File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
 
-use crate::append_flag::has_append_flag;
 use crate::context::Context;
 use crate::convert::{is_plain_read, to_open_options};
 use crate::errno::Failure;
 use crate::nodes::NodeId;
 use crate::open_node::OpenNode;
 use crate::reply::Registration;
+use crate::system_call::SystemCall;
 
 /// Divides the size of any page.
 const PAGE_BYTES: u64 = 4096;
@@ -200,10 +200,11 @@ impl Context {
             return Ok(file.write_back_pages(offset, data).await.map(|()| length as u32)?);
         }
         node.record_size_request(self.thread_id);
-        // The thread of an asynchronous write does not wait.
-        let may_append =
-            flags.0 & libc::O_DIRECT == 0 && offset == file.get_size() && file.write_end.get() != Some(offset);
-        if flags.0 & libc::O_APPEND == 0 && !(may_append && has_append_flag(&self.mount, self.thread_id).await) {
+        let read_call = || SystemCall::read(&self.mount, self.thread_id);
+        let may_append = offset == file.get_size() && file.write_end.get() != Some(offset);
+        if flags.0 & libc::O_APPEND == 0
+            && !(may_append && read_call().await.is_some_and(|call| call.has_append_flag()))
+        {
             file.write_end.set(Some(end));
             self.use_file(&file).write_at(offset, &data).await?;
         } else {
@@ -214,7 +215,15 @@ impl Context {
             } else {
                 MIN_FULL_WRITE_BYTES
             };
-            let may_continue = ends_at_page || length >= min_length;
+            let mut may_continue = ends_at_page || length >= min_length;
+            // A reader cannot commit an unfinished append.
+            if may_continue
+                && file.is_direct
+                && node.find_handle(|other| other.is_readable() && !other.is_direct).is_some()
+            {
+                may_continue =
+                    !read_call().await.is_some_and(|call| call.ends_with_request(length, MIN_FULL_WRITE_BYTES));
+            }
             self.use_file(&file).append_through_cache(&data, may_continue, (!file.is_direct).then_some(offset)).await?;
             if !file.is_direct && self.use_file(&file).commit_for_followers().await {
                 let _ =

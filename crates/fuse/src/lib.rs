@@ -5,7 +5,6 @@
 //! permissions against those attributes, as for a local disk. Nodes check again, with the credentials of each request.
 
 mod adapter;
-mod append_flag;
 mod attributes;
 mod collision_positions;
 mod context;
@@ -39,6 +38,7 @@ mod read_ahead;
 mod reply;
 mod revalidation;
 mod splices;
+mod system_call;
 mod timeouts;
 mod walker;
 mod xattrs;

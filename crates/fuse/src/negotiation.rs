@@ -21,6 +21,8 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) {
         | InitFlags::FUSE_CACHE_SYMLINKS
         | InitFlags::FUSE_PARALLEL_DIROPS;
     config.add_capabilities(capabilities & config.capabilities()).expect("the kernel offers the capabilities");
+    // The kernel would send all parts of an `O_DIRECT` append at once, and they could overtake each other.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     config.set_max_write(MAX_WRITE_BYTES).expect("MAX_WRITE_BYTES fits the session's buffer");
     config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("MAX_BACKGROUND_REQUESTS is positive");
 }

@@ -143,3 +143,26 @@ fn leases_outlast_a_pause_of_all_nodes() {
         drop(file);
     });
 }
+
+#[test]
+fn a_shared_save_to_an_unlinked_file_converges_with_a_remote_rename_or_delete() {
+    for (is_renamed, name) in [(true, "moved"), (false, "log")] {
+        run_test(7, async |fixture| {
+            let (files, remote) = (open_writers(&fixture, b"0").await, fixture.create_client(MUNICH));
+            fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+            fixture.create_client(AUSTIN).remove_file(Inode::ROOT, b"log").await.unwrap();
+            append_and_sync(&files[0], "1").await;
+            drop(files);
+            if is_renamed {
+                rename_path(&remote, "log", name).await;
+            } else {
+                remote.remove_file(Inode::ROOT, b"log").await.unwrap();
+            }
+            fixture.cluster.simulation.heal_network();
+            fixture.sleep(Duration::from_secs(20)).await;
+            assert_eq!(fixture.read_converged_files("").await, [(name.into(), "01".into())]);
+            let report = pandofs_fsck::check_cluster(&fixture.cluster.administrator).await;
+            assert!(report.is_clean() && report.are_digests_equal(), "{report:#?}");
+        });
+    }
+}

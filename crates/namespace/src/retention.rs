@@ -136,17 +136,6 @@ pub(crate) fn record_local_departures(
             ))
         }));
     }
-    // The overwritten version may be lost, and its time then shows what `site retire` has to save.
-    for operation in plan.operations.iter().filter(|each| matches!(each.change, Change::File(FileChange::Write { .. })))
-    {
-        if let Some(update) = plan.files.iter().find(|update| update.inode == operation.inode)
-            && let Some(record) = update.before.as_ref().filter(|record| record.kind == FileKind::Regular)
-            && let Some(head) = record.get_head_version().filter(|head| head.content.size > 0)
-            && store.shards.is_attachment_pending(shard, head.timestamp.origin, head.timestamp.time)
-        {
-            displacements.push(create_displacement(operation, None, Some(describe_version(record, head))));
-        }
-    }
     for claim in plan.entries.iter().filter_map(|change| Some(&change.before.as_ref()?.claim)) {
         let mut new_claims = plan.entries.iter().filter_map(|change| Some(&change.after.as_ref()?.claim));
         let mut has_left = || match new_claims.find(|new| new.inode == claim.inode) {
@@ -163,6 +152,23 @@ pub(crate) fn record_local_departures(
         let shard =
             if displacement.version.is_some() { state.shards.get_home_shard(displacement.inode) } else { shard };
         transaction.write(shard, create_row(store.site, displacement.inode.0, &[displacement]));
+    }
+}
+
+/// Records the versions that a local `plan` overwrites while their data may be missing. If such a version is lost, its time
+/// shows what a retirement has to save.
+pub(crate) fn record_local_overwrites(state: &NodeState, store: &Store, plan: &Plan, transaction: &mut Transaction) {
+    for operation in plan.operations.iter().filter(|each| matches!(each.change, Change::File(FileChange::Write { .. })))
+    {
+        let shard = state.shards.get_home_shard(operation.inode);
+        if let Some(update) = plan.files.iter().find(|update| update.inode == operation.inode)
+            && let Some(record) = update.before.as_ref().filter(|record| record.kind == FileKind::Regular)
+            && let Some(head) = record.get_head_version().filter(|head| head.content.size > 0)
+            && store.shards.is_attachment_pending(shard, head.timestamp.origin, head.timestamp.time)
+        {
+            let displacement = create_displacement(operation, None, Some(describe_version(record, head)));
+            transaction.write(shard, create_row(store.site, operation.inode.0, &[displacement]));
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::Mutation;
 use super::view::LockedHeader;
 use crate::locks::get_file_lock;
+use crate::retention::record_local_overwrites;
 use crate::rows::{Counts, HeaderDelta};
 use crate::stream::{ListingChanges, publish_operation};
 use crate::union::successors::write_successor;
@@ -35,6 +36,7 @@ impl HeaderDeltas {
 
 impl Mutation<'_, '_> {
     pub(super) fn apply_plan(&mut self, plan: &Plan) -> Result<(), Interrupt> {
+        record_local_overwrites(self.state, &self.service.store, plan, self.transaction);
         let mut deltas = HeaderDeltas::default();
         for update in &plan.files {
             self.apply_file_update(update)?;

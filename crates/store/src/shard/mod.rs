@@ -67,7 +67,7 @@ impl Shards {
         leader.is_ok_and(|leader| leader.streams.directive.borrow().retirements.get_final_cut(origin).is_some())
     }
 
-    /// Whether the site may lack the attachment that `origin` published at `timestamp`. This node must lead `shard`.
+    /// Whether the site may lack the attachment that `origin` published at `timestamp`. True unless this node leads `shard`.
     pub fn is_attachment_pending(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> bool {
         let complete = self.get_leader(shard).map(|leader| leader.streams.get_log(origin).attachments.complete.get());
         origin != self.site && timestamp > complete.unwrap_or(0)

@@ -11,7 +11,8 @@ for a newer map. Other shards wait for that one, so the first start needs no con
 A marker that the administrator gives to the first start would also cover old cluster files. It was not built: it adds a step to each deployment,
 and an image of a machine restores it.
 
-**Remains.** Founders whose cluster files all predate every `node add` cannot tell their start from the first one. docs/limits.md states that.
+**Remains.** Founders whose cluster files all predate every `node add` cannot tell their start from the first one. `founders_with_first_cluster_file`
+shows that, and is expected to fail.
 
 **Cost.** No shard of a new site starts before all its nodes have, as the documents already said.
 

@@ -7,4 +7,4 @@ Found by a model tester.
 - **Fix.** For a write at the end of the file, the mount reads the flags from `/proc/TID/syscall`. To spare ordinary writes,
   it does not if the write continues a plain write of its handle, or is the first after `O_TRUNC` or `O_EXCL`. It cannot if it may not trace the process.
 - **Cost.** One read of `/proc` for such a write.
-- **Test.** `tests/cases/per_call_append_flag.py`.
+- **Test.** `tests/cases/per_call_append_flag.py`, `tests/cases/per_call_append_after_truncation.py`.

@@ -44,6 +44,11 @@ impl Appends {
         self.unfinished.get().is_some_and(|append| append.thread == thread)
     }
 
+    /// Call when `thread` asks for a commit, which the kernel does for `O_DSYNC` before the system call returns.
+    pub fn finish_append(&self, thread: ThreadId) {
+        self.unfinished.update(|append| append.filter(|append| append.thread != thread));
+    }
+
     fn pause_appends(&self) -> watch::Receiver<()> {
         self.pauses.subscribe()
     }

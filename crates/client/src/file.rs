@@ -345,7 +345,13 @@ impl File {
         let caller = self.get_caller();
         self.state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
+        let range = offset.min(self.get_size())..offset.saturating_add(length as u64).min(self.get_size());
+        let earlier = (fills_cache && self.state.editor.has_append()).then(|| self.state.editor.take_snapshot(&range));
         caller.commit_appends(&self.state, fills_cache).await?;
+        // The cache would pad a shorter version to its old size. The rebase drops these pages anyway.
+        if let Some(earlier) = earlier.filter(|_| self.get_size() < range.end) {
+            return Ok(earlier.read_padded(&range).await?.into());
+        }
         if fills_cache {
             self.state.pages.mark_current(&(offset..offset.saturating_add(length as u64)));
         }
@@ -405,6 +411,7 @@ impl File {
     /// Saves the edits of all handles. After an error they are kept, and a later call can save them.
     pub async fn sync(&self) -> Result<(), Error> {
         let (caller, state) = (self.get_caller(), &self.state);
+        state.appends.finish_append(caller.thread);
         caller.commit_edits(state, Trigger::Call).await.inspect_err(|_| caller.record_reported_failure(state))?;
         // This read waits until the claimant has dropped its pages, to which a store of the old value would go unnoticed.
         if state.pages.is_mapped_elsewhere.take() {

@@ -201,7 +201,7 @@ impl Context {
         }
         node.record_size_request(self.thread_id);
         let read_call = || SystemCall::read(&self.mount, self.thread_id);
-        let may_append = offset == file.get_size() && file.write_end.get() != Some(offset);
+        let may_append = offset >= file.get_size() && file.write_end.get() != Some(offset);
         if flags.0 & libc::O_APPEND == 0
             && !(may_append && read_call().await.is_some_and(|call| call.has_append_flag()))
         {

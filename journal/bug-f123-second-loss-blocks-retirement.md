@@ -13,3 +13,7 @@ have merged it would not repair the stored state of 0.2.0.
 **Cost.** One more field in a request.
 
 **Test.** `a_final_cut_whose_only_holder_is_lost_is_lowered` and the case `second_loss_blocks_retirement`.
+
+Two stopped, vacant nodes also blocked a retirement, because they counted as silent holders of chunks. Only the chunk nodes
+count now. The case `retire_with_vacant_nodes` then failed once in 51 runs, just after a drain. By reading, the chunk servers
+had not yet polled the newest map, so the check now waits up to 2 s for it. That failure was not reproduced.

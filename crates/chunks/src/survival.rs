@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -14,6 +15,8 @@ use crate::replicas::{QUORUM, Replicas};
 use crate::{ChunkClient, ChunkError, Manifest};
 
 const PROBE_CONCURRENCY: usize = 32;
+/// The chunk servers poll for the site map, so their copies lag.
+const MAP_PROPAGATION_TIME: Duration = Duration::from_secs(2);
 
 impl ChunkClient {
     /// Whether `manifest` refers to a chunk or page that none of `survivors` holds durably. Such a site has it on a
@@ -80,7 +83,11 @@ impl Replicas {
                 return Some(silent_count);
             }
             // The silent nodes can have been drained a moment ago.
-            self.membership.refresh_map(site).await;
+            let map = self.membership.refresh_map(site).await;
+            if !map.chunk_nodes.previous.is_empty() {
+                let newer_map = self.membership.wait_for_newer_map(site, map.version);
+                let _ = self.runtime.run_with_timeout(MAP_PROPAGATION_TIME, newer_map).await;
+            }
             Some(count_silent(list_chunk_nodes(&self.membership, site)))
         };
         match join_all(sites.iter().map(probe_site)).await.into_iter().collect::<Option<Vec<_>>>() {

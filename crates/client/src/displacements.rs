@@ -121,13 +121,18 @@ impl History {
         let has_left = |inode, depth| {
             self.list_departures(inode).any(|each| each.time >= since && is_other_parent(each.location.parent, depth))
         };
-        let members =
-            file.ancestors.iter().flat_map(|component| component.members.iter().copied().chain([component.inode]));
-        let mut directories = members.chain([Inode::ROOT]);
         inodes.into_iter().any(|inode| has_left(inode, file.ancestors.len()))
+            || file.has_unknown_links
             || file.other_links.iter().any(|link| is_other_parent(link.parent, file.ancestors.len()))
             || file.ancestors.iter().enumerate().any(|(depth, component)| has_left(component.inode, depth))
-            || directories.any(|inode| self.access_changes.get(&inode).is_some_and(|&time| time >= since))
+            || self.has_access_changed(file, since)
+    }
+
+    /// Whether a directory above `file` has been given an owner, group or mode at or after the time `since`.
+    pub fn has_access_changed(&self, file: &IncompleteFile, since: u64) -> bool {
+        let members =
+            file.ancestors.iter().flat_map(|component| component.members.iter().copied().chain([component.inode]));
+        members.chain([Inode::ROOT]).any(|inode| self.access_changes.get(&inode).is_some_and(|&time| time >= since))
     }
 
     /// Those with data, from the newest to the oldest, each with the last time at which it was displaced.

@@ -119,7 +119,9 @@ impl Client {
         let list_candidates = |&occupant: &Occupant| {
             let versions = history.list_versions([occupant.inode]).into_iter();
             versions.filter(move |(version, _)| version.timestamp.time <= occupant.until).map(move |(version, time)| {
-                let is_relocated = occupant.is_in_former_directory || history.has_moved(file, [occupant.inode], *time);
+                let is_relocated = occupant.is_in_former_directory
+                    || history.has_moved(file, [occupant.inode], *time)
+                    || history.has_access_changed(file, occupant.until);
                 (version, Some(occupant), is_relocated)
             })
         };

@@ -32,6 +32,8 @@ pub struct IncompleteFile {
     pub(crate) name: Bytes,
     /// The hard links besides `name`.
     pub(crate) other_links: Vec<Location>,
+    /// It has links that `other_links` lacks, which can be in private directories.
+    pub(crate) has_unknown_links: bool,
     /// The files of which it is or was a conflict copy.
     sources: BTreeSet<Inode>,
 }
@@ -214,7 +216,12 @@ impl Client {
         }
         let check_file = async |(inode, (ancestors, sources, other_links))| {
             let file = ignore_inaccessible(self.check_file(inode, ancestors, holders).await)?.flatten();
-            Ok(file.map(|file| IncompleteFile { sources, other_links, ..file }))
+            Ok(file.map(|file| IncompleteFile {
+                sources,
+                other_links,
+                has_unknown_links: file.has_unknown_links && !self.credentials.is_root(),
+                ..file
+            }))
         };
         let files = stream::iter(candidates).map(check_file).buffered(FILE_CONCURRENCY);
         files.try_filter_map(async |file| Ok(file)).try_collect().await
@@ -263,6 +270,7 @@ impl Client {
             ancestors,
             name: location.name,
             other_links: Vec::new(),
+            has_unknown_links: file.attributes.link_count > 1,
             sources: BTreeSet::new(),
         }))
     }

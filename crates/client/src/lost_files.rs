@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
 use pandofs_progress::{
-    Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, get_site_position, list_active_sites, wait_for_fetches,
-    wait_for_merges,
+    Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, confirm_recovery, get_site_position, list_active_sites,
+    wait_for_fetches, wait_for_merges,
 };
 use pandofs_protocol::limits::MAX_NAME_BYTES;
 use pandofs_protocol::{Call, Commit, DisplacedVersion, Location, NewContent, NewFile, Ownership, VersionId};
@@ -82,11 +82,14 @@ pub async fn recover_lost_files(
     let client = Client::new(router.clone(), *survivors.first().ok_or(RecoveryError::NoSurvivor)?, Credentials::ROOT);
     let progress = RecoveryProgress::default();
     // A later round finds the lost versions that survivors had meanwhile moved to other files.
+    // A shorter wait would never end while the survivors lag behind each other by more than that.
+    let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time()).max(ROUND_TIMEOUT);
     let run_round = async || {
         check_positions(router, &survivors, retirements, |position| &position.merged).await?;
-        client.restore_files(&survivors, retirements, &progress, &report).await?;
+        client.restore_files(&survivors, retirements, &progress, get_remaining_time(), &report).await?;
+        confirm_recovery(router, &survivors, retirements, ROUND_TIMEOUT).await?;
         check_positions(router, &survivors, retirements, |position| &position.complete).await?;
-        wait_for_fetches(router, &survivors, ROUND_TIMEOUT).await?;
+        wait_for_fetches(router, &survivors, get_remaining_time()).await?;
         Ok(client.list_lost_and_found(retirements).await?)
     };
     loop {
@@ -120,6 +123,7 @@ impl Client {
         survivors: &[SiteId],
         retirements: &[Retirement],
         progress: &RecoveryProgress,
+        merge_timeout: Duration,
         report: impl Fn(LostFile),
     ) -> Result<(), RecoveryError> {
         let router = self.get_router();
@@ -135,7 +139,7 @@ impl Client {
             return Ok(());
         }
         // A survivor frees the data that it has overwritten. Once that write is merged here, the commit is refused.
-        wait_for_merges(router, survivors, self.get_site(), ROUND_TIMEOUT).await?;
+        wait_for_merges(router, survivors, self.get_site(), merge_timeout).await?;
         let mut fallbacks = Vec::new();
         for files in files.chunks(BATCH_SIZE) {
             let history = self.load_history(files, &site_clients).await?;

@@ -134,7 +134,16 @@ impl SiteAnswers {
         let unavailable_shards = self.progress.unavailable_shards.clone();
         let is_degraded = |shard: &ShardId| !unavailable_shards.contains(shard) && !self.has_all_voters(*shard);
         let (position, site_names) = (self.progress.position.as_ref(), layout.list_site_names());
-        let unfinished_retirements = position.map(|position| list_unfinished_retirements(sites, position));
+        let is_importing = layout.is_added_site(self.site)
+            && position.is_some_and(|position| position.complete.iterate().all(|(_, timestamp)| timestamp == 0));
+        let unfinished_retirements = position.map(|position| {
+            let mut origins = list_unfinished_retirements(sites, position);
+            // The complete position of an importing site is empty, which says nothing about a retirement.
+            origins.retain(|&origin| {
+                !is_importing || !position.retirements.is_recovered(origin, position.merged.get(origin))
+            });
+            origins
+        });
         SiteReport {
             name: get_name(self.site),
             healthy: unavailable_shards.is_empty() && nodes.iter().all(|node| node.state == NodeState::Up),
@@ -155,8 +164,7 @@ impl SiteAnswers {
             emptied_sites: emptied_sites.iter().copied().map(get_name).collect(),
             unfinished_retirements: unfinished_retirements
                 .map(|sites| sites.into_iter().map(|site| format_site_name(&site_names, site)).collect()),
-            is_importing: layout.is_added_site(self.site)
-                && position.is_some_and(|position| position.complete.iterate().all(|(_, timestamp)| timestamp == 0)),
+            is_importing,
             has_unlisted_peer: position.is_some_and(|position| position.check_layout(self.site, layout).is_err()),
             nodes,
         }

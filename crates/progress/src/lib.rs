@@ -8,5 +8,7 @@ pub use position::{
     Lag, ProgressReply, ProgressRequest, SitePosition, SiteProgress, SyncError, format_site_name, get_site_names,
     get_site_position, get_site_progress,
 };
-pub use retirement::{RetireRequest, Retirement, Retirements, SITE_QUERY_TIMEOUT, list_active_sites, retire_sites};
+pub use retirement::{
+    RetireRequest, Retirement, Retirements, SITE_QUERY_TIMEOUT, confirm_recovery, list_active_sites, retire_sites,
+};
 pub use wait::{wait_for_all_origins, wait_for_fetches, wait_for_merges, wait_for_replication};

@@ -39,9 +39,9 @@ pub struct SitePosition {
 }
 
 impl SitePosition {
-    /// Whether the site lacks operations or data of `origin` that its retirement keeps, or does not know yet which those are.
+    /// Whether the retirement of `origin` has steps left at this site, or the site lacks operations or data that it keeps.
     pub fn awaits_retirement(&self, origin: SiteId) -> bool {
-        !self.retirements.is_finished(origin, self.complete.get(origin))
+        !self.retirements.is_recovered(origin, self.complete.get(origin))
     }
 
     /// Fails if `site`, whose position this is, knows a site that `layout` lacks.
@@ -135,7 +135,8 @@ pub enum ProgressRequest {
     /// For the topology shard.
     GetPositions,
     /// For the topology shard. For some seconds, its site skips no data that was current at these positions of the origins.
-    AwaitPosition(VersionVector),
+    /// Any other site than the named one passes it on.
+    AwaitPosition(SiteId, VersionVector),
     /// Holds the position of each site, as last heard.
     GetBacklog(Vec<SitePosition>),
 }

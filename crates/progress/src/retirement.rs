@@ -23,12 +23,47 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredRetirement", into = "StoredRetirement")]
 pub struct Retirement {
     pub site: SiteId,
     /// No later operation of `site` is merged.
     pub cut: u64,
     /// Whether all survivors have agreed on `cut`.
     pub is_final: bool,
+    /// The cut is final, but what the site has displaced may still have to be saved.
+    pub awaits_recovery: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredRetirement(SiteId, u64, StoredPhase);
+
+/// The first two variants are the encoding of a `bool`, which data directories up to version 2 store.
+#[derive(PartialEq, Serialize, Deserialize)]
+enum StoredPhase {
+    Frozen,
+    Recovered,
+    AwaitingRecovery,
+}
+
+impl From<StoredRetirement> for Retirement {
+    fn from(StoredRetirement(site, cut, phase): StoredRetirement) -> Self {
+        Self {
+            site,
+            cut,
+            is_final: phase != StoredPhase::Frozen,
+            awaits_recovery: phase == StoredPhase::AwaitingRecovery,
+        }
+    }
+}
+
+impl From<Retirement> for StoredRetirement {
+    fn from(Retirement { site, cut, is_final, awaits_recovery }: Retirement) -> Self {
+        match (is_final, awaits_recovery) {
+            (false, _) => Self(site, cut, StoredPhase::Frozen),
+            (true, false) => Self(site, cut, StoredPhase::Recovered),
+            (true, true) => Self(site, cut, StoredPhase::AwaitingRecovery),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,17 +92,23 @@ impl Retirements {
         self.get_final_cut(origin).is_some_and(|cut| merged >= cut)
     }
 
+    /// Whether the retirement of `origin` has ended at a site that holds its data up to `complete`.
+    pub fn is_recovered(&self, origin: SiteId, complete: u64) -> bool {
+        self.is_finished(origin, complete) && self.get(origin).is_some_and(|retirement| !retirement.awaits_recovery)
+    }
+
     /// `merged` is how far this site has merged the site of `request`.
     pub fn apply_request(&mut self, request: RetireRequest, merged: u64) {
-        let RetireRequest { site, final_cut, revoked_cut } = request;
+        let RetireRequest { site, final_cut, revoked_cut, is_recovered } = request;
         match (self.0.iter_mut().find(|retirement| retirement.site == site), final_cut) {
-            (None, _) => self.0.push(Retirement { site, cut: merged, is_final: false }),
+            (None, _) => self.0.push(Retirement { site, cut: merged, is_final: false, awaits_recovery: false }),
             (Some(frozen), Some(cut)) if !frozen.is_final && cut >= frozen.cut => {
-                *frozen = Retirement { site, cut, is_final: true };
+                *frozen = Retirement { site, cut, is_final: true, awaits_recovery: true };
             }
             (Some(stored), None) if stored.is_final && revoked_cut == Some(stored.cut) && merged < stored.cut => {
-                *stored = Retirement { site, cut: merged, is_final: false };
+                *stored = Retirement { site, cut: merged, is_final: false, awaits_recovery: false };
             }
+            (Some(stored), Some(cut)) if is_recovered && stored.cut == cut => stored.awaits_recovery = false,
             _ => {}
         }
     }
@@ -80,6 +121,7 @@ pub struct RetireRequest {
     final_cut: Option<u64>,
     /// A final cut that no survivor has merged.
     revoked_cut: Option<u64>,
+    is_recovered: bool,
 }
 
 /// The sites that no site that answers within `timeout` has retired. It does not wait for those that are retired.
@@ -123,18 +165,32 @@ pub async fn retire_sites(
         let replies = try_join_all(survivors.iter().zip(&positions).map(|(&survivor, position)| {
             let revoked_cut =
                 position.retirements.get_final_cut(site).filter(|&cut| final_cut.is_none() && cut > merged);
-            send_request(router, survivor, RetireRequest { site, final_cut, revoked_cut }, timeout)
+            send_request(router, survivor, RetireRequest { site, final_cut, revoked_cut, is_recovered: false }, timeout)
         }));
         Ok::<_, SyncError>(replies.await?.iter().map(|retirement| retirement.cut).max().unwrap_or(0))
     };
     let mut retirements = Vec::new();
     for site in sites {
-        retirements.push(Retirement { site, cut: run_phase(site, None).await?, is_final: true });
+        retirements.push(Retirement { site, cut: run_phase(site, None).await?, is_final: true, awaits_recovery: true });
     }
     for retirement in &retirements {
         run_phase(retirement.site, Some(retirement.cut)).await?;
     }
     Ok(retirements)
+}
+
+/// Lets `survivors` free what the sites of `retirements` have displaced.
+pub async fn confirm_recovery(
+    router: &Rc<ShardRouter>,
+    survivors: &[SiteId],
+    retirements: &[Retirement],
+    timeout: Duration,
+) -> Result<(), SyncError> {
+    for &Retirement { site, cut, .. } in retirements {
+        let request = RetireRequest { site, final_cut: Some(cut), revoked_cut: None, is_recovered: true };
+        try_join_all(survivors.iter().map(|&survivor| send_request(router, survivor, request, timeout))).await?;
+    }
+    Ok(())
 }
 
 async fn send_request(

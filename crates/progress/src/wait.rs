@@ -96,10 +96,12 @@ async fn wait_for_positions(
     for vector in try_join_all(origins.iter().copied().map(get_required_vector)).await? {
         required.raise_all(&vector);
     }
+    let get_reporter = |site: SiteId| {
+        origins.first().copied().filter(|_| site.to_index() >= router.layout.sites.len()).unwrap_or(site)
+    };
     let poll_targets = async {
         for &site in targets {
-            let reporter =
-                origins.first().copied().filter(|_| site.to_index() >= router.layout.sites.len()).unwrap_or(site);
+            let reporter = get_reporter(site);
             loop {
                 let position =
                     get_reported_position(router, reporter, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?;
@@ -126,21 +128,26 @@ async fn wait_for_positions(
         Ok(())
     };
     let announcements = async {
-        let sites = targets
-            .iter()
-            .filter(|site| requirement != Requirement::Merged && site.to_index() < router.layout.sites.len());
+        let sites = targets.iter().filter(|_| requirement != Requirement::Merged);
         let shards = sites.flat_map(|&site| router.layout.list_shards().map(move |shard| (site, shard)));
-        join_all(shards.map(|(site, shard)| announce_position(router, site, shard, &required))).await;
+        join_all(shards.map(|(site, shard)| announce_position(router, get_reporter(site), site, shard, &required)))
+            .await;
         pending().await
     };
     select(pin!(poll_targets), pin!(announcements)).await.factor_first().0
 }
 
 /// Keeps `shard` of `site` from skipping the versions that were current at `required`: a later one can be the fragment of a rewrite.
-async fn announce_position(router: &Rc<ShardRouter>, site: SiteId, shard: ShardId, required: &VersionVector) {
-    let request = ProgressRequest::AwaitPosition(required.clone());
+async fn announce_position(
+    router: &Rc<ShardRouter>,
+    reporter: SiteId,
+    site: SiteId,
+    shard: ShardId,
+    required: &VersionVector,
+) {
+    let request = ProgressRequest::AwaitPosition(site, required.clone());
     loop {
-        let _ = send_request(router, site, shard, &request, ANNOUNCEMENT_TIMEOUT).await;
+        let _ = send_request(router, reporter, shard, &request, ANNOUNCEMENT_TIMEOUT).await;
         router.runtime.sleep(ANNOUNCEMENT_INTERVAL).await;
     }
 }

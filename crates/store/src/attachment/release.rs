@@ -112,7 +112,7 @@ impl ReleaseTracker {
         for origin in origins.clone() {
             let (history, through) = (self.histories.entry(origin).or_default(), complete.get(origin));
             let is_silent = position.silent_sites.contains(&origin);
-            if position.retirements.is_finished(origin, through) {
+            if position.retirements.is_recovered(origin, through) {
                 history.record_contact(elapsed, received.get(origin), u64::MAX, merged);
             } else if !is_silent {
                 history.record_contact(elapsed, received.get(origin), through, merged);

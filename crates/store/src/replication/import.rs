@@ -231,7 +231,8 @@ pub async fn import_site(
         if unimported_sites.iter().any(|&other| other < site) {
             return Err(ImportError::EarlierSiteUnimported);
         }
-        importer.attempt += 1;
+        // Concurrent imports can have read the same state, and must not load their snapshots into one attempt.
+        importer.attempt += 1 + (router.runtime.generate_random() >> 32);
         let merged = importer.copy_snapshot(source, report_rows).await?;
         importer.wait_for_peers(source, peers, &merged).await?;
     }
@@ -293,6 +294,7 @@ impl Importer<'_> {
         for shard in shards.clone() {
             let clearing = ImportState { attempt: self.attempt, phase: ImportPhase::Clearing };
             while self.send_step(shard, ImportStep::Clear).await? == clearing {}
+            self.run_step(shard, ImportStep::GetState, ImportPhase::Loading).await?;
         }
         let snapshot = SiteSnapshot::create(self.router, source).await?;
         let rows = snapshot.scan_page(ShardId::TOPOLOGY, KeyRange::with_prefix(MERGE_STATE_KEY)).await?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pandofs_progress::{Lag, ProgressReply, ProgressRequest, SitePosition};
 use pandofs_storage::ScanLimit;
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_transport::{Service, ShardId, SiteId};
 
 use super::Replication;
 use crate::replication::log::read_segment;
@@ -14,6 +14,8 @@ use crate::{StoreError, VersionVector};
 
 const AWAITED_POSITION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_AWAITED_POSITION_COUNT: usize = 256;
+
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replication {
     pub(crate) async fn report_progress(
@@ -25,8 +27,17 @@ impl Replication {
             return Err(StoreError::InvalidRequest);
         }
         leader.confirm_leadership().await?;
-        if let ProgressRequest::AwaitPosition(position) = &request {
-            self.add_awaited_position(position);
+        if let ProgressRequest::AwaitPosition(site, position) = &request {
+            if *site == self.shards.site {
+                self.add_awaited_position(position);
+            } else if self.shards.list_peer_sites().any(|peer| peer == *site) {
+                let timeout = self.extend_timeout(*site, FORWARDING_TIMEOUT);
+                return Ok(self
+                    .shards
+                    .router
+                    .call_leader(*site, leader.shard, Service::Progress, &request, timeout)
+                    .await?);
+            }
             return Ok(ProgressReply::default());
         }
         let ProgressRequest::GetBacklog(positions) = request else {

@@ -12,4 +12,5 @@ cannot imply that command: the disks that the new release opens first can themse
 
 **Cost.** One more step.
 
-**Test.** The case `upgraded_sites_exchange`, which now runs that step.
+**Test.** The case `upgraded_sites_exchange`, which now runs that step. It tests the steps, and no code
+has changed: 0.2.0 passes it too.

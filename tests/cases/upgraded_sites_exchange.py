@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Three sites run an earlier release (the binary PANDOFS_PREVIOUS). austin and munich are upgraded by the runbook, and
-bengaluru is not yet. No node or link fails. Control: bengaluru is upgraded too.
+bengaluru is not yet. No node or link fails. Control: bengaluru is upgraded too, and no site is resumed.
 Right outcome: sites "exchange [writes] once both are upgraded", so a file of austin reaches munich within 30 s."""
 
 import os
@@ -36,7 +36,8 @@ class PreviousCluster(Cluster):
             self.run_dev("node start", name)
         log_file = self.directory / "logs" / f"upgraded-{site}.log"
         run_command(BINARY, "mount", "--cluster", self.directory, "--site", site, "--log-file", log_file, self.get_mount(site))
-        self.run_admin("site resume", site)
+        if not IS_CONTROL:
+            self.run_admin("site resume", site)
 
 
 def check_exchange(work_directory: Path) -> Result:

@@ -6,9 +6,11 @@
 
 **Fix.** A call that adds an entry to a member which a `chmod`, `chown` or `chgrp` of another member restricts also assigns it the
 ownership that its site shows. Doing so for every difference would make the passing state between `mkdir` and `chmod 2775` permanent.
+The assignment loses to a concurrent call on that member: a second tester showed that it undid a `chmod` of the whole union.
 
 **Cost.** If the other site widens its own member again before it has received the union, the union stays restricted, and the race is listed.
 
-**What remains.** A write to a file that the member had before the restriction assigns nothing.
+**What remains.** A change in a file or subdirectory that the member had before the restriction assigns nothing:
+`removed_member_exposes_subdirectory` is expected to fail. No fix of that was attempted.
 
-**Tests.** `removed_member_opens_union` and `entry_that_is_added_to_a_private_union_stays_private_without_the_restricting_member`.
+**Tests.** `removed_member_opens_union`, `create_undoes_chmod_of_union` and `entry_that_is_added_to_a_private_union_stays_private_without_the_restricting_member`.

@@ -11,4 +11,7 @@ of the copy itself still wins. Pinning the copies at each `chmod` would have rem
 **Cost.** A file's record keeps one inode for each copy that was ever detached, and a `chmod` reads those records. Copies that an earlier
 release has pinned stay independent.
 
+**What remains.** The `chmod` rewrites all unchanged pinned copies in one transaction, and now fails if they exceed 48 MiB, as 420 copies
+with 130 KB of extended attributes do: `many_copies_block_chmod` is expected to fail.
+
 **Tests.** `copy_ignores_chmod_after_rename`, `chmod_misses_conflict_copy` and `copy_gets_each_chmod_of_its_file_that_does_not_follow_a_call_on_it`.

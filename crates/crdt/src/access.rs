@@ -41,7 +41,8 @@ pub struct AssignmentId {
     kind: AssignmentKind,
 }
 
-/// Where the owner of an assignment comes from. Only directories have the last two kinds, and keep them through a `chmod`.
+/// Where the owner of an assignment comes from. Only directories have the last three kinds, and keep the first two of
+/// those through a `chmod`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum AssignmentKind {
     /// The first value of an inode, or an operation of data directory version 1, which lists nothing as observed. These
@@ -52,6 +53,8 @@ pub enum AssignmentKind {
     ChosenOwner,
     /// The owner of another member, which a `chmod` or `chgrp` of their union has passed on although nobody chose it.
     UnionOwner,
+    /// Like `Creator`, for a restriction that a member has taken over from its union. It loses to every concurrent call.
+    UnionRestriction,
 }
 
 impl AssignmentId {
@@ -233,15 +236,22 @@ impl AccessRegister {
         match self.resolve_assignments() {
             _ if new_uid != shown_uid => AssignmentKind::ChosenOwner,
             Some(current) if current.value.uid != new_uid => AssignmentKind::UnionOwner,
-            Some(current) => current.id.kind.max(AssignmentKind::Creator),
-            None => AssignmentKind::Creator,
+            Some(current) if current.id.kind != AssignmentKind::UnionRestriction => {
+                current.id.kind.max(AssignmentKind::Creator)
+            }
+            _ => AssignmentKind::Creator,
         }
     }
 
     fn list_current(&self) -> impl Iterator<Item = Current> + Clone {
-        self.assignments
+        let current = self
+            .assignments
             .iter()
-            .filter_map(|each| Some(Current { id: each.id, value: each.value?, id_changes: each.id_changes }))
+            .filter_map(|each| Some(Current { id: each.id, value: each.value?, id_changes: each.id_changes }));
+        let is_call =
+            |each: Current| !matches!(each.id.kind, AssignmentKind::Initial | AssignmentKind::UnionRestriction);
+        let has_call = current.clone().any(is_call);
+        current.filter(move |each| !has_call || each.id.kind != AssignmentKind::UnionRestriction)
     }
 
     /// The assignments that no other has observed. Only the first value of a file, or the root's, has no timestamp.
@@ -344,7 +354,8 @@ impl AccessRegister {
         other.list_current().filter(|each| each.id.kind != AssignmentKind::Initial).any(
             |Current { id, value, .. }| {
                 let has_other_owner = value.uid != own.uid
-                    && (id.kind != AssignmentKind::Creator || AccessClass::from(value).has_owner());
+                    && (matches!(id.kind, AssignmentKind::ChosenOwner | AssignmentKind::UnionOwner)
+                        || AccessClass::from(value).has_owner());
                 has_other_owner
                     || value.gid != own.gid
                     || (own.restrict_mode(value).mode ^ own.mode) & !SET_GID_BIT != 0

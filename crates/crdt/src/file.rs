@@ -90,7 +90,7 @@ pub struct Tombstone {
 }
 
 impl Tombstone {
-    /// Whether this is a *replacement*: no link was removed, but another file has taken a name from which this one was renamed.
+    /// Whether this is a *replacement*: another file has taken a name of this one, which remains as its backup.
     /// Its link exists only in the tombstone.
     pub fn is_replacement(&self) -> bool {
         matches!(self.link.link_id, LinkId::Derived { timestamp, .. } if timestamp == self.removed_at)
@@ -148,7 +148,7 @@ impl FileRecord {
                 }
                 self.tombstones.retain(|other| other.removed_at.origin != timestamp.origin);
                 insert_sorted(&mut self.tombstones, tombstone.clone(), |other| other.removed_at);
-                if !tombstone.is_replacement() {
+                if !observed.is_empty() {
                     self.attributes.update_ctime(stamp);
                 }
             }

@@ -19,7 +19,7 @@ use pandofs_transport::ShardId;
 
 use self::audit::ContentAudit;
 use self::fallbacks::NeededFallbacks;
-use self::scan::{RowScan, list_live_versions, run_with_snapshots};
+use self::scan::{RowScan, run_with_snapshots};
 use crate::rows::{list_manifest_ranges, list_row_manifests};
 
 /// A round is followed by a pause of this many times its scan.
@@ -187,7 +187,7 @@ impl References for SiteReferences<'_> {
             let displaced = fallbacks.as_ref().and_then(|fallbacks| fallbacks.list_needed_manifests(row));
             let mut manifests = displaced.unwrap_or_else(|| list_row_manifests(&row.0, &row.1));
             for version in
-                list_live_versions(row).into_iter().filter(|version| version.is_covered_by(&unmerged.complete))
+                scan.list_live_versions(row).into_iter().filter(|version| version.is_covered_by(&unmerged.complete))
             {
                 manifests.retain(|manifest| *manifest != version.manifest);
                 batch.complete_manifests.push(version.manifest);

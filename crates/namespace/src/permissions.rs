@@ -45,6 +45,15 @@ impl User {
         self.handle_accesses.iter().find(|(other, _)| *other == inode).map_or(HandleAccess::None, |(_, access)| *access)
     }
 
+    /// A user with the same groups, who owns nothing.
+    pub fn to_anonymous_user(&self) -> Self {
+        let Credentials { gid, groups, .. } = &self.credentials;
+        Self::new(
+            Credentials::new(u32::MAX, *gid, groups.to_vec()),
+            Role::Client { is_root_trusted: self.is_root_trusted },
+        )
+    }
+
     pub fn is_root(&self) -> bool {
         self.credentials.is_root()
     }

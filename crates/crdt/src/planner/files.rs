@@ -91,12 +91,17 @@ impl<V: View> Draft<'_, '_, V> {
         self.emit_operation(claim.inode, parents, Change::File(change))
     }
 
-    pub fn unlink_file(&mut self, claim: &Claim, parents: TouchedParents) -> PlanResult<(), V> {
+    /// If a rename `is_replacing` the link and the file keeps another as a backup, the tombstone is a replacement.
+    pub fn unlink_file(&mut self, claim: &Claim, parents: TouchedParents, is_replacing: bool) -> PlanResult<(), V> {
         let removed_at = self.get_next_timestamp();
         self.load_file_part(claim.inode, RecordPart::Versions)?;
         let record = self.load_file_part(claim.inode, RecordPart::Link(claim.link_id))?;
         let link = record.links.iter().rfind(|link| link.link_id == claim.link_id);
-        let link = link.ok_or(PlanError::Inconsistent(claim.inode))?.clone();
+        let mut link = link.ok_or(PlanError::Inconsistent(claim.inode))?.clone();
+        let is_backup = |other: &Link| other.link_id != link.link_id && other.location.is_backup_of(&link.location);
+        if is_replacing && record.links.iter().any(is_backup) {
+            link.link_id = LinkId::Derived { timestamp: removed_at, inode: claim.inode };
+        }
         let tombstone = Tombstone { removed_at, link, observed_versions: list_newest_versions(record) };
         let observed = list_placements(record, claim.link_id);
         let release = if observed.len() == record.links.len() { Release::HiddenWithoutLink } else { Release::None };

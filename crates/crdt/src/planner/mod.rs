@@ -314,13 +314,15 @@ impl<V: View> Draft<'_, '_, V> {
             }
             &Call::DemoteLink { inode, link_id } => self.demote_link(inode, link_id),
             Call::LinkFile { inode, .. } => self.link_file(*inode, get_target()?),
-            Call::RemoveEntry { .. } => self.remove_entry(get_source()?, [Some(get_source()?.location.parent), None]),
+            Call::RemoveEntry { .. } => {
+                self.remove_entry(get_source()?, [Some(get_source()?.location.parent), None], false)
+            }
             Call::RenameEntry { .. } => {
                 let (source, target) = (&get_source()?.location, get_target()?);
                 let (claim, replaced) = (get_source()?, intent.replaced.as_ref().map(|entry| &entry.claim));
                 let parents = [Some(source.parent), Some(target.parent).filter(|parent| *parent != source.parent)];
                 if let Some(replaced) = replaced {
-                    self.remove_entry(replaced, NO_PARENTS)?;
+                    self.remove_entry(replaced, NO_PARENTS, true)?;
                 }
                 if claim.is_directory() {
                     self.move_directory(claim, target, parents)
@@ -331,7 +333,11 @@ impl<V: View> Draft<'_, '_, V> {
         }
     }
 
-    fn remove_entry(&mut self, claim: &Claim, parents: TouchedParents) -> PlanResult<(), V> {
-        if claim.is_directory() { self.remove_directory(claim, parents) } else { self.unlink_file(claim, parents) }
+    fn remove_entry(&mut self, claim: &Claim, parents: TouchedParents, is_replacing: bool) -> PlanResult<(), V> {
+        if claim.is_directory() {
+            self.remove_directory(claim, parents)
+        } else {
+            self.unlink_file(claim, parents, is_replacing)
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use pandofs_chunks::{ChunkClient, NodePoll};
 use pandofs_store::{SiteSnapshot, SnapshotError, Store, Subject, UnmergedOperations};
 
-use super::scan::{RowScan, list_live_versions, run_with_snapshots};
+use super::scan::{RowScan, run_with_snapshots};
 use crate::rows::list_manifest_ranges;
 
 /// How long an audit fetches before it first reports missing files, and how long each further one does.
@@ -68,7 +68,10 @@ impl ContentAudit {
             && let Some(rows) = scan.read_page().await?
         {
             *scan_time += store.router.runtime.get_monotonic_time() - start;
-            let versions = rows.iter().flat_map(list_live_versions).filter(|version| version.is_covered_by(&complete));
+            let versions = rows
+                .iter()
+                .flat_map(|row| scan.list_live_versions(row))
+                .filter(|version| version.is_covered_by(&complete));
             let (inodes, manifests): (Vec<_>, Vec<_>) =
                 versions.map(|version| (version.inode, version.manifest)).unzip();
             let indexes = chunks.restore_contents(&manifests, &mut fetch_budget).await;

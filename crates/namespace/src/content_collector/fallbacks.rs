@@ -9,7 +9,7 @@ use pandofs_runtime::HashSet;
 use pandofs_store::{Row, SiteSnapshot, SnapshotError, Store, VersionVector};
 use pandofs_transport::SiteId;
 
-use super::scan::{RowScan, list_live_versions};
+use super::scan::RowScan;
 use crate::rows::{RowKey, decode_stored, list_manifest_ranges};
 
 pub(super) struct NeededFallbacks {
@@ -31,7 +31,9 @@ impl NeededFallbacks {
         let (mut scan, mut has_recent_displacements) = (RowScan::new(store, snapshot, &list_manifest_ranges()), false);
         while let Some(rows) = scan.read_page().await? {
             for row in &rows {
-                if let Some(version) = list_live_versions(row).iter().find(|version| !version.is_covered_by(complete)) {
+                if let Some(version) =
+                    scan.list_live_versions(row).iter().find(|version| !version.is_covered_by(complete))
+                {
                     inodes.insert(version.inode);
                     if let Some(RowKey::File(_)) = RowKey::decode(&row.0) {
                         names.extend(

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{FileKind, FileRecord, Inode, Timestamp, Version};
+use pandofs_crdt::{FileKind, FileRecord, Inode, Release, Timestamp, Version};
+use pandofs_runtime::HashSet;
 use pandofs_storage::KeyRange;
 use pandofs_store::{Row, SiteSnapshot, SnapshotError, Store, VersionVector};
 use pandofs_transport::ShardId;
@@ -19,6 +20,8 @@ const SNAPSHOT_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 pub(super) struct RowScan<'a> {
     snapshot: &'a SiteSnapshot,
     remaining: Vec<(ShardId, KeyRange)>,
+    /// The files read so far that have a link and `Version` rows, which follow their `File` rows.
+    linked_files: HashSet<Inode>,
 }
 
 impl<'a> RowScan<'a> {
@@ -26,7 +29,8 @@ impl<'a> RowScan<'a> {
         let shards = store.router.layout.list_shards();
         Self {
             snapshot,
-            remaining: shards.flat_map(|shard| ranges.iter().map(move |range| (shard, range.clone()))).collect(),
+            linked_files: HashSet::default(),
+            remaining: shards.flat_map(|shard| ranges.iter().rev().map(move |range| (shard, range.clone()))).collect(),
         }
     }
 
@@ -74,21 +78,26 @@ impl LiveVersion {
     }
 }
 
-pub(super) fn list_live_versions((key, value): &Row) -> Vec<LiveVersion> {
-    let (inode, versions) = match RowKey::decode(key) {
-        Some(RowKey::File(inode)) => {
-            let FileRecord { kind, versions, .. } = decode_stored(value);
-            (inode, if kind == FileKind::Regular { versions } else { Vec::new() })
-        }
-        Some(RowKey::Version { inode, .. }) => {
-            let version: Version = decode_stored(value);
-            (inode, Vec::from_iter((!version.is_released()).then_some(version)))
-        }
-        _ => return Vec::new(),
-    };
-    let describe_version = |Version { timestamp, content, .. }| {
-        let manifest = Manifest::decode(content.data).ok().filter(Manifest::has_chunks)?;
-        Some(LiveVersion { inode, timestamp, manifest })
-    };
-    versions.into_iter().filter_map(describe_version).collect()
+impl RowScan<'_> {
+    /// Must be called for each row of the scan, in order.
+    pub fn list_live_versions(&mut self, (key, value): &Row) -> Vec<LiveVersion> {
+        let (inode, versions) = match RowKey::decode(key) {
+            Some(RowKey::File(inode)) => {
+                let FileRecord { kind, links, versions, overflow, .. } = decode_stored(value);
+                self.linked_files.extend((overflow.has_unloaded_versions && !links.is_empty()).then_some(inode));
+                (inode, if kind == FileKind::Regular { versions } else { Vec::new() })
+            }
+            Some(RowKey::Version { inode, .. }) => {
+                let version: Version = decode_stored(value);
+                let is_saved = version.release == Release::HiddenWithoutLink && self.linked_files.contains(&inode);
+                (inode, Vec::from_iter((is_saved || !version.is_released()).then_some(version)))
+            }
+            _ => return Vec::new(),
+        };
+        let describe_version = |Version { timestamp, content, .. }| {
+            let manifest = Manifest::decode(content.data).ok().filter(Manifest::has_chunks)?;
+            Some(LiveVersion { inode, timestamp, manifest })
+        };
+        versions.into_iter().filter_map(describe_version).collect()
+    }
 }

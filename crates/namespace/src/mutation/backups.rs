@@ -1,4 +1,5 @@
-//! Recognizes a save that keeps a backup: a file is renamed to a name that contains its own, and another file takes its name.
+//! Recognizes a save that keeps a backup: a file is renamed within its directory to a name that contains its own, and another
+//! file takes its name.
 //!
 //! A write that races such a save would end in the backup unnoticed, and the next save would replace it. So the leader of the
 //! name's shard records the replacement, and the write revives a link under the original name, as after a save by rename.
@@ -21,13 +22,11 @@ impl NamespaceService {
     /// Follows a `rename` that the leader of `shard` has answered with `response`.
     pub fn watch_for_replacement(self: &Rc<Self>, shard: ShardId, rename: &Rename, response: &Response) {
         let Rename { source_parent, source_name, target_parent, target_name, .. } = rename;
+        let source = Location::new(*source_parent, source_name.clone());
+        let backup = Location::new(*target_parent, target_name.clone());
         if matches!(response, Response::Reply(Reply::Removed(_)) | Response::Leased(Ok(Reply::Removed(_)), _))
-            && target_name.windows(source_name.len()).any(|window| window == source_name)
+            && backup.is_backup_of(&source)
         {
-            let (source, backup) = (
-                Location::new(*source_parent, source_name.clone()),
-                Location::new(*target_parent, target_name.clone()),
-            );
             self.store.router.runtime.spawn(self.clone().wait_for_replacement(shard, source, backup));
         }
     }

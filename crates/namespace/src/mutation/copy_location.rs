@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_crdt::Call::DemoteLink;
-use pandofs_crdt::FileRecord;
+use pandofs_crdt::{FileRecord, Link, LinkId};
 use pandofs_protocol::{AccessMask, Call, Error, Inode};
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
@@ -60,13 +60,24 @@ impl NamespaceService {
         inode: Inode,
     ) -> Result<(), Failure<StoreError>> {
         let file = self.store.reads.read(shard, |view| File::load(inode, view)).await?.ok_or(Error::StaleInode)?;
-        let links = self.list_first_links(shard, &file).await?;
-        for (index, link) in links.iter().enumerate() {
-            if self.can_search_ancestors(user, link.location.parent, true).await? {
-                for link in &links[..index] {
-                    self.run_internal_call(shard, &DemoteLink { inode, link_id: link.link_id }).await?;
+        let mut links = self.list_first_links(shard, &file).await?;
+        // With another id, a recent rename would no longer compete with a concurrent one. `changed_at` is the file's creation.
+        let horizon = self.state.get_stable_timestamps(shard).horizon;
+        let may_be_racing = |&Link { timestamp, link_id, .. }: &Link| {
+            timestamp.time >= horizon
+                && timestamp.time != file.record.changed_at
+                && link_id != LinkId::Derived { timestamp, inode }
+        };
+        links.truncate(links.iter().position(may_be_racing).map_or(links.len(), |index| index + 1));
+        // A link that needs no owner's permissions is also within reach of the other writers.
+        for user in [&user.to_anonymous_user(), user] {
+            for (index, link) in links.iter().enumerate() {
+                if self.can_search_ancestors(user, link.location.parent, true).await? {
+                    for link in &links[..index] {
+                        self.run_internal_call(shard, &DemoteLink { inode, link_id: link.link_id }).await?;
+                    }
+                    return Ok(());
                 }
-                break;
             }
         }
         Ok(())

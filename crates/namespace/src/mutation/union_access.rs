@@ -41,8 +41,7 @@ impl Mutation<'_, '_> {
         {
             return Ok(());
         }
-        let update =
-            AttributeUpdate { ownership: Some(shown), ..AttributeUpdate::default() }.observe_member(&register, shown);
+        let update = AttributeUpdate::restrict_member(&register, shown);
         let (stamp, change) = (get_next_stamp(plan), Change::DirectoryAttributes(update));
         let operation = Operation { inode: parent, stamp, touched_parents: [None; 2], change };
         let delta = HeaderDelta::from_operation(&operation).expect("the operation sets directory attributes");

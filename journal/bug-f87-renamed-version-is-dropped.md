@@ -12,6 +12,7 @@ A second tester found that the audit of file data still skipped such a version, 
 **Cost.** Only new unlinks carry the rule, so that sites agree whenever they merged an old one. A version that was written and deleted
 while another site renamed the file now stays.
 
-**What remains.** A site that has received the delete and the third write, but not the rename, discards the version if it changes the revived file.
+**What remains.** A site that has received the delete and the third write, but not the rename, discards the version if it changes the revived file:
+`revived_edit_drops_renamed_version` is expected to fail.
 
 **Tests.** `renamed_version_is_dropped`, `audit_skips_saved_version`, and the random histories, whose oracle has the new rule.

@@ -15,6 +15,7 @@ then. The first version also took a move into a private directory for a backup, 
 **Cost.** One more transaction for each such save or log rotation. Old renames merge as they did.
 
 **What remains.** No replacement is recorded if the backup's name or directory is unrelated, if the name stays free for 2 s, or if the leader fails in between.
+`backup_directory_drops_racing_write` is expected to fail. The revived name is a hard link of the backup, so `cp f f.bak` overwrites both.
 
 **Tests.** `backup_save_drops_racing_write`, `linked_backup_drops_racing_write`, `replacement_exposes_moved_file`,
 `racing_write_keeps_a_name_only_if_the_file_was_replaced`, and random histories with replacements.

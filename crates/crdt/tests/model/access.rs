@@ -229,3 +229,15 @@ fn kind_of_an_owner_keeps_its_encoding() {
     }
     assert_eq!(encode(&member.common.ownership)[..], [3, 2, 2, 1, 0, 0, 0, 0, 2, 53, 0, 0, 3, 1, 9, 5, 0o7]);
 }
+
+#[test]
+fn kind_of_an_assignment_tells_where_its_owner_comes_from() {
+    for (shown_uid, expected_kind) in [(1, AssignmentKind::ChosenOwner), (9, AssignmentKind::UnionOwner)] {
+        let ([mut member, _], ownership) = (create_members(0o7), Ownership { uid: 9, gid: 5, mode: 0o7 });
+        let update = AttributeUpdate { ownership: Some(ownership), ..Default::default() };
+        let update = update.observe_member(&member.common.ownership, Ownership { uid: shown_uid, ..ownership });
+        member.apply_update(create_stamp(50, 0), &update);
+        let kinds = member.common.ownership.list_current_assignments().map(|(_, _, kind, _)| kind);
+        assert_eq!(Vec::from_iter(kinds), [expected_kind]);
+    }
+}

@@ -8,6 +8,7 @@ mod histories;
 mod name_groups;
 mod names;
 mod oracle;
+mod releases;
 mod scenarios;
 mod site;
 mod topology;

@@ -18,9 +18,10 @@ use crate::name_groups::GroupReader;
 use crate::rows::{RowKey, decode_entry_row};
 use crate::service::NamespaceService;
 
-/// After this time, a list goes without the clashes in the unions that are still being scanned.
+/// After this time, the client repeats a list that would lack the clashes of unions that are still being scanned.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(2);
 const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// With more pending scans, a list fails without waiting.
 const MAX_AWAITED_SCAN_COUNT: usize = 4096;
 
 /// The location of a member's `Conflict` or `Collision` row, and whether it is the latter.
@@ -57,17 +58,17 @@ impl NamespaceService {
         Ok(RowPage { rows: visible_rows, rest })
     }
 
-    /// Returns when the `Collision` rows of `shard` reflect the unions that have changed so far, or after a timeout.
+    /// Returns when the `Collision` rows of `shard` reflect the unions that have changed so far.
     pub(super) async fn wait_for_union_scans(&self, shard: ShardId) -> Result<(), StoreError> {
         self.store.reads.wait_for_acknowledged(shard).await?;
         let (runtime, mut pending) =
-            (&self.store.router.runtime, self.state.list_union_scans(shard, MAX_AWAITED_SCAN_COUNT));
+            (&self.store.router.runtime, self.state.list_union_scans(shard, MAX_AWAITED_SCAN_COUNT + 1));
         let deadline = runtime.get_monotonic_time() + SCAN_TIMEOUT;
-        while !pending.is_empty() && runtime.get_monotonic_time() < deadline {
+        while (1..=MAX_AWAITED_SCAN_COUNT).contains(&pending.len()) && runtime.get_monotonic_time() < deadline {
             runtime.sleep(SCAN_POLL_INTERVAL).await;
             pending.retain(|&directory| self.state.has_union_scan(shard, directory));
         }
-        Ok(())
+        if pending.is_empty() { Ok(()) } else { Err(StoreError::Aborted) }
     }
 }
 

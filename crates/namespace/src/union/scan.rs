@@ -21,13 +21,14 @@ use crate::locks::{get_group_lock, get_header_lock};
 use crate::rows::{AccessRace, Header, RowKey, decode_entry_row, decode_stored, ranges, read_entry_hash};
 use crate::writes::write_collision;
 
-/// The pages that one job scans on one shard. A page has one directory.
+/// The directories that one job scans on one shard, and the pages that it reads besides the last of each.
+const DIRECTORY_COUNT: usize = 512;
 const PAGE_COUNT: usize = 64;
 const PAGE_ROW_COUNT: usize = 256;
 
 pub(crate) async fn scan_unions(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
     expire_successors(state, shard, step).await?;
-    let (directories, mut page_count) = (state.list_union_scans(shard, PAGE_COUNT), 0);
+    let (directories, mut page_count) = (state.list_union_scans(shard, DIRECTORY_COUNT), 0);
     step.lock_all(directories.iter().map(|&directory| (get_header_lock(directory), LockMode::Shared))).await?;
     for directory in directories {
         let key = &RowKey::UnionScan(directory).encode_inline()[..];
@@ -40,7 +41,7 @@ pub(crate) async fn scan_unions(state: &NodeState, shard: ShardId, step: &mut Jo
             let (outdated, end) = find_outdated_names(step.get_table(), &members, cursor);
             correct_collisions(step, &members, outdated).await?;
             step.yield_if_slice_ended().await?;
-            (cursor, page_count) = (end, page_count + 1);
+            (cursor, page_count) = (end, page_count + usize::from(end < NameHash::END));
         }
         match cursor {
             NameHash::END => step.write(Write::Delete { key }),

@@ -1,0 +1,15 @@
+# What the fixes of 0.3.0 cost
+
+Three alternating runs of `d3cde17` (0.2.0) and `4f01734`, on an idle machine with 32 cores and one disk. Nothing was tuned.
+
+| Measure | 0.2.0 | `4f01734` |
+|---|---|---|
+| `bench metadata --rate 3000` on five sites: CPU µs per call | 770, 781, 784 | 800, 814, 814 |
+| The same: median latency in ms | 3.0, 3.2, 3.7 | 3.3, 3.4, 3.5 |
+| Untar of 3,000 files of 3 KB through a mount, in s | 10.2, 10.5, 11.5 | 11.4, 11.2, 10.9 |
+| Write and `fsync` of 256 MiB in calls of 64 KiB, in s | 1.18, 1.11, 1.24 | 1.21, 1.18, 1.17 |
+| First read of that file through another mount, in s | 0.28, 0.33, 0.27 | 0.62, 0.56, 0.59 |
+| Cached read in calls of 4 KiB, in s | 0.068, 0.069, 0.067 | 0.071, 0.068, 0.070 |
+
+A call takes 4% more CPU, and an uncached sequential read takes twice as long. Which fix causes the latter was not measured.
+The other differences are within the spread. [The entry of F129](bug-f129-catch-up-stalls-local-calls.md) has the catch-up.

@@ -1,0 +1,24 @@
+# Leads without a test
+
+Model testers noted these from reading the code, or saw them once. Each still has to end as a test or be ruled out.
+
+| Area | Lead |
+|---|---|
+| Transactions | `recover_transaction` gives `Aborted` for a commit whose decisions are trimmed, so a client could hear "no effect" wrongly |
+| Inodes | Each commit takes one of 2^40 counter values, which the shards divide. At 40 shards and 10,000 commits a second on one, they last about 31 days |
+| Splits | A directory that outgrows one log entry before its split, in a backlog or while a shard has no leader, may never be split |
+| Restores | Commit timestamps spread only by polls that all shards answer, so a rollback goes undetected for longer while one has no leader |
+| Restores | A site restored from before `site add` does not ask the added site. An imported site cannot reveal a restored source before that has written again |
+| Restores | A site that is restored from before its first contact with others can fork the history (K4, `known-defects.md`). It was not tried again |
+| Retirement | One that stopped in its first phase is not finished by the retirement of another site. `restore_file` changes the owner before a commit that can be refused |
+| Commands | `fsck`, `ok-to-stop` and `accept-loss` do not check the cluster file. `certificate renew` can be killed between the key and the certificate |
+| Commands | `ok-to-stop` approves a vacant dead node that holds the only replicas. `status` reports no leader if only its own machine cannot reach it |
+| File data | A site that is added but not started, or not yet upgraded, blocks collection everywhere. A full origin frees barrier versions, so `sync` may not end |
+| File data | `needed_bytes` includes the concurrent versions of other sites, which can hide a truncation |
+| Mounts | RELEASE repeats a commit after `close` has failed, and can then overwrite the save of another mount (seen in 2 of 3 runs) |
+| Mounts | A reader on another mount missed appends that were saved after an unlink, also 3 s later (seen once) |
+| Mounts | Set-user-ID stays if root writes on the same mount before a user's write is committed (seen once) |
+| Mounts | Appends through AIO or io_uring, and a commit that is forced between two parts of one append |
+| Mounts | `F_SETLK` on a free range gives `EAGAIN` if another mount needs over 2 s to return its delegation |
+| Nodes | A table disk that is slow but not blocked may throttle merges. A promotion forgets the evidence of a planned stop |
+| Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |

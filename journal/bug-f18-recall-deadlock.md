@@ -7,4 +7,5 @@ Found by a model tester.
   for a notification on pages, which needed one.
 - **Fix.** Each kind has its own permits.
 - **Cost.** 4 notifications on dentries run at once instead of 8.
-- **Test.** `tests/cases/mount_deadlocks_on_recall.py`.
+- **Test.** `blocked_notifications_leave_permits_for_the_other_kind`, and the long case
+  `tests/cases/mount_deadlocks_on_recall.py`.

@@ -9,6 +9,7 @@
 
 mod grants;
 mod late_replies;
+mod permits;
 mod recalls;
 
 use std::cell::{Cell, RefCell};
@@ -20,11 +21,13 @@ use bytes::Bytes;
 use pandofs_client::{Client, Inode, LeaseKey, get_name_key, get_owner_key};
 use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
 use smallvec::SmallVec;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, oneshot};
 
 pub(crate) use self::grants::Dentry;
 use self::grants::{Grants, Recipient, Subject};
 use self::late_replies::LateReplies;
+pub(crate) use self::permits::NotificationKind;
+use self::permits::NotificationPermits;
 use crate::inode_numbers::InodeNumbers;
 use crate::nodes::{Location, NodeId};
 use crate::notifications::Notifications;
@@ -33,18 +36,6 @@ use crate::notifications::Notifications;
 const MAX_TIMEOUT: Duration = Duration::from_millis(140);
 /// The kernel rounds a timeout up to whole ticks, and starts it only when the calling thread runs again.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(30);
-/// A notification can wait for a read that needs a blocking thread too, so notifications get only about half of those threads.
-/// That read can wait for another site, and must not delay the notifications of other files.
-const MAX_PAGE_NOTIFICATIONS: usize = 2048;
-const MAX_DENTRY_NOTIFICATIONS: usize = 4;
-
-/// Each kind has its own threads: a dentry's notification waits for the lock of its directory, whose holder can be waiting
-/// for a notification on pages.
-#[derive(Clone, Copy)]
-pub(crate) enum NotificationKind {
-    Pages,
-    Dentry,
-}
 
 type NodeCounts = RefCell<HashMap<NodeId, usize>>;
 
@@ -53,8 +44,7 @@ pub(crate) struct KernelCache {
     client: Client,
     runtime: SharedRuntime,
     notifications: Arc<Notifications>,
-    page_permits: Rc<Semaphore>,
-    dentry_permits: Rc<Semaphore>,
+    notification_permits: Rc<NotificationPermits>,
     grants: RefCell<Grants>,
     late_replies: LateReplies,
     /// The number of requests on each directory node.
@@ -105,8 +95,7 @@ impl KernelCache {
             runtime: client.get_runtime().clone(),
             client,
             notifications: Arc::new(notifications),
-            page_permits: Rc::new(Semaphore::new(MAX_PAGE_NOTIFICATIONS)),
-            dentry_permits: Rc::new(Semaphore::new(MAX_DENTRY_NOTIFICATIONS)),
+            notification_permits: Rc::new(NotificationPermits::new()),
             grants: RefCell::default(),
             late_replies: LateReplies::default(),
             request_counts: RefCell::default(),
@@ -243,13 +232,10 @@ impl KernelCache {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        let permits = match kind {
-            NotificationKind::Pages => self.page_permits.clone(),
-            NotificationKind::Dentry => self.dentry_permits.clone(),
-        };
+        let permits = self.notification_permits.clone();
         let (runtime, (sender, receiver)) = (self.runtime.clone(), oneshot::channel());
         self.runtime.spawn(async move {
-            let _permit = permits.acquire().await;
+            let _permit = permits.acquire_permit(kind).await;
             drop(sender.send(runtime.run_blocking(notify).await));
         });
         async move { receiver.await.expect("the task runs to its end") }

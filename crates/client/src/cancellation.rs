@@ -61,10 +61,16 @@ impl File {
         self.state.get_last_edit().number
     }
 
-    /// Fences the file if it has unsaved edits, of which `edit_number` is the last, and no other handle can write it.
+    /// Fences the file if it has unsaved edits, of which `edit_number` is the last, and every other writable handle has
+    /// called this too.
     pub fn abandon_edits(&self, edit_number: u64) {
-        if self.state.is_savable() && self.get_edit_number() == edit_number && self.state.writer_count.get() == 1 {
-            self.state.fence_handles();
+        let state = &self.state;
+        if self.is_writable() && !self.is_abandoned.replace(true) {
+            state.abandoned_writer_count.update(|count| count + 1);
+        }
+        let has_live_writer = state.writer_count.get() > state.abandoned_writer_count.get();
+        if state.is_savable() && self.get_edit_number() == edit_number && !has_live_writer {
+            state.fence_handles();
         }
     }
 }

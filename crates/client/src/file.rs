@@ -58,6 +58,7 @@ pub struct File {
     thread: Cell<ThreadId>,
     is_closed: bool,
     is_append_only: bool,
+    pub(crate) is_abandoned: Cell<bool>,
 }
 
 impl Client {
@@ -205,6 +206,7 @@ impl File {
             thread,
             is_closed: false,
             is_append_only: false,
+            is_abandoned: Cell::new(false),
         };
         file.state.record_observer(file.client.thread, true);
         file.state.handle_count.update(|count| count + 1);
@@ -526,6 +528,7 @@ impl Drop for File {
         self.state.writer_count.update(|count| count - usize::from(self.is_writable()));
         self.state.executor_count.update(|count| count - usize::from(self.access == AccessMask::EXECUTE));
         self.state.appender_count.update(|count| count - usize::from(self.is_append_only));
+        self.state.abandoned_writer_count.update(|count| count - usize::from(self.is_abandoned.get()));
         self.start_handle_unlock();
         self.start_delegation_return();
         if self.find_write_back_error().is_some() {

@@ -59,6 +59,8 @@ pub(crate) struct FileState {
     pub writer_count: Cell<usize>,
     /// The writers that neither read nor write at an offset.
     pub appender_count: Cell<usize>,
+    /// The writers that have called [`crate::File::abandon_edits`].
+    pub abandoned_writer_count: Cell<usize>,
     /// The handles of running programs, which keep their version.
     pub executor_count: Cell<usize>,
     /// This site has removed the last name, as of the last reply. Edits are then visible only to the remaining handles.
@@ -114,6 +116,7 @@ impl FileState {
             reader_count: Cell::new(0),
             writer_count: Cell::new(0),
             appender_count: Cell::new(0),
+            abandoned_writer_count: Cell::new(0),
             executor_count: Cell::new(0),
             is_unlinked: Cell::new(false),
             has_edits_in_base: Cell::new(false),

@@ -293,7 +293,10 @@ impl Context {
     pub async fn release_file(&self, handle: FileHandle) -> Result<(), Failure> {
         let file = self.mount.files.get(handle)?;
         file.node.write_back_count.update(|count| count + u64::from(file.is_mappable));
-        if let Some(edit_number) = file.killed_edit_number.get() {
+        // Edits after `edit_number` can be the stores of a live process that has mapped this handle.
+        if let Some(edit_number) = file.killed_edit_number.get()
+            && (!file.is_mappable || edit_number == file.get_edit_number())
+        {
             file.abandon_edits(edit_number);
         }
         let released = file.release_locks().await;

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use pandofs_client::{Cancellation, Client, Error, Inode, OpenOptions};
 
 use crate::fixture::{AUSTIN, open_path, run_test};
@@ -55,4 +56,23 @@ fn edits_are_abandoned_only_by_their_last_writer() {
         fixture.sleep(Duration::from_secs(30)).await;
         assert_eq!(other.read_file(b"f").await.unwrap(), "120");
     });
+}
+
+#[test]
+fn edits_are_discarded_once_all_writers_have_abandoned_them() {
+    for (abandoned_count, expected) in [(1, "1"), (2, "1"), (3, "0")] {
+        run_test(3, async |fixture| {
+            let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            client.write_file(b"f", b"0").await.unwrap();
+            let mut files = join_all((0..4).map(|_| open_path(&client, "f", OpenOptions::WRITE))).await;
+            // A dropped handle no longer counts as abandoned.
+            let dropped_file = files.pop().unwrap();
+            dropped_file.abandon_edits(dropped_file.get_edit_number());
+            drop(dropped_file);
+            files[0].write_at(0, b"1").await.unwrap();
+            files[..abandoned_count].iter().for_each(|file| file.abandon_edits(file.get_edit_number()));
+            fixture.sleep(Duration::from_secs(30)).await;
+            assert_eq!(other.read_file(b"f").await.unwrap(), expected, "abandoned_count={abandoned_count}");
+        });
+    }
 }

@@ -115,6 +115,8 @@ pub struct ConsensusStatus {
     pub sessions: Vec<u64>,
     /// The nodes that share a shard with this one, and have sent it nothing for 2.4 s.
     pub silent_peers: BTreeSet<u16>,
+    /// The longest time for which the disk has recently delayed new entries.
+    pub write_delay: Duration,
     /// Whether the disk has less than its reserve, or has refused a write for lack of space.
     pub is_disk_full: bool,
     /// The disk error that has stopped this node from taking part in any group.
@@ -132,6 +134,7 @@ impl ConsensusStatus {
         self.installed_snapshot_count += next.installed_snapshot_count;
         self.sessions.extend(next.sessions);
         self.silent_peers.extend(next.silent_peers);
+        self.write_delay = self.write_delay.max(next.write_delay);
         self.is_disk_full |= next.is_disk_full;
         self.failure = self.failure.take().or(next.failure);
     }

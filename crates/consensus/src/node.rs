@@ -351,6 +351,7 @@ impl Node {
             installed_snapshot_count: self.installed_snapshot_count,
             sessions: vec![self.peers.own_session],
             silent_peers: voters.filter(|&index| self.peers.is_unreachable(index)).collect(),
+            write_delay: self.options.tick_interval * self.write_latency.get_peak_ticks() as u32,
             is_disk_full: self.disk_space.is_full(),
             failure: self.failure.clone(),
         }

@@ -14,6 +14,8 @@ use crate::arguments::{ClusterArgument, parse_seconds};
 use crate::output::print_line;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// After the stop, each write waits for both remaining disks.
+const MAX_ADDED_WRITE_DELAY: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Wait until a node can stop without failing a call
@@ -112,7 +114,7 @@ impl SiteSample {
     /// A replica has caught up if it has applied what was committed in the `earlier` sample.
     fn check_shard(&self, shard: ShardId, placement: &Placement, node_index: u16, earlier: &Self) -> Result<()> {
         ensure!(placement.replica_move.is_none(), "a replica of {shard} is moving");
-        let commit_index = earlier.find_leader(shard).with_context(|| format!("{shard} has no leader"))?.commit_index;
+        let leader = earlier.find_leader(shard).with_context(|| format!("{shard} has no leader"))?;
         let others = placement.list_nodes().filter(|&index| index != node_index);
         for index in others.clone() {
             let name = self.get_name(index);
@@ -120,8 +122,13 @@ impl SiteSample {
             if let Some(peer_index) = others.clone().find(|peer_index| silent_peers.contains(peer_index)) {
                 bail!("{name} has no working link to {}", self.get_name(peer_index));
             }
-            let is_current = |group: &GroupStatus| group.is_voter && group.applied_index >= commit_index;
+            let is_current = |group: &GroupStatus| {
+                group.is_voter && group.applied_index >= leader.commit_index && !leader.lagging_nodes.contains(&index)
+            };
             ensure!(self.find_group(index, shard).is_some_and(is_current), "{name} is catching up");
+            let write_delay = self.statuses[&index].consensus.write_delay;
+            let is_much_faster = |own: &NodeStatus| own.consensus.write_delay + MAX_ADDED_WRITE_DELAY < write_delay;
+            ensure!(!self.statuses.get(&node_index).is_some_and(is_much_faster), "the disk of {name} is slow");
         }
         let get_site_count = |index| self.statuses.get(&index).map(|status| status.site_count);
         ensure!(

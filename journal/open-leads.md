@@ -22,3 +22,4 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Mounts | `F_SETLK` on a free range gives `EAGAIN` if another mount needs over 2 s to return its delegation |
 | Nodes | A table disk that is slow but not blocked may throttle merges. A promotion forgets the evidence of a planned stop |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
+| Checkers | One history had refusals only after 19.6 s in a split site, and one `ESTALE` from `open` of a conflict copy |

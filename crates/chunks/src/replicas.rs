@@ -361,7 +361,9 @@ impl Replicas {
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for subtree in subtrees {
             let nodes = self.list_responsive_first(self.site, &subtree.chunk);
-            let coordinator = nodes.into_iter().find(|node| !excluded_nodes.contains(node));
+            let nodes = nodes.into_iter().filter(|node| !excluded_nodes.contains(node));
+            let coordinator =
+                nodes.min_by_key(|&node| self.rpc.has_quorum_failure(node) || self.rpc.check_overdue(node));
             batches.entry(coordinator.ok_or(ChunkError::NoQuorum)?).or_default().push(*subtree);
         }
         let ensure_batch = |(node, batch): (NodeId, Vec<Subtree>)| async move {
@@ -374,7 +376,11 @@ impl Replicas {
                 Purpose::Commit | Purpose::Read | Purpose::Prefetch => Either::Right(self.rpc.wait_until_overdue(node)),
             });
             match select(&mut call, overdue).await {
-                Either::Left((Err(Unreachable) | Ok(Err(ChunkError::NoQuorum)), _)) => fallback.await,
+                Either::Left((Err(Unreachable), _)) => fallback.await,
+                Either::Left((Ok(Err(ChunkError::NoQuorum)), _)) => {
+                    self.rpc.record_quorum_failure(node);
+                    fallback.await
+                }
                 Either::Left((Ok(result), _)) => result,
                 Either::Right(_) => race_coordinators(call, fallback).await,
             }

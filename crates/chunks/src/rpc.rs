@@ -23,6 +23,7 @@ use crate::protocol::{PENDING_TIMEOUT, Reply, Request, decode_message, encode_me
 const CALL_TIMEOUT: Duration = PENDING_TIMEOUT.saturating_mul(2);
 const LOCAL_OVERDUE_TIMEOUT: Duration = Duration::from_millis(200);
 pub const REMOTE_OVERDUE_TIMEOUT: Duration = Duration::from_millis(800);
+const QUORUM_FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(100);
 /// Silence is counted in timer intervals, so that a pause of the caller itself counts as only one.
 const SILENT_INTERVAL_LIMIT: u32 = 4;
@@ -37,6 +38,7 @@ struct NodeHealth {
     is_suspect: Cell<bool>,
     is_overdue: Cell<bool>,
     next_ping_time: Cell<Duration>,
+    quorum_failure_time: Cell<Option<Duration>>,
 }
 
 impl NodeHealth {
@@ -80,6 +82,16 @@ impl Rpc {
             self.send_ping(node);
         }
         is_overdue || self.check_suspect(node)
+    }
+
+    pub fn record_quorum_failure(&self, node: NodeId) {
+        self.get_health(node).quorum_failure_time.set(Some(self.runtime.get_monotonic_time()));
+    }
+
+    /// Whether `node` has recently reached no quorum. It can be cut off from its peers although it answers pings.
+    pub fn has_quorum_failure(&self, node: NodeId) -> bool {
+        let failure_time = self.get_health(node).quorum_failure_time.get();
+        failure_time.is_some_and(|time| self.runtime.get_monotonic_time() < time + QUORUM_FAILURE_LIFETIME)
     }
 
     /// Completes once `node` is overdue. A node that answers pings never is.

@@ -2,6 +2,8 @@
 //!
 //! Attributes that reach the application include this client's uncommitted writes, and are never older than its commits.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use pandofs_protocol::{Call, Reply};
 
@@ -70,7 +72,8 @@ impl Client {
         if [changes.atime, changes.mtime].into_iter().flatten().any(|update| !update.is_valid()) {
             return Err(NamespaceError::InvalidArgument.into());
         }
-        if let Some(state) = self.shared.files.get_state(inode) {
+        let open_state = self.shared.files.get_state(inode).as_ref().map(Rc::downgrade).unwrap_or_default();
+        if let Some(state) = open_state.upgrade() {
             // Only a client whose root is squashed gets tokens.
             let is_squashed = self.credentials.uid == 0
                 && !self
@@ -100,7 +103,18 @@ impl Client {
             inode = state.get_inode();
         }
         let epoch = self.shared.files.get_epoch();
-        let result = self.send_attribute_changes(inode, changes).await;
+        let mut result = self.send_attribute_changes(inode, changes).await;
+        // Only the base and the `opened_at` of a state tell whether it continues in another file.
+        if result.is_ok_and(|attributes| attributes.inode == inode && attributes.link_count == 0)
+            && let Some(state) = open_state.upgrade()
+        {
+            let located = Box::pin(self.check_location(&open_state)).await;
+            located.map_err(|error| self.mark_outcome_unknown(inode, error))?;
+            if state.get_inode() != inode {
+                inode = state.get_inode();
+                result = Box::pin(self.send_attribute_changes(inode, changes)).await;
+            }
+        }
         let attributes = match (result, self.shared.files.get_state(inode)) {
             (Err(error), Some(state)) if error.is_not_found() => self.change_purged_attributes(&state, changes)?,
             (result, _) => result?,

@@ -5,7 +5,7 @@
 
 use std::rc::{Rc, Weak};
 
-use pandofs_protocol::{Call, FileLocation, Location, Reply};
+use pandofs_protocol::{Call, FileLocation, Location, Reply, VersionId};
 
 use crate::error::expect_reply;
 use crate::file_state::FileState;
@@ -43,11 +43,27 @@ impl Client {
     /// Moves the handles that continue in `file` there, so that new handles share their state.
     pub(crate) async fn locate_predecessors(&self, file: &Attributes) -> Result<(), Error> {
         let Some(first_inode) = file.representative.filter(|_| file.version.is_some()) else { return Ok(()) };
-        for state in self.shared.files.list_all_states() {
-            let Attributes { inode, representative, .. } = state.get_attributes();
-            if inode != file.inode && representative.unwrap_or(inode) == first_inode {
-                Box::pin(self.check_location(&Rc::downgrade(&state))).await?;
-            }
+        let is_predecessor =
+            |state: &FileState| state.get_attributes().representative.unwrap_or(state.get_inode()) == first_inode;
+        self.locate_candidates(file.inode, is_predecessor).await
+    }
+
+    /// Like [`Self::locate_predecessors`], for the writers that continue in the former conflict copy `copy`. Their base is
+    /// its `version`, or one from which this site has derived it.
+    pub(crate) async fn locate_copy_writers(&self, copy: Inode, version: VersionId) -> Result<(), Error> {
+        let can_be_ancestor = |base| base == version || base < version && version.origin == self.get_site();
+        let is_candidate = |state: &FileState| {
+            self.get_home_shard(state.get_inode()) == self.get_home_shard(copy)
+                && state.get_writer_base().is_some_and(can_be_ancestor)
+        };
+        self.locate_candidates(copy, is_candidate).await
+    }
+
+    async fn locate_candidates(&self, target: Inode, is_candidate: impl Fn(&FileState) -> bool) -> Result<(), Error> {
+        let states = self.shared.files.list_all_states().into_iter();
+        let candidates = states.filter(|state| state.get_inode() != target && is_candidate(state));
+        for state in Vec::from_iter(candidates.map(|state| Rc::downgrade(&state))) {
+            Box::pin(self.check_location(&state)).await?;
         }
         Ok(())
     }

@@ -6,7 +6,8 @@
 //! The local versions, in the order of their timestamps, form *segments*, in which each replaces the preceding one. A file
 //! that no other site writes has one segment, and no `Lineage` row.
 //!
-//! The row also lists the conflict copies that have outlived a local delete of the file, and in which their writers continue.
+//! The row also lists the conflict copies that this site has pinned. Their writers continue in them after a local
+//! delete of the file.
 
 use pandofs_crdt::Inode;
 use pandofs_protocol::VersionId;
@@ -21,6 +22,8 @@ use crate::rows::{RowKey, decode_stored};
 
 /// The edits of a handle whose base is in an older segment become a concurrent version.
 const MAX_SEGMENT_COUNT: usize = 64;
+/// The number of copies from earlier calls that a pin leaves in the row.
+const MAX_EARLIER_COPY_COUNT: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Segment {
@@ -34,7 +37,7 @@ pub(crate) struct Lineage {
     site: SiteId,
     /// Oldest first. The ancestors of earlier versions are unknown.
     segments: Vec<Segment>,
-    /// The inode and the version of each.
+    /// The inode and the version of each, from the last pinned.
     kept_copies: Vec<(Inode, VersionId)>,
 }
 
@@ -88,9 +91,15 @@ impl Lineage {
         self.kept_copies.iter().find(is_match).map(|(inode, _)| *inode)
     }
 
-    /// The rows of the deleted file `inode`, and of its `copies`, which inherit its segments.
-    pub fn record_kept_copies(&self, inode: Inode, copies: &[(Inode, VersionId)]) -> Vec<Write> {
-        copies.iter().map(|(copy, _)| self.create_row(*copy, &[])).chain([self.create_row(inode, copies)]).collect()
+    /// The row of `inode` after a call has pinned its `copies`.
+    pub fn record_kept_copies(&self, inode: Inode, copies: &[(Inode, VersionId)]) -> Write {
+        let earlier_copies = self.kept_copies.iter().take(MAX_EARLIER_COPY_COUNT);
+        self.create_row(inode, &Vec::from_iter(copies.iter().chain(earlier_copies).copied()))
+    }
+
+    /// The row of the pinned `copy`, which inherits the segments.
+    pub fn create_copy_row(&self, copy: Inode) -> Write {
+        self.create_row(copy, &[])
     }
 
     fn create_row(&self, inode: Inode, kept_copies: &[(Inode, VersionId)]) -> Write {

@@ -136,6 +136,15 @@ pub(crate) fn are_leases_restored(store: &Store, shard: ShardId) -> bool {
     store.shards.get_leadership_start(shard).is_some_and(|start| now >= start + RESTORATION_TIME)
 }
 
+/// Whether this node can still lack the lease of a handle that was opened at the timestamp `opened_at`.
+pub(crate) fn can_lack_lease(store: &Store, shard: ShardId, opened_at: u64) -> bool {
+    let (runtime, clock) = (&store.router.runtime, &store.router.clock);
+    let now = runtime.get_wall_time().max(clock.get_highest_timestamp());
+    let age = Duration::from_nanos(now.saturating_sub(opened_at));
+    let is_after_open = |start| start + age >= runtime.get_monotonic_time();
+    !are_leases_restored(store, shard) && store.shards.get_leadership_start(shard).is_none_or(is_after_open)
+}
+
 impl NamespaceService {
     pub async fn renew_handles(&self, renewal: &HandleRenewal) -> Result<(), StoreError> {
         // After a change of leader, the holder must go on to the new one.

@@ -41,6 +41,7 @@ impl Mutation<'_, '_> {
                 append_file_change(&mut plan, inode, stamp, |_| FileChange::SetAttributes { update, version });
             }
             self.apply_plan(&plan)?;
+            self.record_kept_copies(&plan)?;
             return Ok(take_file(plan, inode).get_attributes());
         }
         // With all partitions locked, the update is newer than every mtime that they hold.

@@ -95,6 +95,7 @@ impl Mutation<'_, '_> {
             ControlFlow::Continue(checked) => {
                 let plan = self.plan_commit(&checked)?;
                 self.apply_plan(&plan)?;
+                self.record_kept_copies(&plan)?;
                 Ok(CommitOutcome::Committed(self.finish_commit(commit, checked, plan)))
             }
         }
@@ -139,20 +140,24 @@ impl Mutation<'_, '_> {
         Ok(plan)
     }
 
-    /// Lets the writers of each conflict copy continue in it, if `plan` deletes its file and keeps the copy.
+    /// Lets the writers of each conflict copy that `plan` pins continue in it, once this site has deleted its file.
     pub(super) fn record_kept_copies(&mut self, plan: &Plan) -> CallResult<()> {
-        for update in plan.files.iter().filter(|update| plan.files.len() > 1 && update.after.is_deleted()) {
-            let is_kept = |inode| plan.files.iter().any(|other| other.inode == inode);
-            let copies =
-                update.before.iter().flat_map(|record| record.list_copies()).filter(|(inode, _)| is_kept(*inode));
+        for update in plan.files.iter().filter(|_| plan.files.len() > 1) {
+            let find_head = |inode| {
+                let copy = plan.files.iter().find(|other| other.inode == inode && !other.after.is_deleted())?;
+                copy.after.get_head_version().map(|version| version.timestamp)
+            };
+            let copies = update.before.iter().flat_map(|record| record.list_copies());
+            let copies = copies.filter(|(inode, _)| find_head(*inode).is_some());
             let copies = Vec::from_iter(copies.map(|(inode, version)| (inode, version.timestamp)));
             if !copies.is_empty() {
                 let (home, site) = (self.state.shards.get_home_shard(update.inode), self.service.store.site);
                 let lineage = Lineage::load(update.inode, site, &mut (&mut *self.transaction, home))?;
-                lineage
-                    .record_kept_copies(update.inode, &copies)
-                    .into_iter()
-                    .for_each(|write| self.transaction.write(home, write));
+                self.transaction.write(home, lineage.record_kept_copies(update.inode, &copies));
+                // A commit to a copy records that copy's lineage itself.
+                for (copy, _) in copies.into_iter().filter(|&(copy, version)| find_head(copy) == Some(version)) {
+                    self.transaction.write(home, lineage.create_copy_row(copy));
+                }
             }
         }
         Ok(())
@@ -196,8 +201,8 @@ impl Mutation<'_, '_> {
         user.check_handle_access(commit.inode, file.get_ownership(), AccessMask::WRITE)?;
         let deletion = file.record.is_deleted().then(|| file.load_location(site, source)).transpose()?;
         // Another client can read a commit to a file that this site has unlinked.
-        let deletion =
-            deletion.filter(|location| !(location.is_local_unlink && self.state.leases.borrow().is_shared(inode)));
+        let can_be_shared = || handle.can_be_shared(&file, self.state, &self.service.store);
+        let deletion = deletion.filter(|location| !(location.is_local_unlink && can_be_shared()));
         let successor = file.find_successor(commit.base, &lineage, commit.rebase_on_remote, source)?;
         if !deletion.as_ref().is_some_and(|location| location.is_local_unlink)
             && let Some(outcome) = self.check_truncation(inode, commit, successor.is_some())?

@@ -66,7 +66,7 @@ impl NamespaceService {
             _ => {
                 let state = &self.state;
                 let response = self.store.reads.read(shard, |view| {
-                    create_response(PointReader { view, state, shard }.serve_call(self.store.site, user, call))
+                    create_response(PointReader { view, state, shard }.serve_call(&self.store, user, call))
                 });
                 return response.await;
             }
@@ -101,7 +101,7 @@ impl NamespaceService {
             _ => {
                 let body = |view: &mut ReadView| {
                     let mut reader = PointReader { view, state: &self.state, shard };
-                    let response = create_response(reader.serve_call(self.store.site, user, call))?;
+                    let response = create_response(reader.serve_call(&self.store, user, call))?;
                     Ok((response, LeaseReader { reader, session, user, values: Vec::new() }.lease_values(call)?))
                 };
                 let result = match is_under_lease.then(|| self.store.reads.read_under_lease(shard, session, body)) {

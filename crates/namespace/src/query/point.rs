@@ -7,8 +7,8 @@ use pandofs_protocol::{
     AccessMask, Attributes, Call, Entry, Error, Inode, NameHash, OpenFile, Redirect, Reply, Statistics,
     is_directory_inode,
 };
-use pandofs_store::{Interrupt, ReadView};
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_store::{Interrupt, ReadView, Store};
+use pandofs_transport::ShardId;
 
 use crate::application::NodeState;
 use crate::file::{File, load_copy_owner};
@@ -31,7 +31,8 @@ pub(super) struct PointReader<'a, 'b> {
 }
 
 impl PointReader<'_, '_> {
-    pub fn serve_call(&mut self, site: SiteId, user: &User, call: &Call) -> ReadResult<Reply> {
+    pub fn serve_call(&mut self, store: &Store, user: &User, call: &Call) -> ReadResult<Reply> {
+        let site = store.site;
         let create_handle = |&inode: &Inode| Handle { site, inode, opened_at: OPENED_NOW, base: None };
         Ok(match call {
             Call::Lookup { parent, name } => {
@@ -76,7 +77,7 @@ impl PointReader<'_, '_> {
             }
             &Call::LocateFile { inode, opened_at, base } => {
                 let handle = Handle { site, inode, opened_at, base };
-                Reply::Location(handle.load_location(&handle.load_file(self.view)?, self.state, self.view)?)
+                Reply::Location(handle.load_location(&handle.load_file(self.view)?, self.state, store, self.view)?)
             }
             Call::LocateCopyOwner { inode } => match load_copy_owner(*inode, self.view)? {
                 Some(owner) => {

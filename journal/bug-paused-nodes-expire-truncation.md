@@ -1,11 +1,13 @@
-# An outage expires the truncation of a running mount (open)
+# A pause of the nodes expired the truncation of a running mount
 
 Found by a model tester.
 
-- **Symptom.** After the nodes had paused for over 10 s in a rewrite, another mount's append kept the old content, and the
-  rewriter's `close` gave `EIO`.
-- **Cause.** The age of [a mark](bug-f23-truncation-is-replayed.md) includes outages.
-- **Fix.** None was tried. Counting only the leader's running time is unsafe by itself: a new leader could honor a mark that
-  a writer has already seen expire, and erase what that writer has read. The expiry would have to be stored first.
-- **Cost.** None.
-- **Test.** `tests/cases/paused_nodes_expire_live_truncation.py` fails.
+- **Symptom.** After a pause of over 10 s in a rewrite, another mount saved first. The `O_TRUNC` was undone, and `close` gave `EIO`.
+- **Cause.** The leader counted its own pause in the age of the truncation mark.
+- **Fix.** The age excludes the leader's pauses in its term. With that alone, a writable open stopped waiting while the mark was
+  valid, and its append erased the file. So a waiter now asks again when its timeout ends, and waits up to four times.
+- **Open.** Slow disks, a lost quorum or a change of leader still use up the 10 s. Restarting the timeout in each term would restore
+  the expired marks of dead clients, and the next append would erase their files.
+- **Cost.** The mark of a dead client lasts longer by the length of a pause. A waiter sends one more read.
+- **Test.** `client/tests/cluster/paused_nodes.rs`; `tests/cases/paused_nodes_expire_live_truncation.py`, which needs the leader
+  to keep its term.

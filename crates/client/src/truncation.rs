@@ -20,6 +20,8 @@ use crate::{Client, Error, File};
 
 /// After this many refused announcements the truncation is committed.
 const MAX_ANNOUNCEMENT_COUNT: u32 = 64;
+/// A pause of the node extends a mark, so a waiter repeats its wait. After a clock step, a mark may not age at all.
+const MAX_WAIT_COUNT: u32 = 4;
 /// A waiter's delay doubles between these bounds.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(1);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
@@ -126,14 +128,18 @@ impl File {
 impl Client {
     /// Waits until another client's truncation of the base of `state` is committed or has expired. Returns whether there was one.
     pub(crate) async fn wait_for_truncation(&self, state: &FileState) -> Result<bool, Error> {
-        if state.editor.is_base_cleared() || self.check_truncation(state).await?.is_none() {
-            return Ok(false);
-        }
-        match Box::pin(self.send_truncation(state, Truncation::Await, 0)).await {
-            Ok(CommitOutcome::TruncationPending(timeout)) => self.poll_truncation(state, timeout).await?,
-            // The node would refuse a commit too.
-            Ok(_) | Err(Error::Namespace(_)) => {}
-            Err(error) => return Err(error),
+        for wait_count in 0..MAX_WAIT_COUNT {
+            if state.editor.is_base_cleared() || self.check_truncation(state).await?.is_none() {
+                return Ok(wait_count > 0);
+            }
+            match Box::pin(self.send_truncation(state, Truncation::Await, 0)).await {
+                Ok(CommitOutcome::TruncationPending(timeout)) if !timeout.is_zero() => {
+                    self.poll_truncation(state, timeout).await?
+                }
+                // The mark has expired, or the node would refuse a commit too.
+                Ok(_) | Err(Error::Namespace(_)) => break,
+                Err(error) => return Err(error),
+            }
         }
         Ok(true)
     }

@@ -17,7 +17,7 @@ use crate::rows::decode_stored;
 
 const TRUNCATION_TAG: u8 = 0x10;
 /// A client commits within 5 s. An older mark is that of a stopped client, and other writers ignore it.
-const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TruncationMark {
@@ -32,9 +32,5 @@ impl TruncationMark {
 
     pub fn encode_key(inode: Inode, version: VersionId) -> Bytes {
         [&[SITE_LOCAL_TAG, TRUNCATION_TAG][..], &inode.0.to_be_bytes(), &encode(&version)].concat().into()
-    }
-
-    pub fn get_remaining_time(&self, timestamp: u64) -> Duration {
-        TRUNCATION_TIMEOUT.saturating_sub(Duration::from_nanos(timestamp.saturating_sub(self.timestamp)))
     }
 }

@@ -1,4 +1,4 @@
-//! A running client keeps its locks and claims through a pause of all nodes.
+//! A running client keeps its locks, claims and truncations through a pause of all nodes.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use pandofs_client::{Error, FileLock, LockOwner, LockRange, OpenOptions};
 use pandofs_protocol::LOCK_LEASE;
 
 use crate::fixture::{AUSTIN, Fixture, open_path, run_test};
+use crate::truncation::TRUNCATE;
 
 const LOCK: FileLock =
     FileLock { owner: LockOwner::Flock(1), range: LockRange::WHOLE_FILE, is_exclusive: true, pid: 7 };
@@ -59,6 +60,44 @@ fn a_repeated_flock_keeps_its_lock_through_an_outage() {
             let repeat_lock = files[0].wait_for_lock(FileLock { is_exclusive, ..LOCK });
             let results = join(pause_nodes(&fixture, Duration::from_secs(13), contend), repeat_lock).await;
             assert_eq!(results, (Err(Error::Locked), Ok(())));
+        });
+    }
+}
+
+#[test]
+fn a_pause_of_the_nodes_does_not_expire_a_truncation() {
+    for seed in 0..SEED_COUNT {
+        run_test(seed, async |fixture| {
+            let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
+            client.write_file(b"f", b"old").await.unwrap();
+            let appender = open_path(&other, "f", OpenOptions::WRITE).await;
+            let rewriter = open_path(&client, "f", TRUNCATE).await;
+            rewriter.append(b"new").await.and(appender.append(b"+").await).unwrap();
+            // This makes `appender` commit first.
+            process.pause();
+            pause_nodes(&fixture, Duration::from_secs(30), appender.close()).await.unwrap();
+            process.resume();
+            rewriter.close().await.unwrap();
+            assert_eq!(other.read_file(b"f").await.unwrap(), "+new");
+        });
+    }
+}
+
+#[test]
+fn a_writable_open_waits_for_a_truncation_that_a_pause_has_extended() {
+    for seed in 0..SEED_COUNT {
+        run_test(seed, async |fixture| {
+            let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
+            client.write_file(b"f", b"old").await.unwrap();
+            let _rewriter = open_path(&client, "f", TRUNCATE).await;
+            process.pause();
+            let pause = async {
+                fixture.sleep(Duration::from_secs(1)).await;
+                pause_nodes(&fixture, Duration::from_secs(4), async {}).await;
+            };
+            let (appender, ()) = join(open_path(&other, "f", OpenOptions::WRITE), pause).await;
+            appender.append(b"+").await.and(appender.close().await).unwrap();
+            assert_eq!(other.read_file(b"f").await.unwrap(), "old+");
         });
     }
 }

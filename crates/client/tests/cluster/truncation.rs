@@ -8,7 +8,7 @@ use pandofs_transport::NodeId;
 
 use crate::fixture::{AUSTIN, open_path, run_test};
 
-const TRUNCATE: OpenOptions = OpenOptions { truncate: true, ..OpenOptions::WRITE };
+pub const TRUNCATE: OpenOptions = OpenOptions { truncate: true, ..OpenOptions::WRITE };
 
 #[test]
 fn a_later_append_of_another_client_survives_each_change_of_size() {

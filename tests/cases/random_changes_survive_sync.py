@@ -78,14 +78,14 @@ def check_survival(work_directory: Path) -> Result:
     for _ in range(STEP_COUNT):
         workload.run_step()
         states.append(dict(workload.contents))
-    allowed_contents = {
-        name: [state.get(name) for state in (states[-1:] if name in states[-1] else states)] for name in NAMES
-    }
+    allowed_contents = {name: [workload.contents.get(name)] for name in NAMES}
     sync = subprocess.Popen([BINARY, "sync", workload.austin, "--timeout", "150"], stdout=subprocess.DEVNULL)
     while not wait_until(lambda: sync.poll() is not None, 0.7):
         if not IS_CONTROL:
             name = workload.generator.choice(NAMES)
             allowed_contents[name].append(workload.replace_file(name))
+            if name not in workload.contents:
+                allowed_contents[name] += [state.get(name) for state in states]
     if sync.returncode != 0:
         return Result(False, f"sync failed; {SEED=}")
     cluster.kill_nodes(["austin-0", "austin-1", "austin-2"])

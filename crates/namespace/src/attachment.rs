@@ -11,6 +11,7 @@ use pandofs_store::{AttachmentData, FetchError, NeededVersion, Subject, SubjectN
 use pandofs_transport::SiteId;
 
 use crate::application::NodeState;
+use crate::collection::FILE_GRACE_GENERATIONS;
 use crate::file::load_record;
 use crate::rows::RowKey;
 use crate::stream::{peek_operation, peek_payload_inode};
@@ -18,6 +19,14 @@ use crate::stream::{peek_operation, peek_payload_inode};
 pub(crate) struct FileData {
     pub state: Rc<NodeState>,
     pub chunks: Rc<ChunkClient>,
+}
+
+impl FileData {
+    /// Whether `record`, which is that of `inode`, is purged as soon as it has no lease.
+    fn is_purge_due(&self, inode: Inode, record: &FileRecord) -> bool {
+        let stable = self.state.get_stable_timestamps(self.state.shards.get_home_shard(inode));
+        record.is_deleted() && record.changed_at <= stable.get_unchanged_before(FILE_GRACE_GENERATIONS)
+    }
 }
 
 impl AttachmentData for FileData {
@@ -63,10 +72,11 @@ impl AttachmentData for FileData {
     }
 
     fn list_needs(&self, mut table: &Table, id: u64, related_ids: &[u64], is_origin_retired: bool) -> SubjectNeeds {
-        let (mut needs, mut is_live) = (SubjectNeeds::default(), false);
+        let (mut needs, mut is_live) = (SubjectNeeds { is_purge_due: true, ..SubjectNeeds::default() }, false);
         for &id in [id].iter().chain(related_ids) {
             let Ok(record) = load_record(Inode(id), &mut table);
             let Some(record) = record else { continue };
+            needs.is_purge_due &= self.is_purge_due(Inode(id), &record);
             let copy_inodes = record.versions.iter().filter_map(|version| version.copy_inode);
             needs.related_ids.extend(copy_inodes.map(|inode| inode.0).chain([id]));
             needs.versions.extend(list_needed_versions(&record, is_origin_retired).filter_map(describe_version));

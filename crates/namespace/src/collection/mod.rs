@@ -10,7 +10,7 @@ pub(crate) mod files;
 pub(crate) mod leases;
 
 /// An operation that is concurrent with a file's last change arrives within one generation after it.
-const FILE_GRACE_GENERATIONS: usize = 2;
+pub(crate) const FILE_GRACE_GENERATIONS: usize = 2;
 /// An unlink that is concurrent with the `rmdir`, a second unlink that is concurrent with the first, and an edit that is
 /// concurrent with the second can each arrive one generation later, and the edit revives the directory.
 const DIRECTORY_GRACE_GENERATIONS: usize = 6;

@@ -42,6 +42,9 @@ impl NeededFallbacks {
                     }
                 } else if let Some((origin, displacements)) = decode_displacements(row) {
                     has_recent_displacements |= displacements.iter().any(|each| each.time > aged.get(origin));
+                    // A name that was recently removed can get another file, which falls back to any of its earlier ones.
+                    let recent = displacements.iter().filter(|each| each.time > aged.get(origin));
+                    names.extend(recent.filter_map(|each| Some(each.location.as_ref()?.name.clone())));
                     former_names
                         .extend(displacements.into_iter().filter_map(|each| Some((each.inode, each.location?.name))));
                 }

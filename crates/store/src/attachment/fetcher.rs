@@ -4,6 +4,7 @@
 //! now, which completes all of them. So the transfers follow the live data, not the number of versions.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -62,6 +63,8 @@ struct Plan {
     alternative: Option<Vec<NeededVersion>>,
     discarded: DiscardedVersions,
     is_purge_expected: bool,
+    /// Set if only open handles need `versions`: the gap that remains if the origin has freed them.
+    purge_gap: Option<Range<u64>>,
 }
 
 impl Plan {
@@ -214,17 +217,23 @@ impl Fetcher {
 
     /// Returns whether the site holds what `plan` needs. It has then recorded the gaps.
     async fn execute_plan(&self, plan: &Plan) -> bool {
-        let Some(gaps) = Box::pin(self.fetch_discarded_versions(&plan.discarded)).await else { return false };
+        let Some(mut gaps) = Box::pin(self.fetch_discarded_versions(&plan.discarded)).await else { return false };
+        let mut is_fetched = false;
         for versions in [&plan.versions].into_iter().chain(&plan.alternative) {
-            if self.fetch_versions(versions).await {
-                for gap in gaps {
-                    let awaited_positions = self.store.replication.list_awaited_positions(self.origin);
-                    self.get_progress().gaps.borrow_mut().add_gap(gap, &awaited_positions);
-                }
-                return true;
-            }
+            is_fetched = is_fetched || self.fetch_versions(versions).await;
         }
-        false
+        if !is_fetched {
+            if plan.purge_gap.is_none() || Box::pin(self.fetch_obtainable_versions(&plan.versions)).await.is_none() {
+                return false;
+            }
+            self.get_progress().skipped.update(|skipped| skipped.max(plan.through));
+            gaps.extend(plan.purge_gap.clone());
+        }
+        for gap in gaps {
+            let awaited_positions = self.store.replication.list_awaited_positions(self.origin);
+            self.get_progress().gaps.borrow_mut().add_gap(gap, &awaited_positions);
+        }
+        true
     }
 
     /// For an entry whose rows do not tell what is needed: it is not merged yet, or has no subject.
@@ -296,7 +305,7 @@ impl Fetcher {
         let last_timestamp = merged_items.clone().last()?.timestamp;
         related_ids.extend(merged_items.clone().filter_map(|item| item.related_id));
         let needs = self.data.list_needs(&self.leader.table, id, &related_ids, self.get_final_cut().is_some());
-        let discarded = self.find_discarded_versions(id, queue.get_entry(key), through, &needs.versions);
+        let discarded = self.find_discarded_versions(id, queue.get_entry(key), through, &needs);
         queue.retain_related_ids(key, through, &needs.related_ids);
 
         let is_last = |version: &NeededVersion| {
@@ -320,8 +329,16 @@ impl Fetcher {
             |timestamp| Duration::from_nanos(self.leader.clock.generate_timestamp().saturating_sub(timestamp));
         let is_purge_expected =
             !versions.is_empty() && needs.deleted_at.is_some_and(|timestamp| get_age(timestamp) < PURGE_TIMEOUT);
+        let purge_gap = needs.is_purge_due.then_some(first_timestamp..discarded.gap_end);
         // A later item can have been merged before the scan reaches it, and the plan lacks its related subject.
-        Some(Plan { through: through.min(queue.scanned), versions, alternative, discarded, is_purge_expected })
+        Some(Plan {
+            through: through.min(queue.scanned),
+            versions,
+            alternative,
+            discarded,
+            is_purge_expected,
+            purge_gap,
+        })
     }
 
     /// The related subjects of the pending versions of `key` from other origins that have `byte_count` bytes. If such a version
@@ -390,7 +407,8 @@ impl Fetcher {
                 if (!is_small_and_old || is_replaced())
                     && let Some(plan) = Box::pin(self.create_plan(class, key)).await
                     && (may_abandon || plan.versions.is_empty())
-                    && !plan.list_fetched_versions().any(is_fetched)
+                    // Abandoning each superseded version would starve the `sync` calls that wait for it.
+                    && !plan.list_fetched_versions().chain(&plan.discarded.superseded).any(is_fetched)
                 {
                     return;
                 }

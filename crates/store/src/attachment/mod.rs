@@ -86,6 +86,8 @@ pub struct SubjectNeeds {
     pub related_ids: Vec<u64>,
     /// Set if only deleted subjects need `versions`, until they are purged: this site's timestamp of the deletion.
     pub deleted_at: Option<u64>,
+    /// Whether only open handles need `versions`: all their subjects would otherwise be purged.
+    pub is_purge_due: bool,
 }
 
 /// What the store needs from the layer that holds the bytes of attachments.

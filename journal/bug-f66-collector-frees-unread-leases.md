@@ -17,3 +17,8 @@ those.
 **Tests.** `a_slow_read_of_a_leased_page_frees_nothing_below_it`,
 `three_silent_nodes_stop_the_round_because_they_can_hold_a_lease`; the cases `slow_disks_free_open_file` and
 `lease_is_lost_with_its_nodes`.
+
+**Changed test.** `lease_is_lost_with_its_nodes` waited until the records of its unlinked files were purged, but a record now
+stays while a handle exists. The case now writes after the unlink, so that only chunk leases protect the data, and waits until
+the nodes store it. It writes full chunks: with 800 KiB per file it passed without the fix, because that data stays in the
+mount's memory despite `fsync`.

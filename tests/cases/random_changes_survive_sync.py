@@ -3,7 +3,8 @@
 others. It then runs `sync` while a job keeps replacing the files faster than the link ships them. As soon as `sync` succeeds,
 austin is destroyed and retired. SEED and STEP_COUNT vary the run. Control: the job does not run.
 Right outcome: munich reads every byte. Each path has its content from before the `sync` or a later one, and each race has
-kept both versions. If a path was absent then and its new file is lost, it is empty or has content that it once had."""
+kept both versions. A path that was absent then stays absent, unless the job has recreated it: if that file is lost, the path is
+empty or has content that it once had."""
 
 import os
 import random
@@ -79,26 +80,25 @@ def check_survival(work_directory: Path) -> Result:
         workload.run_step()
         states.append(dict(workload.contents))
     allowed_contents = {name: [workload.contents.get(name)] for name in NAMES}
+    absent_names = [name for name in NAMES if name not in workload.contents]
     sync = subprocess.Popen([BINARY, "sync", workload.austin, "--timeout", "150"], stdout=subprocess.DEVNULL)
     while not wait_until(lambda: sync.poll() is not None, 0.7):
         if not IS_CONTROL:
             name = workload.generator.choice(NAMES)
             allowed_contents[name].append(workload.replace_file(name))
-            if name not in workload.contents:
-                allowed_contents[name] += [state.get(name) for state in states]
+            if name in absent_names:
+                absent_names.remove(name)
+                allowed_contents[name] += [b"", *(state[name] for state in states if name in state)]
     if sync.returncode != 0:
         return Result(False, f"sync failed; {SEED=}")
     cluster.kill_nodes(["austin-0", "austin-1", "austin-2"])
     cluster.run_admin("site retire", "austin", timeout=90)
     paths = filter(Path.is_file, workload.munich.rglob("*"))
     contents = {str(path.relative_to(workload.munich)): path.read_bytes() for path in paths}
-    wrong_names = []
-    for name, allowed in allowed_contents.items():
-        # A new file whose data is lost becomes empty.
-        if (contents.get(name) or None) not in allowed:
-            wrong_names.append(name)
+    wrong_names = [name for name, allowed in allowed_contents.items() if contents.get(name) not in allowed]
     lost_count = sum(content not in contents.values() for content in workload.racing_contents)
-    return Result(not wrong_names and lost_count == 0, f"{SEED=}; {wrong_names=}; {lost_count} racing versions are lost")
+    summary = f"{SEED=}; {wrong_names=}; {absent_names=}; {lost_count} racing versions are lost"
+    return Result(not wrong_names and lost_count == 0, summary)
 
 
 run_case(check_survival)

@@ -88,7 +88,7 @@ impl Client {
                 let Ownership { uid, gid, mode } = version.ownership;
                 let (uid, gid, mode) = (Some(uid), Some(gid), Some(mode as u16 & 0o777));
                 let ownership = AttributeChanges { uid, gid, mode, ..AttributeChanges::default() };
-                if !self.save_copy(parent, &name, version, ownership).await? {
+                if self.save_copy(parent, &name, version, ownership).await?.is_none() {
                     let suffix = format!(".{}-{}", version.timestamp.time, version.timestamp.sequence);
                     self.save_copy(parent, &append_suffix(&name, &suffix), version, ownership).await?;
                 }

@@ -16,7 +16,9 @@ use pandofs_progress::{
     wait_for_fetches, wait_for_merges,
 };
 use pandofs_protocol::limits::MAX_NAME_BYTES;
-use pandofs_protocol::{Call, Commit, DisplacedVersion, Location, NewContent, NewFile, Ownership, VersionId};
+use pandofs_protocol::{
+    Call, Commit, CommitOutcome, DisplacedVersion, Location, NewContent, NewFile, Ownership, VersionId,
+};
 use pandofs_transport::{ShardRouter, SiteId};
 use pandofs_types::VersionVector;
 
@@ -44,6 +46,8 @@ pub struct LostFile {
     pub fallback: Option<(u64, FileTime)>,
     /// New files with the other complete versions, if the inode and its paths had different ones.
     pub alternative_paths: Vec<Bytes>,
+    /// Where the open handles of the file continue, if they must not read the version that it has now.
+    pub handle_path: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -172,6 +176,8 @@ impl Client {
         report: impl FnOnce(LostFile),
     ) -> Result<(), Error> {
         let IncompleteFile { inode, version: base, size: lost_size, .. } = *file;
+        // This can wait for a new leader, so it precedes the check of the version.
+        let is_open = fallback.content.is_some() && self.has_open_handles(inode).await?;
         let current = match ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)? {
             Some(current) if current.content.version == base => current.attributes,
             // A user has overwritten or deleted the file meanwhile.
@@ -184,18 +190,41 @@ impl Client {
             self.save_copy(file.parent, &name, &alternative.version, restrict_access(&current, alternative)).await?;
             alternative_paths.push(join_path(&file.ancestors, &name));
         }
+        let mut replacement = None;
         if let Some(complete) = &fallback.content {
-            content = self.retain_version(&complete.version).await?;
             let changes = restrict_access(&current, complete);
-            if (changes.uid, changes.gid, changes.mode) != (Some(current.uid), Some(current.gid), Some(current.mode)) {
-                self.send_attribute_changes(inode, changes).await?;
+            if (changes.uid, changes.gid, changes.mode) == (Some(current.uid), Some(current.gid), Some(current.mode)) {
+                content = self.retain_version(&complete.version).await?;
+            } else {
+                let copy =
+                    self.save_copy(file.parent, &file.get_replacement_name(), &complete.version, changes).await?;
+                replacement = Some(copy.ok_or(NamespaceError::AlreadyExists)?);
             }
         }
+        let handle_path = (is_open && replacement.is_some()).then(|| join_path(&file.ancestors, &file.get_lost_name()));
         let location = self.locate_file(inode).await?;
         let name = self.find_visible_name(inode, &Location::new(location.parent, location.name), &[]).await?;
         let path = join_path(&self.get_path(location.parent).await?, &name);
         let fallback = fallback.content.map(|complete| (complete.manifest.get_size(), complete.version.mtime));
-        report(LostFile { path, lost_size, fallback, alternative_paths });
+        report(LostFile { path, lost_size, fallback, alternative_paths, handle_path });
+        let Some(replacement) = replacement else {
+            return self.overwrite_version(inode, base, content).await.map(drop);
+        };
+        self.transfer_links(file, replacement).await?;
+        match self.overwrite_version(inode, base, content).await? {
+            CommitOutcome::Committed(emptied) if !is_open && !self.has_open_handles(inode).await? => {
+                self.remove_unchanged_file(file.parent, &file.get_lost_name(), emptied.into()).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn overwrite_version(
+        &self,
+        inode: Inode,
+        base: VersionId,
+        content: NewContent,
+    ) -> Result<CommitOutcome, Error> {
         let commit = Commit {
             inode,
             base,
@@ -214,7 +243,7 @@ impl Client {
             // The next round protects the chunks in that epoch.
             self.shared.chunks.raise_epochs(required);
         }
-        expect_reply!(result?, Commit).map(drop)
+        expect_reply!(result?, Commit)
     }
 
     /// Brings the data of `version` to this site.
@@ -224,24 +253,24 @@ impl Client {
         Ok(NewContent { manifest: version.manifest.clone(), mtime: TimeUpdate::At(version.mtime), epochs })
     }
 
-    /// Creates a file with the content of `version`, unless an earlier round has. Returns false if another file has `name`.
+    /// Creates a file with the content of `version`, unless an earlier round has. Returns `None` if another file has `name`.
     pub(crate) async fn save_copy(
         &self,
         parent: Inode,
         name: &[u8],
         version: &DisplacedVersion,
         ownership: AttributeChanges,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<Inode>, Error> {
         let file = NewFile::Regular(self.retain_version(version).await?);
         let created = match self.create_entry(parent, name, 0, file, Some(AccessMask::READ)).await {
-            Err(Error::Namespace(NamespaceError::IsDirectory)) => return Ok(false),
+            Err(Error::Namespace(NamespaceError::IsDirectory)) => return Ok(None),
             result => result?,
         };
         let is_copy = created.content.manifest == version.manifest;
         if is_copy {
             self.send_attribute_changes(created.attributes.inode, ownership).await?;
         }
-        Ok(is_copy)
+        Ok(is_copy.then_some(created.attributes.inode))
     }
 }
 

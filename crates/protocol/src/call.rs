@@ -78,6 +78,8 @@ pub enum Call {
     LocateCopyOwner { inode: Inode },
     /// `Done`.
     RenewHandles(HandleRenewal),
+    /// `Handles`.
+    CheckHandles { inode: Inode },
     /// `Attributes`.
     MakeDirectory { parent: Inode, name: Bytes, mode: u16 },
     /// `Removed(Some(_))`.
@@ -407,6 +409,7 @@ impl Call {
             | Self::RefreshFile { inode, .. }
             | Self::CheckTruncation { inode, .. }
             | Self::LocateCopyOwner { inode }
+            | Self::CheckHandles { inode }
             | Self::RequestToken { inode }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }

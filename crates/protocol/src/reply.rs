@@ -65,6 +65,8 @@ pub enum Reply {
     Peer(Bytes),
     Parent(Inode),
     PendingFiles(PendingFilePage),
+    /// Whether a client has the file open, or `None` while a new leader cannot tell.
+    Handles(Option<bool>),
     /// Whether another client waits for the [truncation](crate::Truncation) of the version, or `None` if there is none.
     /// It can have expired.
     Truncation(Option<bool>),

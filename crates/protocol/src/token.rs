@@ -52,6 +52,7 @@ impl Call {
             | Self::RefreshFile { inode, .. }
             | Self::CheckTruncation { inode, .. }
             | Self::LocateCopyOwner { inode }
+            | Self::CheckHandles { inode }
             | Self::SetAttributes { inode, .. }
             | Self::GetXattr { inode, .. }
             | Self::ListXattrs { inode }

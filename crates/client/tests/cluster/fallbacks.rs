@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
 use pandofs_client::{
     AttributeChanges, Client, Credentials, FileKind, Inode, LostFile, OpenOptions, RecoveryError, recover_lost_files,
 };
 use pandofs_fsck::check_cluster;
 use pandofs_progress::retire_sites;
-use pandofs_protocol::{Call, DisplacementFilter, Reply, Request, Response};
+use pandofs_protocol::{Call, DisplacementFilter, Reply, Request, Response, XattrMode};
 use pandofs_transport::{Service, SiteId};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, open_path, rename_path, run_test, run_test_with_sites};
@@ -70,6 +70,10 @@ async fn run_script(fixture: &Fixture, client: &Client, root: &str, script: &str
                     (client.resolve_path(path.as_bytes()).await.unwrap(), format!("{root}/{}", words[2]));
                 let (parent, name) = client.resolve_parent(target.as_bytes()).await.unwrap();
                 client.create_link(inode, parent, name).await.unwrap();
+            }
+            "chmod" => {
+                let changes = AttributeChanges { mode: u16::from_str_radix(words[2], 8).ok(), ..Default::default() };
+                client.set_attributes(client.resolve_path(path.as_bytes()).await.unwrap(), changes).await.unwrap();
             }
             "rm" => client.remove_file(resolve_parent().await.0, resolve_parent().await.1).await.unwrap(),
             "rmdir" => client.remove_directory(resolve_parent().await.0, resolve_parent().await.1).await.unwrap(),
@@ -352,12 +356,11 @@ fn old_content_is_not_revealed_to_the_owner_of_its_replacement() {
             let inode =
                 writer.create_file(Inode::ROOT, name.as_bytes(), mode, &generate_content(name)).await.unwrap().inode;
             writer.set_attributes(inode, AttributeChanges { uid: Some(uid), ..Default::default() }).await.unwrap();
-            inode
         };
         write_file("f", 1, 0o600).await;
         fixture.cluster.wait_for_replication().await;
         fixture.cluster.simulation.drop_wan_file_data();
-        let inode = write_file("tmp", 2, 0o644).await;
+        write_file("tmp", 2, 0o644).await;
         run_script(&fixture, &writer, "", "mv tmp f; sleep 5").await;
 
         for (uid, is_readable) in [(1, true), (2, false)] {
@@ -366,9 +369,75 @@ fn old_content_is_not_revealed_to_the_owner_of_its_replacement() {
             assert_eq!(user.find_last_complete_version(&file).await.unwrap().is_some(), is_readable);
         }
         retire_munich(&fixture).await;
-        let attributes = reader.get_attributes(inode).await.unwrap();
+        let attributes = reader.lookup(Inode::ROOT, b"f").await.unwrap();
         assert_eq!((attributes.uid, attributes.mode, attributes.size), (1, 0o600, 16_000));
     });
+}
+
+#[test]
+fn restricted_content_takes_all_links_and_leaves_open_handles_their_inode() {
+    for is_open in [false, true] {
+        run_test(6, async |fixture| {
+            let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+            let content = generate_content("private");
+            let inode = writer.create_file(Inode::ROOT, b"f", 0o600, &content).await.unwrap().inode;
+            writer.set_xattr(inode, b"user.a", "1".into(), XattrMode::Create).await.unwrap();
+            run_script(&fixture, &writer, "", "mkdir d; ln f d/g; ln f d/h; sleep 5").await;
+            fixture.cluster.simulation.drop_wan_file_data();
+            run_script(&fixture, &writer, "", "write f; chmod f 644; sleep 5").await;
+            let handle = OptionFuture::from(is_open.then(|| open_path(&reader, "f", OpenOptions::READ_WRITE))).await;
+
+            let [LostFile { handle_path, .. }] = &retire_munich(&fixture).await[..] else {
+                panic!("expected one file")
+            };
+            let mut expected = BTreeMap::from(["f", "d/g", "d/h"].map(|path| (path.to_owned(), content.clone())));
+            if let Some(handle) = handle {
+                assert_eq!(handle.get_attributes().await.unwrap().size, 0);
+                handle.append(b"later").await.unwrap();
+                handle.close().await.unwrap();
+                expected.insert(String::from_utf8_lossy(handle_path.as_ref().unwrap()).into(), "later".into());
+            }
+            assert_eq!(read_tree(&reader).await, expected);
+            let restored = reader.lookup(Inode::ROOT, b"f").await.unwrap();
+            assert_eq!((restored.mode, restored.link_count, handle_path.is_some()), (0o600, 3, is_open));
+            assert_eq!(reader.get_xattr(restored.inode, b"user.a").await.unwrap(), "1");
+        });
+    }
+}
+
+#[test]
+fn restricted_content_leaves_a_concurrent_version_unchanged() {
+    for is_lost_version_visible in [false, true] {
+        run_test(6, async |fixture| {
+            let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+            writer.create_file(Inode::ROOT, b"f", 0o600, &generate_content("private")).await.unwrap();
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.drop_wan_file_data();
+            let handle = open_path(&reader, "f", OpenOptions::WRITE).await;
+            handle.write_at(0, b"concurrent").await.unwrap();
+            let update = run_script(&fixture, &writer, "", "write f; chmod f 644; sleep 5");
+            if is_lost_version_visible {
+                handle.close().await.unwrap();
+                update.await;
+            } else {
+                update.await;
+                handle.close().await.unwrap();
+            }
+            run_script(&fixture, &reader, "", "sleep 5").await;
+            let names = list_names(&reader, Inode::ROOT).await;
+            assert_eq!(names.len(), 2);
+            retire_munich(&fixture).await;
+            let files = read_tree(&reader).await;
+            assert_eq!(Vec::from_iter(files.keys().cloned()), names);
+            let [kept, restored] =
+                [is_lost_version_visible, !is_lost_version_visible].map(|each| &names[usize::from(each)]);
+            assert!(files[kept].starts_with(b"concurrent"));
+            for (name, mode) in [(kept, 0o644), (restored, 0o600)] {
+                let attributes = reader.lookup(Inode::ROOT, name.as_bytes()).await.unwrap();
+                assert_eq!((attributes.mode, attributes.size), (mode, 16_000), "{name}");
+            }
+        });
+    }
 }
 
 #[test]

@@ -129,8 +129,13 @@ fn file_without_a_complete_version_becomes_empty_and_the_retired_site_read_only(
         simulation.sleep(Duration::from_secs(15)).await;
 
         let retirements = retire_sites(&cluster.administrator, &[LOST_SITE], TIMEOUT).await.unwrap();
-        let expected =
-            LostFile { path: "d/new".into(), lost_size: 40_000, fallback: None, alternative_paths: Vec::new() };
+        let expected = LostFile {
+            path: "d/new".into(),
+            lost_size: 40_000,
+            fallback: None,
+            alternative_paths: Vec::new(),
+            handle_path: None,
+        };
         assert_eq!(recover_files(&cluster, &retirements).await, Ok(vec![expected]));
         assert_eq!(reader.read_file(b"d/new").await.unwrap(), "");
         let refusal = writer.remove_file(directory, b"new").await;

@@ -11,6 +11,7 @@ use pandofs_store::{Interrupt, ReadView, Store};
 use pandofs_transport::ShardId;
 
 use crate::application::NodeState;
+use crate::collection::leases::are_leases_restored;
 use crate::file::{File, load_copy_owner};
 use crate::lineage::Lineage;
 use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
@@ -85,6 +86,11 @@ impl PointReader<'_, '_> {
                 }
                 None => Reply::Done,
             },
+            &Call::CheckHandles { inode } => {
+                let mut leases = self.state.leases.borrow_mut();
+                leases.prune_sets(store);
+                Reply::Handles(are_leases_restored(store, self.shard).then(|| leases.has_lease(inode)))
+            }
             Call::LeaseNames { .. } | Call::LeasePartition { .. } => Reply::Done,
             Call::GetStatistics { .. } => Reply::Statistics(self.read_statistics()?),
             _ => unreachable!("{call:?} is not a point read"),

@@ -66,16 +66,17 @@ impl RetireCommand {
     }
 }
 
-fn format_lost_file(LostFile { path, lost_size, fallback, alternative_paths }: &LostFile) -> String {
+fn format_lost_file(LostFile { path, lost_size, fallback, alternative_paths, handle_path }: &LostFile) -> String {
     let outcome = match fallback {
         Some((size, mtime)) => format!("reverted to {} with mtime @{}", HumanBytes(*size), mtime.seconds),
         None => "now empty".into(),
     };
     let alternatives = alternative_paths.iter().map(|path| format!("; another version is in /{}", escape_path(path)));
+    let handles = handle_path.iter().map(|path| format!("; open descriptors continue in /{}", escape_path(path)));
     format!(
         "/{}: lost a version of {}; {outcome}{}",
         escape_path(path),
         HumanBytes(*lost_size),
-        alternatives.collect::<String>()
+        alternatives.chain(handles).collect::<String>()
     )
 }

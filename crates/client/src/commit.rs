@@ -66,7 +66,7 @@ pub(crate) fn describe_commit(state: &FileState, manifest: &Manifest, mark: Edit
         },
         rebase_on_remote: false,
         opened_at: state.opened_at,
-        lock_holder: state.locks.get_registration(),
+        lock_holder: state.get_locks().get_registration(),
         stale_count: state.stale_count.get(),
         atime: state.pending_atime.get(),
         ctime: TimeUpdate::At(mark.ctime),
@@ -262,6 +262,11 @@ impl Client {
 
     /// Saves the edits that this client has made to the same file through other states, unless `state` is on another line.
     pub(crate) async fn commit_sibling_edits(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        for other in self.list_possible_siblings(state) {
+            if other.is_dirty() {
+                Box::pin(self.locate_pair(state, &other)).await?;
+            }
+        }
         for sibling in self.shared.files.list_states(state.get_inode()) {
             if sibling.id != state.id
                 && sibling.is_savable()

@@ -161,9 +161,6 @@ impl Client {
             true => Box::pin(self.find_copy_owner(file.attributes.inode)).await?,
             false => None,
         };
-        if file.content.is_copy && copy_of.is_none() {
-            Box::pin(self.locate_copy_writers(file.attributes.inode, file.content.version)).await?;
-        }
         let (table, mut diverged_ids) = (&self.shared.files, Vec::new());
         loop {
             let inode = file.attributes.inode;

@@ -76,11 +76,14 @@ pub(crate) struct FileState {
     pub has_background_commit: Cell<bool>,
     /// The file of which this was a conflict copy at its open.
     pub copy_of: Cell<Option<Inode>>,
+    /// For a present or former conflict copy, the time of its first version.
+    pub copied_at: Option<u64>,
     pub last_location: RefCell<Option<Location>>,
     /// Its age, in the ticks of [`crate::handle_leases`].
     pub tick_count: Cell<u64>,
     pub has_commit_timer: Cell<bool>,
-    pub locks: Rc<LockState>,
+    /// Replaced only while it is [idle](LockState::is_idle).
+    pub locks: RefCell<Rc<LockState>>,
     /// The locks under which the file was used are gone, so its bytes can be neither trusted nor saved.
     is_fenced: Cell<bool>,
     /// The last refresh has found a version that this state cannot follow.
@@ -125,17 +128,18 @@ impl FileState {
             is_outdated: Cell::new(false),
             has_background_commit: Cell::new(false),
             copy_of: Cell::new(None),
+            copied_at: file.attributes.copied_at.or(file.content.is_copy.then_some(file.content.version.time)),
             last_location: RefCell::default(),
             tick_count: Cell::new(0),
             has_commit_timer: Cell::new(false),
-            locks: table.get_state(inode).map(|other| other.locks.clone()).unwrap_or_default(),
+            locks: RefCell::new(table.get_state(inode).map(|other| other.get_locks()).unwrap_or_default()),
             is_fenced: Cell::new(false),
             is_diverged: Cell::new(false),
             pages: Pages::default(),
             claim: RefCell::default(),
         });
         table.insert_state(inode, &state);
-        state.locks.add_state(&state);
+        state.get_locks().add_state(&state);
         client.start_lease_renewals();
         Ok(state)
     }
@@ -151,6 +155,11 @@ impl FileState {
     /// `None` if the state only reads.
     pub fn get_writer_base(&self) -> Option<VersionId> {
         (self.writer_count.get() > 0 || self.is_dirty()).then(|| self.get_base_version())
+    }
+
+    /// Whether this is a writer whose base can be the version that was written at `copied_at`, or an ancestor of it.
+    pub fn can_continue_in_copy(&self, copied_at: Option<u64>) -> bool {
+        self.get_writer_base().zip(copied_at).is_some_and(|(base, time)| base.time <= time)
     }
 
     pub fn get_last_edit(&self) -> EditMark {
@@ -349,6 +358,8 @@ impl FileState {
         self.table.record_change(previous);
         self.base.set(Attributes { size, allocated_bytes, mtime, version, ..current });
         self.is_unlinked.set(false);
+        self.is_diverged.set(false);
+        self.get_locks().record_successor(current.inode);
         if !self.is_fenced.get() {
             self.table.insert_state(current.inode, self);
         }

@@ -25,6 +25,8 @@ pub(crate) struct FileTable {
     states: RefCell<HashMap<Inode, Vec<Weak<FileState>>>>,
     /// The states with unsaved edits, by their ids.
     dirty_states: RefCell<BTreeMap<u64, Weak<FileState>>>,
+    /// The states of present and former conflict copies.
+    copy_states: RefCell<Vec<Weak<FileState>>>,
     /// Numbers the edits, and the states.
     last_number: Cell<u64>,
     epoch: Cell<Epoch>,
@@ -37,6 +39,7 @@ impl Default for FileTable {
         Self {
             states: RefCell::default(),
             dirty_states: RefCell::default(),
+            copy_states: RefCell::default(),
             last_number: Cell::new(0),
             epoch: Cell::default(),
             last_changes: vec![Cell::default(); CHANGE_BUCKET_COUNT].into(),
@@ -62,11 +65,19 @@ impl FileTable {
         self.states.borrow().values().flatten().filter_map(Weak::upgrade).collect()
     }
 
+    pub fn list_copy_states(&self) -> Vec<Rc<FileState>> {
+        self.copy_states.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
     pub fn insert_state(&self, inode: Inode, state: &Rc<FileState>) {
         self.states.borrow_mut().entry(inode).or_default().push(Rc::downgrade(state));
+        self.copy_states.borrow_mut().extend(state.copied_at.map(|_| Rc::downgrade(state)));
     }
 
     pub fn remove_state(&self, inode: Inode, state: &FileState) {
+        if state.copied_at.is_some() {
+            self.copy_states.borrow_mut().retain(|listed| !std::ptr::eq(listed.as_ptr(), state));
+        }
         let mut table = self.states.borrow_mut();
         let Some(states) = table.get_mut(&inode) else { return };
         states.retain(|listed| !std::ptr::eq(listed.as_ptr(), state));

@@ -106,7 +106,10 @@ impl Client {
                 let (inode, tick_count) = (state.get_inode(), state.tick_count.get() + 1);
                 let shard = self.get_home_shard(inode);
                 state.tick_count.set(tick_count);
-                open_inodes.entry(shard).or_default().insert(inode);
+                open_inodes
+                    .entry(shard)
+                    .or_default()
+                    .extend(state.get_locks().list_locked_inodes().into_iter().chain([inode]));
                 if tick_count >= FIRST_CHECK_TICK
                     && leases.shards.get(&shard).is_none_or(|entry| !entry.inodes.contains(&inode))
                 {

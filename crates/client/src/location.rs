@@ -5,7 +5,7 @@
 
 use std::rc::{Rc, Weak};
 
-use pandofs_protocol::{Call, FileLocation, Location, Reply, VersionId};
+use pandofs_protocol::{Call, FileLocation, Location, Reply};
 
 use crate::error::expect_reply;
 use crate::file_state::FileState;
@@ -42,30 +42,47 @@ impl Client {
 
     /// Moves the handles that continue in `file` there, so that new handles share their state.
     pub(crate) async fn locate_predecessors(&self, file: &Attributes) -> Result<(), Error> {
-        let Some(first_inode) = file.representative.filter(|_| file.version.is_some()) else { return Ok(()) };
-        let is_predecessor =
-            |state: &FileState| state.get_attributes().representative.unwrap_or(state.get_inode()) == first_inode;
-        self.locate_candidates(file.inode, is_predecessor).await
-    }
-
-    /// Like [`Self::locate_predecessors`], for the writers that continue in the former conflict copy `copy`. Their base is
-    /// its `version`, or one from which this site has derived it.
-    pub(crate) async fn locate_copy_writers(&self, copy: Inode, version: VersionId) -> Result<(), Error> {
-        let can_be_ancestor = |base| base == version || base < version && version.origin == self.get_site();
-        let is_candidate = |state: &FileState| {
-            self.get_home_shard(state.get_inode()) == self.get_home_shard(copy)
-                && state.get_writer_base().is_some_and(can_be_ancestor)
+        let first_inode = file.representative.filter(|_| file.version.is_some());
+        if first_inode.is_none() && file.copied_at.is_none() {
+            return Ok(());
+        }
+        let is_candidate = |state: &Rc<FileState>| {
+            let is_revived = state.get_attributes().representative.or(Some(state.get_inode())) == first_inode;
+            self.is_neighbor(state.get_inode(), file.inode)
+                && (is_revived || state.can_continue_in_copy(file.copied_at))
         };
-        self.locate_candidates(copy, is_candidate).await
-    }
-
-    async fn locate_candidates(&self, target: Inode, is_candidate: impl Fn(&FileState) -> bool) -> Result<(), Error> {
-        let states = self.shared.files.list_all_states().into_iter();
-        let candidates = states.filter(|state| state.get_inode() != target && is_candidate(state));
+        let candidates = self.shared.files.list_all_states().into_iter().filter(is_candidate);
         for state in Vec::from_iter(candidates.map(|state| Rc::downgrade(&state))) {
             Box::pin(self.check_location(&state)).await?;
         }
         Ok(())
+    }
+
+    /// The states of other inodes that can be on the same file as `state` without its knowledge: one of the two is a conflict
+    /// copy, and the other a writer that continues there if its own file has been removed.
+    pub(crate) fn list_possible_siblings(&self, state: &FileState) -> Vec<Rc<FileState>> {
+        let table = &self.shared.files;
+        let mut others = if state.copied_at.is_some() { table.list_all_states() } else { table.list_copy_states() };
+        others.retain(|other| {
+            (state.can_continue_in_copy(other.copied_at) || other.can_continue_in_copy(state.copied_at))
+                && self.is_neighbor(other.get_inode(), state.get_inode())
+        });
+        others
+    }
+
+    /// Gives two [possible siblings](Self::list_possible_siblings) one inode, if they are on one file.
+    pub(crate) async fn locate_pair(&self, first: &Rc<FileState>, second: &Rc<FileState>) -> Result<(), Error> {
+        for (writer, copy) in [(first, second), (second, first)] {
+            if writer.can_continue_in_copy(copy.copied_at) {
+                self.check_location(&Rc::downgrade(writer)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the inodes differ and have one home shard, as a file and its revival or conflict copy do.
+    fn is_neighbor(&self, first: Inode, second: Inode) -> bool {
+        first != second && self.get_home_shard(first) == self.get_home_shard(second)
     }
 
     pub(crate) async fn find_copy_owner(&self, inode: Inode) -> Result<Option<Inode>, Error> {

@@ -66,7 +66,7 @@ impl Delegation {
 impl Client {
     /// Call under the store lock, before a lock is taken. A client without a cache must rely on no clock.
     pub(crate) async fn update_delegation(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        let (runtime, delegation) = (self.get_runtime(), &state.locks.delegation);
+        let (runtime, delegation) = (self.get_runtime(), &state.get_locks().delegation);
         let now = runtime.get_monotonic_time();
         let is_burst = now < delegation.burst_end_time.replace(now + BURST_TIME);
         if delegation.has_expired(now) {
@@ -79,7 +79,7 @@ impl Client {
         };
         if let LockOutcome::Conflict(_) = self.send_locks(state, FileLock::DELEGATION.into()).await? {
             delegation.contention_end_time.set(now + CONTENTION_TIME);
-        } else if state.locks.get_registration().is_some() {
+        } else if state.get_locks().get_registration().is_some() {
             delegation.tenure.replace(Some(Tenure {
                 end_time: now + DELEGATION_TIME,
                 releaser: None,
@@ -90,7 +90,7 @@ impl Client {
             runtime.spawn(async move {
                 client.get_runtime().sleep(DELEGATION_TIME).await;
                 let now = client.get_runtime().get_monotonic_time();
-                if let Some(state) = state.upgrade().filter(|state| state.locks.delegation.has_expired(now)) {
+                if let Some(state) = state.upgrade().filter(|state| state.get_locks().delegation.has_expired(now)) {
                     client.return_delegation(&state).await.unwrap_or_default();
                 }
             });
@@ -100,29 +100,30 @@ impl Client {
 
     /// For a request of another client on the claim.
     pub(crate) async fn serve_recall(&self, state: &Rc<FileState>) {
-        state.locks.delegation.contention_end_time.set(self.get_runtime().get_monotonic_time() + CONTENTION_TIME);
+        state.get_locks().delegation.contention_end_time.set(self.get_runtime().get_monotonic_time() + CONTENTION_TIME);
         self.return_delegation(state).await.unwrap_or_default();
     }
 
     /// An error has fenced the file, or left the node with too many locks, and so needs no further handling.
     pub(crate) async fn return_delegation(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        if !state.locks.delegation.is_held() {
+        if !state.get_locks().delegation.is_held() {
             return Ok(());
         }
-        let _guard = state.locks.delegation.store_lock.lock().await;
+        let lock_state = state.get_locks();
+        let _guard = lock_state.delegation.store_lock.lock().await;
         self.end_tenure(state).await
     }
 
     async fn end_tenure(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        let Some(tenure) = state.locks.delegation.tenure.take() else { return Ok(()) };
+        let Some(tenure) = state.get_locks().delegation.tenure.take() else { return Ok(()) };
         let saved = match tenure.releaser {
             Some(thread) => self.with_thread(thread).commit_or_fence(state).await,
             None => Ok(()),
         };
-        if state.locks.get_registration().is_none() {
+        if state.get_locks().get_registration().is_none() {
             return saved;
         }
-        saved.and(self.send_locks(state, state.locks.list_held_locks()).await.map(drop))
+        saved.and(self.send_locks(state, state.get_locks().list_held_locks()).await.map(drop))
     }
 
     /// A lock of another client that excludes `lock`. It is a delegation only after `deadline`.
@@ -133,13 +134,14 @@ impl Client {
         deadline: Duration,
     ) -> Result<Option<FileLock>, Error> {
         loop {
-            let registration = state.locks.get_registration();
+            let registration = state.get_locks().get_registration();
             let inode = registration.map_or(state.get_inode(), |each| each.inode);
             let call = Call::TestLock {
                 inode,
                 holder: registration.map(|each| each.holder),
                 lock,
                 opened_at: state.opened_at,
+                base: state.get_writer_base(),
             };
             match expect_reply!(self.send_call(call).await?, ConflictingLock)? {
                 Some(conflict) if conflict.is_delegation() && self.get_runtime().get_monotonic_time() < deadline => {

@@ -23,7 +23,7 @@ use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::lock_delegation::{Delegation, RECALL_TIMEOUT};
 use crate::lock_set::LockSet;
-use crate::{AccessMask, Client, Error, File, FileLock, LockOwner, LockRange, NamespaceError};
+use crate::{AccessMask, Client, Error, File, FileLock, Inode, LockOwner, LockRange, NamespaceError};
 
 /// A fifth of the lease.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
@@ -43,6 +43,8 @@ pub(crate) struct LockState {
     handle_locks: RefCell<BTreeMap<u64, LockSet>>,
     /// Set while `held` is not empty, and during a delegation.
     registration: Cell<Option<LockRegistration>>,
+    /// The files to which the states have moved during `registration`, oldest first.
+    successors: RefCell<Vec<Inode>>,
     /// Held during a change.
     change_lock: Mutex<()>,
     changed: Notify,
@@ -64,6 +66,24 @@ impl LockState {
         self.list_states().iter().for_each(|state| state.fence_handles());
     }
 
+    /// Whether it has no lock, and no change is running.
+    pub fn is_idle(&self) -> bool {
+        self.registration.get().is_none()
+            && self.change_lock.try_lock().is_ok()
+            && self.delegation.store_lock.try_lock().is_ok()
+    }
+
+    pub fn record_successor(&self, inode: Inode) {
+        self.successors.borrow_mut().extend(self.registration.get().and(Some(inode)));
+    }
+
+    /// The files through whose records the node finds the locks.
+    pub fn list_locked_inodes(&self) -> Vec<Inode> {
+        let list_inodes =
+            |registration: LockRegistration| [&[registration.inode], &self.successors.borrow()[..]].concat();
+        self.registration.get().map(list_inodes).unwrap_or_default()
+    }
+
     /// The fencing token of a commit.
     pub fn get_registration(&self) -> Option<LockRegistration> {
         self.registration.get()
@@ -82,21 +102,51 @@ impl LockState {
 }
 
 impl FileState {
+    pub(crate) fn get_locks(&self) -> Rc<LockState> {
+        self.locks.borrow().clone()
+    }
+
     /// For a holder that the node has evicted, or will evict because its lease is no longer renewed.
     pub(crate) fn forget_locks(&self) {
-        self.locks.held.take();
-        self.locks.handle_locks.take();
-        self.locks.registration.take();
-        self.locks.delegation.forget_tenure();
-        self.locks.changed.notify_waiters();
-        self.locks.fence_states();
+        self.get_locks().held.take();
+        self.get_locks().handle_locks.take();
+        self.get_locks().registration.take();
+        self.get_locks().delegation.forget_tenure();
+        self.get_locks().changed.notify_waiters();
+        self.get_locks().fence_states();
     }
 }
 
 impl File {
+    /// Makes the states of this file, and no others, share their locks, after one has moved to another inode. A state that has
+    /// locks keeps its own until it has released them.
+    async fn share_locks(&self) -> Result<(), Error> {
+        let (caller, state) = (self.get_caller(), &self.state);
+        for other in caller.list_possible_siblings(state) {
+            if state.get_locks().is_idle() && !other.get_locks().is_idle() {
+                Box::pin(caller.locate_pair(state, &other)).await?;
+            }
+        }
+        self.set_thread(caller.thread);
+        let (own, siblings) = (state.get_locks(), caller.shared.files.list_states(state.get_inode()));
+        if siblings.iter().any(|sibling| !Rc::ptr_eq(&sibling.get_locks(), &own))
+            || own.list_states().iter().any(|other| other.get_inode() != state.get_inode())
+        {
+            let shared =
+                siblings.iter().map(|each| each.get_locks()).find(|locks| !locks.is_idle()).unwrap_or_default();
+            for sibling in siblings.iter().filter(|sibling| sibling.get_locks().is_idle()) {
+                let previous = sibling.locks.replace(shared.clone());
+                previous.states.borrow_mut().retain(|other| other.as_ptr() != Rc::as_ptr(sibling));
+                shared.add_state(sibling);
+            }
+        }
+        Ok(())
+    }
+
     /// `F_GETLK`: a lock that would make [`Self::try_lock`] fail. Its `pid` is 0 if another client holds it.
     pub async fn find_conflicting_lock(&self, lock: FileLock) -> Result<Option<FileLock>, Error> {
-        if let Some(conflict) = self.state.locks.held.borrow().find_conflict(&lock) {
+        self.share_locks().await?;
+        if let Some(conflict) = self.state.get_locks().held.borrow().find_conflict(&lock) {
             return Ok(Some(conflict));
         }
         let deadline = self.client.get_runtime().get_monotonic_time() + RECALL_TIMEOUT;
@@ -111,17 +161,20 @@ impl File {
         if !lock.range.is_valid() {
             return Err(NamespaceError::InvalidArgument.into());
         }
+        self.share_locks().await?;
         let (client, state, access) = (self.get_caller(), self.state.clone(), self.access);
         let (sender, receiver) = oneshot::channel();
         self.client.get_runtime().spawn(async move {
-            let _guard = state.locks.change_lock.lock().await;
+            let lock_state = state.get_locks();
+            let _guard = lock_state.change_lock.lock().await;
             if sender.is_closed() {
                 return;
             }
-            let previous = state.locks.held.borrow().clone();
+            let previous = state.get_locks().held.borrow().clone();
             let result = client.take_lock(&state, lock, access).await;
             let restore_locks = async || {
-                let _guard = state.locks.delegation.store_lock.lock().await;
+                let lock_state = state.get_locks();
+                let _guard = lock_state.delegation.store_lock.lock().await;
                 // This fails only if `lock` was a downgrade, and another client has taken the range since.
                 let _ = client.store_locks(&state, previous).await;
             };
@@ -137,8 +190,8 @@ impl File {
         });
         let result = self.wait_for_change(receiver).await;
         let acknowledgement = result.unwrap_or(Err(Error::Unavailable { shard: self.get_home_shard() }))?;
-        self.state.locks.remove_from_handles(lock.owner, lock.range);
-        self.state.locks.handle_locks.borrow_mut().entry(self.id).or_default().insert_lock(lock);
+        self.state.get_locks().remove_from_handles(lock.owner, lock.range);
+        self.state.get_locks().handle_locks.borrow_mut().entry(self.id).or_default().insert_lock(lock);
         let _ = acknowledgement.send(());
         Ok(())
     }
@@ -161,7 +214,7 @@ impl File {
             }
             loop {
                 let jitter = delay.mul_f64((runtime.generate_random() % 1024) as f64 / 1024.0);
-                let _ = runtime.run_with_timeout(jitter, self.state.locks.changed.notified()).await;
+                let _ = runtime.run_with_timeout(jitter, self.state.get_locks().changed.notified()).await;
                 delay = (delay * 2).min(MAX_POLL_DELAY);
                 if !matches!(self.find_conflicting_lock(lock).await, Ok(Some(_))) {
                     break;
@@ -172,7 +225,8 @@ impl File {
 
     /// Commits the edits, and then releases what `owner` holds in `range`. If they cannot be saved, the file is fenced.
     pub async fn unlock_range(&self, owner: LockOwner, range: LockRange) -> Result<(), Error> {
-        let is_held = self.state.locks.held.borrow().has_owner(owner);
+        self.share_locks().await?;
+        let is_held = self.state.get_locks().held.borrow().has_owner(owner);
         self.wait_for_release(is_held.then(|| self.start_unlock(move |_| vec![(owner, range)]))).await
     }
 
@@ -191,18 +245,18 @@ impl File {
     /// Like [`Self::release_locks`], for locks on which their owners still rely. It fences the file if there are any.
     pub async fn revoke_locks(&self) -> Result<(), Error> {
         if self.has_locks() {
-            self.state.locks.fence_states();
+            self.state.get_locks().fence_states();
         }
         self.release_locks().await
     }
 
     fn has_locks(&self) -> bool {
-        self.state.locks.handle_locks.borrow().contains_key(&self.id)
+        self.state.get_locks().handle_locks.borrow().contains_key(&self.id)
     }
 
     /// Returns `None` unless there is a delegation, and this handle shares its claim.
     pub(crate) fn start_delegation_return(&self) -> Option<oneshot::Receiver<Result<(), Error>>> {
-        if self.claim.is_none() || !self.state.locks.delegation.is_held() {
+        if self.claim.is_none() || !self.state.get_locks().delegation.is_held() {
             return None;
         }
         let (client, state, (sender, receiver)) = (self.get_caller(), self.state.clone(), oneshot::channel());
@@ -229,13 +283,14 @@ impl File {
     ) -> oneshot::Receiver<Result<(), Error>> {
         let (client, state, (sender, receiver)) = (self.get_caller(), self.state.clone(), oneshot::channel());
         self.client.get_router().spawn_cleanup(async move {
-            let _guard = state.locks.change_lock.lock().await;
-            let _store_guard = state.locks.delegation.store_lock.lock().await;
+            let lock_state = state.get_locks();
+            let _guard = lock_state.change_lock.lock().await;
+            let _store_guard = lock_state.delegation.store_lock.lock().await;
             let saved = client.commit_or_fence(&state).await;
-            let mut locks = state.locks.held.borrow().clone();
-            for (owner, range) in list_ranges(&state.locks) {
+            let mut locks = state.get_locks().held.borrow().clone();
+            for (owner, range) in list_ranges(&state.get_locks()) {
                 locks.remove_range(owner, range);
-                state.locks.remove_from_handles(owner, range);
+                state.get_locks().remove_from_handles(owner, range);
             }
             let _ = sender.send(saved.and(client.store_locks(&state, locks).await.map(drop)));
         });
@@ -260,8 +315,9 @@ impl File {
 /// The changes run under the change lock and the store lock. A delegation ends under only the latter.
 impl Client {
     async fn take_lock(&self, state: &Rc<FileState>, lock: FileLock, access: AccessMask) -> Result<(), Error> {
-        let guard = state.locks.delegation.store_lock.lock().await;
-        let mut locks = state.locks.held.borrow().clone();
+        let lock_state = state.get_locks();
+        let guard = lock_state.delegation.store_lock.lock().await;
+        let mut locks = state.get_locks().held.borrow().clone();
         if locks.find_conflict(&lock).is_some() {
             return Err(Error::Locked);
         }
@@ -275,7 +331,7 @@ impl Client {
         locks.insert_lock(lock);
         let granted_version = self.store_locks(state, locks).await?;
         drop(guard);
-        if state.writer_count.get() > 0 && !state.locks.delegation.is_held() {
+        if state.writer_count.get() > 0 && !state.get_locks().delegation.is_held() {
             self.wait_for_truncation(state).await?;
         }
         // Another client can have written without a lock, also to a mapping, for whose stores this call waits.
@@ -301,16 +357,18 @@ impl Client {
     /// The release also tells the next holder that the edits of other files are saved.
     /// During a delegation the next holder is on this client, and shares its mappings, so those are left to its end.
     pub(crate) async fn commit_or_fence(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        state.locks.delegation.record_release(self.thread);
-        let trigger = if state.locks.delegation.is_held() { Trigger::Edit } else { Trigger::Call };
+        state.get_locks().delegation.record_release(self.thread);
+        let trigger = if state.get_locks().delegation.is_held() { Trigger::Edit } else { Trigger::Call };
         let commit = async || {
             self.commit_earlier_edits(trigger).await?;
-            for other in state.locks.list_states().iter().filter(|other| other.id != state.id && other.is_savable()) {
+            for other in
+                state.get_locks().list_states().iter().filter(|other| other.id != state.id && other.is_savable())
+            {
                 self.commit_edits(other, trigger).await?;
             }
             self.commit_edits(state, trigger).await
         };
-        self.repeat_call(state, commit).await.inspect_err(|_| state.locks.fence_states())
+        self.repeat_call(state, commit).await.inspect_err(|_| state.get_locks().fence_states())
     }
 
     /// Repeats `send` until it has an outcome. If it gets none, the locks are left to expire: unlike a release, the
@@ -336,14 +394,14 @@ impl Client {
 
     /// Replaces the set of held locks. Returns the file's current version, if the node has reported it.
     async fn store_locks(&self, state: &Rc<FileState>, locks: LockSet) -> Result<Option<VersionId>, Error> {
-        if locks == *state.locks.held.borrow() {
+        if locks == *state.get_locks().held.borrow() {
             return Ok(None);
         } else if locks.0.len() > MAX_LOCKS_PER_HOLDER {
             return Err(NamespaceError::TooManyLocks.into());
         }
         let (runtime, mut version) = (self.get_runtime(), None);
         let deadline = runtime.get_monotonic_time() + RECALL_TIMEOUT;
-        while !state.locks.delegation.is_held() {
+        while !state.get_locks().delegation.is_held() {
             match self.send_locks(state, locks.0.clone()).await? {
                 LockOutcome::Granted { version: current, .. } => {
                     version = current;
@@ -355,16 +413,16 @@ impl Client {
                 LockOutcome::Conflict(_) => return Err(Error::Locked),
             }
         }
-        if state.locks.registration.get().is_some() {
-            state.locks.held.replace(locks);
+        if state.get_locks().registration.get().is_some() {
+            state.get_locks().held.replace(locks);
         }
-        state.locks.changed.notify_waiters();
+        state.get_locks().changed.notify_waiters();
         Ok(version)
     }
 
     /// Replaces the set that the node has.
     pub(crate) async fn send_locks(&self, state: &Rc<FileState>, locks: Vec<FileLock>) -> Result<LockOutcome, Error> {
-        let current = state.locks.registration.get();
+        let current = state.get_locks().registration.get();
         if current.is_none() {
             state.check_not_fenced()?;
         }
@@ -374,17 +432,25 @@ impl Client {
         });
         if locks.is_empty() {
             // A commit or a renewal that overtakes the release must not take it for an eviction.
-            state.locks.registration.take();
-            state.locks.held.take();
+            state.get_locks().registration.take();
+            state.get_locks().held.take();
         }
-        let request = SetLocks { inode, holder, is_new_holder: current.is_none(), opened_at: state.opened_at, locks };
+        let request = SetLocks {
+            inode,
+            holder,
+            is_new_holder: current.is_none(),
+            opened_at: state.opened_at,
+            base: state.get_writer_base(),
+            locks,
+        };
         let mut call = PendingCall::new(self.credentials.clone(), Call::SetLocks(request));
         let reply = self.repeat_call(state, async || self.shared.connection.send_call(&mut call).await).await?;
         let outcome = expect_reply!(reply, Locks)?;
         if let (LockOutcome::Granted { inode, .. }, None) = (outcome, current) {
             let registration = LockRegistration { inode, holder };
-            state.locks.registration.set(Some(registration));
-            self.get_runtime().spawn(self.clone().renew_lease(Rc::downgrade(&state.locks), registration));
+            state.get_locks().registration.set(Some(registration));
+            state.get_locks().successors.take();
+            self.get_runtime().spawn(self.clone().renew_lease(Rc::downgrade(&state.get_locks()), registration));
         }
         Ok(outcome)
     }
@@ -392,9 +458,9 @@ impl Client {
     async fn renew_lease(self, locks: Weak<LockState>, registration: LockRegistration) {
         let get_registered_state =
             || locks.upgrade().filter(|locks| locks.registration.get() == Some(registration))?.list_states().pop();
-        let LockRegistration { inode, holder } = registration;
         self.get_runtime().sleep(RENEWAL_INTERVAL).await;
-        while get_registered_state().is_some() {
+        while let Some(inode) = get_registered_state().and_then(|state| state.get_locks().list_locked_inodes().pop()) {
+            let holder = registration.holder;
             match (self.send_call(Call::RenewLocks { inode, holder }).await, get_registered_state()) {
                 (Err(Error::Unavailable { .. }), _) => continue,
                 (Err(error), Some(state)) => state.observe_error(error),

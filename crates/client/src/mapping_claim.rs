@@ -81,7 +81,7 @@ impl HeldClaim {
         // Otherwise the mapping may be gone. Each watch tries again, and a write-back checks the claim.
         if let Some(state) = self.state.upgrade().filter(|state| state.pages.has_been_mapped.get())
             && self.session.get().is_none()
-            && (state.editor.has_write_back() || state.locks.get_registration().is_some())
+            && (state.editor.has_write_back() || state.get_locks().get_registration().is_some())
         {
             tracing::warn!(inode = ?self.request.get().inode, "the claim on a mapped file is lost");
             state.fence_handles();

@@ -316,7 +316,7 @@ impl AccessRegister {
         Self { assignments, detached_copies: Vec::new() }
     }
 
-    pub(crate) fn get_detached_copies(&self) -> &[Inode] {
+    pub fn get_detached_copies(&self) -> &[Inode] {
         &self.detached_copies
     }
 

@@ -174,6 +174,7 @@ impl File {
             size: version.content.size,
             allocated_bytes,
             representative: self.record.predecessors.first().copied().filter(|_| !self.is_copy),
+            copied_at: self.record.materialized.first().filter(|_| !self.is_copy).map(|version| version.time),
             device: self.record.device_number,
             atime: self.record.attributes.atime.value,
             mtime: version.mtime.value,

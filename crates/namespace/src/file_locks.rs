@@ -2,7 +2,8 @@
 //!
 //! A file with locks has one row on its home shard, under the file's lock. The key is [`SITE_LOCAL_TAG`], `01` and the
 //! inode; the value is a list of [`Holding`]. Raft replicates it within the site, and it never leaves the site. A revival
-//! moves it to the new inode.
+//! moves it to the new inode. A local unlink adds the holders to the rows of the file's conflict copies, because any of
+//! them can be a writer that continues there.
 //!
 //! Leases live only in the leader's memory, so renewing one writes nothing, and a new leader restarts them all.
 //! They decide only when a holder may be evicted. Safety rests on the row: a commit that names an absent holder fails.
@@ -18,15 +19,15 @@ use pandofs_store::{SITE_LOCAL_TAG, Write};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::file::RowSource;
+use crate::file::{RowSource, load_partial_record};
 use crate::locks::get_file_lock;
-use crate::revival::list_revivals;
+use crate::revival::{OPENED_NOW, list_revivals, load_handle_target};
 use crate::rows::decode_stored;
 use crate::service::NamespaceService;
 
 const LOCKS_TAG: u8 = 1;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Holding {
     holder: LockHolder,
     /// Never empty.
@@ -54,21 +55,47 @@ impl FileLocks {
         self.holdings.is_empty()
     }
 
-    /// The locks of the file in which `holder` has registered as one of `inode`. `None` if it has none left.
+    pub fn has_holder(&self, holder: LockHolder) -> bool {
+        self.holdings.iter().any(|each| each.holder == holder)
+    }
+
+    /// The rows that have `holder`, which has registered as one of `inode`. Empty if it has no lock left there.
     pub fn load_for_holder<S: RowSource>(
         inode: Inode,
         holder: LockHolder,
         source: &mut S,
-    ) -> Result<Option<Self>, S::Error> {
-        let mut inodes = vec![inode];
+    ) -> Result<Vec<Self>, S::Error> {
+        let (mut inodes, mut rows) = (vec![inode], Vec::new());
         while let Some(inode) = inodes.pop() {
             let locks = Self::load(inode, source)?;
-            if locks.holdings.iter().any(|each| each.holder == holder) {
-                return Ok(Some(locks));
+            if !locks.has_holder(holder) {
+                inodes.extend(list_revivals(inode, source)?.iter().map(|revival| revival.inode));
+                continue;
             }
-            inodes.extend(list_revivals(inode, source)?.iter().map(|revival| revival.inode));
+            rows.push(locks);
+            if let Some(record) = load_partial_record(inode, source)?.filter(|record| !record.tombstones.is_empty()) {
+                inodes.extend(record.attributes.ownership.get_detached_copies());
+            }
         }
-        Ok(None)
+        Ok(rows)
+    }
+
+    /// The writes that give each holder its locks on `copies` too, apart from a copy on which they are excluded.
+    pub fn extend_to_copies<S: RowSource>(self, copies: &[Inode], source: &mut S) -> Result<Vec<Write>, S::Error> {
+        let extend_to_copy = |&copy| {
+            let Some(file) = load_handle_target(copy, OPENED_NOW, source)? else { return Ok(None) };
+            let mut locks = Self::load(file.inode, source)?;
+            locks.holdings.retain(|each| !self.has_holder(each.holder));
+            for holding in &self.holdings {
+                if locks.find_conflict(None, &holding.locks, |_| false).is_none() {
+                    locks.holdings.push(holding.clone());
+                }
+            }
+            Ok(Some(Write::Put { key: encode_key(file.inode).into(), value: encode(&locks.holdings) }))
+        };
+        // All reads start before the first error is returned, so that a transaction needs few round trips.
+        let writes = Vec::from_iter(copies.iter().filter(|_| !self.is_empty()).map(extend_to_copy));
+        writes.into_iter().filter_map(Result::transpose).collect()
     }
 
     /// The writes that give all locks to the new inode `successor`.

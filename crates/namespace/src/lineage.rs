@@ -5,10 +5,8 @@
 //!
 //! The local versions, in the order of their timestamps, form *segments*, in which each replaces the preceding one. A file
 //! that no other site writes has one segment, and no `Lineage` row.
-//!
-//! The row also lists the conflict copies that this site has pinned. Their writers continue in them after a local
-//! delete of the file.
 
+use bytes::Bytes;
 use pandofs_crdt::Inode;
 use pandofs_protocol::VersionId;
 use pandofs_runtime::codec::encode;
@@ -22,8 +20,9 @@ use crate::rows::{RowKey, decode_stored};
 
 /// The edits of a handle whose base is in an older segment become a concurrent version.
 const MAX_SEGMENT_COUNT: usize = 64;
-/// The number of copies from earlier calls that a pin leaves in the row.
-const MAX_EARLIER_COPY_COUNT: usize = 64;
+
+/// The second field of the row.
+type UnusedField = Vec<(Inode, VersionId)>;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Segment {
@@ -37,20 +36,17 @@ pub(crate) struct Lineage {
     site: SiteId,
     /// Oldest first. The ancestors of earlier versions are unknown.
     segments: Vec<Segment>,
-    /// The inode and the version of each, from the last pinned.
-    kept_copies: Vec<(Inode, VersionId)>,
 }
 
 impl Lineage {
     pub fn create_unknown(site: SiteId) -> Self {
-        Self { site, segments: Vec::new(), kept_copies: Vec::new() }
+        Self { site, segments: Vec::new() }
     }
 
     pub fn load<S: RowSource>(inode: Inode, site: SiteId, source: &mut S) -> Result<Self, S::Error> {
         let value = source.get_row(get_file_lock(inode), &RowKey::Lineage(inode).encode_inline())?;
-        let (segments, kept_copies) =
-            value.map_or_else(|| (vec![Segment::default()], Vec::new()), |value| decode_stored(&value));
-        Ok(Self { site, segments, kept_copies })
+        let decode_row = |value: Bytes| decode_stored::<(_, UnusedField)>(&value).0;
+        Ok(Self { site, segments: value.map_or_else(|| vec![Segment::default()], decode_row) })
     }
 
     pub fn is_descendant(&self, version: VersionId, ancestor: VersionId) -> bool {
@@ -82,28 +78,12 @@ impl Lineage {
     /// The row of `inode` after its version at `started_at` has replaced `bases`.
     pub fn start_segment(mut self, inode: Inode, bases: Vec<VersionId>, started_at: u64) -> Write {
         self.segments.push(Segment { started_at, bases });
-        self.create_row(inode, &self.kept_copies)
+        self.create_row(inode)
     }
 
-    /// The kept copy whose version is `base`, or descends from it.
-    pub fn find_kept_copy(&self, base: VersionId) -> Option<Inode> {
-        let is_match = |(_, version): &&(Inode, VersionId)| *version == base || self.is_descendant(*version, base);
-        self.kept_copies.iter().find(is_match).map(|(inode, _)| *inode)
-    }
-
-    /// The row of `inode` after a call has pinned its `copies`.
-    pub fn record_kept_copies(&self, inode: Inode, copies: &[(Inode, VersionId)]) -> Write {
-        let earlier_copies = self.kept_copies.iter().take(MAX_EARLIER_COPY_COUNT);
-        self.create_row(inode, &Vec::from_iter(copies.iter().chain(earlier_copies).copied()))
-    }
-
-    /// The row of the pinned `copy`, which inherits the segments.
-    pub fn create_copy_row(&self, copy: Inode) -> Write {
-        self.create_row(copy, &[])
-    }
-
-    fn create_row(&self, inode: Inode, kept_copies: &[(Inode, VersionId)]) -> Write {
+    /// `inode` is the file itself, or a pinned conflict copy, which inherits the segments.
+    pub fn create_row(&self, inode: Inode) -> Write {
         let segments = &self.segments[self.segments.len().saturating_sub(MAX_SEGMENT_COUNT)..];
-        Write::Put { key: RowKey::Lineage(inode).encode(), value: encode(&(segments, kept_copies)) }
+        Write::Put { key: RowKey::Lineage(inode).encode(), value: encode(&(segments, UnusedField::new())) }
     }
 }

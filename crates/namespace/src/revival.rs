@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::application::NodeState;
 use crate::collection::leases::can_lack_lease;
-use crate::file::{File, RowSource};
+use crate::file::{File, RowSource, load_partial_record};
 use crate::lineage::Lineage;
 use crate::locks::get_file_lock;
 use crate::rows::{RowKey, decode_stored};
@@ -73,19 +73,39 @@ pub(crate) struct Handle {
 
 impl Handle {
     /// Like [`load_handle_target`]. A writer also continues in the conflict copy that has outlived its file with its version.
+    /// `None` after a purge, and for a conflict copy that has lost its name.
+    pub fn find_file<S: RowSource>(self, source: &mut S) -> Result<Option<File>, S::Error> {
+        match load_handle_target(self.inode, self.opened_at, source)? {
+            Some(file) if file.record.is_deleted() => Ok(self.find_kept_copy(&file, source)?.or(Some(file))),
+            file => Ok(file),
+        }
+    }
+
     pub fn load_file(self, source: &mut impl RowSource<Error = Interrupt>) -> Result<File, Failure<Interrupt>> {
-        let file = load_handle_target(self.inode, self.opened_at, source)?.ok_or(Error::StaleInode)?;
-        if !file.record.is_deleted() {
-            let is_newer = file.inode == self.inode && file.record.changed_at > self.opened_at;
-            return if is_newer { Err(Error::InodeReused.into()) } else { Ok(file) };
+        let file = self.find_file(source)?.ok_or(Error::StaleInode)?;
+        let is_newer = file.inode == self.inode && !file.record.is_deleted() && file.record.changed_at > self.opened_at;
+        if is_newer { Err(Error::InodeReused.into()) } else { Ok(file) }
+    }
+
+    /// The pinned copy of the `deleted` file whose first version is the base or descends from it, after a local unlink.
+    fn find_kept_copy<S: RowSource>(self, deleted: &File, source: &mut S) -> Result<Option<File>, S::Error> {
+        let copies = deleted.record.attributes.ownership.get_detached_copies();
+        let Some(base) = self.base.filter(|_| !copies.is_empty()) else { return Ok(None) };
+        if !deleted.load_location(self.site, source)?.is_local_unlink {
+            return Ok(None);
         }
-        if let Some(base) = self.base
-            && let Some(copy) = Lineage::load(file.inode, self.site, source)?.find_kept_copy(base)
-            && file.load_location(self.site, source)?.is_local_unlink
-        {
-            return Ok(load_handle_target(copy, self.opened_at, source)?.unwrap_or(file));
+        let (lineage, mut candidates) = (Lineage::load(deleted.inode, self.site, source)?, Vec::new());
+        // All reads start before the first error is returned, so that a transaction needs one round trip.
+        let records = Vec::from_iter(copies.iter().map(|&copy| load_partial_record(copy, source)));
+        for (&copy, record) in copies.iter().zip(records) {
+            if let Some(record) = record?
+                && let Some(&version) = record.materialized.first()
+                && (version == base || lineage.is_descendant(version, base))
+            {
+                candidates.push((!record.is_deleted(), version, copy));
+            }
         }
-        Ok(file)
+        candidates.into_iter().max().map_or(Ok(None), |(.., copy)| load_handle_target(copy, self.opened_at, source))
     }
 
     /// A local unlink does not end the commits of a writer as long as another client can read them.

@@ -38,6 +38,8 @@ pub struct Attributes {
     pub inode: Inode,
     /// For a union of directories, the oldest member. For a file that this site has revived, its first inode.
     pub representative: Option<Inode>,
+    /// For a file that can be a pinned conflict copy, the time of the version with which it has left its source.
+    pub copied_at: Option<u64>,
     pub kind: FileKind,
     /// Permission, set-id and sticky bits, without the file type.
     pub mode: u16,

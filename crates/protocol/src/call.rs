@@ -110,7 +110,7 @@ pub enum Call {
     /// `Locks`.
     SetLocks(SetLocks),
     /// `ConflictingLock`, of a holder other than `holder`.
-    TestLock { inode: Inode, holder: Option<LockHolder>, lock: FileLock, opened_at: u64 },
+    TestLock { inode: Inode, holder: Option<LockHolder>, lock: FileLock, opened_at: u64, base: Option<VersionId> },
     /// `Done`. Renews the lease of `holder`.
     RenewLocks { inode: Inode, holder: LockHolder },
     /// `Claim`.

@@ -92,6 +92,8 @@ pub struct SetLocks {
     pub is_new_holder: bool,
     /// See [`Commit::opened_at`](crate::Commit::opened_at).
     pub opened_at: u64,
+    /// Set for a writer, which can continue in a conflict copy.
+    pub base: Option<VersionId>,
     pub locks: Vec<FileLock>,
 }
 

@@ -261,6 +261,7 @@ fn convert_stat(stat: FileStat) -> Attributes {
         mtime: FileTime::default(),
         ctime: FileTime::default(),
         version: None,
+        copied_at: None,
         is_split: false,
     }
 }

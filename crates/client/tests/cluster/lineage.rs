@@ -1,10 +1,11 @@
 //! Edits are applied only to a version that descends from their base by the writes of their own site.
 
 use bytes::Bytes;
-use pandofs_client::{Inode, OpenOptions};
+use pandofs_client::{Client, Error, File, FileLock, Inode, LockOwner, NamespaceError, OpenOptions};
+use pandofs_protocol::HANDLE_LEASE_TIME;
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, rename_path, run_test};
-use crate::revival::{append_and_sync, open_writers};
+use crate::revival::{LOCK, append_and_sync, open_writers};
 
 async fn overwrite_remotely(fixture: &Fixture, content: &str) {
     fixture.cluster.wait_for_replication().await;
@@ -85,6 +86,110 @@ fn only_the_writers_of_a_conflict_copy_continue_in_it_after_its_file_is_removed(
                 append_and_sync(file, data).await;
             }
             assert_eq!(list_contents(&fixture).await, ["0123"]);
+        });
+    }
+}
+
+/// Opens `log` through `client`, and makes its version the conflict copy. Also returns the name of that.
+async fn open_losing_writer(fixture: &Fixture, client: &Client) -> (File, String) {
+    client.write_file(b"log", b"0").await.unwrap();
+    let writer = open_path(client, "log", OpenOptions::READ_WRITE).await;
+    fixture.cluster.wait_for_replication().await;
+    fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+    append_and_sync(&writer, "1").await;
+    fixture.create_client(MUNICH).write_file(b"log", b"remote").await.unwrap();
+    fixture.cluster.simulation.heal_network();
+    (writer, fixture.read_converged_files("").await.remove(1).0)
+}
+
+#[test]
+fn a_writer_continues_in_a_kept_copy_that_another_site_has_pinned() {
+    run_test(5, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        let (writer, copy) = open_losing_writer(&fixture, &client).await;
+        rename_path(&fixture.create_client(MUNICH), &copy, "pinned").await;
+        fixture.cluster.wait_for_replication().await;
+        rename_path(&client, "pinned", "log").await;
+        append_and_sync(&writer, "2").await;
+        assert_eq!(list_contents(&fixture).await, ["012"]);
+    });
+}
+
+#[test]
+fn a_lock_holds_on_the_kept_copy_until_its_release() {
+    for locks_first in [true, false] {
+        run_test(6, async |fixture| {
+            let other_client = fixture.create_client(AUSTIN);
+            let (writer, copy) = open_losing_writer(&fixture, &fixture.create_client(AUSTIN)).await;
+            if locks_first {
+                writer.try_lock(LOCK).await.unwrap();
+            }
+            rename_path(&other_client, &copy, "log").await;
+            if !locks_first {
+                writer.try_lock(LOCK).await.unwrap();
+            }
+            let other = open_path(&other_client, "log", OpenOptions::READ).await;
+            for _ in 0..2 {
+                assert_eq!(other.try_lock(LOCK).await, Err(Error::Locked));
+                append_and_sync(&writer, "2").await;
+                fixture.sleep(HANDLE_LEASE_TIME).await;
+            }
+            writer.release_owner(LOCK.owner).await.unwrap();
+            other.try_lock(LOCK).await.unwrap();
+            assert_eq!(writer.try_lock(LOCK).await, Err(Error::Locked));
+        });
+    }
+}
+
+#[test]
+fn a_writer_is_fenced_if_another_client_holds_its_lock_on_the_kept_copy() {
+    run_test(7, async |fixture| {
+        let other_client = fixture.create_client(AUSTIN);
+        let (writer, copy) = open_losing_writer(&fixture, &fixture.create_client(AUSTIN)).await;
+        let other = open_path(&other_client, &copy, OpenOptions::READ).await;
+        writer.try_lock(LOCK).await.unwrap();
+        other.try_lock(LOCK).await.unwrap();
+        rename_path(&other_client, &copy, "log").await;
+        writer.append(b"2").await.unwrap();
+        assert_eq!(writer.sync().await, Err(NamespaceError::LocksLost.into()));
+        assert_eq!(list_contents(&fixture).await, ["01"]);
+    });
+}
+
+#[test]
+fn the_handles_of_a_file_and_of_its_kept_copy_order_their_writes_and_share_their_locks() {
+    for case in 0..8 {
+        let [opens_early, is_reversed, locks_first] = [1, 2, 4].map(|bit| case & bit != 0);
+        run_test(8, async |fixture| {
+            let (client, other_client) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            let (writer, copy) = open_losing_writer(&fixture, &client).await;
+            let mut files = vec![writer];
+            if opens_early {
+                files.push(open_path(&client, &copy, OpenOptions::READ_WRITE).await);
+            }
+            rename_path(&other_client, &copy, "log").await;
+            if !opens_early {
+                other_client.write_file(b"log", b"x").await.unwrap();
+                files.push(open_path(&client, "log", OpenOptions::READ_WRITE).await);
+            }
+            files.rotate_left(usize::from(is_reversed));
+            let check_locks = async || {
+                let lock = FileLock { owner: LockOwner::Fcntl(1), ..LOCK };
+                files[0].try_lock(lock).await.unwrap();
+                files[1].try_lock(lock).await.unwrap();
+                files[0].release_owner(lock.owner).await.unwrap();
+                let other = open_path(&other_client, "log", OpenOptions::READ).await;
+                assert_eq!(other.find_conflicting_lock(lock).await, Ok(None), "case={case}");
+            };
+            if locks_first {
+                check_locks().await;
+            }
+            files[0].write_at(0, b"old").await.unwrap();
+            files[1].write_at(0, b"new").await.unwrap();
+            files[1].sync().await.unwrap();
+            files[0].sync().await.unwrap();
+            check_locks().await;
+            assert_eq!(list_contents(&fixture).await, ["new"], "case={case}");
         });
     }
 }

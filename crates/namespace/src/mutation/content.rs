@@ -140,24 +140,27 @@ impl Mutation<'_, '_> {
         Ok(plan)
     }
 
-    /// Lets the writers of each conflict copy that `plan` pins continue in it, once this site has deleted its file.
+    /// Gives each conflict copy that `plan` pins the lineage of its file, and those that outlive their file its locks.
     pub(super) fn record_kept_copies(&mut self, plan: &Plan) -> CallResult<()> {
-        for update in plan.files.iter().filter(|_| plan.files.len() > 1) {
+        for update in &plan.files {
+            let (home, site) = (self.state.shards.get_home_shard(update.inode), self.service.store.site);
+            let detached_copies = update.after.attributes.ownership.get_detached_copies();
+            let Some(before) = update.before.as_ref().filter(|_| !detached_copies.is_empty()) else { continue };
+            if update.after.is_deleted() && !before.is_deleted() {
+                let source = &mut (&mut *self.transaction, home);
+                let writes = FileLocks::load(update.inode, source)?.extend_to_copies(detached_copies, source)?;
+                writes.into_iter().for_each(|write| self.transaction.write(home, write));
+            }
             let find_head = |inode| {
                 let copy = plan.files.iter().find(|other| other.inode == inode && !other.after.is_deleted())?;
                 copy.after.get_head_version().map(|version| version.timestamp)
             };
-            let copies = update.before.iter().flat_map(|record| record.list_copies());
-            let copies = copies.filter(|(inode, _)| find_head(*inode).is_some());
-            let copies = Vec::from_iter(copies.map(|(inode, version)| (inode, version.timestamp)));
+            // A commit to a copy records that copy's lineage itself.
+            let mut copies = if plan.files.len() > 1 { before.list_copies() } else { Vec::new() };
+            copies.retain(|(inode, version)| find_head(*inode) == Some(version.timestamp));
             if !copies.is_empty() {
-                let (home, site) = (self.state.shards.get_home_shard(update.inode), self.service.store.site);
                 let lineage = Lineage::load(update.inode, site, &mut (&mut *self.transaction, home))?;
-                self.transaction.write(home, lineage.record_kept_copies(update.inode, &copies));
-                // A commit to a copy records that copy's lineage itself.
-                for (copy, _) in copies.into_iter().filter(|&(copy, version)| find_head(copy) == Some(version)) {
-                    self.transaction.write(home, lineage.create_copy_row(copy));
-                }
+                copies.into_iter().for_each(|(copy, _)| self.transaction.write(home, lineage.create_row(copy)));
             }
         }
         Ok(())
@@ -184,16 +187,20 @@ impl Mutation<'_, '_> {
         let (content, mtime) =
             (validate_manifest(&commit.content.manifest)?, resolve_time(commit.content.mtime, self.now)?);
         let atime = commit.atime.map(|update| resolve_time(update, self.now)).transpose()?;
-        if let Some(registration) = commit.lock_holder {
-            let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(registration.inode));
-            FileLocks::load_for_holder(registration.inode, registration.holder, source)?.ok_or(Error::LocksLost)?;
-        }
         let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(commit.inode));
         let site = self.service.store.site;
         let handle = Handle { site, inode: commit.inode, opened_at: commit.opened_at, base: Some(commit.base) };
         let file = handle.load_file(source);
         let inode = file.as_ref().map_or(commit.inode, |file| file.inode);
         let lineage = Lineage::load(inode, site, source);
+        if let Some(registration) = commit.lock_holder {
+            // A holder can have lost its locks on a kept conflict copy alone.
+            let target = file.as_ref().ok().filter(|file| inode != registration.inode && !file.record.is_deleted());
+            for inode in target.map(|file| file.inode).into_iter().chain([registration.inode]) {
+                let source = &mut (&mut *source.0, self.state.shards.get_home_shard(inode));
+                FileLocks::load_for_holder(inode, registration.holder, source)?.first().ok_or(Error::LocksLost)?;
+            }
+        }
         let (mut file, lineage) = (file?, lineage?);
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());

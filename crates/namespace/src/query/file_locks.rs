@@ -6,36 +6,41 @@ use pandofs_transport::ShardId;
 
 use super::QueryResult;
 use crate::file_locks::FileLocks;
-use crate::revival::load_handle_target;
+use crate::revival::Handle;
 use crate::service::NamespaceService;
 
 impl NamespaceService {
     pub(super) async fn test_lock(
         &self,
         shard: ShardId,
-        inode: Inode,
+        handle: Handle,
         holder: Option<LockHolder>,
         lock: FileLock,
-        opened_at: u64,
     ) -> QueryResult<Reply> {
-        let load_locks = |view: &mut ReadView| {
-            FileLocks::load(load_handle_target(inode, opened_at, view)?.map_or(inode, |file| file.inode), view)
+        let load_rows = |view: &mut ReadView| {
+            let rows = holder.map(|holder| FileLocks::load_for_holder(handle.inode, holder, view)).transpose()?;
+            if let Some(rows) = rows.filter(|rows| !rows.is_empty()) {
+                return Ok(rows);
+            }
+            Ok(vec![FileLocks::load(handle.find_file(view)?.map_or(handle.inode, |file| file.inode), view)?])
         };
         let find_conflict = async || {
-            let locks = self.store.reads.read(shard, load_locks).await;
-            locks.map(|locks| locks.find_conflict(holder, &[lock], self.create_expiry_check(shard)))
+            let (rows, is_expired) = (self.store.reads.read(shard, load_rows).await, self.create_expiry_check(shard));
+            rows.map(|rows| {
+                rows.iter().find_map(|row| Some((row.inode, row.find_conflict(holder, &[lock], is_expired)?)))
+            })
         };
         let mut conflict = find_conflict().await?;
-        if conflict.is_some_and(|conflict| conflict.is_delegation()) {
+        if let Some((inode, _)) = conflict.filter(|(_, lock)| lock.is_delegation()) {
             let _ = self.wait_for_claimant(inode, None).await;
             conflict = find_conflict().await?;
         }
-        Ok(Reply::ConflictingLock(conflict))
+        Ok(Reply::ConflictingLock(conflict.map(|(_, lock)| lock)))
     }
 
     pub(super) async fn renew_locks(&self, shard: ShardId, inode: Inode, holder: LockHolder) -> QueryResult<Reply> {
         let locks = self.store.reads.read(shard, |view| FileLocks::load_for_holder(inode, holder, view)).await?;
-        locks.ok_or(Error::LocksLost)?;
+        locks.first().ok_or(Error::LocksLost)?;
         self.renew_lease(holder);
         Ok(Reply::Done)
     }

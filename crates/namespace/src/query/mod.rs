@@ -23,6 +23,7 @@ pub(crate) use partitions::PartitionReads;
 use self::leased::LeaseReader;
 use self::point::PointReader;
 use crate::permissions::User;
+use crate::revival::Handle;
 use crate::service::{Failure, NamespaceService, create_response};
 
 type QueryResult<T> = Result<T, Failure<StoreError>>;
@@ -48,8 +49,9 @@ impl NamespaceService {
             Call::ListPendingFiles { origin, cursor, .. } => {
                 Ok(Reply::PendingFiles(Box::pin(self.list_pending_files(shard, user, *origin, *cursor)).await?))
             }
-            Call::TestLock { inode, holder, lock, opened_at } => {
-                Box::pin(self.test_lock(shard, *inode, *holder, *lock, *opened_at)).await
+            Call::TestLock { inode, holder, lock, opened_at, base } => {
+                let handle = Handle { site: self.store.site, inode: *inode, opened_at: *opened_at, base: *base };
+                Box::pin(self.test_lock(shard, handle, *holder, *lock)).await
             }
             Call::RenewHandles(renewal) => {
                 Box::pin(self.renew_handles(renewal)).await?;

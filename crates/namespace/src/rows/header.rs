@@ -107,6 +107,7 @@ impl Header {
             mtime: FileTime::default(),
             ctime: FileTime::default(),
             version: None,
+            copied_at: None,
             is_split: self.is_split,
         })
     }

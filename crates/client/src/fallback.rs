@@ -136,14 +136,12 @@ impl Client {
         // A tool that is run again during a backlog leaves one fragment for each run.
         let skip_fragments = async |first: CompleteVersion| {
             let mut current = first.clone();
-            // A version is a candidate once for each path that it has had.
-            let mut timestamps = BTreeSet::new();
+            // A version is a candidate once for each path that it has had. The files of a group commit share a timestamp.
+            let mut keys = BTreeSet::new();
             let mut versions = Vec::from_iter(candidates.clone().chain(former_versions.clone()));
-            versions.retain(|(version, ..)| timestamps.insert(version.timestamp));
+            versions.retain(|(version, ..)| keys.insert((version.timestamp, &version.manifest)));
             while history.assess_fragment(file, &current) == Fragment::Probable {
-                let timestamp = current.version.timestamp;
-                let older =
-                    versions.iter().copied().skip_while(move |(version, ..)| version.timestamp != timestamp).skip(1);
+                let older = versions.iter().copied().skip_while(|(version, ..)| **version != current.version).skip(1);
                 let Some(version) = self.find_rewritten_version(&current, older, holders).await? else {
                     return Ok(first);
                 };

@@ -63,17 +63,25 @@ impl Client {
         }
         history.load_placements(self, []).await?;
         let mut candidates = self.list_predecessors(&history, loss_times, site_clients).await?;
-        let own_inodes = BTreeSet::from_iter(files.iter().flat_map(IncompleteFile::list_own_inodes));
-        let restored = fallbacks.iter().flat_map(|fallback| fallback.content.iter().chain(&fallback.alternatives));
-        let restored = BTreeSet::from_iter(restored.map(|complete| complete.version.timestamp));
-        candidates.retain(|each| !own_inodes.contains(&each.inode) && !restored.contains(&each.version.timestamp));
+        let mut restored = BTreeMap::<Inode, Vec<&Manifest>>::new();
+        let mut restored_occupants = BTreeSet::new();
+        for (file, fallback) in files.iter().zip(fallbacks) {
+            let versions = fallback.content.iter().chain(&fallback.alternatives);
+            for inode in file.list_own_inodes() {
+                restored.entry(inode).or_default().extend(versions.clone().map(|complete| &complete.manifest));
+            }
+            restored_occupants
+                .extend(versions.filter_map(|each| Some((each.former_occupant?.inode, each.version.timestamp))));
+        }
+        candidates.retain(|each| !restored_occupants.contains(&(each.inode, each.version.timestamp)));
 
-        let paths = stream::iter(&candidates).map(|candidate| self.find_former_path(candidate, &history));
+        let paths = stream::iter(&candidates)
+            .map(|candidate| self.find_former_path(candidate, restored.get(&candidate.inode), &history));
         let paths: Vec<_> = paths.buffered(FILE_CONCURRENCY).try_collect().await?;
         let mut directories = BTreeMap::<Bytes, Vec<_>>::new();
         for (candidate, path) in candidates.iter().zip(paths) {
             if let Some((directory, name)) = path {
-                directories.entry(directory).or_default().push((name, candidate.version));
+                directories.entry(directory).or_default().push((name, candidate));
             }
         }
         if directories.is_empty() {
@@ -84,12 +92,12 @@ impl Client {
         for (directory, versions) in directories.into_iter().rev() {
             let path = [top_name.as_bytes(), &directory].join(&b'/');
             let parent = self.create_directories(&path, DIRECTORY_MODE).await?;
-            let save_version = async |(name, version): (Bytes, &DisplacedVersion)| {
+            let save_version = async |(name, &Candidate { inode, version, .. }): (Bytes, &Candidate)| {
                 let Ownership { uid, gid, mode } = version.ownership;
                 let (uid, gid, mode) = (Some(uid), Some(gid), Some(mode as u16 & 0o777));
                 let ownership = AttributeChanges { uid, gid, mode, ..AttributeChanges::default() };
                 if self.save_copy(parent, &name, version, ownership).await?.is_none() {
-                    let suffix = format!(".{}-{}", version.timestamp.time, version.timestamp.sequence);
+                    let suffix = format!(".{}-{inode}", version.timestamp.time);
                     self.save_copy(parent, &append_suffix(&name, &suffix), version, ownership).await?;
                 }
                 Ok::<_, Error>(())
@@ -166,18 +174,23 @@ impl Client {
     }
 
     /// The path of its directory, and its name. `None` if its file still has that content, or an extension of it.
+    /// For a lost file, `restored` has the versions to which it falls back.
     async fn find_former_path(
         &self,
         candidate: &Candidate<'_>,
+        restored: Option<&Vec<&Manifest>>,
         history: &History,
     ) -> Result<Option<(Bytes, Bytes)>, Error> {
         let &Candidate { inode, version, displaced_at } = candidate;
-        let current = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?;
-        if let Some(current) = current.filter(|current| current.attributes.link_count > 0) {
-            let [earlier, later] =
-                [&version.manifest, &current.content.manifest].map(|each| Manifest::decode(each.clone()));
-            let (earlier, later) = (earlier?, later?);
-            if earlier == later || self.is_earlier_stage(&earlier, &later).await == Ok(true) {
+        let mut current = None;
+        if restored.is_none() {
+            let file = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?;
+            let file = file.filter(|file| file.attributes.link_count > 0);
+            current = file.map(|file| Manifest::decode(file.content.manifest)).transpose()?;
+        }
+        let earlier = Manifest::decode(version.manifest.clone())?;
+        for later in restored.into_iter().flatten().copied().chain(&current) {
+            if earlier == *later || self.is_earlier_stage(&earlier, later).await == Ok(true) {
                 return Ok(None);
             }
         }

@@ -10,8 +10,8 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Restores | Commit timestamps spread only by polls that all shards answer, so a rollback goes undetected for longer while one has no leader |
 | Restores | A site restored from before `site add` does not ask the added site. An imported site cannot reveal a restored source before that has written again |
 | Restores | A site that is restored from before its first contact with others can fork the history (K4, `known-defects.md`). It was not tried again |
-| Retirement | One that stopped in its first phase is not finished by the retirement of another site. `restore_file` changes the owner before a commit that can be refused |
-| Commands | `fsck`, `ok-to-stop` and `accept-loss` do not check the cluster file. `certificate renew` can be killed between the key and the certificate |
+| Retirement | One that stopped in its first phase is not finished by the retirement of another site. |
+| Commands | `ok-to-stop` and `accept-loss` do not check the cluster file |
 | Commands | `ok-to-stop` approves a vacant dead node that holds the only replicas. `status` reports no leader if only its own machine cannot reach it |
 | File data | A site that is added but not started, or not yet upgraded, blocks collection everywhere. A full origin frees barrier versions, so `sync` may not end |
 | File data | `needed_bytes` includes the concurrent versions of other sites, which can hide a truncation |

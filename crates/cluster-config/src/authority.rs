@@ -171,6 +171,8 @@ impl<'a> Authority<'a> {
             let certificate = self.load_current_certificate(holder)?;
             if revoked.get_serials().contains(&certificate.serial) {
                 return refuse(format!("the certificate of {holder} is revoked; renew it first"));
+            } else if !self.has_key(&certificate)? {
+                return refuse(format!("the key of {holder} does not match its certificate; renew it first"));
             } else if let Role::Node(node) = certificate.role
                 && self.cluster.get_config().find_node(node).is_none_or(|node| *holder != format!("node-{}", node.name))
             {
@@ -207,6 +209,13 @@ impl<'a> Authority<'a> {
         }
         let cluster_file = self.cluster.get_path().join(CLUSTER_FILE_NAME);
         copy_file(&cluster_file, &output_directory.join(CLUSTER_FILE_NAME), PUBLIC_MODE)
+    }
+
+    /// False after a renewal that has replaced only the key.
+    fn has_key(&self, certificate: &Certificate) -> Result<bool, ClusterError> {
+        let path = self.cluster.get_pem_path(&certificate.holder, "key");
+        let key = KeyPair::from_pem(&fs::read_to_string(&path).map_err(attach_path(&path))?)?;
+        Ok(certificate.has_public_key(key.public_key_raw()))
     }
 
     fn get_directory(&self) -> PathBuf {

@@ -63,6 +63,10 @@ impl Certificate {
         })
     }
 
+    pub(crate) fn has_public_key(&self, key: &[u8]) -> bool {
+        parse_x509_certificate(&self.der).is_ok_and(|(_, parsed)| *parsed.public_key().subject_public_key.data == *key)
+    }
+
     pub(crate) fn is_signed_by(&self, authority: &[u8]) -> bool {
         let parsed = parse_x509_certificate(&self.der).ok().zip(parse_x509_certificate(authority).ok());
         parsed.is_some_and(|((_, own), (_, authority))| own.verify_signature(Some(authority.public_key())).is_ok())

@@ -1,9 +1,14 @@
 //! `pandofs fsck`.
 
-use anyhow::{Result, ensure};
+use std::rc::Rc;
+
+use anyhow::{Result, anyhow, ensure};
 use clap::Args;
+use futures_util::future::try_join_all;
 use pandofs_fsck::{ClusterReport, SiteReport, check_cluster};
+use pandofs_progress::{SITE_QUERY_TIMEOUT, SyncError, get_site_position, list_active_sites};
 use pandofs_runtime_host::{Identity, run_with_router};
+use pandofs_transport::ShardRouter;
 
 use super::add_site::describe_unimported_sites;
 use crate::arguments::ClusterArgument;
@@ -26,13 +31,25 @@ pub struct FsckCommand {
 impl FsckCommand {
     pub fn run(self) -> Result<()> {
         let cluster = self.cluster.load()?;
-        let report = run_with_router(&cluster, Identity::Administrator, async |router| check_cluster(&router).await)?;
+        let report = run_with_router(&cluster, Identity::Administrator, async |router| {
+            check_site_list(&router).await.map_err(|error| anyhow!(error.describe_cause(&router.layout)))?;
+            anyhow::Ok(check_cluster(&router).await)
+        })??;
         if self.json { print_json(&report) } else { print_line(format_report(&report)) }?;
         let failed_sites = report.sites.iter().filter(|site| !site.violations.is_empty());
         let names: Vec<_> = failed_sites.map(|site| site.name.as_str()).collect();
         ensure!(names.is_empty(), "the check failed at {}", names.join(", "));
         Ok(())
     }
+}
+
+/// Fails if the report would omit a site that the cluster file lacks.
+async fn check_site_list(router: &Rc<ShardRouter>) -> Result<(), SyncError> {
+    let check_site = async |site| match get_site_position(router, site, SITE_QUERY_TIMEOUT).await {
+        Ok(position) => position.check_layout(site, &router.layout),
+        Err(_) => Ok(()),
+    };
+    try_join_all(list_active_sites(router, SITE_QUERY_TIMEOUT).await.into_iter().map(check_site)).await.map(drop)
 }
 
 fn format_report(report: &ClusterReport) -> String {

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::future::poll_fn;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::pin::pin;
 use std::process::ExitCode;
@@ -218,6 +219,15 @@ async fn check_invalid_mtime(writer: &Client, reader: &Client) -> Outcome {
     ))
 }
 
+async fn check_kept_token(client: &Client, other: &Client, mount: &Path) -> Outcome {
+    fs::create_dir(mount.join("d")).and_then(|()| fs::write(mount.join("d/file"), "data")).unwrap();
+    let inode = if is_control() { other } else { client }.resolve_path(b"d/file").await?;
+    fs::set_permissions(mount.join("d"), fs::Permissions::from_mode(0o700)).unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let result = client.open_file(inode, OpenOptions::READ).await.map(drop);
+    Ok((result.is_err(), format!("open={result:?}")))
+}
+
 /// Starts `call_count` calls at once, or 256 at a time in the control.
 async fn check_burst(call_count: usize, call: impl AsyncFn(usize) -> Result<(), Error>) -> Outcome {
     let (start, indexes, mut counts) = (Instant::now(), Vec::from_iter(0..call_count), BTreeMap::new());
@@ -239,8 +249,10 @@ fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
     let arguments = Vec::from_iter(std::env::args());
     let cluster = ClusterDirectory::load(arguments[1].as_ref())?;
     let site = cluster.find_site("austin")?;
-    let (is_passed, summary) =
-        run_with_router(&cluster, Identity::Client { site, is_root_trusted: true }, async |router| {
+    let (is_passed, summary) = run_with_router(
+        &cluster,
+        Identity::Client { site, is_root_trusted: arguments[2] != "kept-token" },
+        async |router| {
             let [first, second] = &[(); 2].map(|()| Client::new(router.clone(), site, Credentials::ROOT));
             match arguments[2].as_str() {
                 "read-file" => check_read_file(first, second).await,
@@ -250,12 +262,14 @@ fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
                 "dropped-try-lock" => check_dropped_try_lock(first, second).await,
                 "dropped-sync" => check_dropped_sync(first, second, &cluster.get_path().join("mounts/munich-0")).await,
                 "invalid-mtime" => check_invalid_mtime(first, second).await,
+                "kept-token" => check_kept_token(first, second, &cluster.get_path().join("mounts/austin-0")).await,
                 "write-file-burst" => {
                     check_burst(30_000, async |index| first.write_file(index.to_string().as_bytes(), b"x").await).await
                 }
                 name => panic!("unknown case {name:?}"),
             }
-        })??;
+        },
+    )??;
     println!("{summary}");
     Ok(if is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -150,6 +150,15 @@ fn a_handle_keeps_its_access_to_a_file_that_root_takes() {
             root.write_file(b"c", b"third").await.unwrap();
             files[2].get_attributes().await.unwrap();
             assert_eq!(read_whole_file(&files[2]).await, "third");
+            for (file, name) in files.into_iter().zip([b"a", b"b", b"c"]) {
+                let (inode, denied) = (file.get_known_attributes().inode, Err(NamespaceError::AccessDenied.into()));
+                for options in [OpenOptions::READ, OpenOptions::WRITE] {
+                    assert_eq!(client.open_file(inode, options).await.map(drop), denied);
+                }
+                file.close().await.unwrap();
+                assert_eq!(client.read_file(name).await.map(drop), denied);
+                assert_eq!(client.write_file(name, b"fourth").await, denied);
+            }
         });
     }
 }

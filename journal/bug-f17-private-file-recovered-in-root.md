@@ -15,6 +15,3 @@ Found by a model tester.
 - **Test.** `private_file_recovered_in_root.py`, `edited_conflict_copy_moves_to_root.py`, `open_hides_conflict.py`,
   `reader_of_replaced_copy_cannot_lock.py`, `deleted_open_file_returns.py`, and `handle_leases.rs` and `purged_files.rs`
   in `client/tests/cluster`.
-- **Open.** A file that this site deletes while its writer is paused for over 2 minutes still returns at the next save, as
-  `deleted_file_returns_after_lease.py` shows. Without the record, a local delete looks like a remote one, and dropping the
-  save could lose data.

@@ -79,6 +79,8 @@ pub(crate) struct FileState {
     /// For a present or former conflict copy, the time of its first version.
     pub copied_at: Option<u64>,
     pub last_location: RefCell<Option<Location>>,
+    /// A timestamp at which the file still had its record.
+    pub located_at: Cell<u64>,
     /// Its age, in the ticks of [`crate::handle_leases`].
     pub tick_count: Cell<u64>,
     pub has_commit_timer: Cell<bool>,
@@ -130,6 +132,7 @@ impl FileState {
             copy_of: Cell::new(None),
             copied_at: file.attributes.copied_at.or(file.content.is_copy.then_some(file.content.version.time)),
             last_location: RefCell::default(),
+            located_at: Cell::new(client.get_router().clock.get_highest_timestamp()),
             tick_count: Cell::new(0),
             has_commit_timer: Cell::new(false),
             locks: RefCell::new(table.get_state(inode).map(|other| other.get_locks()).unwrap_or_default()),

@@ -22,6 +22,7 @@ impl Client {
     pub(crate) async fn check_location(&self, state: &Weak<FileState>) -> Result<(), Error> {
         let describe_handle = |state: Rc<FileState>| (state.get_inode(), state.opened_at, state.get_writer_base());
         let Some((inode, opened_at, base)) = state.upgrade().map(describe_handle) else { return Ok(()) };
+        let located_at = self.get_router().clock.get_highest_timestamp();
         let result = self.send_call(Call::LocateFile { inode, opened_at, base }).await;
         let Some(state) = state.upgrade().filter(|state| state.get_inode() == inode) else { return Ok(()) };
         let location = match result.inspect_err(|&error| state.observe_error(error)) {
@@ -33,6 +34,7 @@ impl Client {
         let representative = known.representative.or(Some(inode));
         state.follow_revival(Attributes { inode: location.inode, representative, link_count, ..known });
         state.is_unlinked.set(location.is_local_unlink);
+        state.located_at.set(located_at);
         state.last_location.replace(Some(Location::new(location.parent, location.name)));
         if state.is_savable() {
             self.start_commit_timer(&state);

@@ -22,6 +22,7 @@ impl Revival {
                 location,
                 ownership: state.get_attributes().get_ownership(),
                 copy_of: state.copy_of.get(),
+                located_at: state.located_at.get(),
             }),
         };
         match (result, previous.as_ref().and_then(|previous| previous.purged.as_ref())) {

@@ -110,6 +110,9 @@ impl NamespaceService {
         if let Err(error) = self.wait_for_mapped_writes(&body).await {
             return Ok(Response::Error(error));
         }
+        if let Some(response) = self.check_purge_log(shard, &body.call).await? {
+            return Ok(response);
+        }
         let user = User::new(body.credentials, caller.role).with_handle_accesses(handle_accesses);
         let start_time = self.store.router.runtime.get_monotonic_time();
         let mut response = match (body.request_id, &body.cache) {

@@ -178,6 +178,8 @@ pub struct PurgedFile {
     pub ownership: Ownership,
     /// A conflict copy leaves no tombstone. If this file has a record, it is used instead of the other fields.
     pub copy_of: Option<Inode>,
+    /// A timestamp from before the purge.
+    pub located_at: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

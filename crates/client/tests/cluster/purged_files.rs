@@ -84,3 +84,34 @@ fn writers_of_a_purged_file_keep_their_versions_at_its_last_path() {
         assert_eq!(first_client.lookup(Inode::ROOT, b"log").await.unwrap().mode, 0o600);
     });
 }
+
+#[test]
+fn a_local_unlink_holds_until_the_purge_log_expires() {
+    for (day_count, expected_file_count) in [(29, 0), (31, 1)] {
+        run_test(4, async |fixture| {
+            let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
+            let file = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::READ_WRITE).await.unwrap();
+            process.pause();
+            other.remove_file(Inode::ROOT, b"f").await.unwrap();
+            fixture.sleep(HANDLE_LEASE_TIME + Duration::from_secs(20)).await;
+            assert_eq!(other.get_statistics().await.unwrap().tombstone_count, 0);
+            for node in fixture.cluster.layout.list_nodes(AUSTIN) {
+                fixture.cluster.kill_node_with_power_loss(node);
+                fixture.cluster.restart_node(node);
+                fixture.sleep(Duration::from_secs(10)).await;
+            }
+            let offset_nanoseconds = day_count * 24 * 3_600_000_000_000;
+            for node in [AUSTIN, MUNICH].into_iter().flat_map(|site| fixture.cluster.layout.list_nodes(site)) {
+                fixture.cluster.get_process(node).set_clock_offset(offset_nanoseconds);
+            }
+            process.set_clock_offset(offset_nanoseconds);
+            fixture.sleep(Duration::from_secs(10)).await;
+            process.resume();
+            append_and_sync(&file, "1").await;
+            append_and_sync(&file, "2").await;
+            assert_eq!(read_whole_file(&file).await, "12");
+            file.close().await.unwrap();
+            assert_eq!(fixture.read_converged_files("").await.len(), expected_file_count);
+        });
+    }
+}

@@ -16,6 +16,7 @@ use pandofs_transport::ShardId;
 
 use super::FILE_GRACE_GENERATIONS;
 use super::leases::{ParentLeases, are_leases_restored};
+use super::purge_log::{PurgeLogRow, trim_purge_log};
 use crate::application::NodeState;
 use crate::file::complete_record;
 use crate::locks::get_file_lock;
@@ -38,7 +39,7 @@ struct ExpiryRow {
 pub(crate) async fn purge_files(state: Rc<NodeState>, store: Rc<Store>, shard: ShardId) {
     let (runtime, table, mut batch_size) = (&store.router.runtime, state.get_table(shard), MAX_BATCH_SIZE);
     let (mut parent_leases, mut parents) = (ParentLeases::default(), HashMap::default());
-    let mut is_complete = false;
+    let (mut is_complete, mut last_trimmed_key) = (false, None);
     loop {
         runtime.sleep(PASS_INTERVAL).await;
         state.leases.borrow_mut().prune_sets(&store);
@@ -60,6 +61,7 @@ pub(crate) async fn purge_files(state: Rc<NodeState>, store: Rc<Store>, shard: S
         }
         is_complete |= is_full_pass && through > 0;
         parent_leases.replace_directories(&store, shard, parents.values().copied().collect(), is_complete).await;
+        trim_purge_log(&store, shard, &table, &mut last_trimmed_key).await;
     }
 }
 
@@ -104,6 +106,7 @@ async fn purge_batch(
     let mut read = table.start_batch_read(files.len());
     files.iter().for_each(|&(inode, ..)| read.add_key(RowKey::Tombstone(inode).encode()));
     let (mut writes, mut totals, mut finished) = (WriteBatch::default(), FileTotals::default(), HashSet::default());
+    let mut log_row = PurgeLogRow::default();
     for ((inode, changed_at, is_locked), value) in files.into_iter().zip(read.finish().await) {
         let Ok(record) = value.map(|value| complete_record(inode, &value, &mut table)).transpose();
         if record.as_ref().is_none_or(|record| record.changed_at == changed_at) {
@@ -120,6 +123,7 @@ async fn purge_batch(
             }
             probe!("namespace.file_purged");
             delete_file(inode, &FileSummary::new(&record), &mut totals, &mut |write| writes.push(write));
+            log_row.add_file(inode, record, store.site, table);
         }
         finished.insert((inode, changed_at));
     }
@@ -134,6 +138,7 @@ async fn purge_batch(
             writes.push(Write::Put { key, value: encode(&deferred) });
         }
     }
+    log_row.write_row(store, &mut writes);
     totals.write_rows(&mut |write| writes.push(write));
     transaction.commit(writes).await
 }

@@ -1,0 +1,93 @@
+//! The purged files whose last name this site has removed. A writer whose lease has expired must not bring those back.
+//!
+//! Each purge adds a row to its shard. The key is [`SITE_LOCAL_TAG`], `02` and the timestamp of the purge; the value is a
+//! sorted list of inodes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_crdt::{FileKind, FileRecord, Inode};
+use pandofs_protocol::{Call, CommitOutcome, FileLocation, Reply, Response, Revive};
+use pandofs_runtime::codec::encode;
+use pandofs_storage::{KeyRange, ScanLimit, Table};
+use pandofs_store::{SITE_LOCAL_TAG, Store, StoreError, Write, WriteBatch};
+use pandofs_transport::{ShardId, SiteId};
+
+use crate::file::File;
+use crate::rows::decode_stored;
+use crate::service::NamespaceService;
+
+const PURGE_LOG_TAG: u8 = 2;
+const RETENTION_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
+const PAGE_LIMIT: ScanLimit = ScanLimit { row_count: 1024, byte_count: 1 << 18 };
+
+fn encode_key(timestamp: u64) -> Bytes {
+    [&[SITE_LOCAL_TAG, PURGE_LOG_TAG][..], &timestamp.to_be_bytes()].concat().into()
+}
+
+/// The row of one purge.
+#[derive(Default)]
+pub(super) struct PurgeLogRow(Vec<Inode>);
+
+impl PurgeLogRow {
+    /// Omits a file with detached conflict copies, because the saves of its writers can belong in one of those.
+    pub fn add_file(&mut self, inode: Inode, record: FileRecord, site: SiteId, mut table: &Table) {
+        let file = File { inode, record, is_copy: false };
+        let Ok(location) = file.load_location(site, &mut table);
+        if location.is_local_unlink
+            && file.record.kind == FileKind::Regular
+            && file.record.attributes.ownership.get_detached_copies().is_empty()
+        {
+            self.0.extend(file.record.predecessors.iter().chain([&inode]));
+        }
+    }
+
+    pub fn write_row(mut self, store: &Store, writes: &mut WriteBatch) {
+        if !self.0.is_empty() {
+            self.0.sort_unstable();
+            writes
+                .push(Write::Put { key: encode_key(store.router.clock.generate_timestamp()), value: encode(&self.0) });
+        }
+    }
+}
+
+/// Deletes one page of expired rows. `last_key` is the last one that an earlier call has deleted.
+pub(super) async fn trim_purge_log(store: &Store, shard: ShardId, table: &Table, last_key: &mut Option<Bytes>) {
+    let end_time = store.router.runtime.get_wall_time().saturating_sub(RETENTION_TIME.as_nanos() as u64);
+    let range = KeyRange::new(last_key.clone().unwrap_or_else(|| encode_key(0)), encode_key(end_time));
+    let (rows, mut writes) = (table.scan(&range, PAGE_LIMIT), WriteBatch::default());
+    rows.iter().for_each(|(key, _)| writes.push(Write::Delete { key }));
+    if let Some((key, _)) = rows.last()
+        && let Ok(transaction) = store.transactions.begin_shard_transaction(shard).await
+        && transaction.commit(writes).await.is_ok()
+    {
+        *last_key = Some(key.clone());
+    }
+}
+
+impl NamespaceService {
+    /// The response to `call` if it would revive a file in the log of `shard`. Rows never change, so this needs no lock.
+    pub async fn check_purge_log(&self, shard: ShardId, call: &Call) -> Result<Option<Response>, StoreError> {
+        let Call::Revive(revive) = call else { return Ok(None) };
+        let Revive { commit, purged: Some(purged) } = &**revive else { return Ok(None) };
+        let (inode, mut range) = (commit.inode, KeyRange::new(encode_key(purged.located_at), encode_key(u64::MAX)));
+        loop {
+            // A new leader may not have applied the purge yet.
+            let scan_page = || self.state.get_table(shard).scan(&range, PAGE_LIMIT);
+            let rows = self.store.reads.read(shard, |_| Ok(scan_page())).await?;
+            let Some((last_key, _)) = rows.last() else { return Ok(None) };
+            if rows.iter().any(|(_, value)| decode_stored::<Vec<Inode>>(value).binary_search(&inode).is_ok()) {
+                let location = FileLocation {
+                    inode,
+                    parent: Inode::ROOT,
+                    name: Bytes::new(),
+                    is_deleted: true,
+                    is_local_unlink: true,
+                };
+                return Ok(Some(Response::Reply(Reply::Commit(CommitOutcome::Deleted(location)))));
+            }
+            range = range.start_after(last_key);
+            self.store.router.runtime.yield_now().await;
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# A file that its own site had deleted returned after its writer's lease
+
+Found by a model tester.
+
+- **Symptom.** A writer's mount was paused for 140 s while another mount of its site deleted the file. The next save brought it back.
+- **Cause.** The lease had expired and the record was purged, so a local delete looked like a remote one.
+- **Fix.** Each purge logs the inodes that this site has unlinked, and a revival without a record first searches the log from
+  the handle's last location check. Any miss ends in a revival, never in a dropped save.
+- **Rejected.** Leases that never expire, or a mark only for expired ones: leases do not survive a change of leader. An error for
+  every purged file would drop an edit that races a remote delete.
+- **Cost.** About 9 bytes for each local delete, for 30 days. Without a bound the metadata would never shrink, so a mount that
+  is silent for longer still revives the file. So does the writer of a file that had pinned conflict copies.
+- **Test.** `deleted_file_returns_after_lease.py`, `a_local_unlink_holds_until_the_purge_log_expires`.

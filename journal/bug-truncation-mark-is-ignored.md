@@ -9,7 +9,7 @@ Found by a model tester.
   about to erase.
 - **Fix.** A writable open, a lock and a change of size wait until the mark is committed or has expired, and its client
   commits early if one waits. A create leaves no mark, so a truncation gives another client's new file 200 ms. If its creator
-  saves later than that, the two rewrites still mix. A truncation to zero discards the earlier edits.
+  saves later than that, the two rewrites [still mixed](bug-rewrites-of-new-file-are-mixed.md). A truncation to zero discards the earlier edits.
 - **Cost.** One more read for each such call, and a wait of up to 10 s after a mount has died in a rewrite.
 - **Test.** `racing_rewrites_leave_one_whole_content`, and in `tests/cases`: `abandoned_truncation_erases_file.py`,
   `truncation_drops_later_stores.py`, `overlapping_rewrites_are_mixed.py`, `truncation_fails_on_full_disk.py`,

@@ -23,7 +23,6 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Nodes | A table disk that is slow but not blocked may throttle merges. A promotion forgets the evidence of a planned stop |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
 | Checkers | One history had refusals only after 19.6 s in a split site, and one `ESTALE` from `open` of a conflict copy |
-| Simulator | Seed 1190 at `e1f41d7` fails with `LocksLost` at `close`, one of 3,000. By reading, a truncation expires on slow disks |
 | Checkers | A write with a quorum took 8.9 s under link faults, with a debug build. The default seed of `random_changes_survive_sync` deletes no path for good |
 | File data | An origin whose disk is forecast to fill frees a version for which a `sync` waits. The audit skips versions beyond the complete position |
 | Retirement | If only the empty creation of a rewrite had arrived, the file stays empty and is not reported (seen once) |

@@ -18,7 +18,6 @@ use crate::mapping_claim::Claims;
 use crate::{Cancellation, Credentials, Error, Inode};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
-const CREATED_FILE_GENERATION_SIZE: usize = 4096;
 
 /// One user's access to one site. Clones share their request slots and open files.
 #[derive(Clone)]
@@ -40,8 +39,6 @@ pub(crate) struct Shared {
     pub claims: Claims,
     pub handle_leases: RefCell<HandleLeases>,
     pub directories: RefCell<InodeCache<KnownDirectory>>,
-    /// The latest files that this client has created by an open.
-    pub created_files: RefCell<InodeCache<()>>,
     /// The number of this client's renames that changed a parent.
     pub move_count: Cell<u64>,
 }
@@ -59,7 +56,6 @@ impl Client {
             claims: Claims::default(),
             handle_leases: RefCell::default(),
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
-            created_files: RefCell::new(InodeCache::new(CREATED_FILE_GENERATION_SIZE)),
             move_count: Cell::new(0),
         };
         shared.chunks.set_outage_detector(shared.connection.outage_detector.clone());

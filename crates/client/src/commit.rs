@@ -71,7 +71,11 @@ pub(crate) fn describe_commit(state: &FileState, manifest: &Manifest, mark: Edit
         atime: state.pending_atime.get(),
         ctime: TimeUpdate::At(mark.ctime),
         is_mtime_explicit: mark.is_mtime_explicit,
-        truncation: if state.editor.is_base_cleared() { Truncation::Applied } else { Truncation::None },
+        truncation: if state.editor.is_base_cleared() {
+            Truncation::Applied(state.get_truncation_holder())
+        } else {
+            Truncation::None
+        },
     }
 }
 
@@ -173,7 +177,7 @@ impl Client {
                     self.rebase_state(state, attributes, content).await?;
                 }
                 Ok(CommitOutcome::Truncated) => self.clear_base(state).await,
-                Ok(CommitOutcome::TruncationPending(_)) => return Err(Error::UnexpectedReply),
+                Ok(CommitOutcome::TruncationPending(_)) => Box::pin(self.follow_truncation(state)).await?,
                 Ok(CommitOutcome::Deleted(_)) => state.is_unlinked.set(true),
                 Err(Error::Namespace(NamespaceError::StaleInode)) if state.is_unlinked.get() => {}
                 Err(Error::Namespace(NamespaceError::AlreadyRevived)) => {

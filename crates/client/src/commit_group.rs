@@ -26,6 +26,9 @@ const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
 const STALL_TIME: Duration = Duration::from_millis(500);
 /// After this many attempts, a group no longer grows by the files that were edited while it waited for its locks.
 const MAX_REGROUP_COUNT: u32 = 8;
+/// A call waits this often for the first writes of truncated files, before it commits them as empty ones.
+const MAX_FIRST_WRITE_WAIT_COUNT: u32 = 500;
+const FIRST_WRITE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A [`Call::CommitGroup`], and its result once that is known. Any of its files can be the first to ask for it.
 pub(crate) struct GroupCall(Mutex<(PendingCall, Option<Result<GroupOutcome, Error>>)>);
@@ -63,6 +66,8 @@ enum Attempt {
     Refused,
     /// The group is not the one to commit any more.
     Outdated,
+    /// A file of the group has just been truncated.
+    AwaitsFirstWrite,
 }
 
 impl Client {
@@ -108,13 +113,18 @@ impl Client {
         }
         let barrier = Barrier { trigger, target, last_number: self.shared.files.get_last_number() };
         let (runtime, mut deadline, mut attempt_count, mut regroup_count) = (self.get_runtime(), None, 0, 0);
+        let mut wait_count = 0;
         loop {
             let group = self.select_group(barrier);
             if group.is_empty() {
                 return Ok(());
             }
-            let result = Box::pin(self.commit_group(barrier, &group, regroup_count < MAX_REGROUP_COUNT)).await;
-            match result {
+            let (may_grow, may_wait) = (regroup_count < MAX_REGROUP_COUNT, wait_count < MAX_FIRST_WRITE_WAIT_COUNT);
+            match Box::pin(self.commit_group(barrier, &group, may_grow, may_wait)).await {
+                Ok(Attempt::AwaitsFirstWrite) => {
+                    runtime.sleep(FIRST_WRITE_POLL_INTERVAL).await;
+                    wait_count += 1;
+                }
                 Ok(Attempt::Saved) => {}
                 Ok(Attempt::Outdated) => regroup_count += 1,
                 Ok(Attempt::Refused) => {
@@ -172,6 +182,7 @@ impl Client {
         barrier: Barrier<'_>,
         group: &[Rc<FileState>],
         may_grow: bool,
+        may_wait: bool,
     ) -> Result<Attempt, Error> {
         // No other file stays locked while one waits for another site.
         for state in group.iter().filter(|state| group.len() > 1 && state.origins.is_stalled.get()) {
@@ -210,6 +221,9 @@ impl Client {
         members.retain(|(state, _)| contains_state(&current, state));
         if members.is_empty() || may_grow && members.len() < current.len() {
             return Ok(Attempt::Outdated);
+        }
+        if may_wait && members.iter().any(|(state, _)| self.awaits_first_write(barrier, state)) {
+            return Ok(Attempt::AwaitsFirstWrite);
         }
         let flush_files = try_join_all(
             members

@@ -207,10 +207,6 @@ impl Client {
         let is_observed = has_other_reader || origins.observed_number.get() >= origins.first_number.get();
         let is_related =
             |caller, writer| caller == writer || model.is_some_and(|model| model.is_descendant(caller, writer));
-        // Its rewrite would otherwise not be atomic on a busy client.
-        if state.editor.is_base_cleared() && state.editor.get_size() == 0 && !origins.is_stalled.get() {
-            return is_observed || origins.list_writers().iter().any(|writer| callers.contains(writer));
-        }
         // Any user's `ls -l` would otherwise make the calls of all users fail.
         let may_have_read = has_other_reader
             || origins.opened_number.get() >= origins.first_number.get()

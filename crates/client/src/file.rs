@@ -10,7 +10,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use pandofs_chunks::FileEditor;
 use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
-use pandofs_protocol::{Call, Create, NewContent, NewFile, OpenFile};
+use pandofs_protocol::{Call, Create, LockHolder, NewContent, NewFile, OpenFile};
 
 use crate::dependencies::{ThreadId, Trigger};
 use crate::file_state::FileState;
@@ -105,7 +105,9 @@ impl Client {
         let open = start_open();
         let open_existing = (!options.exclusive).then_some(access);
         let (name, file) = (Bytes::copy_from_slice(name), NewFile::Regular(NewContent::EMPTY));
-        let create = Call::Create(Create { parent, name, mode, file, open_existing });
+        let is_writable = access.0 & AccessMask::WRITE.0 != 0;
+        let mark_holder = is_writable.then(|| LockHolder(self.get_runtime().generate_random()));
+        let create = Call::Create(Create { parent, name, mode, file, open_existing, mark_holder });
         let result = open.client.send_open(create, options.claims_mapping).await;
         // After a redirect, the lease must be released on another shard.
         drop(start_open());
@@ -120,10 +122,15 @@ impl Client {
             }
             result => result?,
         };
+        let version = file.content.version;
         let (is_created, mut file) = (file.is_created, File::new(self.clone(), state, access));
         file.early_claim = claim.map(Box::new);
         if is_created {
-            self.shared.created_files.borrow_mut().insert(file.state.get_inode(), ());
+            // Another thread can have opened and changed the file since.
+            let is_unchanged = file.state.get_base_version() == version && file.state.get_mark_holder().is_none();
+            if let Some(holder) = mark_holder.filter(|_| is_unchanged) {
+                self.hold_mark(&file.state, holder);
+            }
             return Ok(file);
         }
         file.wait_for_truncation().await?;

@@ -19,6 +19,7 @@ use crate::file_table::FileTable;
 use crate::locks::LockState;
 use crate::mapping_claim::HeldClaim;
 use crate::page_cache::Pages;
+use crate::truncation_mark::HeldMark;
 use crate::{AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate};
 
 /// Identifies the latest edit of a file.
@@ -50,6 +51,8 @@ pub(crate) struct FileState {
     pub pending_atime: Cell<Option<TimeUpdate>>,
     pub origins: EditOrigins,
     pub appends: Appends,
+    /// That of the base.
+    pub mark: RefCell<Option<Box<HeldMark>>>,
     /// Held while the base can change: during a commit or a refresh. It guards a commit whose outcome is unknown.
     pub version_lock: Mutex<Option<PendingCommit>>,
     /// The user that last opened the file for writing, in whose name edits are committed.
@@ -115,6 +118,7 @@ impl FileState {
             pending_atime: Cell::new(None),
             origins: EditOrigins::default(),
             appends: Appends::default(),
+            mark: RefCell::default(),
             version_lock: Mutex::new(None),
             writer: RefCell::new(client.credentials.clone()),
             handle_count: Cell::new(0),
@@ -234,6 +238,7 @@ impl FileState {
     pub fn discard_edits(&self) {
         tracing::warn!(inode = ?self.get_inode(), "discarding edits that could not be committed");
         self.editor.discard_edits();
+        self.mark.take();
         self.committed_number.set(self.last_edit.get().number);
         self.origins.mark_saved(self.table.get_last_number());
         self.table.remove_dirty_state(self);
@@ -297,6 +302,7 @@ impl FileState {
             return;
         }
         self.unregister();
+        self.mark.take();
         self.pages.start_invalidation(0, 0, None);
     }
 
@@ -326,6 +332,7 @@ impl FileState {
         mark: EditMark,
         last_number: u64,
     ) -> Result<(), Error> {
+        self.mark.take().into_iter().for_each(|mark| mark.record_commit(attributes.inode));
         self.set_base(attributes, attributes.version.ok_or(Error::UnexpectedReply)?);
         self.table.observe_version(&attributes);
         self.editor.mark_committed(manifest);
@@ -343,6 +350,7 @@ impl FileState {
         self.follow_revival(attributes);
         self.base.set(attributes);
         self.base_version.set(version);
+        self.mark.take();
         self.table.record_change(attributes.inode);
     }
 

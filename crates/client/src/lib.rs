@@ -57,6 +57,7 @@ mod site;
 mod slots;
 mod tokens;
 mod truncation;
+mod truncation_mark;
 
 pub use cache::{LeasePolicy, RecallHandler};
 pub use cancellation::Cancellation;

@@ -4,11 +4,11 @@
 //! it returns. One to zero is only [announced](Truncation), so that readers see a rewritten file change in one step.
 //! Other writers must not build on the old content, so their opens, locks and changes of size wait for its commit.
 
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_chunks::{FileEditor, Manifest};
-use pandofs_protocol::{Call, Commit, CommitOutcome, Truncation};
+use pandofs_protocol::{Call, Commit, CommitOutcome, LockHolder, Truncation, VersionId};
 
 use crate::commit::describe_commit;
 use crate::connection::PendingCall;
@@ -16,19 +16,16 @@ use crate::dependencies::Trigger;
 use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::page_cache::WHOLE_FILE;
-use crate::{Client, Error, File};
+use crate::truncation_mark::HeldMark;
+use crate::{Client, Error, File, Inode};
 
 /// After this many refused announcements the truncation is committed.
 const MAX_ANNOUNCEMENT_COUNT: u32 = 64;
-/// A pause of the node extends a mark, so a waiter repeats its wait. After a clock step, a mark may not age at all.
+/// Renewals, pauses and changes of the leader extend a mark, so a waiter repeats its wait. It gives up after this many.
 const MAX_WAIT_COUNT: u32 = 4;
 /// A waiter's delay doubles between these bounds.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(1);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
-/// The delays after which a client checks whether another waits for its truncation. Its periodic commit follows.
-const WAITER_CHECK_DELAYS_MS: [u64; 6] = [50, 100, 200, 400, 800, 1600];
-/// The time that another client gets to save a file that it has created, which leaves no mark.
-const CREATION_TIME: Duration = Duration::from_millis(200);
 
 impl File {
     /// It never removes bytes that another client saves after it has returned.
@@ -37,8 +34,6 @@ impl File {
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
         } else if size == 0 && !state.is_unlinked.get() {
-            self.wait_for_creator().await?;
-            self.set_thread(caller.thread);
             match self.apply_edit(async || self.announce_truncation().await).await {
                 Err(error) if error == Error::Contended || error.is_not_found() => {}
                 result => return result,
@@ -78,23 +73,6 @@ impl File {
         Ok(())
     }
 
-    /// Keeps two clients that write a new file at once from mixing their content.
-    async fn wait_for_creator(&self) -> Result<(), Error> {
-        let (client, known, version) = (&self.client, self.get_known_attributes(), self.state.get_base_version());
-        let is_new = known.size == 0 && known.atime == known.mtime && version.origin == client.get_site();
-        if !is_new || client.shared.created_files.borrow_mut().get(known.inode).is_some() {
-            return Ok(());
-        }
-        let age = Duration::from_nanos(client.get_router().clock.get_highest_timestamp().saturating_sub(version.time));
-        let (runtime, mut delay) = (client.get_runtime(), MIN_POLL_DELAY);
-        let deadline = runtime.get_monotonic_time() + CREATION_TIME.saturating_sub(age);
-        while runtime.get_monotonic_time() < deadline && self.get_attributes().await?.version == Some(version) {
-            runtime.sleep(delay).await;
-            delay = (delay * 2).min(MAX_POLL_DELAY);
-        }
-        Ok(())
-    }
-
     /// Fails with [`Error::Contended`] if the base cannot be marked.
     async fn announce_truncation(&self) -> Result<(), Error> {
         let (client, state) = (&self.client, &self.state);
@@ -102,10 +80,14 @@ impl File {
             let mut unresolved = state.version_lock.lock().await;
             client.send_commit(state, &mut unresolved).await?;
             client.start_effect()?;
-            let truncation = if state.editor.is_base_cleared() { Truncation::Renew } else { Truncation::Announce };
-            match client.send_truncation(state, truncation, attempt_count).await? {
+            let holder = state.get_mark_holder().unwrap_or_else(|| LockHolder(client.get_runtime().generate_random()));
+            let result = client.send_truncation(state, Truncation::Announce(holder), attempt_count).await;
+            if matches!(result, Err(Error::OutcomeUnknown { .. })) && state.get_mark_holder().is_none() {
+                drop(HeldMark::new(client, state, holder));
+            }
+            match result? {
                 CommitOutcome::Truncated => {
-                    client.get_runtime().spawn(client.clone().serve_waiters(Rc::downgrade(state)));
+                    client.hold_truncation_mark(state, holder);
                     let clear_content = |editor: &FileEditor| {
                         editor.discard_edits();
                         editor.clear_base();
@@ -116,7 +98,7 @@ impl File {
                 CommitOutcome::Stale { attributes, content } => client.rebase_state(state, attributes, content).await?,
                 CommitOutcome::TruncationPending(timeout) => {
                     drop(unresolved);
-                    client.poll_truncation(state, timeout).await?;
+                    client.wait_for_mark(state, timeout).await?;
                 }
                 _ => break,
             }
@@ -128,53 +110,70 @@ impl File {
 impl Client {
     /// Waits until another client's truncation of the base of `state` is committed or has expired. Returns whether there was one.
     pub(crate) async fn wait_for_truncation(&self, state: &FileState) -> Result<bool, Error> {
-        for wait_count in 0..MAX_WAIT_COUNT {
-            if state.editor.is_base_cleared() || self.check_truncation(state).await?.is_none() {
-                return Ok(wait_count > 0);
-            }
-            match Box::pin(self.send_truncation(state, Truncation::Await, 0)).await {
-                Ok(CommitOutcome::TruncationPending(timeout)) if !timeout.is_zero() => {
-                    self.poll_truncation(state, timeout).await?
+        if state.editor.is_base_cleared()
+            || state.editor.get_base().get_size() == 0
+            || self.check_truncation(state.get_inode(), state.get_base_version(), None).await?.is_none()
+        {
+            return Ok(false);
+        }
+        Box::pin(self.wait_for_mark(state, Duration::ZERO)).await.map(|()| true)
+    }
+
+    /// Waits until the base of `state` has no mark of another client. `timeout` is the time until that mark can expire.
+    async fn wait_for_mark(&self, state: &FileState, mut timeout: Duration) -> Result<(), Error> {
+        let (runtime, version, holder) = (self.get_runtime(), state.get_base_version(), state.get_mark_holder());
+        // Another thread can move the base, or mark it.
+        let has_changed = || {
+            state.get_base_version() != version || state.get_mark_holder().is_some_and(|other| Some(other) != holder)
+        };
+        for _ in 0..=MAX_WAIT_COUNT {
+            let (deadline, mut delay) = (runtime.get_monotonic_time() + timeout, MIN_POLL_DELAY);
+            while runtime.get_monotonic_time() < deadline {
+                match self.check_truncation(state.get_inode(), version, None).await? {
+                    _ if has_changed() => return Ok(()),
+                    None => return Ok(()),
+                    // The holder of a new mark does not know of this waiter.
+                    Some(false) => break,
+                    Some(true) => runtime.sleep(delay).await,
                 }
-                // The mark has expired, or the node would refuse a commit too.
-                Ok(_) | Err(Error::Namespace(_)) => break,
+                delay = (delay * 2).min(MAX_POLL_DELAY);
+            }
+            if has_changed() {
+                return Ok(());
+            }
+            match self.send_truncation(state, Truncation::Await, 0).await {
+                Ok(CommitOutcome::TruncationPending(remaining)) if !remaining.is_zero() => timeout = remaining,
+                // The mark is gone, or the node would refuse a commit too.
+                Ok(_) | Err(Error::Namespace(_)) => return Ok(()),
                 Err(error) => return Err(error),
             }
         }
-        Ok(true)
+        Err(Error::Contended)
     }
 
-    async fn poll_truncation(&self, state: &FileState, timeout: Duration) -> Result<(), Error> {
-        let (runtime, mut delay) = (self.get_runtime(), MIN_POLL_DELAY);
-        let deadline = runtime.get_monotonic_time() + timeout;
-        while runtime.get_monotonic_time() < deadline
-            && !state.editor.is_base_cleared()
-            && self.check_truncation(state).await?.is_some()
-        {
-            runtime.sleep(delay).await;
-            delay = (delay * 2).min(MAX_POLL_DELAY);
+    /// Call when the node that has served a commit could not tell whether the mark of its base is valid.
+    pub(crate) async fn follow_truncation(&self, state: &Rc<FileState>) -> Result<(), Error> {
+        let writer = self.with_credentials(state.writer.borrow().clone());
+        match writer.send_truncation(state, Truncation::Check, 0).await {
+            Ok(CommitOutcome::Truncated) => self.clear_base(state).await,
+            Ok(CommitOutcome::TruncationPending(timeout)) => {
+                self.get_runtime().sleep(timeout.min(MAX_POLL_DELAY)).await
+            }
+            // The next commit has the same outcome.
+            Ok(_) | Err(Error::Namespace(_)) => {}
+            Err(error) => return Err(error),
         }
         Ok(())
     }
 
-    /// Commits the truncation of `state` early if another client waits for it.
-    async fn serve_waiters(self, state: Weak<FileState>) {
-        let version = state.upgrade().map(|state| state.get_base_version());
-        for delay in WAITER_CHECK_DELAYS_MS.map(Duration::from_millis) {
-            self.get_runtime().sleep(delay).await;
-            let is_pending =
-                |state: &Rc<FileState>| state.editor.is_base_cleared() && Some(state.get_base_version()) == version;
-            let Some(state) = state.upgrade().filter(is_pending) else { return };
-            if self.check_truncation(&state).await == Ok(Some(true)) && is_pending(&state) {
-                // The periodic commit repeats it after an error.
-                let _ = self.commit_edits(&state, Trigger::Timer).await;
-            }
-        }
-    }
-
-    async fn check_truncation(&self, state: &FileState) -> Result<Option<bool>, Error> {
-        let call = Call::CheckTruncation { inode: state.get_inode(), version: state.get_base_version() };
-        expect_reply!(self.send_call(call).await?, Truncation)
+    /// Whether a client waits for the mark of `version`, or `None` if it has none. Renews the lease of `holder`.
+    pub(crate) async fn check_truncation(
+        &self,
+        inode: Inode,
+        version: VersionId,
+        holder: Option<LockHolder>,
+    ) -> Result<Option<bool>, Error> {
+        expect_reply!(self.send_call(Call::CheckTruncation { inode, version, holder }).await?, Truncation)
     }
 
     async fn send_truncation(

@@ -183,6 +183,10 @@ impl NamespaceService {
         leases.renewed_at.insert(holder, now);
     }
 
+    pub fn get_renewal_time(&self, holder: LockHolder) -> Option<Duration> {
+        self.leases.borrow().renewed_at.get(&holder).copied()
+    }
+
     /// Tells whether a holder has been silent for a whole lease, during which this node has run and led `shard`.
     pub fn create_expiry_check(&self, shard: ShardId) -> impl Fn(LockHolder) -> bool + Copy {
         let now = self.store.router.runtime.get_monotonic_time();

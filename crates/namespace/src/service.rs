@@ -107,6 +107,7 @@ impl NamespaceService {
         if let Call::SetLocks(SetLocks { holder, .. }) | Call::RenewLocks { holder, .. } = body.call {
             self.renew_lease(holder);
         }
+        body.call.get_mark_holder().into_iter().for_each(|holder| self.renew_lease(holder));
         if let Err(error) = self.wait_for_mapped_writes(&body).await {
             return Ok(Response::Error(error));
         }
@@ -124,6 +125,8 @@ impl NamespaceService {
                 self.prefer_reachable_links(shard, &user, &body.call).await;
                 self.wait_for_reservations(request_id.client, &body.call).await;
                 let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
+                // The client renews a mark only after this reply.
+                body.call.get_mark_holder().into_iter().for_each(|holder| self.renew_lease(holder));
                 if let (Call::Rename(rename), Ok(response)) = (&body.call, &response) {
                     self.watch_for_replacement(shard, rename, response);
                 }

@@ -65,8 +65,8 @@ pub enum Call {
     /// With `follows_remote`, a `base` that another site has overwritten leads to the visible version.
     /// Permissions are checked as for `Open` with `is_open`.
     CheckVersion { inode: Inode, base: VersionId, follows_remote: bool },
-    /// `Truncation`.
-    CheckTruncation { inode: Inode, version: VersionId },
+    /// `Truncation`. Renews the lease of `holder`.
+    CheckTruncation { inode: Inode, version: VersionId, holder: Option<LockHolder> },
     /// `File`. Like `Open` with `is_open`, for the inode in which a handle with this [`Commit::opened_at`] continues.
     /// `base` is set for a writer.
     RefreshFile { inode: Inode, mask: AccessMask, opened_at: u64, base: Option<VersionId> },
@@ -159,6 +159,8 @@ pub struct Create {
     pub file: NewFile,
     /// If set, an existing file is opened with these permissions and left unchanged. If not, it is an error.
     pub open_existing: Option<AccessMask>,
+    /// If set, a new file is marked as by [`Truncation::Announce`], so that other truncations follow its first writes.
+    pub mark_holder: Option<LockHolder>,
 }
 
 /// Saves `commit`, whose file another site has deleted, in a new inode with the last path and the attributes of that file.
@@ -263,13 +265,15 @@ pub struct Commit {
 pub enum Truncation {
     None,
     /// Creates no version, but marks the base as truncated, unless another client has.
-    Announce,
-    /// Like `Announce`, from the client that has marked the base.
-    Renew,
+    Announce(LockHolder),
     /// Creates no version, but asks the client that has marked the base to commit.
     Await,
-    /// The content does not build on that of the base, which is marked.
-    Applied,
+    /// Creates no version, but tells how the mark affects a commit with `None`. Only the file's home shard can.
+    Check,
+    /// The content does not build on that of the base, which is marked. It has the holder if that is the caller.
+    Applied(Option<LockHolder>),
+    /// Creates no version, but removes the mark of this holder.
+    Release(LockHolder),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -312,6 +316,15 @@ impl Call {
                 | Self::CommitGroup(_)
                 | Self::SetLocks(_)
         )
+    }
+
+    /// The holder of the [mark](Truncation) that the call sets or renews.
+    pub fn get_mark_holder(&self) -> Option<LockHolder> {
+        match *self {
+            Self::Create(Create { mark_holder: holder, .. }) | Self::CheckTruncation { holder, .. } => holder,
+            Self::Commit(Commit { truncation: Truncation::Announce(holder), .. }) => Some(holder),
+            _ => None,
+        }
     }
 
     /// The distinct directories whose entries the call changes.

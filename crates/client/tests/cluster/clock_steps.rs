@@ -1,11 +1,12 @@
-//! The lag and the collection of file data, after a wall clock was ahead.
+//! The lag, truncations and the collection of file data, after a wall clock was ahead.
 
 use std::time::Duration;
 
-use pandofs_client::Inode;
+use pandofs_client::{Inode, OpenOptions};
 use pandofs_progress::get_site_progress;
 
-use crate::fixture::{AUSTIN, Fixture, MUNICH, run_test};
+use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, run_test};
+use crate::truncation::TRUNCATE;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR_NANOSECONDS: i64 = 3_600_000_000_000;
@@ -29,6 +30,20 @@ impl Fixture {
     async fn get_lag_seconds(&self) -> u64 {
         get_site_progress(&self.cluster.administrator, AUSTIN, 10 * SECOND).await.lag.unwrap()[0].data_age.as_secs()
     }
+}
+
+#[test]
+fn a_clock_step_does_not_expire_a_truncation() {
+    run_test(1, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.write_file(b"f", b"old").await.unwrap();
+        let appender = open_path(&other, "f", OpenOptions::WRITE).await;
+        let rewriter = open_path(&client, "f", TRUNCATE).await;
+        fixture.set_austin_clock(HOUR_NANOSECONDS);
+        appender.append(b"+").await.and(appender.close().await).unwrap();
+        rewriter.append(b"new").await.and(rewriter.close().await).unwrap();
+        assert_eq!(other.read_file(b"f").await.unwrap(), "+new");
+    });
 }
 
 #[test]

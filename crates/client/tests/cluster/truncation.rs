@@ -2,13 +2,20 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use pandofs_client::{Inode, OpenOptions, ThreadId};
 use pandofs_transport::NodeId;
 
-use crate::fixture::{AUSTIN, open_path, run_test};
+use crate::fixture::{AUSTIN, Fixture, open_path, run_test};
 
 pub const TRUNCATE: OpenOptions = OpenOptions { truncate: true, ..OpenOptions::WRITE };
+
+async fn restart_nodes(fixture: &Fixture, downtime: Duration) {
+    let nodes = [0, 1, 2].map(|index| NodeId { site: AUSTIN, index });
+    nodes.into_iter().for_each(|node| fixture.cluster.kill_node(node));
+    fixture.sleep(downtime).await;
+    nodes.into_iter().for_each(|node| fixture.cluster.restart_node(node));
+}
 
 #[test]
 fn a_later_append_of_another_client_survives_each_change_of_size() {
@@ -61,14 +68,90 @@ fn the_truncation_of_a_stopped_client_expires_with_an_error() {
 }
 
 #[test]
-fn the_change_of_another_thread_publishes_no_half_of_a_rewrite() {
-    run_test(4, async |fixture| {
-        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+fn the_change_of_another_thread_follows_a_truncation_and_its_prompt_write() {
+    for (write_delay_ms, expected) in [(300, "new"), (3000, "")] {
+        run_test(4, async |fixture| {
+            let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            client.write_file(b"f", b"old").await.unwrap();
+            let file = open_path(&client.with_thread(ThreadId(1)), "f", TRUNCATE).await;
+            let write = async {
+                fixture.sleep(Duration::from_millis(write_delay_ms)).await;
+                file.write_at(0, b"new").await.unwrap();
+            };
+            let check_order = async {
+                client.with_thread(ThreadId(2)).write_file(b"marker", b"x").await.unwrap();
+                assert_eq!(other.read_file(b"f").await.unwrap(), expected);
+            };
+            join(write, check_order).await;
+        });
+    }
+}
+
+#[test]
+fn a_truncation_outlasts_a_lost_quorum() {
+    run_test(6, async |fixture| {
+        let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
         client.write_file(b"f", b"old").await.unwrap();
-        let _file = open_path(&client.with_thread(ThreadId(1)), "f", TRUNCATE).await;
-        client.with_thread(ThreadId(2)).write_file(b"unrelated", b"x").await.unwrap();
-        assert_eq!(other.read_file(b"f").await.unwrap(), "old");
+        let appender = open_path(&other, "f", OpenOptions::WRITE).await;
+        let rewriter = open_path(&client, "f", TRUNCATE).await;
+        rewriter.append(b"+").await.and(appender.append(b"+").await).unwrap();
+        // This makes `appender` reach the new leader first.
+        process.pause();
+        restart_nodes(&fixture, Duration::from_secs(30)).await;
+        let resume = async {
+            fixture.sleep(Duration::from_secs(6)).await;
+            process.resume();
+        };
+        join(appender.close(), resume).await.0.unwrap();
+        rewriter.close().await.unwrap();
+        assert_eq!(other.read_file(b"f").await.unwrap(), "++");
     });
+}
+
+/// The files are in several directories, so that the coordinator of their commit does not lead all their shards.
+#[test]
+fn a_new_leader_does_not_apply_the_truncations_of_a_stopped_client() {
+    run_test(7, async |fixture| {
+        let other = fixture.create_client(AUSTIN);
+        let (paths, mut appenders, mut rewriters) = (["a/f", "b/f", "c/f", "d/f"], Vec::new(), Vec::new());
+        for path in paths {
+            other.create_directories(&path.as_bytes()[..1], 0o755).await.unwrap();
+            other.write_file(path.as_bytes(), b"old").await.unwrap();
+            appenders.push(open_path(&other, path, OpenOptions::WRITE).await);
+        }
+        let (process, client) = fixture.create_pausable_client();
+        for path in paths {
+            rewriters.push(open_path(&client, path, TRUNCATE).await);
+        }
+        process.pause();
+        restart_nodes(&fixture, Duration::from_secs(30)).await;
+        other.read_file(b"a/f").await.unwrap();
+        for appender in &appenders {
+            appender.append(b"+").await.unwrap();
+        }
+        appenders[0].sync().await.unwrap();
+        for path in paths {
+            assert_eq!(other.read_file(path.as_bytes()).await.unwrap(), "old+");
+        }
+    });
+}
+
+#[test]
+fn a_truncation_follows_the_first_writes_of_a_new_file() {
+    for first_content in ["", "long content"] {
+        run_test(8, async |fixture| {
+            let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            let first = client.create_and_open(Inode::ROOT, b"f", 0o644, TRUNCATE).await.unwrap();
+            if !first_content.is_empty() {
+                first.write_at(0, first_content.as_bytes()).await.unwrap();
+            }
+            fixture.sleep(Duration::from_secs(1)).await;
+            let open = other.get_runtime().run_with_timeout(Duration::from_secs(2), open_path(&other, "f", TRUNCATE));
+            let second = open.await.unwrap();
+            second.write_at(0, b"short").await.and(first.close().await).and(second.close().await).unwrap();
+            assert_eq!(client.read_file(b"f").await.unwrap(), "short");
+        });
+    }
 }
 
 #[test]

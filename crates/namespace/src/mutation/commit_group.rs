@@ -15,7 +15,7 @@ pub(crate) fn validate_group(commits: &[(Credentials, Commit)]) -> Result<(), Er
     let is_valid = (1..=MAX_GROUP_COMMIT_COUNT).contains(&commits.len())
         && commits.iter().all(|(credentials, commit)| {
             credentials.groups.len() <= MAX_GROUP_COUNT
-                && matches!(commit.truncation, Truncation::None | Truncation::Applied)
+                && matches!(commit.truncation, Truncation::None | Truncation::Applied(_))
         });
     is_valid.then_some(()).ok_or(Error::InvalidArgument)
 }

@@ -8,7 +8,7 @@ use pandofs_crdt::{AttributeUpdate, Call, Content, FileChange, FileKind, FileTim
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
     AccessMask, Attributes, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewContent, NewFile, OpenFile,
-    TimeUpdate, is_directory_inode,
+    TimeUpdate, Truncation, is_directory_inode,
 };
 use pandofs_store::Write;
 use pandofs_transport::ShardId;
@@ -19,6 +19,7 @@ use crate::file_locks::FileLocks;
 use crate::lineage::Lineage;
 use crate::permissions::{User, resolve_time};
 use crate::revival::Handle;
+use crate::truncation::TruncationMark;
 
 /// A commit that can take effect.
 pub(super) struct CheckedCommit {
@@ -28,6 +29,7 @@ pub(super) struct CheckedCommit {
     pub ctime: FileTime,
     pub is_unlinked: bool,
     pub lineage_write: Option<Write>,
+    pub is_base_marked: bool,
 }
 
 impl Mutation<'_, '_> {
@@ -59,7 +61,15 @@ impl Mutation<'_, '_> {
             append_file_update(&mut plan, inode, stamp, AttributeUpdate { mtime, ..AttributeUpdate::default() });
         }
         self.apply_plan(&plan)?;
-        Ok(take_file(plan, inode).to_open_file(true))
+        let file = take_file(plan, inode).to_open_file(true);
+        if let Some(holder) = create.mark_holder {
+            self.write_mark(
+                inode,
+                file.content.version,
+                TruncationMark { holder, is_creation: true, is_awaited: false },
+            );
+        }
+        Ok(file)
     }
 
     /// Refuses `content` if a collection after `chunk_epoch` has started, or the site's chunk nodes have changed since its
@@ -90,6 +100,9 @@ impl Mutation<'_, '_> {
     }
 
     pub(super) fn commit_content(&mut self, commit: &Commit) -> CallResult<CommitOutcome> {
+        if let Truncation::Release(holder) = commit.truncation {
+            return self.release_mark(commit, holder);
+        }
         match self.check_commit(commit, self.user)? {
             ControlFlow::Break(outcome) => Ok(outcome),
             ControlFlow::Continue(checked) => {
@@ -171,7 +184,9 @@ impl Mutation<'_, '_> {
         if let Some(write) = checked.lineage_write {
             self.transaction.write(self.state.shards.get_home_shard(checked.inode), write);
         }
-        self.update_truncation_mark(checked.inode, commit);
+        if checked.is_base_marked {
+            self.delete_mark(checked.inode, commit.base);
+        }
         take_file(plan, checked.inode).get_attributes()
     }
 
@@ -211,8 +226,9 @@ impl Mutation<'_, '_> {
         let can_be_shared = || handle.can_be_shared(&file, self.state, &self.service.store);
         let deletion = deletion.filter(|location| !(location.is_local_unlink && can_be_shared()));
         let successor = file.find_successor(commit.base, &lineage, commit.rebase_on_remote, source)?;
+        let mark = self.load_mark(inode, commit.base)?;
         if !deletion.as_ref().is_some_and(|location| location.is_local_unlink)
-            && let Some(outcome) = self.check_truncation(inode, commit, successor.is_some())?
+            && let Some(outcome) = self.check_truncation(inode, commit, mark, successor.is_some())?
         {
             return Ok(ControlFlow::Break(outcome));
         }
@@ -249,6 +265,7 @@ impl Mutation<'_, '_> {
             ctime,
             is_unlinked: file.record.is_deleted(),
             lineage_write,
+            is_base_marked: mark.is_some(),
         }))
     }
 }

@@ -50,7 +50,7 @@ impl PointReader<'_, '_> {
             Call::Open { inode, mask, is_open } => {
                 Reply::File(self.open_file(user, create_handle(inode), *mask, *is_open)?.to_open_file(false))
             }
-            &Call::CheckTruncation { inode, version } => {
+            &Call::CheckTruncation { inode, version, .. } => {
                 let mark = TruncationMark::load(inode, version, self.view)?;
                 Reply::Truncation(mark.map(|mark| mark.is_awaited))
             }

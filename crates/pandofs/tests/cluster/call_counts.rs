@@ -64,11 +64,16 @@ fn an_open_makes_no_call_after_it_has_created_its_file() {
     let mount = UncachedMount::start();
     let expected = mount.count_calls("mknod", |path| mknodat(CWD, path, FileType::RegularFile, Mode::RWXU, 0).unwrap());
     let create_file = |path: &Path| drop(File::options().write(true).create_new(true).open(path).unwrap());
-    assert_eq!(mount.count_calls("open", create_file), expected);
-    // The release of the claim follows in the background.
+    // The release of the truncation mark follows the `close` in the background.
+    let [read_count, mutation_count] = mount.count_calls("open", create_file);
+    assert!(
+        read_count == expected[0] && mutation_count <= expected[1] + 1,
+        "{read_count} reads, {mutation_count} mutations"
+    );
+    // So does that of the claim.
     let [read_count, mutation_count] = mount.count_calls("claim", |path| drop(File::create_new(path).unwrap()));
     assert!(
-        read_count <= expected[0] + 1 && mutation_count == expected[1],
+        read_count <= expected[0] + 1 && mutation_count <= expected[1] + 1,
         "{read_count} reads, {mutation_count} mutations"
     );
 }

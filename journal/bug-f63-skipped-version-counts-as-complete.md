@@ -25,8 +25,7 @@ A second tester broke that first fix in six ways, each with a case:
 | `sync_waits_for_later_file`, a regression | A gap ends at the position of a `sync`, if the origin had replaced the version by then |
 | `replaced_small_files_fill_link`, a regression | The transfers of small files are rechecked too. They had ended only when the origin freed the data |
 
-Without a waiting `sync`, a position outside the lag can still be within a rewrite. The origin had that state too
-(`lag_omits_rewritten_file`).
+Without a waiting `sync`, a position outside the lag could still be [within a rewrite](bug-lag-omits-rewritten-file.md).
 
 Rejected on paper: one limit per origin above which nothing is skipped. It ships every temporary file while a large transfer
 runs, and makes `sync` wait for large files that were written after it.

@@ -11,5 +11,8 @@ took it for that of another site, and skipped the version.
 
 **Cost.** Such a `sync` to a full site fails at its timeout, and holds the site's position until 10 s later.
 
-**Tests.** `sync_passes_full_site` and `sync_passes_rewrite_in_backlog`. By reading, a backlog still skips a file that is deleted and
-purged before the scan reaches its deletion.
+**Tests.** `sync_passes_full_site` and `sync_passes_rewrite_in_backlog`.
+
+**Rest.** A file that was deleted and purged before the scan reached its deletion was still skipped (`sync_passes_deletion_in_backlog`). A second
+scan now finds replacements up to 80,000 versions ahead of each queue, and a version whose replacement it has not reached is fetched. So in a
+longer backlog of one shard, deleted files can cross the link.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """On a link of 10 Mbit/s, a build at austin writes 7,500 files of 12 KiB. Early on, a job saves version 1 of a checkpoint of 1 MiB.
 After the build, austin runs `sync`. While that waits, the job opens the checkpoint with O_TRUNC and slowly writes version 2.
-A partition during the build only makes the backlog deterministic.
+With MODE=unlink it first deletes the checkpoint. A partition during the build only makes the backlog deterministic.
 Control: the build writes the same bytes as 750 files.
 Right outcome: munich has fetched version 1 when `sync` succeeds, because it was current when the `sync` started."""
 
@@ -40,6 +40,8 @@ def check_sync(work_directory: Path) -> Result:
     cluster.run_dev("heal")
     sync = subprocess.Popen([BINARY, "sync", austin, "--timeout", "130"], stdout=subprocess.DEVNULL)
     time.sleep(2)
+    if os.environ.get("MODE") == "unlink":
+        (austin / "checkpoint").unlink()
     with open(austin / "checkpoint", "wb", buffering=0) as file:
         file.write(versions[2][:8192])
         wait_until(lambda: sync.poll() is not None, 135)

@@ -4,10 +4,11 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, ChunkError, Manifest, Priority};
-use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Release, Version};
+use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Location, Release, Version};
+use pandofs_protocol::NameHash;
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_storage::Table;
-use pandofs_store::{AttachmentData, FetchError, NeededVersion, Subject, SubjectNeeds};
+use pandofs_store::{AttachmentData, FetchError, NeededVersion, ReplacementKind, Subject, SubjectNeeds};
 use pandofs_transport::SiteId;
 
 use crate::application::NodeState;
@@ -53,13 +54,27 @@ impl AttachmentData for FileData {
         Some(Subject { id: operation.inode.0, related_id })
     }
 
-    fn identify_replacement(&self, payload: &[u8], is_relevant: &dyn Fn(u64) -> bool) -> Option<u64> {
+    fn identify_replacement(
+        &self,
+        payload: &[u8],
+        is_relevant: &dyn Fn(u64) -> bool,
+    ) -> Option<(u64, ReplacementKind)> {
         let Inode(id) = peek_payload_inode(payload).filter(|inode| is_relevant(inode.0))?;
-        match peek_operation(payload)?.change {
-            Change::File(FileChange::Write { .. }) => Some(id),
-            Change::File(FileChange::Unlink { release, .. }) if release != Release::None => Some(id),
-            _ => None,
-        }
+        let operation = peek_operation(payload)?;
+        let kind = match &operation.change {
+            Change::File(FileChange::Write { .. }) => ReplacementKind::Edit,
+            Change::File(FileChange::Unlink { release: Release::None, .. }) => return None,
+            // In a rename, the link of the other file touches the directory.
+            Change::File(FileChange::Unlink { .. }) if operation.list_touched_parents().next().is_none() => {
+                ReplacementKind::Rename
+            }
+            Change::File(FileChange::Unlink { tombstone, .. }) => {
+                let Location { parent, name } = &tombstone.link.location;
+                ReplacementKind::Discard { path_id: NameHash::compute(name).0 ^ parent.0.reverse_bits() }
+            }
+            _ => return None,
+        };
+        Some((id, kind))
     }
 
     fn identify_row(&self, key: &[u8]) -> Option<Subject> {

@@ -134,9 +134,8 @@ pub fn format_site_name(site_names: &[String], site: SiteId) -> String {
 pub enum ProgressRequest {
     /// For the topology shard.
     GetPositions,
-    /// For the topology shard. For some seconds, its site skips no data that was current at these positions of the origins.
-    /// Any other site than the named one passes it on.
-    AwaitPosition(SiteId, VersionVector),
+    /// For the topology shard. For some seconds, a `sync` waits until the named sites reach this position of the shard's site.
+    AwaitPosition(Vec<SiteId>, u64),
     /// Holds the position of each site, as last heard.
     GetBacklog(Vec<SitePosition>),
 }

@@ -128,26 +128,18 @@ async fn wait_for_positions(
         Ok(())
     };
     let announcements = async {
-        let sites = targets.iter().filter(|_| requirement != Requirement::Merged);
-        let shards = sites.flat_map(|&site| router.layout.list_shards().map(move |shard| (site, shard)));
-        join_all(shards.map(|(site, shard)| announce_position(router, get_reporter(site), site, shard, &required)))
-            .await;
+        let origins = origins.iter().filter(|_| requirement != Requirement::Merged);
+        join_all(origins.map(|&origin| announce_position(router, origin, targets, required.get(origin)))).await;
         pending().await
     };
     select(pin!(poll_targets), pin!(announcements)).await.factor_first().0
 }
 
-/// Keeps `shard` of `site` from skipping the versions that were current at `required`: a later one can be the fragment of a rewrite.
-async fn announce_position(
-    router: &Rc<ShardRouter>,
-    reporter: SiteId,
-    site: SiteId,
-    shard: ShardId,
-    required: &VersionVector,
-) {
-    let request = ProgressRequest::AwaitPosition(site, required.clone());
+/// Lets `targets` fetch the versions that were current at `position` of `origin`, rather than wait for later ones.
+async fn announce_position(router: &Rc<ShardRouter>, origin: SiteId, targets: &[SiteId], position: u64) {
+    let request = ProgressRequest::AwaitPosition(targets.to_vec(), position);
     loop {
-        let _ = send_request(router, reporter, shard, &request, ANNOUNCEMENT_TIMEOUT).await;
+        let _ = send_request(router, origin, ShardId::TOPOLOGY, &request, ANNOUNCEMENT_TIMEOUT).await;
         router.runtime.sleep(ANNOUNCEMENT_INTERVAL).await;
     }
 }

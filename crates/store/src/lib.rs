@@ -26,8 +26,8 @@ mod transaction;
 
 pub use application::{Application, JobKind, JobWorker};
 pub use attachment::{
-    Attachment, AttachmentData, Attachments, FetchError, NeededVersion, ShardEpoch, Subject, SubjectNeeds,
-    SupersededAttachment, UnmergedOperations, find_attachment_epoch,
+    Attachment, AttachmentData, Attachments, FetchError, NeededVersion, ReplacementKind, ShardEpoch, Subject,
+    SubjectNeeds, SupersededAttachment, UnmergedOperations, find_attachment_epoch,
 };
 pub use error::StoreError;
 pub use merge::job::{JobAborted, JobStep};

@@ -5,7 +5,7 @@ use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, join, select};
+use futures_util::future::{Either, join, join_all, select};
 use pandofs_client::{Client, Inode, OpenOptions, recover_lost_files};
 use pandofs_progress::{get_site_position, get_site_progress, retire_sites, wait_for_merges, wait_for_replication};
 use pandofs_server::import_added_site;
@@ -66,6 +66,10 @@ impl Fixture {
         cluster.layout.list_nodes(site).for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(byte_count));
     }
 
+    async fn get_data_age(&self) -> Duration {
+        get_site_progress(&self.cluster.administrator, AUSTIN, TIMEOUT).await.lag.unwrap()[0].data_age
+    }
+
     async fn sync_austin(&self) {
         wait_for_replication(&self.cluster.administrator, &[AUSTIN], &[MUNICH], TIMEOUT).await.unwrap();
     }
@@ -109,6 +113,52 @@ fn sync_ends_beside_a_writer_that_outruns_the_link_and_its_version_survives() {
             start
         });
     }
+}
+
+#[test]
+fn overlapping_syncs_end_beside_a_writer_that_outruns_the_link_and_their_versions_survive() {
+    for method in [SaveMethod::Rename, SaveMethod::Unlink, SaveMethod::Truncate] {
+        check_site_loss(method, async |fixture| {
+            let run_sync = async |index: u32| {
+                fixture.cluster.simulation.sleep(index * SAVE_INTERVAL).await;
+                let start = fixture.cluster.simulation.get_time();
+                fixture.sync_austin().await;
+                start
+            };
+            join_all((1..=20).map(run_sync)).await.pop().unwrap()
+        });
+    }
+}
+
+#[test]
+fn the_lag_covers_a_version_that_was_deleted_or_truncated_for_a_rewrite() {
+    for method in [SaveMethod::Unlink, SaveMethod::Truncate] {
+        run_test(15, async |fixture| {
+            let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+            let content = fixture.start_transfer().await;
+            let save_time = cluster.simulation.get_time();
+            method.save_file(&austin, b"").await;
+            while cluster.simulation.get_time() - save_time <= fixture.get_data_age().await {
+                cluster.simulation.sleep(Duration::from_millis(100)).await;
+            }
+            fixture.start_transfer().await;
+            fixture.destroy_austin().await;
+            assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == content, "{method:?}");
+        });
+    }
+}
+
+#[test]
+fn a_deleted_file_leaves_the_lag_after_the_retention_time_without_its_data() {
+    run_test(16, async |fixture| {
+        fixture.start_transfer().await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        fixture.create_client(AUSTIN).remove_file(Inode::ROOT, b"f").await.unwrap();
+        for (seconds, is_in_lag) in [(28, true), (7, false)] {
+            fixture.cluster.simulation.sleep(Duration::from_secs(seconds)).await;
+            assert_eq!(!fixture.get_data_age().await.is_zero(), is_in_lag);
+        }
+    });
 }
 
 #[test]

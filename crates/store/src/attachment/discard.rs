@@ -5,47 +5,56 @@ use std::ops::Range;
 use std::slice;
 
 use super::fetcher::Fetcher;
-use super::queue::{Entry, PendingItem};
+use super::lifetimes::Lifetime;
+use super::queue::{Entry, EntryKey, Queue};
 use super::{Attachment, NeededVersion, SubjectNeeds, identify_subject};
 use crate::replication::log::read_segment;
 
-/// A version is no substitute for one that has over this many times its bytes.
+/// The version of another site is no substitute for one that has over this many times its bytes.
 const MAX_SHRINK_FACTOR: u64 = 2;
 
+/// Why a version is fetched although the rows no longer have it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FetchReason {
+    /// It is discarded, and its lifetime has not ended.
+    Rewrite,
+    /// It was current at the awaited position, or the scan has yet to find its replacement.
+    Sync,
+    Barrier,
+}
+
+#[derive(Default)]
 pub(super) struct DiscardedVersions {
-    /// Those of the versions without a substitute, sorted.
-    timestamps: Vec<u64>,
+    /// Those of the skipped versions.
+    gaps: Vec<Range<u64>>,
     /// Covers what the origin had written when the last of them was deleted or truncated, at any site.
     pub gap_end: u64,
-    barrier: u64,
-    /// The positions that no gap may contain, sorted, each with the version to fetch for that.
-    exempt_positions: Vec<(u64, Option<NeededVersion>)>,
-    /// The versions of awaited positions that stay in a gap, because a later awaited version is fetched instead.
-    pub superseded: Vec<NeededVersion>,
+    /// Each with the gap that it leaves if it cannot be fetched.
+    fetched: Vec<(NeededVersion, FetchReason, Range<u64>)>,
     /// The imported versions that the rows no longer have. They have no related subject, but can have moved to one.
     imported: Vec<NeededVersion>,
 }
 
 impl DiscardedVersions {
     pub fn has_gap(&self) -> bool {
-        !self.timestamps.is_empty()
+        !self.gaps.is_empty()
     }
 
     pub fn list_fetched_versions(&self) -> impl Iterator<Item = &NeededVersion> + Clone {
-        self.exempt_positions.iter().flat_map(|(_, version)| version).chain(&self.imported)
+        self.fetched.iter().map(|(version, ..)| version).chain(&self.imported)
     }
 }
 
 impl Fetcher {
-    /// `entry` is that of the subject `id`, and is merged up to `through`. `needs` is what its rows have now.
+    /// The entry of the subject `id` in `queue` is merged up to `through`. `needs` is what its rows have now.
     pub fn find_discarded_versions(
         &self,
         id: u64,
-        entry: &Entry,
+        queue: &Queue,
         through: u64,
         needs: &SubjectNeeds,
     ) -> DiscardedVersions {
-        let needed = &needs.versions;
+        let (entry, needed) = (queue.get_entry(EntryKey::Subject(id)), &needs.versions);
         let list_unneeded_versions = |timestamp| {
             let versions = self.list_logged_versions(id, entry, timestamp).into_iter();
             versions.filter(|version| needed.iter().all(|each| each.descriptor != version.descriptor))
@@ -53,58 +62,61 @@ impl Fetcher {
         let pages = entry.items.iter().map(|item| item.timestamp).take_while(|&each| each <= self.imported);
         let imported = BTreeSet::from_iter(pages).into_iter().flat_map(list_unneeded_versions).collect();
 
-        let items = entry.items.iter().filter(|item| self.imported < item.timestamp && item.timestamp <= through);
-        let needed_bytes = needed.iter().map(|version| version.byte_count).max().unwrap_or(0);
-        let lacks_substitute = |item: &&PendingItem| {
-            let byte_count = item.replacement.map_or(needed_bytes, |next| next.byte_count.min(needed_bytes));
-            item.byte_count > byte_count.saturating_mul(MAX_SHRINK_FACTOR)
-                && needed.iter().all(|version| (version.writer, version.timestamp) != (self.origin, item.timestamp))
-        };
-        let mut timestamps = Vec::from_iter(items.clone().filter(lacks_substitute).map(|item| item.timestamp));
-
-        let (barrier, mut exempt_positions) = (self.get_progress().gaps.borrow().get_barrier(), Vec::new());
-        let awaited_positions = self.store.replication.list_awaited_positions(self.origin);
-        // The largest later version that is fetched and is final: the origin's next change did not enlarge the subject, so it
-        // is no prefix of a rewrite. It serves the earlier positions too, or overlapping `sync` calls would fetch every version.
-        let (mut final_byte_count, mut final_position, mut superseded) = (0, 0, Vec::new());
-        for position in BTreeSet::from_iter(awaited_positions.into_iter().chain([barrier])).into_iter().rev() {
-            let item = items.clone().rfind(|item| item.was_current_at(position));
-            let has_gap = item.is_some_and(|item| timestamps.binary_search(&item.timestamp).is_ok());
-            // In a backlog, the rows have a replacement before the scan reaches it.
-            let has_later_write = needs.writes.iter().any(|&(writer, time)| writer == self.origin && time > position);
-            let is_replaced_by_origin = item.is_some_and(|item| item.replacement.is_some() || has_later_write);
-            // A site that has replaced it can have relied on later writes of the origin.
-            if has_gap && !is_replaced_by_origin && position != barrier {
-                continue;
-            }
-            let item = item
-                .filter(|_| if position == barrier { has_gap || final_byte_count > 0 } else { is_replaced_by_origin });
-            let version = item.and_then(|item| list_unneeded_versions(item.timestamp).next_back());
-            if let Some(item) = item.filter(|_| version.is_some() && position != barrier) {
-                if item.byte_count <= final_byte_count && !item.was_current_at(final_position) {
-                    superseded.extend(version);
-                    continue;
-                }
-                if item.byte_count > final_byte_count
-                    && item.replacement.is_some_and(|next| next.byte_count <= item.byte_count)
-                {
-                    (final_byte_count, final_position) = (item.byte_count, position);
-                }
-            }
-            exempt_positions.push((position, version));
-        }
-        exempt_positions.reverse();
-        timestamps.extend(superseded.iter().map(|version| version.timestamp));
-        timestamps.sort_unstable();
         // The rows can reflect a merge of which no poll has told yet.
         let last_item = self.store.shards.get_replica(self.leader.shard).borrow().state.last_items.get(self.origin);
-        DiscardedVersions {
-            timestamps,
-            gap_end: last_item.max(through),
-            barrier,
-            exempt_positions,
-            superseded,
-            imported,
+        let gap_end = last_item.max(through);
+        let mut discarded = DiscardedVersions { gap_end, imported, ..DiscardedVersions::default() };
+        let is_scan_complete = queue.lifetimes.scanned >= last_item.min(self.leader.streams.get_usable(self.origin));
+        let needed_bytes = needed.iter().map(|version| version.byte_count).max().unwrap_or(0);
+        let gaps = self.get_progress().gaps.borrow();
+        for item in entry.items.iter().filter(|item| self.imported < item.timestamp && item.timestamp <= through) {
+            let start = item.timestamp;
+            if needed.iter().any(|version| (version.writer, version.timestamp) == (self.origin, start)) {
+                continue;
+            }
+            let Lifetime { replaced_at, mut end, .. } = queue.lifetimes.find_lifetime((id, start)).unwrap_or_default();
+            // Another site that has replaced it can have relied on all writes of the origin up to `gap_end`.
+            let (is_replaced_by_origin, replaced_by) =
+                (replaced_at.is_some() || !is_scan_complete, replaced_at.unwrap_or(gap_end));
+            if gaps.awaited_position >= Some(replaced_by) {
+                end = Some(replaced_by);
+            }
+            let has_substitute = !queue.lifetimes.is_removed((id, start))
+                && item.byte_count <= needed_bytes.saturating_mul(MAX_SHRINK_FACTOR);
+            let gap = start..if has_substitute { start } else { end.unwrap_or(gap_end) };
+            let is_awaited = gaps.awaited_position.is_some_and(|position| (start..replaced_by).contains(&position));
+            let reason = if self.get_final_cut().is_some() {
+                None
+            } else if replaced_at.is_some() && end.is_none() {
+                Some(FetchReason::Rewrite)
+            } else if is_replaced_by_origin && (is_awaited || end.is_none()) {
+                Some(FetchReason::Sync)
+            } else {
+                gap.contains(&gaps.get_barrier()).then_some(FetchReason::Barrier)
+            };
+            match reason {
+                Some(reason) => discarded
+                    .fetched
+                    .extend(self.list_logged_versions(id, entry, start).pop().map(|version| (version, reason, gap))),
+                None if gap.is_empty() => {}
+                None => discarded.gaps.push(gap),
+            }
+        }
+        discarded
+    }
+
+    /// A discarded version that has arrived would survive only in `lost+found`. So the site also waits for what can have taken its
+    /// place, such as a copy. The items of `key` are about to be completed up to `through`.
+    pub fn add_copy_gaps(&self, queue: &Queue, key: EntryKey, through: u64) {
+        let EntryKey::Subject(id) = key else { return };
+        let mut gaps = self.get_progress().gaps.borrow_mut();
+        for item in queue.get_entry(key).items.iter().take_while(|item| item.timestamp <= through) {
+            if let Some(Lifetime { start, replaced_at: Some(replaced_at), end: None }) =
+                queue.lifetimes.find_lifetime((id, item.timestamp))
+                && !gaps.has_exempt_position(start..replaced_at)
+            {
+                gaps.add_gap(start..replaced_at);
+            }
         }
     }
 
@@ -138,24 +150,16 @@ impl Fetcher {
     /// Fetches the versions that must not be skipped, and returns the gaps that remain. After `None` the caller tries again.
     pub async fn fetch_discarded_versions(&self, discarded: &DiscardedVersions) -> Option<Vec<Range<u64>>> {
         self.fetch_obtainable_versions(&discarded.imported).await?;
-        let (mut gaps, mut timestamps) = (Vec::new(), &discarded.timestamps[..]);
-        for (position, version) in &discarded.exempt_positions {
-            if let Some(version) = version
-                && !self.fetch_versions(slice::from_ref(version)).await
-            {
+        let mut gaps = discarded.gaps.clone();
+        for (version, reason, gap) in &discarded.fetched {
+            if !self.fetch_versions(slice::from_ref(version)).await {
                 // A full site abandons a barrier, but an awaited position only when its `sync` has ended.
-                let is_unobtainable = *position == discarded.barrier
-                    && self.get_progress().is_out_of_space(self.leader.runtime.get_monotonic_time())
-                    || self.is_missing_at_origin(version.descriptor.clone()).await;
-                is_unobtainable.then_some(())?;
-            } else {
-                let earlier;
-                (earlier, timestamps) =
-                    timestamps.split_at(timestamps.partition_point(|timestamp| timestamp <= position));
-                gaps.extend(earlier.first().map(|&start| start..discarded.gap_end.min(*position)));
+                let is_full = self.get_progress().is_out_of_space(self.leader.runtime.get_monotonic_time());
+                let may_skip = *reason == FetchReason::Barrier && is_full
+                    || *reason != FetchReason::Rewrite && self.is_missing_at_origin(version.descriptor.clone()).await;
+                gaps.push(may_skip.then(|| gap.clone())?);
             }
         }
-        gaps.extend(timestamps.first().map(|&start| start..discarded.gap_end));
         Some(gaps)
     }
 }

@@ -16,6 +16,7 @@ use pandofs_transport::SiteId;
 use tokio::sync::{Mutex, Notify, Semaphore, SemaphorePermit};
 
 use super::discard::DiscardedVersions;
+use super::gaps::AWAITED_POSITION_DELAY;
 use super::queue::{EntryKey, Queue};
 use super::{AttachmentData, AttachmentProgress, FetchError, NeededVersion};
 use crate::Store;
@@ -27,8 +28,6 @@ pub(super) const SIZE_CLASSES: [(u64, usize); 3] = [(1 << 20, 2048), (64 << 20, 
 /// The data of a deleted subject is fetched only if its rows outlast this, as they do while any site is cut off.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(5);
 const PURGE_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Lets a new leader learn the positions for which a `sync` waits.
-const FIRST_GAP_DELAY: Duration = Duration::from_secs(4);
 /// How often a running fetch checks that its versions are still needed.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// For a small version that is older than [`OLD_VERSION_AGE`] and that its origin has replaced. It is part of a backlog, and
@@ -70,6 +69,21 @@ struct Plan {
 impl Plan {
     fn list_fetched_versions(&self) -> impl Iterator<Item = &NeededVersion> + Clone {
         self.versions.iter().chain(self.discarded.list_fetched_versions())
+    }
+
+    /// Whether this plan ends the running fetch of `versions`. Without `may_abandon`, that cannot happen repeatedly.
+    fn supersedes_fetch<'a>(
+        &self,
+        mut versions: impl Iterator<Item = &'a NeededVersion>,
+        running_plan: Option<&Plan>,
+        may_abandon: bool,
+    ) -> bool {
+        let is_needed =
+            |version: &NeededVersion| self.list_fetched_versions().any(|each| each.descriptor == version.descriptor);
+        may_abandon && !versions.any(is_needed)
+            || self.list_fetched_versions().next().is_none()
+            || self.discarded.list_fetched_versions().next().is_none()
+                && running_plan.is_some_and(|running| !running.discarded.list_fetched_versions().all(is_needed))
     }
 
     fn find_class_index(&self) -> usize {
@@ -158,6 +172,7 @@ impl Fetcher {
                 self.retry_succeeded.notify_waiters();
             }
             (has_failed, may_abandon) = (false, true);
+            self.add_copy_gaps(&class.queue.borrow(), key, through);
             let was_full = class.queue.borrow().is_full();
             let has_items = class.queue.borrow_mut().complete_items(key, through);
             // A large version that is already replaced can be a fragment, which is no substitute for what it has displaced.
@@ -197,7 +212,7 @@ impl Fetcher {
         let Some(plan) = plan else { return self.fetch_newest(class, key, slot, may_abandon).await };
         let now = self.leader.runtime.get_monotonic_time();
         if plan.is_purge_expected && now < purge_deadline
-            || plan.discarded.has_gap() && now < self.leader.started_at + FIRST_GAP_DELAY
+            || plan.discarded.has_gap() && now < self.leader.started_at + AWAITED_POSITION_DELAY
         {
             drop(slot);
             self.leader.runtime.sleep(PURGE_POLL_INTERVAL).await;
@@ -208,7 +223,10 @@ impl Fetcher {
             self.get_progress().skipped.update(|skipped| skipped.max(plan.through));
         }
         let fetch = self.execute_plan(&plan);
-        match self.fetch_unless_replaced(class, key, plan.list_fetched_versions(), fetch, may_abandon).await {
+        match self
+            .fetch_unless_replaced(class, key, plan.list_fetched_versions(), Some(&plan), fetch, may_abandon)
+            .await
+        {
             None => Attempt::Abandoned,
             Some(true) => Attempt::Completed { through: plan.through },
             Some(false) => Attempt::Failed,
@@ -229,10 +247,7 @@ impl Fetcher {
             self.get_progress().skipped.update(|skipped| skipped.max(plan.through));
             gaps.extend(plan.purge_gap.clone());
         }
-        for gap in gaps {
-            let awaited_positions = self.store.replication.list_awaited_positions(self.origin);
-            self.get_progress().gaps.borrow_mut().add_gap(gap, &awaited_positions);
-        }
+        gaps.into_iter().for_each(|gap| self.get_progress().gaps.borrow_mut().add_gap(gap));
         true
     }
 
@@ -249,7 +264,7 @@ impl Fetcher {
             let entry = queue.get_entry(key);
             (self.get_newest_version(class, key), entry.get_first_timestamp(), entry.items.len())
         };
-        let is_replaced = class.queue.borrow().get_entry(key).items[item_count - 1].replacement.is_some();
+        let is_replaced = class.queue.borrow().is_replaced(key, newest.timestamp);
         if is_replaced && SizeClass::find_index(newest.byte_count) > 0 {
             drop(slot);
             self.get_progress().wait_for_merge(first_timestamp).await;
@@ -257,7 +272,8 @@ impl Fetcher {
         }
         let (descriptor, versions) = (newest.descriptor.clone(), [newest]);
         let fetch = self.fetch_versions(&versions);
-        let Some(is_fetched) = self.fetch_unless_replaced(class, key, versions.iter(), fetch, may_abandon).await else {
+        let Some(is_fetched) = self.fetch_unless_replaced(class, key, versions.iter(), None, fetch, may_abandon).await
+        else {
             return Attempt::Abandoned;
         };
         drop(slot);
@@ -279,7 +295,7 @@ impl Fetcher {
         self.get_final_cut().is_some() || self.data.is_attachment_missing(descriptor, self.origin).await
     }
 
-    fn get_final_cut(&self) -> Option<u64> {
+    pub fn get_final_cut(&self) -> Option<u64> {
         self.leader.streams.directive.borrow().retirements.get_final_cut(self.origin)
     }
 
@@ -305,7 +321,7 @@ impl Fetcher {
         let last_timestamp = merged_items.clone().last()?.timestamp;
         related_ids.extend(merged_items.clone().filter_map(|item| item.related_id));
         let needs = self.data.list_needs(&self.leader.table, id, &related_ids, self.get_final_cut().is_some());
-        let discarded = self.find_discarded_versions(id, queue.get_entry(key), through, &needs);
+        let discarded = self.find_discarded_versions(id, &queue, through, &needs);
         queue.retain_related_ids(key, through, &needs.related_ids);
 
         let is_last = |version: &NeededVersion| {
@@ -385,6 +401,7 @@ impl Fetcher {
         class: &SizeClass,
         key: EntryKey,
         versions: impl Iterator<Item = &NeededVersion> + Clone,
+        running_plan: Option<&Plan>,
         fetch: impl Future<Output = bool>,
         may_abandon: bool,
     ) -> Option<bool> {
@@ -394,21 +411,17 @@ impl Fetcher {
             |version: &NeededVersion| Duration::from_nanos(now.saturating_sub(version.timestamp)) > OLD_VERSION_AGE;
         let is_small_and_old = is_small && versions.clone().all(is_old);
         let may_abandon = may_abandon || is_small_and_old;
-        let last_index = class.queue.borrow().get_entry(key).items.len() - 1;
-        let is_replaced = || class.queue.borrow().get_entry(key).items[last_index].replacement.is_some();
+        let last_timestamp = class.queue.borrow().get_entry(key).get_last_timestamp();
+        let is_replaced = || class.queue.borrow().is_replaced(key, last_timestamp);
         let wait_for_replacement = async {
             loop {
                 self.leader
                     .runtime
                     .sleep(if is_small_and_old { SMALL_RECHECK_INTERVAL } else { RECHECK_INTERVAL })
                     .await;
-                let is_fetched =
-                    |needed: &NeededVersion| versions.clone().any(|each| each.descriptor == needed.descriptor);
                 if (!is_small_and_old || is_replaced())
                     && let Some(plan) = Box::pin(self.create_plan(class, key)).await
-                    && (may_abandon || plan.versions.is_empty())
-                    // Abandoning each superseded version would starve the `sync` calls that wait for it.
-                    && !plan.list_fetched_versions().chain(&plan.discarded.superseded).any(is_fetched)
+                    && plan.supersedes_fetch(versions.clone(), running_plan, may_abandon)
                 {
                     return;
                 }

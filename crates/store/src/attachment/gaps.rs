@@ -1,11 +1,11 @@
 //! Keeps a site from reporting a position as complete if it has skipped data that was still current at that position.
 //!
-//! A site does not fetch a version that has since been deleted or truncated. What takes its place can be any data that the
-//! origin wrote before that change, on any shard. So the positions from the version up to the change are a *gap*, and the
-//! site reports the greatest position outside all gaps up to which it has fetched everything else.
+//! The [lifetime](super::lifetimes) of a version that is skipped without a substitute is a *gap*. The site reports the greatest
+//! position outside all gaps up to which it has fetched everything else.
 //!
 //! If files are replaced faster than they arrive, the gaps overlap for ever. The topology leader then chooses a *barrier*: a
 //! position that no further gap may contain. The shards fetch such a version instead of skipping it; its origin keeps it.
+//! They do the same for the position of the oldest waiting `sync`. Later calls share a barrier.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +21,9 @@ const MAX_GAP_COUNT: usize = 8;
 /// A barrier is this far in the future, so that the shards know it before they receive an operation beyond it.
 const BARRIER_MARGIN: Duration = Duration::from_millis(250);
 
+/// Lets a new topology leader, here or at the origin, learn the position for which a `sync` waits.
+pub(super) const AWAITED_POSITION_DELAY: Duration = Duration::from_secs(4);
+
 /// The gaps of one shard in the log of one origin.
 #[derive(Default)]
 pub(super) struct Gaps {
@@ -29,6 +32,10 @@ pub(super) struct Gaps {
     barrier: u64,
     /// That of the leader's first poll. A new leader skips again what its predecessor had skipped before that barrier.
     inherited_barrier: Option<u64>,
+    /// That of the oldest waiting `sync`.
+    pub awaited_position: Option<u64>,
+    /// Since when the polls lack that position.
+    withdrawn_at: Option<Duration>,
 }
 
 impl Gaps {
@@ -38,12 +45,26 @@ impl Gaps {
         self.barrier = if self.inherited_barrier == Some(barrier) { 0 } else { barrier };
     }
 
+    /// `awaited_position` is 0 if no `sync` waits.
+    pub fn follow_sync(&mut self, complete: u64, awaited_position: u64, now: Duration) {
+        let reported = (awaited_position > complete).then_some(awaited_position);
+        let is_withdrawn =
+            self.awaited_position.is_some_and(|known| known > complete && reported.is_none_or(|each| each > known));
+        if !is_withdrawn || now >= *self.withdrawn_at.get_or_insert(now) + AWAITED_POSITION_DELAY {
+            (self.awaited_position, self.withdrawn_at) = (reported, None);
+        }
+    }
+
     /// 0 if there is none.
     pub fn get_barrier(&self) -> u64 {
         self.barrier
     }
 
-    pub fn add_gap(&mut self, mut gap: Range<u64>, awaited_positions: &[u64]) {
+    pub fn has_exempt_position(&self, range: Range<u64>) -> bool {
+        self.awaited_position.iter().chain([&self.barrier]).any(|position| range.contains(position))
+    }
+
+    pub fn add_gap(&mut self, mut gap: Range<u64>) {
         if gap.is_empty() {
             return;
         }
@@ -52,12 +73,7 @@ impl Gaps {
             gap = gap.start.min(other.start)..gap.end.max(other.end);
         }
         self.ranges.insert(self.ranges.partition_point(|other| other.start < gap.start), gap);
-        let is_joinable = |pair: &[Range<u64>]| {
-            !awaited_positions
-                .iter()
-                .chain([&self.barrier])
-                .any(|position| (pair[0].end..pair[1].start).contains(position))
-        };
+        let is_joinable = |pair: &[Range<u64>]| !self.has_exempt_position(pair[0].end..pair[1].start);
         if self.ranges.len() > MAX_GAP_COUNT
             && let Some(index) = self.ranges.windows(2).rposition(is_joinable)
         {
@@ -151,7 +167,7 @@ mod tests {
     fn joined_gaps_cover_their_parts_and_not_the_barrier() {
         let mut gaps = Gaps::default();
         [0, 157].into_iter().for_each(|barrier| gaps.follow_site(0, barrier));
-        (1..30).for_each(|index| gaps.add_gap(10 * index..10 * index + 5, &[]));
+        (1..30).for_each(|index| gaps.add_gap(10 * index..10 * index + 5));
         let is_covered = |position| gaps.ranges.iter().any(|gap| gap.contains(&position));
         assert!((1..30).all(|index| is_covered(10 * index) && is_covered(10 * index + 4)));
         assert_eq!((is_covered(157), gaps.ranges.len()), (false, MAX_GAP_COUNT));

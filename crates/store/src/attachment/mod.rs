@@ -6,6 +6,7 @@ mod discard;
 mod epoch;
 mod fetcher;
 mod gaps;
+mod lifetimes;
 mod logged;
 mod progress;
 mod queue;
@@ -27,7 +28,7 @@ use self::fetcher::Fetcher;
 pub(crate) use self::gaps::GapTracker;
 pub use self::logged::UnmergedOperations;
 pub(crate) use self::progress::AttachmentProgress;
-pub(crate) use self::release::{FetchReport, ReleaseTracker};
+pub(crate) use self::release::{AgeTracker, FetchReport, ReleaseTracker};
 use crate::replication::log::{Item, read_segment};
 use crate::shard::leader::Leader;
 use crate::{Store, StoreError, VersionVector};
@@ -67,6 +68,17 @@ pub struct Subject {
     pub related_id: Option<u64>,
 }
 
+/// How an operation replaces the version of a subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplacementKind {
+    /// By a version of the same subject, which is a substitute unless it is smaller.
+    Edit,
+    /// By the version of another subject.
+    Rename,
+    /// By nothing, or by what can be a fragment. Successive versions of one path have the same `path_id`.
+    Discard { path_id: u64 },
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NeededVersion {
     pub writer: SiteId,
@@ -102,7 +114,11 @@ pub trait AttachmentData {
 
     /// The id of the subject whose version an operation overwrites or deletes, if it passes `is_relevant`. It runs for every
     /// operation while any attachment is pending.
-    fn identify_replacement(&self, _payload: &[u8], _is_relevant: &dyn Fn(u64) -> bool) -> Option<u64> {
+    fn identify_replacement(
+        &self,
+        _payload: &[u8],
+        _is_relevant: &dyn Fn(u64) -> bool,
+    ) -> Option<(u64, ReplacementKind)> {
         None
     }
 

@@ -5,11 +5,13 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
+use pandofs_transport::SiteId;
 use tokio::sync::Notify;
 
 use super::fetcher::SIZE_CLASSES;
 use super::gaps::Gaps;
 use super::queue::Queue;
+use crate::merge::poll::Directive;
 
 /// A fetch that has found no space counts for this long.
 const OUT_OF_SPACE_TIME: Duration = Duration::from_secs(2);
@@ -23,6 +25,8 @@ pub(crate) struct AttachmentProgress {
     pub(super) queues: [Rc<RefCell<Queue>>; SIZE_CLASSES.len()],
     /// The site has merged the log up to here, as of the last poll.
     pub(super) merged: Cell<u64>,
+    /// It had merged the log up to here one retention time ago.
+    pub(super) aged: Cell<u64>,
     /// Operations up to here have displaced data that was skipped for that reason.
     pub(super) skipped: Cell<u64>,
     /// When a fetch last found the site's disks full.
@@ -35,9 +39,15 @@ pub(crate) struct AttachmentProgress {
 
 impl AttachmentProgress {
     /// Takes the site's positions from a poll.
-    pub fn follow_site(&self, merged: u64, complete: u64, barrier: u64) {
+    pub fn follow_site(&self, directive: &Directive, origin: SiteId, now: Duration) {
+        let (merged, complete) = (directive.merged.get(origin), directive.complete.get(origin));
         self.raise_complete(complete);
-        self.gaps.borrow_mut().follow_site(complete, barrier);
+        self.gaps.borrow_mut().follow_site(complete, directive.barriers.get(origin));
+        self.gaps.borrow_mut().follow_sync(complete, directive.awaited.get(origin), now);
+        if directive.aged.get(origin) > self.aged.get() {
+            self.aged.set(directive.aged.get(origin));
+            self.scan_unblocked.notify_one();
+        }
         if merged > self.merged.get() {
             // An earlier leader can have skipped anything that was merged.
             if self.merged.replace(merged) == 0 {

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use pandofs_runtime::HashMap;
 
+use super::lifetimes::Lifetimes;
 use super::{Attachment, Subject};
 
 /// A queue takes no further segment of the inbox beyond this estimate of its memory use.
@@ -26,21 +27,6 @@ pub(super) struct PendingItem {
     pub timestamp: u64,
     pub byte_count: u64,
     pub related_id: Option<u64>,
-    /// The origin's next operation that overwrites or deletes the subject, if the scan has found one.
-    pub replacement: Option<Replacement>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Replacement {
-    pub timestamp: u64,
-    /// That of its attachment, or 0.
-    pub byte_count: u64,
-}
-
-impl PendingItem {
-    pub fn was_current_at(&self, position: u64) -> bool {
-        self.timestamp <= position && self.replacement.is_none_or(|replacement| position < replacement.timestamp)
-    }
 }
 
 /// The pending versions of one subject. One task fetches for all of them.
@@ -71,6 +57,8 @@ pub(super) struct Queue {
     pub scanned: u64,
     /// The scan continues once the site has merged the inbox up to here.
     pub awaited_merge: u64,
+    /// Their scan runs ahead of `scanned`, to find the replacements behind a backlog.
+    pub lifetimes: Lifetimes,
     entries: HashMap<EntryKey, Entry>,
     first_timestamps: BTreeSet<(u64, EntryKey)>,
     weight: usize,
@@ -102,27 +90,26 @@ impl Queue {
         let mut items = self.take_entry(key).map(|entry| entry.items).unwrap_or_default();
         let is_new = items.is_empty();
         let related_id = subject.and_then(|subject| subject.related_id);
-        items.push_back(PendingItem { timestamp, byte_count: attachment.byte_count, related_id, replacement: None });
+        items.push_back(PendingItem { timestamp, byte_count: attachment.byte_count, related_id });
         // A slice would keep the whole inbox row in memory.
         let newest = Attachment { descriptor: Bytes::copy_from_slice(&attachment.descriptor), ..attachment };
         self.insert_entry(key, Entry { items, newest });
         is_new.then_some(key)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
-    pub fn add_replacement(&mut self, key: EntryKey, replacement: Replacement) {
-        if let Some(item) = self.entries.get_mut(&key).and_then(|entry| entry.items.back_mut()) {
-            item.replacement.get_or_insert(replacement);
-        }
+    /// Whether the origin has replaced the version of `key` with `timestamp`.
+    pub fn is_replaced(&self, key: EntryKey, timestamp: u64) -> bool {
+        let EntryKey::Subject(id) = key else { return false };
+        self.lifetimes.find_lifetime((id, timestamp)).is_some_and(|lifetime| lifetime.replaced_at.is_some())
     }
 
     /// Removes the items of `key` up to the timestamp `through`. Returns whether it has later ones.
     pub fn complete_items(&mut self, key: EntryKey, through: u64) -> bool {
         let Some(mut entry) = self.take_entry(key) else { return false };
         entry.items.drain(..entry.items.partition_point(|item| item.timestamp <= through));
+        if let EntryKey::Subject(id) = key {
+            self.lifetimes.remove_versions(id, through.min(self.scanned));
+        }
         let has_items = !entry.items.is_empty();
         if has_items {
             self.insert_entry(key, entry);

@@ -106,8 +106,7 @@ impl ReleaseTracker {
         for report in reports {
             skipped.raise_all(&report.skipped);
         }
-        // The site's position is not updated while its polls fail.
-        let elapsed = self.updated_at.replace(now).map_or(Duration::ZERO, |time| MAX_UPDATE_INTERVAL.min(now - time));
+        let elapsed = measure_interval(&mut self.updated_at, now);
         let mut releasable = VersionVector::from_iter(origins.clone().map(|origin| (origin, u64::MAX)));
         for origin in origins.clone() {
             let (history, through) = (self.histories.entry(origin).or_default(), complete.get(origin));
@@ -130,6 +129,37 @@ impl ReleaseTracker {
         }
         releasable
     }
+}
+
+/// Measures how long ago the site has merged an operation, without the time in which later ones could not have arrived.
+#[derive(Default)]
+pub(crate) struct AgeTracker {
+    histories: BTreeMap<SiteId, OriginHistory>,
+    updated_at: Option<Duration>,
+}
+
+impl AgeTracker {
+    /// For each of `reachable_origins`, the position that the site had merged `retention_time` ago.
+    pub fn compute_aged(
+        &mut self,
+        now: Duration,
+        retention_time: Duration,
+        reachable_origins: impl Iterator<Item = SiteId>,
+        merged: &VersionVector,
+    ) -> VersionVector {
+        let elapsed = measure_interval(&mut self.updated_at, now);
+        let compute_position = |origin| {
+            let history = self.histories.entry(origin).or_default();
+            history.record_contact(elapsed, 0, 0, merged);
+            (origin, history.find_settled_merges(retention_time).get(origin))
+        };
+        reachable_origins.map(compute_position).collect()
+    }
+}
+
+/// The site's position is not updated while its polls fail, so that time does not count.
+fn measure_interval(updated_at: &mut Option<Duration>, now: Duration) -> Duration {
+    updated_at.replace(now).map_or(Duration::ZERO, |time| MAX_UPDATE_INTERVAL.min(now - time))
 }
 
 #[cfg(test)]

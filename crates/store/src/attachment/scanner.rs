@@ -2,6 +2,7 @@
 //!
 //! Each class has its own position in the inbox, so a small attachment is found behind any number of large ones.
 
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
@@ -12,7 +13,8 @@ use futures_util::{FutureExt, StreamExt};
 
 use super::fetcher::{Fetcher, SizeClass};
 use super::identify_subject;
-use super::queue::{EntryKey, Replacement};
+use super::lifetimes::Lifetimes;
+use super::queue::{EntryKey, Queue};
 use crate::replication::log::{Segment, read_segment};
 
 const SCAN_BYTES: usize = 128 << 10;
@@ -26,7 +28,9 @@ impl Fetcher {
         while self.leader.streams.directive.borrow().epoch == (0, 0) {
             log.changed.notified().await;
         }
-        self.classes.iter().for_each(|class| class.queue.borrow_mut().scanned = progress.complete.get());
+        for mut queue in self.classes.iter().map(|class| class.queue.borrow_mut()) {
+            (queue.scanned, queue.lifetimes.scanned) = (progress.complete.get(), progress.complete.get());
+        }
         let mut fetches = FuturesUnordered::new();
         loop {
             let has_scanned =
@@ -46,40 +50,56 @@ impl Fetcher {
     /// Gives one segment to each class that can take it, and returns whether there was any.
     fn scan_segments(&self, start_fetch: &mut impl FnMut(usize, EntryKey)) -> bool {
         let (usable, merged) = (self.leader.streams.get_usable(self.origin), self.get_progress().merged.get());
-        // The classes have the same position unless one has a backlog.
-        let mut last_read: Option<(u64, Segment)> = None;
+        // The scans have the same position unless one has a backlog.
+        let mut segments = BTreeMap::new();
+        let read_inbox = |&after: &u64| read_segment(&self.leader.table, self.origin, after, usable, SCAN_BYTES);
         for (index, SizeClass { queue, .. }) in self.classes.iter().enumerate() {
-            let after = queue.borrow().scanned;
-            if after < usable && !queue.borrow().is_full() && queue.borrow().awaited_merge <= merged {
-                last_read.take_if(|(start, _)| *start != after);
-                let read = || (after, read_segment(&self.leader.table, self.origin, after, usable, SCAN_BYTES));
-                self.enqueue_items(index, &last_read.get_or_insert_with(read).1, (merged, usable), &mut |key| {
-                    start_fetch(index, key)
-                });
+            let queue = &mut *queue.borrow_mut();
+            let lifetimes = &mut queue.lifetimes;
+            if lifetimes.scanned < usable && (!lifetimes.is_full() || lifetimes.scanned == queue.scanned) {
+                self.update_lifetimes(
+                    index,
+                    segments.entry(lifetimes.scanned).or_insert_with_key(read_inbox),
+                    lifetimes,
+                );
+            }
+            lifetimes.expire_versions(self.get_progress().aged.get(), merged);
+            if queue.scanned < usable.min(lifetimes.scanned) && !queue.is_full() && queue.awaited_merge <= merged {
+                let segment = segments.entry(queue.scanned).or_insert_with_key(read_inbox);
+                self.enqueue_items(index, segment, queue, (merged, usable), &mut |key| start_fetch(index, key));
             }
         }
-        last_read.is_some()
+        !segments.is_empty()
+    }
+
+    fn update_lifetimes(&self, class_index: usize, segment: &Segment, lifetimes: &mut Lifetimes) {
+        lifetimes.scanned = segment.through;
+        for item in segment.items.iter().filter(|item| !item.is_merge_record && item.timestamp > self.imported) {
+            let byte_count = item.attachment.as_ref().map(|attachment| attachment.byte_count);
+            if !lifetimes.is_empty()
+                && let Some((id, kind)) = self.data.identify_replacement(&item.payload, &|id| lifetimes.has_subject(id))
+            {
+                lifetimes.add_replacement(id, item.timestamp, kind, byte_count.unwrap_or(0));
+            }
+            if let Some(byte_count) = byte_count.filter(|&each| SizeClass::find_index(each) == class_index)
+                && let Some(subject) = self.data.identify_operation(&item.payload)
+            {
+                lifetimes.add_version((subject.id, item.timestamp), byte_count);
+            }
+        }
     }
 
     fn enqueue_items(
         &self,
         class_index: usize,
         segment: &Segment,
+        queue: &mut Queue,
         (merged, usable): (u64, u64),
         start_fetch: &mut impl FnMut(EntryKey),
     ) {
-        let mut queue = self.classes[class_index].queue.borrow_mut();
-        queue.scanned = segment.through;
-        for item in &segment.items {
-            let is_pending = |id| queue.find_entry(EntryKey::Subject(id)).is_some();
-            if !queue.is_empty()
-                && !item.is_merge_record
-                && item.timestamp > self.imported
-                && let Some(id) = self.data.identify_replacement(&item.payload, &is_pending)
-            {
-                let byte_count = item.attachment.as_ref().map_or(0, |attachment| attachment.byte_count);
-                queue.add_replacement(EntryKey::Subject(id), Replacement { timestamp: item.timestamp, byte_count });
-            }
+        let through = segment.through.min(queue.lifetimes.scanned);
+        queue.scanned = through;
+        for item in segment.items.iter().take_while(|item| item.timestamp <= through) {
             let is_of_class = |byte_count| SizeClass::find_index(byte_count) == class_index;
             let Some(attachment) = item.attachment.as_ref().filter(|each| is_of_class(each.byte_count)) else {
                 continue;

@@ -37,6 +37,10 @@ pub(crate) struct Directive {
     pub complete: VersionVector,
     /// The shards skip no data that was current at these positions.
     pub barriers: VersionVector,
+    /// Nor at these, for which the oldest `sync` of each origin waits.
+    pub awaited: VersionVector,
+    /// What the site had merged one retention time ago.
+    pub aged: VersionVector,
     pub damaged_subjects: Vec<Subject>,
     /// The data that operations up to here have displaced may be freed.
     pub releasable: VersionVector,
@@ -192,11 +196,7 @@ impl Merges {
                 streams.record_durable(origin, directive.merged.get(origin));
             }
             streams.get_log(origin).unmerged.borrow_mut().discard_items(directive.merged.get(origin));
-            streams.get_log(origin).attachments.follow_site(
-                directive.merged.get(origin),
-                directive.complete.get(origin),
-                directive.barriers.get(origin),
-            );
+            streams.get_log(origin).attachments.follow_site(&directive, origin, leader.runtime.get_monotonic_time());
             if previous.epoch == (0, 0)
                 || previous.relays != directive.relays
                 || previous.retirements != directive.retirements

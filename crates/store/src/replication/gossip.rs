@@ -23,6 +23,8 @@ const ACTIVE_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const AWAITED_POSITION_TIMEOUT: Duration = Duration::from_secs(6);
+const MAX_AWAITED_POSITION_COUNT: usize = 1024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SiteReport {
@@ -31,6 +33,8 @@ pub(crate) struct SiteReport {
     announcement: Announcement,
     /// Pairs of a silent origin and the site that is asked to relay it.
     relay_requests: Vec<(SiteId, SiteId)>,
+    /// For each other site, the least position of this one for which a `sync` waits there.
+    awaited: VersionVector,
 }
 
 /// Indexed by site.
@@ -46,11 +50,31 @@ pub(crate) struct Gossip {
     min_term: u64,
     /// For the own report.
     pub awaited_sites: Vec<SiteId>,
+    /// When each position of this site expires for which a `sync` waits at another site.
+    awaited_positions: BTreeMap<(u64, SiteId), Duration>,
 }
 
 impl Gossip {
     pub fn list_positions(&self) -> Vec<SitePosition> {
         self.reports.iter().map(|report| report.position.clone()).collect()
+    }
+
+    pub fn add_awaited_position(&mut self, target: SiteId, position: u64, now: Duration) {
+        self.awaited_positions.insert((position, target), now + AWAITED_POSITION_TIMEOUT);
+        if self.awaited_positions.len() > MAX_AWAITED_POSITION_COUNT {
+            self.awaited_positions.pop_last();
+        }
+    }
+
+    /// For each origin, the least position for which a `sync` waits at `site`.
+    pub fn list_awaited_positions(&self, site: SiteId) -> VersionVector {
+        self.iterate().map(|(origin, report)| (origin, report.awaited.get(site))).collect()
+    }
+
+    /// Whether `site` hears `origin`, or another site that does.
+    pub fn is_reachable(&self, site: SiteId, origin: SiteId) -> bool {
+        let can_hear = |listener, sender| !self.get_position(listener).silent_sites.contains(&sender);
+        self.iterate().any(|(relay, _)| can_hear(site, relay) && can_hear(relay, origin))
     }
 
     /// Pairs of an origin and a site that asks `site` to relay it.
@@ -135,7 +159,13 @@ impl Gossip {
             let relays = self.stalls.entry(origin).or_default().select_relays(now, received.get(origin), &holders);
             relay_requests.extend(relays.iter().map(|&relay| (origin, relay)));
         }
+        self.awaited_positions.retain(|&(position, target), expiry| {
+            now < *expiry && position > self.reports[target.to_index()].position.complete.get(site)
+        });
+        let mut awaited = VersionVector::default();
+        self.awaited_positions.keys().rev().for_each(|&(position, target)| awaited.set(target, position));
         if position != previous.position
+            || awaited != previous.awaited
             || *announcement != previous.announcement
             || relay_requests != previous.relay_requests
             || previous.version.0 != term
@@ -146,6 +176,7 @@ impl Gossip {
                 position,
                 announcement: announcement.clone(),
                 relay_requests,
+                awaited,
             };
         }
     }

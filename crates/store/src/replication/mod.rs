@@ -16,12 +16,9 @@ pub(crate) mod stream;
 pub(crate) mod verification;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use pandofs_progress::RetireRequest;
-use pandofs_transport::SiteId;
 
 use self::commit_times::CommitTimes;
 use self::gossip::Gossip;
@@ -37,8 +34,6 @@ pub(crate) struct Replication {
     pub retire_request: Cell<Option<RetireRequest>>,
     /// The arguments of the last `Attachments::report_damage`.
     pub damage: RefCell<(u64, Vec<Subject>)>,
-    /// When each position of an origin for which a `sync` waits expires.
-    awaited_positions: RefCell<BTreeMap<(SiteId, u64), Duration>>,
     /// Indexed by shard.
     pub commit_times: Vec<RefCell<CommitTimes>>,
     /// Indexed by site.
@@ -51,7 +46,6 @@ impl Replication {
     pub fn new(shards: Rc<Shards>) -> Rc<Self> {
         let round_trips = shards.router.layout.list_sites().map(|_| RoundTrip::default()).collect();
         Rc::new(Self {
-            awaited_positions: RefCell::default(),
             damage: RefCell::default(),
             commit_times: shards.router.layout.list_shards().map(|_| RefCell::default()).collect(),
             intake: Intake::new(shards.options.stream_batch_bytes),

@@ -4,18 +4,13 @@ use std::time::Duration;
 
 use pandofs_progress::{Lag, ProgressReply, ProgressRequest, SitePosition};
 use pandofs_storage::ScanLimit;
-use pandofs_transport::{Service, ShardId, SiteId};
+use pandofs_transport::ShardId;
 
 use super::Replication;
+use crate::StoreError;
 use crate::replication::log::read_segment;
 use crate::shard::leader::Leader;
 use crate::shard::rows::{Series, Volume, decode_stored, get_volume_interval};
-use crate::{StoreError, VersionVector};
-
-const AWAITED_POSITION_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_AWAITED_POSITION_COUNT: usize = 256;
-
-const FORWARDING_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replication {
     pub(crate) async fn report_progress(
@@ -23,20 +18,14 @@ impl Replication {
         leader: &Leader,
         request: ProgressRequest,
     ) -> Result<ProgressReply, StoreError> {
-        if matches!(request, ProgressRequest::GetPositions) && leader.shard != ShardId::TOPOLOGY {
+        if !matches!(request, ProgressRequest::GetBacklog(_)) && leader.shard != ShardId::TOPOLOGY {
             return Err(StoreError::InvalidRequest);
         }
         leader.confirm_leadership().await?;
-        if let ProgressRequest::AwaitPosition(site, position) = &request {
-            if *site == self.shards.site {
-                self.add_awaited_position(position);
-            } else if self.shards.list_peer_sites().any(|peer| peer == *site) {
-                let timeout = self.extend_timeout(*site, FORWARDING_TIMEOUT);
-                return Ok(self
-                    .shards
-                    .router
-                    .call_leader(*site, leader.shard, Service::Progress, &request, timeout)
-                    .await?);
+        if let ProgressRequest::AwaitPosition(targets, position) = &request {
+            let now = leader.runtime.get_monotonic_time();
+            for target in self.shards.list_peer_sites().filter(|peer| targets.contains(peer)) {
+                self.gossip.borrow_mut().add_awaited_position(target, *position, now);
             }
             return Ok(ProgressReply::default());
         }
@@ -64,26 +53,6 @@ impl Replication {
             }
         });
         Ok(ProgressReply { last_operation, lag: lag.collect(), ..ProgressReply::default() })
-    }
-
-    fn add_awaited_position(&self, position: &VersionVector) {
-        let (mut awaited, now) = (self.awaited_positions.borrow_mut(), self.shards.router.runtime.get_monotonic_time());
-        awaited.retain(|_, expiry| now < *expiry);
-        for key in self.shards.list_peer_sites().map(|origin| (origin, position.get(origin))) {
-            if awaited.len() < MAX_AWAITED_POSITION_COUNT || awaited.contains_key(&key) {
-                awaited.insert(key, now + AWAITED_POSITION_TIMEOUT);
-            }
-        }
-    }
-
-    /// The positions of `origin` in the recent [`ProgressRequest::AwaitPosition`] requests.
-    pub(crate) fn list_awaited_positions(&self, origin: SiteId) -> Vec<u64> {
-        let (awaited, now) = (self.awaited_positions.borrow(), self.shards.router.runtime.get_monotonic_time());
-        awaited
-            .range((origin, 1)..=(origin, u64::MAX))
-            .filter(|(_, expiry)| now < **expiry)
-            .map(|(key, _)| key.1)
-            .collect()
     }
 
     /// The own report is empty or outdated until a new leader has polled, so what is stored replaces those parts of it.

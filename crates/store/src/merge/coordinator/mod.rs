@@ -17,7 +17,7 @@ use pandofs_transport::ShardId;
 
 use self::poller::{Poll, Poller};
 use self::running_job::MIN_STEP_TIMEOUT;
-use crate::attachment::{GapTracker, ReleaseTracker};
+use crate::attachment::{AgeTracker, GapTracker, ReleaseTracker};
 use crate::flow_control::FlowControl;
 use crate::merge::Merges;
 use crate::merge::poll::ShardReport;
@@ -37,6 +37,7 @@ struct Coordinator {
     next_poll: Option<Poll>,
     last_maintenance_end: Duration,
     generations: Generations,
+    age_tracker: AgeTracker,
     gap_tracker: GapTracker,
     release_tracker: ReleaseTracker,
     /// Announced once the transactions that had joined by this timestamp have ended, since they saw an earlier horizon.
@@ -62,6 +63,7 @@ impl Merges {
             next_poll: None,
             last_maintenance_end: Duration::ZERO,
             generations: Generations::default(),
+            age_tracker: AgeTracker::default(),
             gap_tracker: GapTracker::default(),
             release_tracker: ReleaseTracker::default(),
             next_announcement: None,
@@ -133,6 +135,10 @@ impl Coordinator {
         let (retention_time, reports) = (shards.options.retention_time, reports.iter().map(|report| &report.fetches));
         self.poller.directive.borrow_mut().releasable =
             self.release_tracker.compute_releasable(now, retention_time, shards.list_peer_sites(), &position, reports);
+        let gossip = self.merges.replication.gossip.borrow();
+        let origins = shards.list_peer_sites().filter(|&origin| gossip.is_reachable(shards.site, origin));
+        self.poller.directive.borrow_mut().aged =
+            self.age_tracker.compute_aged(now, retention_time, origins, &position.merged);
     }
 
     /// Runs between two jobs, so that the merged vector covers the site's watermark.

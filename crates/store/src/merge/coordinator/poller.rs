@@ -202,6 +202,7 @@ impl Poller {
             directive.stable.set(site, directive.site_watermark);
         }
         directive.peer_merged = gossip.list_positions().into_iter().map(|position| position.merged).collect();
+        directive.awaited = gossip.list_awaited_positions(site);
         directive.relays = gossip.list_relay_duties(site);
         directive.is_refused = gossip.is_refused(site);
         (directive.merged, directive.retirements) = (merged, retirements);

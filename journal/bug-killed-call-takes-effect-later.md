@@ -8,8 +8,8 @@ Found by a model tester, who also suspected the variant in `close`.
 - **Fix.** A request has a `Cancellation`, which each edit and each new mutation checks. Either the cancellation comes first, and
   the request has no effect, or the effect does, and the reply waits for its outcome. The request is not dropped, because it can be
   committing other edits. The `close` of a killed process waits for up to 15 s. If its edits are then unsaved, and the file has no
-  other writer, the release of the handle fences the file.
+  other writer, the release of the handle [discards them](bug-killed-writer-fences-readers.md).
 - **Cost.** In an outage a killed process exits only after the timeout of its call. One that is killed in a `truncate` that shortens
-  a file, or in a write to a set-id file, waits for the data of that file. Readers of a fenced file get `EIO` until they reopen it.
+  a file, or in a write to a set-id file, waits for the data of that file.
 - **Tests.** `killed_open_truncates_later_save`, `killed_writer_overwrites_later_save` and `killed_close_overwrites_later_save` in
   `tests/cases`; `client/tests/cluster/cancellation.rs`.

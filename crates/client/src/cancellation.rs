@@ -61,8 +61,7 @@ impl File {
         self.state.get_last_edit().number
     }
 
-    /// Fences the file if it has unsaved edits, of which `edit_number` is the last, and every other writable handle has
-    /// called this too.
+    /// Discards the unsaved edits if `edit_number` is the last, and every other writable handle has called this too.
     pub fn abandon_edits(&self, edit_number: u64) {
         let state = &self.state;
         if self.is_writable() && !self.is_abandoned.replace(true) {
@@ -70,7 +69,8 @@ impl File {
         }
         let has_live_writer = state.writer_count.get() > state.abandoned_writer_count.get();
         if state.is_savable() && self.get_edit_number() == edit_number && !has_live_writer {
-            state.fence_handles();
+            state.has_abandoned_edits.set(true);
+            self.client.start_discard(state);
         }
     }
 }

@@ -110,7 +110,7 @@ impl Client {
         let state = state.clone();
         self.get_runtime().spawn(async move {
             let mut unresolved = state.version_lock.lock().await;
-            if state.writer_count.get() == 0 && state.is_savable() {
+            if state.has_abandoned_edits.take() || state.writer_count.get() == 0 && state.is_savable() {
                 *unresolved = None;
                 state.discard_edits();
             }
@@ -122,6 +122,9 @@ impl Client {
         let (mark, last_number) = (state.get_last_edit(), self.shared.files.get_last_number());
         let manifest = state.editor.flush().await?;
         state.check_not_fenced()?;
+        if state.has_abandoned_edits.get() {
+            return Err(Error::Cancelled);
+        }
         Ok((describe_commit(state, &manifest, mark), Flush { manifest, mark, last_number }))
     }
 

@@ -14,7 +14,7 @@ use crate::file_state::FileState;
 use crate::{ChunkError, Client, Error};
 
 /// Further writers of a file count as [`ThreadId::UNKNOWN`].
-const MAX_WRITER_COUNT: usize = 16;
+const MAX_WRITER_COUNT: usize = 256;
 const MAX_OBSERVER_COUNT: usize = 16;
 
 /// A sequence of calls, each of which depends on the earlier ones.
@@ -28,6 +28,9 @@ impl ThreadId {
 
 /// What a mount knows about the processes behind its calls.
 pub trait ProcessModel {
+    /// Call while `thread` runs, if the other methods can be asked about it after its exit.
+    fn record_thread(&self, _thread: ThreadId) {}
+
     /// Whether `caller` belongs to the process of `writer` or to a descendant of it, or might.
     fn is_descendant(&self, caller: ThreadId, writer: ThreadId) -> bool;
 
@@ -164,6 +167,10 @@ impl Client {
         self.shared.process_model.get_or_init(|| model);
     }
 
+    pub(crate) fn record_thread(&self, thread: ThreadId) {
+        self.shared.process_model.get().inspect(|model| model.record_thread(thread));
+    }
+
     /// The files that `barrier` still waits for. A commit saves all edits of a file, so these include the dependencies
     /// of edits that were made after the call started.
     pub(crate) fn list_dependencies(&self, barrier: Barrier) -> Vec<Rc<FileState>> {
@@ -179,7 +186,10 @@ impl Client {
             Some(_) => return selected,
             None => Vec::new(),
         };
-        callers.push(self.thread);
+        // A commit that a mount starts by itself depends only on what the writers of its target do.
+        let is_internal =
+            self.thread == ThreadId::UNKNOWN && target.is_some() && self.shared.process_model.get().is_some();
+        callers.extend((!is_internal).then_some(self.thread));
         loop {
             for state in added {
                 last_number = last_number.max(state.get_last_edit().number);

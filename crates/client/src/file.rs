@@ -219,6 +219,7 @@ impl File {
         file.state.handle_count.update(|count| count + 1);
         file.state.reader_count.update(|count| count + usize::from(file.is_readable()));
         if file.is_writable() {
+            file.client.record_thread(file.client.thread);
             file.state.writer_count.update(|count| count + 1);
             if !file.state.is_dirty() {
                 file.state.writer.replace(file.client.credentials.clone());
@@ -231,6 +232,9 @@ impl File {
     /// Makes the calls that start from now on those of `thread`, for a handle that several threads share.
     pub fn set_thread(&self, thread: ThreadId) {
         self.thread.set(thread);
+        if self.has_locks() {
+            self.client.record_thread(thread);
+        }
     }
 
     /// Call before the first suspension, during which another thread can call [`Self::set_thread`].
@@ -474,6 +478,10 @@ impl File {
             return Err(Error::WrongAccessMode);
         }
         let (caller, state) = (self.get_caller(), &self.state);
+        while state.has_abandoned_edits.get() {
+            caller.get_runtime().yield_now().await;
+            drop(state.version_lock.lock().await);
+        }
         state.check_not_fenced()?;
         caller.commit_sibling_edits(state).await?;
         self.refresh_if_outdated().await?;
@@ -510,7 +518,10 @@ impl File {
 
     fn record_edit(&self, caller: &Client) {
         self.state.writer.borrow_mut().clone_from(&caller.credentials);
-        self.state.record_edit(caller.thread, FileTime::from_nanoseconds(caller.get_runtime().get_wall_time()));
+        caller.record_thread(caller.thread);
+        // A write-back has no thread.
+        let writer = if caller.thread == ThreadId::UNKNOWN { self.client.thread } else { caller.thread };
+        self.state.record_edit(writer, FileTime::from_nanoseconds(caller.get_runtime().get_wall_time()));
         caller.start_commit_timer(&self.state);
     }
 

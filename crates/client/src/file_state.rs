@@ -64,6 +64,8 @@ pub(crate) struct FileState {
     pub appender_count: Cell<usize>,
     /// The writers that have called [`crate::File::abandon_edits`].
     pub abandoned_writer_count: Cell<usize>,
+    /// The edits are discarded once the running commit has released the version lock.
+    pub has_abandoned_edits: Cell<bool>,
     /// The handles of running programs, which keep their version.
     pub executor_count: Cell<usize>,
     /// This site has removed the last name, as of the last reply. Edits are then visible only to the remaining handles.
@@ -126,6 +128,7 @@ impl FileState {
             writer_count: Cell::new(0),
             appender_count: Cell::new(0),
             abandoned_writer_count: Cell::new(0),
+            has_abandoned_edits: Cell::new(false),
             executor_count: Cell::new(0),
             is_unlinked: Cell::new(false),
             has_edits_in_base: Cell::new(false),
@@ -181,7 +184,7 @@ impl FileState {
 
     /// Whether a refresh can end on the visible version. A commit makes its version the visible one.
     pub fn can_become_current(&self) -> bool {
-        !self.is_diverged.get() || self.is_savable()
+        !self.is_diverged.get() && !self.has_abandoned_edits.get() || self.is_savable()
     }
 
     /// New handles try the states of an inode from the highest priority, so that they share the bytes of its writers.
@@ -197,7 +200,7 @@ impl FileState {
 
     /// Whether the file has edits that a commit would make visible to others.
     pub fn is_savable(&self) -> bool {
-        self.is_dirty() && !self.is_unlinked.get() && !self.is_fenced.get()
+        self.is_dirty() && !self.is_unlinked.get() && !self.is_fenced.get() && !self.has_abandoned_edits.get()
     }
 
     pub fn record_edit(self: &Rc<Self>, thread: ThreadId, now: FileTime) {

@@ -25,8 +25,8 @@ const RECALL_INTERVAL: Duration = Duration::from_millis(20);
 
 struct Tenure {
     end_time: Duration,
-    /// The thread that has released a lock, and whose mappings are saved at the end.
-    releaser: Option<ThreadId>,
+    /// The threads that have released a lock, and whose mappings are saved at the end.
+    releasers: Vec<ThreadId>,
     /// Recalls arrive only while the claim is held.
     _claim: Rc<HeldClaim>,
     /// The set at the node must be replaced even if the last handle has gone.
@@ -48,8 +48,8 @@ impl Delegation {
     }
 
     pub fn record_release(&self, thread: ThreadId) {
-        if let Some(Tenure { releaser, .. }) = &mut *self.tenure.borrow_mut() {
-            *releaser = Some(if releaser.is_some_and(|other| other != thread) { ThreadId::UNKNOWN } else { thread });
+        if let Some(tenure) = self.tenure.borrow_mut().as_mut().filter(|tenure| !tenure.releasers.contains(&thread)) {
+            tenure.releasers.push(thread);
         }
     }
 
@@ -82,7 +82,7 @@ impl Client {
         } else if state.get_locks().get_registration().is_some() {
             delegation.tenure.replace(Some(Tenure {
                 end_time: now + DELEGATION_TIME,
-                releaser: None,
+                releasers: Vec::new(),
                 _claim: claim,
                 _state: state.clone(),
             }));
@@ -116,10 +116,12 @@ impl Client {
 
     async fn end_tenure(&self, state: &Rc<FileState>) -> Result<(), Error> {
         let Some(tenure) = state.get_locks().delegation.tenure.take() else { return Ok(()) };
-        let saved = match tenure.releaser {
-            Some(thread) => self.with_thread(thread).commit_or_fence(state).await,
-            None => Ok(()),
-        };
+        let mut saved = Ok(());
+        for &thread in &tenure.releasers {
+            if saved.is_ok() {
+                saved = self.with_thread(thread).commit_or_fence(state).await;
+            }
+        }
         if state.get_locks().get_registration().is_none() {
             return saved;
         }

@@ -250,7 +250,7 @@ impl File {
         self.release_locks().await
     }
 
-    fn has_locks(&self) -> bool {
+    pub(crate) fn has_locks(&self) -> bool {
         self.state.get_locks().handle_locks.borrow().contains_key(&self.id)
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use pandofs_client::{Client, Error};
+use pandofs_runtime::HashSet;
 
 use crate::credentials::RecentCredentials;
 use crate::directories::OpenDirectory;
@@ -38,6 +39,8 @@ pub(crate) struct MountState {
     pub interrupts: Interrupts,
     pub last_attributes: LastAttributes,
     pub last_lookups: LastLookups,
+    /// The threads whose last open was refused, so that the kernel repeats it.
+    pub refused_threads: RefCell<HashSet<u32>>,
     pub denials: Denials,
     pub polling: Polling,
     pub splices: Splices,
@@ -76,6 +79,7 @@ impl MountState {
             interrupts: Interrupts::default(),
             last_attributes: LastAttributes::default(),
             last_lookups: LastLookups::default(),
+            refused_threads: RefCell::default(),
             denials: Denials::default(),
             polling: Polling::default(),
             splices,

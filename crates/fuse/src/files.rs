@@ -43,8 +43,8 @@ pub(crate) struct OpenFile {
     is_direct: bool,
     /// Whether the handle can be mapped shared and writable.
     pub is_mappable: bool,
-    /// Whether a descriptor of the handle has been closed.
-    pub is_flushed: Cell<bool>,
+    /// The thread that has last closed a descriptor of the handle.
+    pub closer: Cell<Option<ThreadId>>,
     /// The edit number at the last `close` by a killed process.
     killed_edit_number: Cell<Option<u64>>,
     /// Whether a create has returned the handle, and the kernel has yet to ask for the attributes in that system call. It
@@ -75,6 +75,7 @@ impl Context {
         let options = to_open_options(flags);
         let access = OpenOptions { access: options.get_required_access(), truncate: false, ..options };
         let inode = self.resolve_node(node);
+        let is_repetition = self.mount.refused_threads.borrow_mut().remove(&self.thread_id);
         let mut file = match is_plain_read(flags) {
             true => self.read_as_caller(async |client| client.open_file(inode, access).await).await?,
             false => self.client.open_file(inode, access).await?,
@@ -82,10 +83,10 @@ impl Context {
         if let Some(other) = self.mount.file_nodes.find_handle(node.0)
             && other.get_content_id() != file.get_content_id()
         {
-            // The kernel repeats the call after a lookup, which returns another node. It repeats it on this node only for
-            // a path through `/proc/PID/fd`, which stands for the earlier handle.
-            if other.node.refused_thread.take() != Some(self.thread_id) {
-                other.node.refused_thread.set(Some(self.thread_id));
+            // The kernel repeats the call once, after a lookup. If that node has other bytes too, they were current at that
+            // lookup, or the path leads through `/proc/PID/fd` and stands for the earlier handle.
+            if !is_repetition {
+                self.mount.refused_threads.borrow_mut().insert(self.thread_id);
                 return Err(Errno::ESTALE.into());
             }
             file = file.join_handle(&other);
@@ -120,7 +121,7 @@ impl Context {
             opener: ThreadId(self.thread_id),
             is_direct,
             is_mappable,
-            is_flushed: Cell::new(false),
+            closer: Cell::new(None),
             killed_edit_number: Cell::new(None),
             awaits_permission_check: Cell::new(false),
             write_end: Cell::new((flags.0 & (libc::O_TRUNC | libc::O_EXCL) != 0).then_some(0)),
@@ -275,7 +276,7 @@ impl Context {
     /// Serves `close`, which releases the `fcntl` locks of the calling process.
     pub async fn flush_file(&self, handle: FileHandle, owner: LockOwner) -> Result<(), Failure> {
         let file = self.mount.files.get(handle)?;
-        file.is_flushed.set(true);
+        file.closer.set(Some(ThreadId(self.thread_id)));
         let released = self.use_file(&file).release_owner(owner).await;
         // A read-only handle neither waits for the edits of other handles nor reports their errors.
         let saved = if file.is_writable() { self.use_file(&file).sync().await } else { Ok(()) };
@@ -299,7 +300,10 @@ impl Context {
         {
             file.abandon_edits(edit_number);
         }
+        let closer = file.closer.get().unwrap_or(file.opener);
+        file.set_thread(closer);
         let released = file.release_locks().await;
+        file.set_thread(closer);
         let result = released.and(if file.is_writable() { file.commit_edits().await } else { Ok(()) });
         self.mount.files.remove(handle);
         let version = file.get_known_attributes().version;

@@ -65,8 +65,6 @@ pub(crate) struct OpenNode {
     pub write_back_count: Cell<u64>,
     /// The kernel holds back the write-back of a file while it waits for its truncation.
     pub truncation_lock: RwLock<()>,
-    /// The thread whose open has just been refused.
-    pub refused_thread: Cell<Option<u32>>,
     /// The offset, the error and the end of the last read of a single page of this version that has failed.
     pub failed_page: Cell<Option<(u64, Error, Duration)>>,
 }
@@ -87,7 +85,6 @@ impl OpenNode {
             write_back_lock: RwLock::new(()),
             write_back_count: Cell::new(0),
             truncation_lock: RwLock::new(()),
-            refused_thread: Cell::new(None),
             failed_page: Cell::new(None),
         })
     }
@@ -204,7 +201,7 @@ impl PageCache for OpenNode {
     fn wait_for_write_back(&self) -> LocalBoxFuture<'_, ()> {
         Box::pin(async move {
             // Without a `close`, a mapping cannot have outlived its descriptor, whose `close` saves the pages.
-            if self.find_handle(|file| file.is_mappable && file.is_flushed.get()).is_none() {
+            if self.find_handle(|file| file.is_mappable && file.closer.get().is_some()).is_none() {
                 return;
             }
             let mut idle_count = 0;

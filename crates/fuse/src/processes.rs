@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_client::{Error, PageCache, ProcessModel, ThreadId};
-use pandofs_runtime::{HashMap, LocalBoxFuture};
+use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 
 use crate::context::MountState;
 use crate::credentials::list_fields;
@@ -18,13 +18,19 @@ use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 /// The kernel reuses a thread id only after it has gone through all the others.
 const LINEAGE_CACHE_TIME: Duration = Duration::from_secs(1);
 const MAX_LINEAGE_LENGTH: usize = 256;
+/// A recorded lineage is kept until at least this many others have been used since.
+const RECORD_GENERATION_SIZE: usize = 16_384;
 const MAPS_TIMEOUT: Duration = Duration::from_millis(20);
 const COUNTERS_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Lineage = Rc<[u32]>;
 
 pub(crate) struct Processes {
     mount: Weak<MountState>,
     lineages: RefCell<HashMap<ThreadId, Option<Rc<[u32]>>>>,
     cleared_at: Cell<Duration>,
+    /// Those that outlast their threads, from the newer generation.
+    recorded_lineages: RefCell<[HashMap<ThreadId, Lineage>; 2]>,
     maps_reader: ProcessFileReader,
     counters_reader: ProcessFileReader,
 }
@@ -35,6 +41,7 @@ impl Processes {
             mount: Rc::downgrade(mount),
             lineages: RefCell::default(),
             cleared_at: Cell::default(),
+            recorded_lineages: RefCell::default(),
             maps_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, MAPS_TIMEOUT),
             counters_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, COUNTERS_TIMEOUT),
         }
@@ -46,7 +53,7 @@ impl Processes {
         self.maps_reader.parse_file(mount.client.get_runtime(), path, parse_shared_inodes).await
     }
 
-    fn get_lineage(&self, thread: ThreadId) -> Option<Rc<[u32]>> {
+    fn get_current_lineage(&self, thread: ThreadId) -> Option<Rc<[u32]>> {
         let (now, mut lineages) =
             (self.mount.upgrade()?.client.get_runtime().get_monotonic_time(), self.lineages.borrow_mut());
         if now > self.cleared_at.get() + LINEAGE_CACHE_TIME {
@@ -56,19 +63,45 @@ impl Processes {
         lineages.entry(thread).or_insert_with(|| read_lineage(thread)).clone()
     }
 
+    fn get_lineage(&self, thread: ThreadId) -> Option<Lineage> {
+        self.get_current_lineage(thread).or_else(|| {
+            let lineage =
+                self.recorded_lineages.borrow().iter().find_map(|generation| generation.get(&thread).cloned());
+            lineage.inspect(|lineage| self.record_lineage(thread, lineage.clone()))
+        })
+    }
+
+    fn record_lineage(&self, thread: ThreadId, lineage: Lineage) {
+        let [current, previous] = &mut *self.recorded_lineages.borrow_mut();
+        if current.len() >= RECORD_GENERATION_SIZE {
+            *previous = std::mem::take(current);
+        }
+        current.insert(thread, lineage);
+    }
+
+    /// Whether `caller` can have the descriptors of `opener`. After the exit of that, its descendants have another parent.
+    fn may_inherit(&self, caller: ThreadId, opener: ThreadId) -> bool {
+        self.get_current_lineage(opener).is_none() || self.is_descendant(caller, opener)
+    }
+
     /// The threads whose stores to a mapping of `node` `caller` can know of.
     fn list_writers(&self, node: &OpenNode, caller: ThreadId) -> Vec<ThreadId> {
         let handles = node.list_handles();
         let openers = handles.iter().filter(|file| file.is_mappable).map(|file| file.opener);
         let mut threads =
-            Vec::from_iter(openers.filter(|&opener| handles.len() > 1 || self.is_descendant(caller, opener)));
+            Vec::from_iter(openers.filter(|&opener| handles.len() > 1 || self.may_inherit(caller, opener)));
         // A mapping is inherited only by descendants, and a descriptor usually is.
+        threads = list_descendants(threads);
         threads.extend((!threads.is_empty() && caller != ThreadId::UNKNOWN).then_some(caller));
         threads
     }
 }
 
 impl ProcessModel for Processes {
+    fn record_thread(&self, thread: ThreadId) {
+        self.get_lineage(thread).into_iter().for_each(|lineage| self.record_lineage(thread, lineage));
+    }
+
     fn is_descendant(&self, caller: ThreadId, writer: ThreadId) -> bool {
         self.get_lineage(caller)
             .zip(self.get_lineage(writer))
@@ -91,7 +124,7 @@ impl ProcessModel for Processes {
             let Some(mount) = self.mount.upgrade() else { return Ok(()) };
             let mut files = mount.files.list_values();
             files.retain(|file| {
-                file.is_readable() && file.get_content_id() != locked_content && self.is_descendant(caller, file.opener)
+                file.is_readable() && file.get_content_id() != locked_content && self.may_inherit(caller, file.opener)
             });
             files.sort_by_key(|file| file.node.id);
             files.dedup_by_key(|file| file.node.id);
@@ -150,6 +183,19 @@ pub(crate) fn read_lineage(thread: ThreadId) -> Option<Rc<[u32]>> {
         next = parse_field("PPid:")?;
     }
     Some(lineage.into())
+}
+
+/// `threads`, and the processes that descend from theirs.
+fn list_descendants(mut threads: Vec<ThreadId>) -> Vec<ThreadId> {
+    let mut visited = HashSet::default();
+    while let Some(thread) = threads.pop() {
+        let tasks = visited.insert(thread).then(|| std::fs::read_dir(format!("/proc/{}/task", thread.0)).ok());
+        for task in tasks.flatten().into_iter().flatten().flatten() {
+            let children = std::fs::read_to_string(task.path().join("children")).unwrap_or_default();
+            threads.extend(children.split_ascii_whitespace().filter_map(|id| id.parse().ok()).map(ThreadId));
+        }
+    }
+    visited.into_iter().collect()
 }
 
 fn parse_write_count(counters: &str) -> Option<u64> {

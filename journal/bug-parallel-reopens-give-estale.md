@@ -1,0 +1,9 @@
+# Parallel opens of `/dev/fd/N` gave `ESTALE`
+
+Found by a model tester.
+
+- **Symptom.** After another site had overwritten an open log, some of four jobs' `>>/dev/stderr` failed.
+- **Cause.** The mount refuses such an open once, so that the kernel repeats it, and remembered one refused thread for each node.
+- **Fix.** It remembers all refused threads, and never refuses a repetition.
+- **Cost.** None.
+- **Test.** `parallel_reopens_give_estale.py`.

@@ -10,6 +10,9 @@ Found by a model tester, as the rest of F63.
 (`store/src/attachment/lifetimes.rs`). That of a deleted or truncated version lasts until the next version of its path that is known to be
 whole, or for the 30 s after which retirement also accepts an absent file. So a barrier needs two versions of a path for each shard and size class.
 
+`O_TRUNC` publishes no empty version, and the first fragment can be larger than the old file. So the stream marks that write, with version byte 3
+(`a_fragment_as_large_as_the_truncated_version_is_no_substitute`).
+
 Failed attempts: ending an expired lifetime at the end of the shard's inbox kept an idle site in the lag, because it never merges that far. Reporting a position as
 soon as the deleted version had arrived failed the test of `cp f f.1; rm f`, so that gap remains.
 

@@ -13,8 +13,7 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Retirement | One that stopped in its first phase is not finished by the retirement of another site. |
 | Commands | `ok-to-stop` and `accept-loss` do not check the cluster file |
 | Commands | `ok-to-stop` approves a vacant dead node that holds the only replicas. `status` reports no leader if only its own machine cannot reach it |
-| File data | A site that is added but not started, or not yet upgraded, blocks collection everywhere. A full origin frees barrier versions, so `sync` may not end |
-| File data | `needed_bytes` includes the concurrent versions of other sites, which can hide a truncation |
+| File data | A site that is added but not started, or not yet upgraded, blocks collection everywhere |
 | Mounts | RELEASE repeats a commit after `close` has failed, and can then overwrite the save of another mount (seen in 2 of 3 runs) |
 | Mounts | A reader on another mount missed appends that were saved after an unlink, also 3 s later (seen once) |
 | Mounts | Set-user-ID stays if root writes on the same mount before a user's write is committed (seen once) |
@@ -24,7 +23,7 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
 | Checkers | One history had refusals only after 19.6 s in a split site, and one `ESTALE` from `open` of a conflict copy |
 | Checkers | A write with a quorum took 8.9 s under link faults, with a debug build. The default seed of `random_changes_survive_sync` deletes no path for good |
-| File data | An origin whose disk is forecast to fill frees a version for which a `sync` waits. The audit skips versions beyond the complete position |
+| File data | The audit skips versions beyond the complete position |
 | Retirement | If only the empty creation of a rewrite had arrived, the file stays empty and is not reported (seen once) |
 | Nodes | A node of the cluster file that never starts keeps a new site from forming. A leader whose log writes take 2 to 3 s is not replaced |
 | Mounts | `fchmod` of a FIFO that another mount has removed gives `ESTALE` after the purge (seen once) |

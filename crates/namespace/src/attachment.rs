@@ -1,5 +1,6 @@
 //! The manifests that operations and rows carry, as the store's attachments. Their subject is the file.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use crate::application::NodeState;
 use crate::collection::FILE_GRACE_GENERATIONS;
 use crate::file::load_record;
 use crate::rows::RowKey;
-use crate::stream::{peek_operation, peek_payload_inode};
+use crate::stream::{is_rewrite, peek_operation, peek_payload_inode};
 
 pub(crate) struct FileData {
     pub state: Rc<NodeState>,
@@ -62,6 +63,7 @@ impl AttachmentData for FileData {
         let Inode(id) = peek_payload_inode(payload).filter(|inode| is_relevant(inode.0))?;
         let operation = peek_operation(payload)?;
         let kind = match &operation.change {
+            Change::File(FileChange::Write { .. }) if is_rewrite(payload) => ReplacementKind::Discard { path_id: id },
             Change::File(FileChange::Write { .. }) => ReplacementKind::Edit,
             Change::File(FileChange::Unlink { release: Release::None, .. }) => return None,
             // In a rename, the link of the other file touches the directory.
@@ -86,7 +88,13 @@ impl AttachmentData for FileData {
         }
     }
 
-    fn list_needs(&self, mut table: &Table, id: u64, related_ids: &[u64], is_origin_retired: bool) -> SubjectNeeds {
+    fn list_needs(
+        &self,
+        mut table: &Table,
+        id: u64,
+        related_ids: &[u64],
+        can_be_lost: &dyn Fn(SiteId) -> bool,
+    ) -> SubjectNeeds {
         let (mut needs, mut is_live) = (SubjectNeeds { is_purge_due: true, ..SubjectNeeds::default() }, false);
         for &id in [id].iter().chain(related_ids) {
             let Ok(record) = load_record(Inode(id), &mut table);
@@ -94,7 +102,7 @@ impl AttachmentData for FileData {
             needs.is_purge_due &= self.is_purge_due(Inode(id), &record);
             let copy_inodes = record.versions.iter().filter_map(|version| version.copy_inode);
             needs.related_ids.extend(copy_inodes.map(|inode| inode.0).chain([id]));
-            needs.versions.extend(list_needed_versions(&record, is_origin_retired).filter_map(describe_version));
+            needs.versions.extend(list_needed_versions(&record, can_be_lost).filter_map(describe_version));
             needs.writes.extend(record.versions.iter().map(|each| (each.timestamp.origin, each.timestamp.time)));
             needs.deleted_at = needs.deleted_at.max(Some(record.changed_at));
             // Each write to an unlinked file postpones its purge.
@@ -104,19 +112,23 @@ impl AttachmentData for FileData {
         needs
     }
 
-    fn is_attachment_missing(&self, descriptor: Bytes, site: SiteId) -> LocalBoxFuture<'static, bool> {
+    fn is_attachment_missing(&self, descriptor: Bytes, site: SiteId) -> LocalBoxFuture<'static, Option<bool>> {
         let (chunks, manifest) = (self.chunks.clone(), Manifest::decode(descriptor));
-        Box::pin(async move { async { chunks.is_content_lost(&manifest?, &[site]).await }.await == Ok(true) })
+        Box::pin(async move { async { chunks.is_content_lost(&manifest?, &[site]).await }.await.ok() })
     }
 }
 
 /// Hidden versions count, like deleted files until they are purged, because a concurrent rename can reveal them. Those
-/// that a live file hides do not count if `is_origin_retired`: nothing would replace their lost data.
-fn list_needed_versions(record: &FileRecord, is_origin_retired: bool) -> impl Iterator<Item = &Version> {
+/// that a live file hides do not count if their writer passes `can_be_lost`: nothing would replace their lost data.
+fn list_needed_versions<'a>(
+    record: &'a FileRecord,
+    can_be_lost: &dyn Fn(SiteId) -> bool,
+) -> impl Iterator<Item = &'a Version> {
     let mut versions = Vec::from_iter(&record.versions);
-    if is_origin_retired && !record.is_deleted() {
+    if !record.is_deleted() && versions.iter().any(|version| can_be_lost(version.timestamp.origin)) {
         let copies = record.list_copies().into_iter().map(|(_, version)| version);
-        versions = copies.chain(record.get_head_version()).collect();
+        let visible = BTreeSet::from_iter(copies.chain(record.get_head_version()).map(|version| version.timestamp));
+        versions.retain(|version| !can_be_lost(version.timestamp.origin) || visible.contains(&version.timestamp));
     }
     versions.into_iter()
 }

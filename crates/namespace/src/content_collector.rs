@@ -121,8 +121,13 @@ impl ContentCollector {
                 };
                 sources.push(Source { snapshot, unmerged, fallbacks });
             }
+            let awaited = match needs_space {
+                true => list_awaited_manifests(store, &snapshots[0]).await?,
+                false => Vec::new(),
+            };
+            let (scans, has_log_references) = (Vec::new(), !awaited.is_empty());
             let mut references =
-                SiteReferences { store, sources: &sources, scans: Vec::new(), has_log_references: false, scan_time };
+                SiteReferences { store, sources: &sources, scans, awaited, has_log_references, scan_time };
             let has_deferred = collector.mark_and_sweep(poll, epoch, &mut references).await?;
             let has_recent_displacements =
                 sources.iter().flat_map(|source| &source.fallbacks).any(|each| each.has_recent_displacements);
@@ -133,6 +138,11 @@ impl ContentCollector {
         };
         run_with_snapshots(store, snapshots, round).await?
     }
+}
+
+async fn list_awaited_manifests(store: &Store, snapshot: &SiteSnapshot) -> Result<Vec<Manifest>, RoundError> {
+    let descriptors = store.attachments.list_awaited_versions(snapshot).await?;
+    Ok(descriptors.into_iter().map(Manifest::decode).collect::<Result<_, _>>()?)
 }
 
 /// Adds `merged` to `history`, and returns positions that the site had reached one retention time ago.
@@ -160,6 +170,8 @@ struct SiteReferences<'a> {
     sources: &'a [Source<'a>],
     /// What remains to be scanned.
     scans: Vec<(&'a Source<'a>, RowScan<'a>)>,
+    /// What counts of the own log, if `sources` omit it.
+    awaited: Vec<Manifest>,
     /// A log is trimmed without a transaction.
     has_log_references: bool,
     scan_time: &'a mut Duration,
@@ -181,6 +193,9 @@ impl References for SiteReferences<'_> {
         let (start, mut batch) = (self.store.router.runtime.get_monotonic_time(), ReferenceBatch::default());
         let Some(rows) = scan.read_page().await? else {
             self.scans.pop();
+            if self.scans.is_empty() {
+                batch.manifests.clone_from(&self.awaited);
+            }
             return Ok(Some(batch));
         };
         for row in &rows {

@@ -1,5 +1,5 @@
 //! The format in which operations travel between sites: a version byte, one [`Operation`], and its [`ListingChanges`].
-//! Version 1 lacks the latter.
+//! Version 1 lacks the latter. Version 3 is like 2, and marks the first write after a truncation to zero.
 //!
 //! An operation is published on the shard that holds its record, and a manifest that refers to chunks is attached.
 
@@ -12,6 +12,7 @@ use pandofs_transport::ShardId;
 use smallvec::SmallVec;
 
 const STREAM_VERSION: u8 = 2;
+const REWRITE_VERSION: u8 = 3;
 
 /// One for each of the `touched_parents` of an operation.
 pub(crate) type ListingChanges = SmallVec<[ListingChange; 2]>;
@@ -23,6 +24,7 @@ pub(crate) fn publish_operation(
     operation: &Operation,
     listing_changes: &ListingChanges,
     files: &[FileUpdate],
+    is_rewrite: bool,
 ) {
     let shard = match operation.change {
         Change::Directory(_) => ShardId::TOPOLOGY,
@@ -30,7 +32,9 @@ pub(crate) fn publish_operation(
     };
     let attachment = create_attachment(operation)
         .map(|attachment| Attachment { superseded: find_superseded_attachment(operation, files), ..attachment });
-    transaction.publish(shard, encode(&(STREAM_VERSION, operation, listing_changes)), attachment);
+    let is_write = matches!(operation.change, Change::File(FileChange::Write { .. }));
+    let version = if is_rewrite && is_write { REWRITE_VERSION } else { STREAM_VERSION };
+    transaction.publish(shard, encode(&(version, operation, listing_changes)), attachment);
 }
 
 /// The attachment of the version that `operation` replaces, if this site has written that version to this record.
@@ -67,6 +71,10 @@ pub(crate) fn peek_payload_inode(payload: &[u8]) -> Option<Inode> {
     decode_prefix(payload.get(1..)?)
 }
 
+pub(crate) fn is_rewrite(payload: &[u8]) -> bool {
+    payload.first() == Some(&REWRITE_VERSION)
+}
+
 /// The operation of a `payload` of any version.
 pub(crate) fn peek_operation(payload: &[u8]) -> Option<Operation> {
     decode_prefix(payload.get(1..)?)
@@ -77,10 +85,10 @@ pub(crate) fn decode_operation(item: &RemoteOperations) -> Result<(Operation, Li
     let origin = item.origin.0;
     let result = match item.payload.first() {
         Some(1) => decode(&item.payload[1..]).map(|operation| (operation, ListingChanges::new())),
-        Some(&STREAM_VERSION) => decode(&item.payload[1..]),
+        Some(&(STREAM_VERSION | REWRITE_VERSION)) => decode(&item.payload[1..]),
         version => {
             tracing::error!(
-                "site {origin} sends operations of version {version:?}; this build reads 1 to {STREAM_VERSION}"
+                "site {origin} sends operations of version {version:?}; this build reads 1 to {REWRITE_VERSION}"
             );
             return Err(JobAborted);
         }

@@ -13,7 +13,7 @@ const VERSION_BYTES: usize = 8192;
 const WAN: LinkConditions = LinkConditions::with_delay(Duration::from_millis(125), Duration::ZERO);
 
 /// Per replica.
-async fn get_received_bytes(fixture: &Fixture) -> u64 {
+pub async fn get_received_bytes(fixture: &Fixture) -> u64 {
     let node = fixture.cluster.layout.list_nodes(MUNICH).next().unwrap();
     fixture.create_chunk_client(MUNICH).get_node_status(node).await.unwrap().counters.written_bytes
 }

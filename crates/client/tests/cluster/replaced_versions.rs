@@ -11,6 +11,7 @@ use pandofs_progress::{get_site_position, get_site_progress, retire_sites, wait_
 use pandofs_server::import_added_site;
 use pandofs_transport::SiteId;
 
+use crate::fetching::get_received_bytes;
 use crate::fixture::{
     AUSTIN, Fixture, MUNICH, list_names, open_path, read_whole_file, rename_path, run_test, run_test_with_sites,
 };
@@ -472,5 +473,76 @@ fn a_site_collects_while_it_reaches_another_only_through_a_third() {
         austin.write_file(b"f", &fixture.generate_bytes(2 * MIB)).await.unwrap();
         austin.remove_file(Inode::ROOT, b"f").await.unwrap();
         assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [0; 3]);
+    });
+}
+
+#[test]
+fn a_fragment_as_large_as_the_truncated_version_is_no_substitute() {
+    run_test(17, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        fixture.cluster.wait_for_replication().await;
+        simulation.cut_link(AUSTIN, MUNICH);
+        austin.write_file(b"f", &fixture.generate_bytes(MIB)).await.unwrap();
+        let file = open_path(&austin, "f", OpenOptions::WRITE).await;
+        file.set_size(0).await.unwrap();
+        file.write_at(0, &fixture.generate_bytes(MIB)).await.unwrap();
+        file.sync().await.unwrap();
+        simulation.sleep(Duration::from_secs(2)).await;
+        simulation.heal_network();
+        while !fixture.get_data_age().await.is_zero() {
+            simulation.sleep(Duration::from_millis(100)).await;
+        }
+        assert!(get_received_bytes(&fixture).await >= 2 * MIB as u64);
+    });
+}
+
+#[test]
+fn a_full_origin_keeps_the_version_that_sync_waits_for() {
+    run_test(18, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let content = fixture.generate_bytes(4 * FILE_BYTES);
+        austin.write_file(b"f", &content).await.unwrap();
+        let truncate_file = async {
+            simulation.sleep(Duration::from_secs(1)).await;
+            austin.write_file(b"f", b"").await.unwrap();
+            fixture.set_capacity(AUSTIN, 33 << 20);
+            austin.write_file(b"other", &fixture.generate_bytes(MIB)).await.unwrap_err();
+        };
+        join(fixture.sync_austin(), truncate_file).await;
+        assert!(get_received_bytes(&fixture).await >= content.len() as u64);
+    });
+}
+
+#[test]
+fn the_lag_to_a_relayed_site_is_bounded_beside_a_writer_that_outruns_the_link() {
+    run_test_with_sites(19, &["austin", "munich", "sydney"], Default::default(), async |fixture| {
+        let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        cluster.wait_for_replication().await;
+        cluster.simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        for _ in 0..200 {
+            SaveMethod::Rename.save_file(&austin, &fixture.generate_bytes(2 * MIB)).await;
+            cluster.simulation.sleep(Duration::from_secs(1)).await;
+        }
+        let age = fixture.get_data_age().await;
+        assert!(age < Duration::from_secs(100), "age={age:?}");
+        fixture.sync_austin().await;
+    });
+}
+
+#[test]
+fn sync_does_not_wait_for_the_version_of_a_third_site_that_its_origin_has_renamed() {
+    run_test_after_race(&[(SYDNEY, FILE_BYTES), (AUSTIN, 8)], async |fixture, content| {
+        let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        wait_for_merges(&cluster.administrator, &[SYDNEY], AUSTIN, TIMEOUT).await.unwrap();
+        cluster.simulation.partition_sites(&[&[AUSTIN, MUNICH], &[SYDNEY]]);
+        rename_path(&austin, &list_names(&austin, Inode::ROOT).await[1], "kept").await;
+        fixture.sync_austin().await;
+        fixture.create_client(SYDNEY).write_file(b"f", b"later").await.unwrap();
+        cluster.simulation.heal_network();
+        cluster.wait_for_replication().await;
+        cluster.simulation.partition_sites(&[&[AUSTIN, SYDNEY], &[MUNICH]]);
+        assert!(fixture.create_client(MUNICH).read_file(b"kept").await.unwrap() == content);
     });
 }

@@ -3,7 +3,7 @@
 use pandofs_crdt::{
     Collision, CollisionChange, DirectoryState, EntryChange, FileUpdate, Inode, ListingChange, Plan, Stamp, UnionChange,
 };
-use pandofs_protocol::NameHash;
+use pandofs_protocol::{NameHash, Truncation};
 use pandofs_store::{Interrupt, LockMode, Write};
 use pandofs_transport::ShardId;
 use smallvec::SmallVec;
@@ -36,6 +36,11 @@ impl HeaderDeltas {
 
 impl Mutation<'_, '_> {
     pub(super) fn apply_plan(&mut self, plan: &Plan) -> Result<(), Interrupt> {
+        self.apply_commit_plan(plan, Truncation::None)
+    }
+
+    pub(super) fn apply_commit_plan(&mut self, plan: &Plan, truncation: Truncation) -> Result<(), Interrupt> {
+        let is_rewrite = matches!(truncation, Truncation::Applied(_));
         record_local_overwrites(self.state, &self.service.store, plan, self.transaction);
         let mut deltas = HeaderDeltas::default();
         for update in &plan.files {
@@ -64,7 +69,14 @@ impl Mutation<'_, '_> {
             if let Some(delta) = HeaderDelta::from_operation(operation) {
                 self.add_header_delta(operation.inode, delta, &mut deltas)?;
             }
-            publish_operation(self.transaction, self.state.shards, operation, &listing_changes, &plan.files);
+            publish_operation(
+                self.transaction,
+                self.state.shards,
+                operation,
+                &listing_changes,
+                &plan.files,
+                is_rewrite,
+            );
         }
         for &mut ((directory, shard), ref mut delta) in &mut deltas.0 {
             delta.set_xattr_horizon(|| self.state.get_stable_timestamps(self.shard).horizon);

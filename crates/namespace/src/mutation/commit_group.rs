@@ -56,7 +56,9 @@ impl Mutation<'_, '_> {
             pins.iter().map(|plan| self.apply_plan(plan)).fold(Ok(()), Result::and)?;
             return Ok(GroupOutcome::Refused(Vec::new()));
         }
-        plans.iter().map(|plan| self.apply_plan(plan)).fold(Ok(()), Result::and)?;
+        let results =
+            plans.iter().zip(commits).map(|(plan, (_, commit))| self.apply_commit_plan(plan, commit.truncation));
+        results.fold(Ok(()), Result::and)?;
         let files = plans
             .into_iter()
             .zip(calls)

@@ -107,7 +107,7 @@ impl Mutation<'_, '_> {
             ControlFlow::Break(outcome) => Ok(outcome),
             ControlFlow::Continue(checked) => {
                 let plan = self.plan_commit(&checked)?;
-                self.apply_plan(&plan)?;
+                self.apply_commit_plan(&plan, commit.truncation)?;
                 self.record_kept_copies(&plan)?;
                 Ok(CommitOutcome::Committed(self.finish_commit(commit, checked, plan)))
             }

@@ -18,8 +18,9 @@ const MAX_SHRINK_FACTOR: u64 = 2;
 enum FetchReason {
     /// It is discarded, and its lifetime has not ended.
     Rewrite,
-    /// It was current at the awaited position, or the scan has yet to find its replacement.
+    /// It was current at the awaited position.
     Sync,
+    /// Its lifetime contains a barrier, or the scan has yet to find its replacement.
     Barrier,
 }
 
@@ -89,10 +90,10 @@ impl Fetcher {
                 None
             } else if replaced_at.is_some() && end.is_none() {
                 Some(FetchReason::Rewrite)
-            } else if is_replaced_by_origin && (is_awaited || end.is_none()) {
+            } else if is_replaced_by_origin && is_awaited {
                 Some(FetchReason::Sync)
             } else {
-                gap.contains(&gaps.get_barrier()).then_some(FetchReason::Barrier)
+                (gaps.has_barrier(&gap) || is_replaced_by_origin && end.is_none()).then_some(FetchReason::Barrier)
             };
             match reason {
                 Some(reason) => discarded
@@ -152,11 +153,19 @@ impl Fetcher {
         self.fetch_obtainable_versions(&discarded.imported).await?;
         let mut gaps = discarded.gaps.clone();
         for (version, reason, gap) in &discarded.fetched {
+            let has_peer_passed =
+                self.leader.streams.directive.borrow().peer_complete.get(self.origin) >= version.timestamp;
             if !self.fetch_versions(slice::from_ref(version)).await {
-                // A full site abandons a barrier, but an awaited position only when its `sync` has ended.
-                let is_full = self.get_progress().is_out_of_space(self.leader.runtime.get_monotonic_time());
-                let may_skip = *reason == FetchReason::Barrier && is_full
-                    || *reason != FetchReason::Rewrite && self.is_missing_at_origin(version.descriptor.clone()).await;
+                let is_missing = || self.data.is_attachment_missing(version.descriptor.clone(), self.origin);
+                // A site that is full, or whose relay has skipped the version, abandons a barrier but no awaited position.
+                let may_skip = match reason {
+                    FetchReason::Rewrite => false,
+                    FetchReason::Sync => is_missing().await == Some(true),
+                    FetchReason::Barrier => {
+                        self.get_progress().is_out_of_space(self.leader.runtime.get_monotonic_time())
+                            || is_missing().await.unwrap_or(has_peer_passed)
+                    }
+                };
                 gaps.push(may_skip.then(|| gap.clone())?);
             }
         }

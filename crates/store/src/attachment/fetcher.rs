@@ -156,6 +156,7 @@ impl Fetcher {
         let purge_deadline = self.leader.runtime.get_monotonic_time() + PURGE_TIMEOUT;
         loop {
             let through = match self.run_attempt(class_index, key, may_abandon, purge_deadline).await {
+                Attempt::Completed { .. } if class.queue.borrow_mut().invalid_plans.remove(&key) => continue,
                 Attempt::Completed { through } => through,
                 Attempt::Postponed => continue,
                 Attempt::Abandoned => {
@@ -292,7 +293,7 @@ impl Fetcher {
     }
 
     pub async fn is_missing_at_origin(&self, descriptor: Bytes) -> bool {
-        self.get_final_cut().is_some() || self.data.is_attachment_missing(descriptor, self.origin).await
+        self.get_final_cut().is_some() || self.data.is_attachment_missing(descriptor, self.origin).await == Some(true)
     }
 
     pub fn get_final_cut(&self) -> Option<u64> {
@@ -320,7 +321,9 @@ impl Fetcher {
         let merged_items = queue.get_entry(key).items.iter().take_while(|item| item.timestamp <= through);
         let last_timestamp = merged_items.clone().last()?.timestamp;
         related_ids.extend(merged_items.clone().filter_map(|item| item.related_id));
-        let needs = self.data.list_needs(&self.leader.table, id, &related_ids, self.get_final_cut().is_some());
+        let is_retired = |site| self.leader.streams.directive.borrow().retirements.get_final_cut(site).is_some();
+        let can_be_lost = |writer| is_retired(writer) || is_retired(self.origin);
+        let needs = self.data.list_needs(&self.leader.table, id, &related_ids, &can_be_lost);
         let discarded = self.find_discarded_versions(id, &queue, through, &needs);
         queue.retain_related_ids(key, through, &needs.related_ids);
 
@@ -335,6 +338,7 @@ impl Fetcher {
         let (versions, alternative) = if first_timestamp <= self.imported {
             (needs.versions, None)
         } else if has_later_version || own_versions.iter().any(is_last) || own_versions.len() == needs.versions.len() {
+            own_versions.retain(|version| !self.delegate_to_writer(id, version));
             (own_versions, None)
         } else {
             let is_merged = newest.timestamp == last_timestamp;
@@ -355,6 +359,13 @@ impl Fetcher {
             is_purge_expected,
             purge_gap,
         })
+    }
+
+    /// Returns whether the fetcher of another origin has yet to fetch `version`, which this origin has moved to the subject `id`.
+    fn delegate_to_writer(&self, id: u64, version: &NeededVersion) -> bool {
+        let queues = &self.leader.streams.get_log(version.writer).attachments.queues;
+        version.writer != self.origin
+            && queues[SizeClass::find_index(version.byte_count)].borrow_mut().invalidate_plan(version.timestamp, id)
     }
 
     /// The related subjects of the pending versions of `key` from other origins that have `byte_count` bytes. If such a version

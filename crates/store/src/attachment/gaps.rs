@@ -32,6 +32,8 @@ pub(super) struct Gaps {
     barrier: u64,
     /// That of the leader's first poll. A new leader skips again what its predecessor had skipped before that barrier.
     inherited_barrier: Option<u64>,
+    /// The barriers and awaited positions of the sites that get the data only through this one.
+    pub relayed_barriers: Vec<u64>,
     /// That of the oldest waiting `sync`.
     pub awaited_position: Option<u64>,
     /// Since when the polls lack that position.
@@ -55,13 +57,12 @@ impl Gaps {
         }
     }
 
-    /// 0 if there is none.
-    pub fn get_barrier(&self) -> u64 {
-        self.barrier
+    pub fn has_barrier(&self, range: &Range<u64>) -> bool {
+        self.relayed_barriers.iter().chain([&self.barrier]).any(|position| range.contains(position))
     }
 
     pub fn has_exempt_position(&self, range: Range<u64>) -> bool {
-        self.awaited_position.iter().chain([&self.barrier]).any(|position| range.contains(position))
+        self.has_barrier(&range) || self.awaited_position.is_some_and(|position| range.contains(&position))
     }
 
     pub fn add_gap(&mut self, mut gap: Range<u64>) {

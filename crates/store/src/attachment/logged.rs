@@ -6,8 +6,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pandofs_progress::wait_for_merges;
+use pandofs_runtime::HashMap;
 use pandofs_storage::KeyRange;
 use pandofs_transport::{ShardId, SiteId};
 
@@ -71,6 +73,37 @@ impl Attachments {
         let store = self.get_store();
         let retirements = store.shards.load_merge_state().retirements;
         store.shards.list_peer_sites().filter(|&site| retirements.get_final_cut(site).is_none()).collect()
+    }
+
+    /// The descriptors of the versions that this site has replaced, but that were current at a barrier or awaited position of another.
+    pub async fn list_awaited_versions(&self, snapshot: &SiteSnapshot) -> Result<Vec<Bytes>, SnapshotError> {
+        let (store, data, mut descriptors) = (self.get_store(), self.get_data(), Vec::new());
+        let list_positions = |peer| store.replication.gossip.borrow().list_exempt_positions(store.site, peer);
+        let positions = Vec::from_iter(self.list_active_peers().into_iter().flat_map(list_positions));
+        let Some(&last_position) = positions.iter().max() else { return Ok(descriptors) };
+        for shard in store.router.layout.list_shards() {
+            let (mut range, mut current) = (Series::Log(store.site).get_range(0, u64::MAX), HashMap::default());
+            while let rows = snapshot.scan_page(shard, range.clone()).await?
+                && let Some((last_key, _)) = rows.last()
+            {
+                range = range.start_after(last_key);
+                for item in rows.iter().flat_map(|row| decode_items(row.1.clone())).filter(|item| !item.is_merge_record)
+                {
+                    if let Some((id, _)) = data.identify_replacement(&item.payload, &|id| current.contains_key(&id))
+                        && let Some((start, descriptor)) = current.remove(&id)
+                        && positions.iter().any(|position| (start..item.timestamp).contains(position))
+                    {
+                        descriptors.push(descriptor);
+                    }
+                    if let Some(attachment) = item.attachment.filter(|_| item.timestamp <= last_position)
+                        && let Some(subject) = data.identify_operation(&item.payload)
+                    {
+                        current.insert(subject.id, (item.timestamp, Bytes::copy_from_slice(&attachment.descriptor)));
+                    }
+                }
+            }
+        }
+        Ok(descriptors)
     }
 
     /// Returns true once every other site has merged all that was written before the call, and this site has merged what

@@ -127,14 +127,21 @@ pub trait AttachmentData {
         None
     }
 
-    /// The versions that `table` has for the subject `id` and for `related_ids`.
-    fn list_needs(&self, _table: &Table, _id: u64, _related_ids: &[u64], _is_origin_retired: bool) -> SubjectNeeds {
+    /// The versions that `table` has for the subject `id` and for `related_ids`. `can_be_lost` tells whether a retirement can have
+    /// lost the data of a writer.
+    fn list_needs(
+        &self,
+        _table: &Table,
+        _id: u64,
+        _related_ids: &[u64],
+        _can_be_lost: &dyn Fn(SiteId) -> bool,
+    ) -> SubjectNeeds {
         SubjectNeeds::default()
     }
 
-    /// Whether it is certain that `site` does not hold all data behind `descriptor` durably.
-    fn is_attachment_missing(&self, _descriptor: Bytes, _site: SiteId) -> LocalBoxFuture<'static, bool> {
-        Box::pin(std::future::ready(false))
+    /// Whether `site` does not hold all data behind `descriptor` durably. `None` if it does not answer.
+    fn is_attachment_missing(&self, _descriptor: Bytes, _site: SiteId) -> LocalBoxFuture<'static, Option<bool>> {
+        Box::pin(std::future::ready(Some(false)))
     }
 }
 

@@ -44,6 +44,8 @@ impl AttachmentProgress {
         self.raise_complete(complete);
         self.gaps.borrow_mut().follow_site(complete, directive.barriers.get(origin));
         self.gaps.borrow_mut().follow_sync(complete, directive.awaited.get(origin), now);
+        let relayed_barriers = directive.relayed_barriers.iter().filter(|(site, _)| *site == origin);
+        self.gaps.borrow_mut().relayed_barriers = relayed_barriers.map(|(_, position)| *position).collect();
         if directive.aged.get(origin) > self.aged.get() {
             self.aged.set(directive.aged.get(origin));
             self.scan_unblocked.notify_one();

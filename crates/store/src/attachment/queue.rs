@@ -59,6 +59,8 @@ pub(super) struct Queue {
     pub awaited_merge: u64,
     /// Their scan runs ahead of `scanned`, to find the replacements behind a backlog.
     pub lifetimes: Lifetimes,
+    /// The entries whose running plans can have missed a related subject.
+    pub invalid_plans: BTreeSet<EntryKey>,
     entries: HashMap<EntryKey, Entry>,
     first_timestamps: BTreeSet<(u64, EntryKey)>,
     weight: usize,
@@ -101,6 +103,14 @@ impl Queue {
     pub fn is_replaced(&self, key: EntryKey, timestamp: u64) -> bool {
         let EntryKey::Subject(id) = key else { return false };
         self.lifetimes.find_lifetime((id, timestamp)).is_some_and(|lifetime| lifetime.replaced_at.is_some())
+    }
+
+    /// Returns whether an entry has an item with `timestamp` and `related_id`.
+    pub fn invalidate_plan(&mut self, timestamp: u64, related_id: u64) -> bool {
+        let is_match = |item: &PendingItem| (item.timestamp, item.related_id) == (timestamp, Some(related_id));
+        let key = self.entries.iter().find(|(_, entry)| entry.items.iter().any(is_match)).map(|(key, _)| *key);
+        self.invalid_plans.extend(key);
+        key.is_some()
     }
 
     /// Removes the items of `key` up to the timestamp `through`. Returns whether it has later ones.

@@ -39,6 +39,8 @@ pub(crate) struct Directive {
     pub barriers: VersionVector,
     /// Nor at these, for which the oldest `sync` of each origin waits.
     pub awaited: VersionVector,
+    /// Nor at those of the sites that do not hear an origin.
+    pub relayed_barriers: Vec<(SiteId, u64)>,
     /// What the site had merged one retention time ago.
     pub aged: VersionVector,
     pub damaged_subjects: Vec<Subject>,
@@ -55,6 +57,8 @@ pub(crate) struct Directive {
     pub should_trim: bool,
     /// Indexed by site.
     pub peer_merged: Vec<VersionVector>,
+    /// The greatest complete positions of the other sites.
+    pub peer_complete: VersionVector,
     /// Pairs of an origin and a site to which this site relays it.
     pub relays: Vec<(SiteId, SiteId)>,
     /// `merged`, or the end of the cut that is being merged.

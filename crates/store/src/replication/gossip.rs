@@ -35,6 +35,7 @@ pub(crate) struct SiteReport {
     relay_requests: Vec<(SiteId, SiteId)>,
     /// For each other site, the least position of this one for which a `sync` waits there.
     awaited: VersionVector,
+    barriers: VersionVector,
 }
 
 /// Indexed by site.
@@ -50,6 +51,8 @@ pub(crate) struct Gossip {
     min_term: u64,
     /// For the own report.
     pub awaited_sites: Vec<SiteId>,
+    /// For the own report.
+    pub barriers: VersionVector,
     /// When each position of this site expires for which a `sync` waits at another site.
     awaited_positions: BTreeMap<(u64, SiteId), Duration>,
 }
@@ -69,6 +72,13 @@ impl Gossip {
     /// For each origin, the least position for which a `sync` waits at `site`.
     pub fn list_awaited_positions(&self, site: SiteId) -> VersionVector {
         self.iterate().map(|(origin, report)| (origin, report.awaited.get(site))).collect()
+    }
+
+    /// The barrier and the awaited position of `origin` whose versions `target` fetches.
+    pub fn list_exempt_positions(&self, origin: SiteId, target: SiteId) -> impl Iterator<Item = u64> + use<> {
+        let barrier = self.reports.get(target.to_index()).map(|report| report.barriers.get(origin));
+        let awaited = self.reports.get(origin.to_index()).map(|report| report.awaited.get(target));
+        barrier.into_iter().chain(awaited).filter(|&position| position > 0)
     }
 
     /// Whether `site` hears `origin`, or another site that does.
@@ -166,6 +176,7 @@ impl Gossip {
         self.awaited_positions.keys().rev().for_each(|&(position, target)| awaited.set(target, position));
         if position != previous.position
             || awaited != previous.awaited
+            || self.barriers != previous.barriers
             || *announcement != previous.announcement
             || relay_requests != previous.relay_requests
             || previous.version.0 != term
@@ -177,6 +188,7 @@ impl Gossip {
                 announcement: announcement.clone(),
                 relay_requests,
                 awaited,
+                barriers: self.barriers.clone(),
             };
         }
     }

@@ -196,6 +196,7 @@ impl Poller {
             job_failure: self.failures.borrow().describe_failure(now),
             ..self.position.borrow().clone()
         };
+        gossip.barriers.clone_from(&directive.barriers);
         gossip.update_report(site, self.leader.term, now, position, &self.announcement.borrow());
         directive.stable = gossip.compute_stable(&retirements);
         if shards.list_peer_sites().all(|peer| retirements.get_final_cut(peer).is_some()) {
@@ -204,6 +205,15 @@ impl Poller {
         directive.peer_merged = gossip.list_positions().into_iter().map(|position| position.merged).collect();
         directive.awaited = gossip.list_awaited_positions(site);
         directive.relays = gossip.list_relay_duties(site);
+        directive.relayed_barriers.clear();
+        for peer in shards.list_peer_sites() {
+            directive.peer_complete.raise_all(&gossip.get_position(peer).complete);
+            for &origin in &gossip.get_position(peer).silent_sites {
+                directive
+                    .relayed_barriers
+                    .extend(gossip.list_exempt_positions(origin, peer).map(|each| (origin, each)));
+            }
+        }
         directive.is_refused = gossip.is_refused(site);
         (directive.merged, directive.retirements) = (merged, retirements);
     }

@@ -39,12 +39,48 @@ pub struct Link {
 
 /// What an unlink of the last link does to the versions that it has observed. They cannot revive their file, and are *hidden*
 /// behind any other version. The first two variants are the encoding of a `bool`, which data directory versions 1 and 2 store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Release {
     None,
     AlwaysHidden,
     /// A concurrent rename or link saves the version together with the file.
     HiddenWithoutLink,
+    /// Like `HiddenWithoutLink`, but these placements do not save the version, because it was hidden at the sites that created
+    /// them. Sorted, not empty, and a subset of [`FileRecord::links`].
+    HiddenBehind(Vec<Timestamp>),
+}
+
+impl Release {
+    /// `links` are the loaded placements of the version's file.
+    pub fn is_hidden(&self, links: &[Link]) -> bool {
+        match self {
+            Self::None => false,
+            Self::AlwaysHidden => true,
+            Self::HiddenWithoutLink => links.is_empty(),
+            Self::HiddenBehind(placements) => {
+                links.iter().all(|link| placements.binary_search(&link.timestamp).is_ok())
+            }
+        }
+    }
+
+    fn add_placement(&mut self, placement: Timestamp) {
+        match self {
+            Self::HiddenWithoutLink => *self = Self::HiddenBehind(vec![placement]),
+            Self::HiddenBehind(placements) if !placements.contains(&placement) => {
+                insert_sorted(placements, placement, |each| *each)
+            }
+            _ => {}
+        }
+    }
+
+    fn remove_placements(&mut self, removed: &[Timestamp]) {
+        if let Self::HiddenBehind(placements) = self {
+            placements.retain(|each| !removed.contains(each));
+            if placements.is_empty() {
+                *self = Self::HiddenWithoutLink;
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,9 +105,9 @@ impl Version {
         self.release != Release::None
     }
 
-    fn add_release(&mut self, release: Release) {
-        if release != Release::None && self.release != Release::AlwaysHidden {
-            self.release = release;
+    fn add_release(&mut self, release: &Release) {
+        if self.release == Release::None || *release == Release::AlwaysHidden {
+            self.release = release.clone();
         }
     }
 
@@ -137,14 +173,14 @@ impl FileRecord {
                 self.insert_version(Version::new(timestamp, content.clone(), Register::new(stamp.wall_time)));
             }
             FileChange::Link { observed, link_id, location } => {
-                self.links.retain(|link| !observed.contains(&link.timestamp));
+                self.remove_placements(observed);
                 self.insert_link(timestamp, *link_id, location);
                 self.attributes.update_ctime(stamp);
             }
             FileChange::Unlink { observed, tombstone, release } => {
-                self.links.retain(|link| !observed.contains(&link.timestamp));
+                self.remove_placements(observed);
                 for version in self.versions.iter_mut().filter(|version| tombstone.has_observed(version.timestamp)) {
-                    version.add_release(*release);
+                    version.add_release(release);
                 }
                 self.tombstones.retain(|other| other.removed_at.origin != timestamp.origin);
                 insert_sorted(&mut self.tombstones, tombstone.clone(), |other| other.removed_at);
@@ -174,7 +210,13 @@ impl FileRecord {
             }
             FileChange::HideVersions { observed } => {
                 let versions = self.versions.iter_mut().filter(|version| observed.contains(&version.timestamp));
-                versions.for_each(|version| version.add_release(Release::AlwaysHidden));
+                versions.for_each(|version| version.add_release(&Release::AlwaysHidden));
+            }
+            FileChange::HideBehindPlacement { observed, placement } => {
+                if self.links.iter().any(|link| link.timestamp == *placement) {
+                    let versions = self.versions.iter_mut().filter(|version| observed.contains(&version.timestamp));
+                    versions.for_each(|version| version.release.add_placement(*placement));
+                }
             }
             FileChange::Pin { placement, link_id, location, target } => {
                 self.materialize_placement(*placement, *link_id, location, target);
@@ -237,6 +279,11 @@ impl FileRecord {
         insert_sorted(&mut self.links, link, |link| link.timestamp);
     }
 
+    fn remove_placements(&mut self, observed: &[Timestamp]) {
+        self.links.retain(|link| !observed.contains(&link.timestamp));
+        self.versions.iter_mut().for_each(|version| version.release.remove_placements(observed));
+    }
+
     fn insert_version(&mut self, version: Version) {
         insert_sorted(&mut self.versions, version, |version| version.timestamp);
     }
@@ -254,7 +301,7 @@ impl FileRecord {
     }
 
     pub(crate) fn is_hidden(&self, version: &Version) -> bool {
-        version.release == Release::AlwaysHidden || version.is_released() && self.links.is_empty()
+        version.release.is_hidden(&self.links)
     }
 
     /// The versions that can be visible, newest first: those that are not hidden, or all if there is none.

@@ -91,9 +91,14 @@ pub enum FileChange {
         observed: Vec<Timestamp>,
         copy: Inode,
     },
-    /// Keeps released versions hidden, although the same transaction gives their revived file a link.
+    /// Hides released versions for good. No call emits it.
     HideVersions {
         observed: Vec<Timestamp>,
+    },
+    /// Keeps released versions hidden, although the same transaction has created `placement`.
+    HideBehindPlacement {
+        observed: Vec<Timestamp>,
+        placement: Timestamp,
     },
 }
 

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Content, FileRecord, Link, LinkId, Version};
+use crate::{Content, FileRecord, Link, LinkId, Release, Version};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VersionRows {
@@ -89,6 +89,11 @@ pub struct LoadedRows {
 impl FileRecord {
     pub fn is_partial(&self) -> bool {
         self.overflow.unloaded_link_count > 0 || self.overflow.has_unloaded_versions
+    }
+
+    /// Whether the visibility of a version depends on every placement, so that the record must always be loaded whole.
+    pub fn needs_all_rows(&self) -> bool {
+        self.versions.iter().any(|version| matches!(version.release, Release::HiddenBehind(_)))
     }
 
     pub fn get_first_link_id(&self) -> Option<LinkId> {

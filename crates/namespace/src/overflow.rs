@@ -83,6 +83,7 @@ pub(crate) struct Selection<'a> {
     /// The contents that replace the head, one after the other.
     overwrites: Vec<&'a Content>,
     needs_versions: bool,
+    needs_links: bool,
 }
 
 impl<'a> Selection<'a> {
@@ -119,6 +120,9 @@ impl<'a> Selection<'a> {
                     head = Some(operation.stamp.timestamp);
                 }
                 FileChange::SetAttributes { update, version } if update.mtime.is_none() || head == Some(*version) => {}
+                FileChange::HideBehindPlacement { .. } => {
+                    (selection.needs_versions, selection.needs_links) = (true, true)
+                }
                 _ => selection.needs_versions = true,
             }
         }
@@ -178,9 +182,11 @@ impl<'a> Selection<'a> {
             return Ok(Vec::new());
         }
         // One of these remains to become the first link, even if every selected one is removed.
-        if self.link_ids.contains(&first_id) {
+        if self.needs_links || self.link_ids.contains(&first_id) {
             let range = ranges::get_link_range_after(inode, first_id);
-            let rows = source.scan_first_rows(get_file_lock(inode), range, self.link_ids.len() + 1)?;
+            let row_count =
+                if self.needs_links { record.overflow.link_row_count as usize } else { self.link_ids.len() + 1 };
+            let rows = source.scan_first_rows(get_file_lock(inode), range, row_count)?;
             links.extend(
                 rows.iter().map(|(_, value)| decode_record_row(value)).map(|each: Vec<Link>| (each[0].link_id, each)),
             );
@@ -216,11 +222,13 @@ impl OverflowRows {
     /// The rows that the changed `record` is to have.
     pub fn from_changed(record: &FileRecord) -> Self {
         let Overflow { unloaded_link_count, version_rows, has_unloaded_versions, .. } = record.overflow;
-        let rows = Self::collect(record, unloaded_link_count > 0 || record.links.len() > MAX_INLINE_LINK_COUNT);
+        let has_many_links = record.links.len() > MAX_INLINE_LINK_COUNT && !record.needs_all_rows();
+        let rows = Self::collect(record, unloaded_link_count > 0 || has_many_links);
         let version_rows = match rows.versions.len() {
             _ if has_unloaded_versions => version_rows,
             0 => VersionRows::None,
             1..=MAX_UNINDEXED_VERSION_COUNT => VersionRows::Unindexed,
+            _ if record.needs_all_rows() => VersionRows::Unindexed,
             _ => VersionRows::Indexed { is_head_isolated: record.is_head_isolated() },
         };
         Self { overflow: Overflow::new(unloaded_link_count + rows.links.len() as u32, version_rows), ..rows }

@@ -108,6 +108,8 @@ pub struct CallContext<'a> {
     pub wall_time: FileTime,
     /// Every operation that this site has not merged is newer than this. `u64::MAX` if there is no other site.
     pub horizon: u64,
+    /// This site has merged every operation that is concurrent with one before this timestamp.
+    pub stable_horizon: u64,
     /// Indexed by site id.
     pub site_names: &'a [String],
     /// The site that has allocated an inode.

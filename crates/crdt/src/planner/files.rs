@@ -17,12 +17,15 @@ impl<V: View> Draft<'_, '_, V> {
         mtime: FileTime,
         copy_inode: Inode,
     ) -> PlanResult<(), V> {
+        let stable_horizon = self.context.stable_horizon;
         let record = &*self.load_file_part(inode, RecordPart::Overwrite(content))?;
+        // Until then, a rename or link that has raced an unlink can arrive, and save a hidden version.
+        let are_unlinks_stable = record.tombstones.iter().all(|each| each.removed_at.time < stable_horizon);
         let head = record.get_head_version().ok_or(PlanError::Inconsistent(inode))?;
         let base = base.map_or(Some(head), |base| record.get_version(base));
         let observed = list_versions(record, |version| {
-            let is_hidden = record.is_hidden(version) && !record.is_hidden(head);
-            is_hidden || version.copy_inode.is_none() || base.is_some_and(|base| base.content == version.content)
+            let is_obsolete = are_unlinks_stable && record.is_hidden(version) && !record.is_hidden(head);
+            is_obsolete || version.copy_inode.is_none() || base.is_some_and(|base| base.content == version.content)
         });
         let observed_unlinks = record.tombstones.iter().map(|tombstone| tombstone.removed_at).collect();
         let change = FileChange::Write { observed, observed_unlinks, content: content.clone(), mtime, copy_inode };
@@ -63,7 +66,7 @@ impl<V: View> Draft<'_, '_, V> {
     pub fn link_file(&mut self, inode: Inode, target: &Location) -> PlanResult<(), V> {
         let link_id = LinkId::Derived { timestamp: self.get_next_timestamp(), inode };
         let change = FileChange::Link { observed: Vec::new(), link_id, location: target.clone() };
-        self.emit_operation(inode, [Some(target.parent), None], Change::File(change))
+        self.emit_placement(inode, [Some(target.parent), None], self.get_next_timestamp(), change)
     }
 
     /// A rename over `replaced` takes a link id derived from it. The target name then survives a newer concurrent rename
@@ -88,11 +91,12 @@ impl<V: View> Draft<'_, '_, V> {
         };
         let change =
             FileChange::Link { observed: list_placements(record, claim.link_id), link_id, location: target.clone() };
-        self.emit_operation(claim.inode, parents, Change::File(change))
+        self.emit_placement(claim.inode, parents, self.get_next_timestamp(), change)
     }
 
     /// If a rename `is_replacing` the link and the file keeps another as a backup, the tombstone is a replacement.
     pub fn unlink_file(&mut self, claim: &Claim, parents: TouchedParents, is_replacing: bool) -> PlanResult<(), V> {
+        self.keep_versions_saved(claim)?;
         let removed_at = self.get_next_timestamp();
         self.load_file_part(claim.inode, RecordPart::Versions)?;
         let record = self.load_file_part(claim.inode, RecordPart::Link(claim.link_id))?;
@@ -114,7 +118,6 @@ impl<V: View> Draft<'_, '_, V> {
         let (placement, target) = if let Some(owner) = copy_of {
             (timestamp, self.detach_copy(owner, inode, timestamp)?)
         } else if is_revived {
-            self.keep_versions_hidden(inode)?;
             let record = &*self.load_file(inode)?;
             let replacement = record.list_raced_replacements().find(|each| each.link.link_id == link_id);
             let tombstone = replacement.or(record.tombstones.last()).ok_or(PlanError::Inconsistent(inode))?;
@@ -126,18 +129,37 @@ impl<V: View> Draft<'_, '_, V> {
             (timestamp, PinTarget::Link)
         };
         let change = FileChange::Pin { placement, link_id, location: entry.get_location(), target };
-        self.emit_operation(inode, NO_PARENTS, Change::File(change))
+        self.emit_placement(inode, NO_PARENTS, placement, change)
     }
 
-    /// Precedes the pin of a revived file, whose new link would otherwise save the versions that were deleted.
-    fn keep_versions_hidden(&mut self, inode: Inode) -> PlanResult<(), V> {
+    /// Emits `change`, which can create `placement`. That must not save the versions that are hidden at this site.
+    fn emit_placement(
+        &mut self,
+        inode: Inode,
+        parents: TouchedParents,
+        placement: Timestamp,
+        change: FileChange,
+    ) -> PlanResult<(), V> {
         let record = &*self.load_file(inode)?;
-        let observed =
-            list_versions(record, |each| each.release == Release::HiddenWithoutLink && record.is_hidden(each));
+        let hidden = list_versions(record, |each| record.is_hidden(each));
+        self.emit_operation(inode, parents, Change::File(change))?;
+        let record = &*self.load_file(inode)?;
+        let observed = list_versions(record, |each| hidden.contains(&each.timestamp) && !record.is_hidden(each));
         if observed.is_empty() {
             return Ok(());
         }
-        self.emit_operation(inode, NO_PARENTS, Change::File(FileChange::HideVersions { observed }))
+        self.emit_operation(inode, NO_PARENTS, Change::File(FileChange::HideBehindPlacement { observed, placement }))
+    }
+
+    /// Precedes the unlink of `claim`. If only that link saves a version, a remaining one gets a new placement, which does too.
+    fn keep_versions_saved(&mut self, claim: &Claim) -> PlanResult<(), V> {
+        let record = &*self.load_file(claim.inode)?;
+        let remaining = Vec::from_iter(record.links.iter().filter(|link| link.link_id != claim.link_id).cloned());
+        let is_affected = |each: &Version| !record.is_hidden(each) && each.release.is_hidden(&remaining);
+        let Some(link) = remaining.last().filter(|_| record.versions.iter().any(is_affected)) else { return Ok(()) };
+        let (link_id, location) = (link.link_id, link.location.clone());
+        let change = FileChange::Link { observed: list_placements(record, link_id), link_id, location };
+        self.emit_placement(claim.inode, NO_PARENTS, self.get_next_timestamp(), change)
     }
 
     /// See [`Call::RecordReplacement`](super::Call::RecordReplacement).

@@ -141,7 +141,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     changes.sort_by_key(|(timestamp, _)| *timestamp);
     let (mut placements, mut versions, mut tombstones) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let (mut removed_placements, mut removed_versions, mut released) = (Vec::new(), Vec::new(), Vec::new());
-    let mut hidden: Vec<Timestamp> = Vec::new();
+    let mut hidden = Vec::new();
     let create_first_version = |content| AddedVersion { content, copy_inode: None, observed_unlinks: &[] };
     for (timestamp, change) in changes {
         match change {
@@ -165,7 +165,10 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
             FileChange::DetachVersions { observed } | FileChange::DetachCopy { observed, .. } => {
                 removed_versions.extend(observed)
             }
-            FileChange::HideVersions { observed } => hidden.extend(observed),
+            FileChange::HideVersions { .. } => unreachable!("no call emits {change:?}"),
+            FileChange::HideBehindPlacement { observed, placement } => {
+                hidden.extend(observed.iter().map(|version| (version, placement)))
+            }
             FileChange::Pin { placement, link_id, location, target } => {
                 placements.insert(*placement, (*link_id, location));
                 if let PinTarget::Copy(source) = target {
@@ -187,7 +190,8 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     };
     let is_released = |version: &Timestamp| released.iter().any(|tombstone| has_observed(tombstone, version));
     let has_unreleased_version = !versions.keys().all(is_released);
-    let is_hidden = |version: &Timestamp| hidden.contains(version) || placements.is_empty() && is_released(version);
+    let is_hidden =
+        |version: &Timestamp| is_released(version) && placements.keys().all(|each| hidden.contains(&(version, each)));
     let are_all_hidden = versions.keys().all(is_hidden);
     versions.retain(|timestamp, _| are_all_hidden || !is_hidden(timestamp));
 

@@ -135,6 +135,7 @@ impl Site {
             time: self.clock + 1,
             wall_time: self.get_wall_time(),
             horizon: other_times.map(|(_, time)| *time).min().unwrap_or(u64::MAX),
+            stable_horizon: self.get_stable_horizon(),
             site_names: &self.site_names.clone(),
             get_origin: |inode| SiteId(inode.0 as u16 % 8),
         };
@@ -238,9 +239,13 @@ impl Site {
             .collect()
     }
 
+    fn get_stable_horizon(&self) -> u64 {
+        *self.announced.iter().flatten().min().unwrap()
+    }
+
     /// Returns the number of placements removed.
     pub fn prune_placements(&mut self) -> usize {
-        let horizon = *self.announced.iter().flatten().min().unwrap();
+        let horizon = self.get_stable_horizon();
         let mut pruned_count = 0;
         for &inode in self.states.keys() {
             let mut record = self.topology.get_record(inode).unwrap();

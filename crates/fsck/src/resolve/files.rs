@@ -82,10 +82,11 @@ fn find_reviving_tombstone(record: &FileRecord) -> Option<&Tombstone> {
 
 /// The newest version of each content, newest first. Hidden versions count only if there are no others.
 fn list_distinct_versions(record: &FileRecord) -> Vec<&Version> {
-    let is_shown = |version: &&Version| match version.release {
+    let is_shown = |version: &&Version| match &version.release {
         Release::None => true,
         Release::AlwaysHidden => false,
         Release::HiddenWithoutLink => !record.links.is_empty(),
+        Release::HiddenBehind(placements) => record.links.iter().any(|link| !placements.contains(&link.timestamp)),
     };
     let mut versions: Vec<_> = record.versions.iter().filter(is_shown).collect();
     if versions.is_empty() {

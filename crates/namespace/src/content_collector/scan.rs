@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{FileKind, FileRecord, Inode, Release, Timestamp, Version};
-use pandofs_runtime::HashSet;
+use pandofs_crdt::{FileKind, FileRecord, Inode, Link, Timestamp, Version};
+use pandofs_runtime::HashMap;
 use pandofs_storage::KeyRange;
 use pandofs_store::{Row, SiteSnapshot, SnapshotError, Store, VersionVector};
 use pandofs_transport::ShardId;
@@ -21,7 +21,7 @@ pub(super) struct RowScan<'a> {
     snapshot: &'a SiteSnapshot,
     remaining: Vec<(ShardId, KeyRange)>,
     /// The files read so far that have a link and `Version` rows, which follow their `File` rows.
-    linked_files: HashSet<Inode>,
+    linked_files: HashMap<Inode, Vec<Link>>,
 }
 
 impl<'a> RowScan<'a> {
@@ -29,7 +29,7 @@ impl<'a> RowScan<'a> {
         let shards = store.router.layout.list_shards();
         Self {
             snapshot,
-            linked_files: HashSet::default(),
+            linked_files: HashMap::default(),
             remaining: shards.flat_map(|shard| ranges.iter().rev().map(move |range| (shard, range.clone()))).collect(),
         }
     }
@@ -84,13 +84,14 @@ impl RowScan<'_> {
         let (inode, versions) = match RowKey::decode(key) {
             Some(RowKey::File(inode)) => {
                 let FileRecord { kind, links, versions, overflow, .. } = decode_stored(value);
-                self.linked_files.extend((overflow.has_unloaded_versions && !links.is_empty()).then_some(inode));
+                self.linked_files
+                    .extend((overflow.has_unloaded_versions && !links.is_empty()).then_some((inode, links)));
                 (inode, if kind == FileKind::Regular { versions } else { Vec::new() })
             }
             Some(RowKey::Version { inode, .. }) => {
                 let version: Version = decode_stored(value);
-                let is_saved = version.release == Release::HiddenWithoutLink && self.linked_files.contains(&inode);
-                (inode, Vec::from_iter((is_saved || !version.is_released()).then_some(version)))
+                let links = self.linked_files.get(&inode).map_or(&[][..], |links| links);
+                (inode, Vec::from_iter((!version.release.is_hidden(links)).then_some(version)))
             }
             _ => return Vec::new(),
         };

@@ -276,6 +276,7 @@ impl Mutation<'_, '_> {
             time,
             wall_time: self.now,
             horizon,
+            stable_horizon: self.state.get_stable_timestamps(self.shard).horizon,
             site_names,
             get_origin: get_inode_origin,
         };

@@ -1,9 +1,11 @@
 //! The access, location and number of conflict copies.
 
 use pandofs_protocol::{Call, Inode, XattrMode};
+use pandofs_transport::SiteId;
 
 use crate::large_records::add_versions;
 use crate::session::{Session, to_bytes, to_text};
+use crate::tree::read_common_tree;
 use crate::unions::{list_names, run_test};
 use crate::{isolate_sites, merge_sites};
 
@@ -73,4 +75,29 @@ fn file_with_many_copies_and_large_attributes_can_be_removed() {
         p.remove(ROOT, "f", false).await.unwrap();
         assert_eq!(list_names(&p, ROOT).await.len(), COPY_COUNT);
     });
+}
+
+#[test]
+fn racing_link_saves_a_deleted_version_of_a_file_with_many_links() {
+    for (saving_count, hiding_count) in [(0, 12), (1, 12), (12, 1), (12, 12)] {
+        run_test(4, 4000, async |cluster, [p, q, r]| {
+            let file = p.create_file(ROOT, "f", "").await.unwrap();
+            merge_sites(cluster).await;
+            isolate_sites(&cluster.simulation);
+            r.write_file(file, "racing").await.unwrap();
+            p.write_file(file, "saved").await.unwrap();
+            cluster.pull_operations(SiteId(1), &[SiteId(0)]).await;
+            q.remove(ROOT, "f", false).await.unwrap();
+            cluster.pull_operations(SiteId(2), &[SiteId(0), SiteId(1)]).await;
+            for (session, prefix, link_count) in [(&r, "hiding", hiding_count), (&p, "saving", saving_count)] {
+                for index in 0..link_count {
+                    session.link(file, ROOT, &format!("{prefix}-{index}")).await.unwrap();
+                }
+            }
+            r.write_file(file, "again").await.unwrap();
+            merge_sites(cluster).await;
+            let tree = read_common_tree(cluster).await;
+            assert_eq!(tree.values().any(|node| node.content.as_deref() == Some("saved")), saving_count > 0);
+        });
+    }
 }

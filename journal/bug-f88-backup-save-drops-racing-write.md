@@ -4,18 +4,21 @@
 
 **Cause.** The save is a rename and a create, and a write follows a renamed file.
 
-**Fix.** After a rename within a directory to a name that contains the old one, the leader of the old name's shard watches it for 2 s. If this site puts another
-file there, it records a *replacement*: a tombstone of a link under the old name. A write that races it revives that link, which loses
-the name to the new file, is listed, and is pinned by the next save. The rename alone cannot carry the tombstone, because `mv f f.old`
-beside a write would then bring `f` back. The create cannot either: with `mv tmp f`, another shard's leader runs it.
+**Fix.** A rename of a regular file leaves a site-local `VacatedName` row until it is stable. The call that gives that name to another file
+also records a *replacement*: a tombstone of a link under the old name. A rename over one of several links, as by `perl -i.bak`, leaves one
+too. A write that has raced the rename revives that link, which loses the name, is listed, and is pinned by the next save. A write lists the
+renames that it has observed, so that one to `f` after `mv tmp f` does not race the next `tmp`. The rename alone cannot carry the tombstone,
+because `mv f f.old` beside a write would then bring `f` back.
 
-A second tester found that `perl -i.bak` and `rsync --backup` link the backup instead; the rename over the file now leaves a replacement
-then. The first version also took a move into a private directory for a backup, and so left a public link to the file.
+**Failed attempts.**
 
-**Cost.** One more transaction for each such save or log rotation. Old renames merge as they did.
+- The first version revived the link at the old name in any case, and so left a public link to a file in a private directory. It now appears beside the backup.
+- The second watched the name for 2 s, in memory, and only if the backup was beside the file and contained its name. Model testers
+  lost the write with a backup directory.
+- The unlink of the backup superseded the replacement, so the file returned under the name of the backup. A site now has a tombstone of each kind.
 
-**What remains.** No replacement is recorded if the backup's name or directory is unrelated, if the name stays free for 2 s, or if the leader fails in between.
-`backup_directory_drops_racing_write` is expected to fail. The revived name is a hard link of the backup, so `cp f f.bak` overwrites both.
+**Cost.** Each rename of a file writes one more row, and each create, link and rename reads one. A call that reuses such a name also changes
+the record of the renamed file, and so needs its shard. The revived name is a hard link of the backup, so `cp f f.bak` overwrites both. Old renames merge as they did.
 
-**Tests.** `backup_save_drops_racing_write`, `linked_backup_drops_racing_write`, `replacement_exposes_moved_file`,
-`racing_write_keeps_a_name_only_if_the_file_was_replaced`, and random histories with replacements.
+**Tests.** `backup_directory_drops_racing_write`, `removed_backup_drops_racing_write`, `backup_save_drops_racing_write`, `linked_backup_drops_racing_write`, `replacement_exposes_moved_file`,
+`namespace/tests/cluster/backup_saves.rs`, and random histories with replacements.

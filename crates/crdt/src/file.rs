@@ -3,8 +3,11 @@
 //! Links and versions are observed-remove sets. A version is removed only by a site that holds a newer one, so a
 //! record always has a version. All collections are sorted, so equal sets of operations give equal records.
 
+use std::cmp::Reverse;
+
 use bytes::Bytes;
 use pandofs_runtime::{HashSet, probe};
+use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 
 use crate::names::hash_bytes;
@@ -92,7 +95,7 @@ pub struct Version {
     /// The inode of this version's conflict copy. A record's first version has none: every write supersedes it.
     pub copy_inode: Option<Inode>,
     pub release: Release,
-    /// The `removed_at` of each tombstone that the writer had merged.
+    /// See [`FileRecord::list_observed_unlinks`].
     pub observed_unlinks: Vec<Timestamp>,
 }
 
@@ -112,7 +115,11 @@ impl Version {
     }
 
     fn is_concurrent_with(&self, tombstone: &Tombstone) -> bool {
-        !tombstone.has_observed(self.timestamp) && !self.observed_unlinks.contains(&tombstone.removed_at)
+        let vacated_at = tombstone.link.timestamp;
+        let follows_rename = |observed: &Timestamp| observed.origin == vacated_at.origin && *observed >= vacated_at;
+        !(tombstone.has_observed(self.timestamp)
+            || self.observed_unlinks.contains(&tombstone.removed_at)
+            || tombstone.follows_backup() && self.observed_unlinks.iter().any(follows_rename))
     }
 }
 
@@ -126,10 +133,34 @@ pub struct Tombstone {
 }
 
 impl Tombstone {
+    /// Makes this a replacement of `inode`, which has lost the name at `vacated_at`.
+    pub(crate) fn into_replacement(mut self, inode: Inode, vacated_at: Timestamp) -> Self {
+        self.link.timestamp = vacated_at;
+        self.link.link_id = LinkId::Derived { timestamp: self.removed_at, inode };
+        self.link.pinned_at = Some(self.removed_at);
+        self
+    }
+
+    /// Whether this is the result of [`Self::into_replacement`]. Its link is revived only in the directory of the backup, which
+    /// can be more private. Stored replacements that lack the mark are revived at their own location.
+    fn follows_backup(&self) -> bool {
+        self.link.pinned_at == Some(self.removed_at)
+    }
+
     /// Whether this is a *replacement*: another file has taken a name of this one, which remains as its backup.
     /// Its link exists only in the tombstone.
     pub fn is_replacement(&self) -> bool {
         matches!(self.link.link_id, LinkId::Derived { timestamp, .. } if timestamp == self.removed_at)
+    }
+
+    /// False for a replacement that follows a rename.
+    fn is_unlink(&self) -> bool {
+        !self.follows_backup() || self.link.timestamp == self.removed_at
+    }
+
+    /// A record keeps the newest tombstone of each slot.
+    fn get_slot(&self) -> (SiteId, bool, bool) {
+        (self.removed_at.origin, self.is_unlink(), self.follows_backup())
     }
 
     fn has_observed(&self, version: Timestamp) -> bool {
@@ -147,7 +178,7 @@ pub struct FileRecord {
     pub links: Vec<Link>,
     /// Sorted by timestamp.
     pub versions: Vec<Version>,
-    /// The newest unlink of each site, sorted by `removed_at`.
+    /// The newest of each kind of each site, sorted by `removed_at`.
     pub tombstones: Vec<Tombstone>,
     /// The placements that a pin created, sorted. Each is created at most once.
     pub materialized: Vec<Timestamp>,
@@ -182,7 +213,7 @@ impl FileRecord {
                 for version in self.versions.iter_mut().filter(|version| tombstone.has_observed(version.timestamp)) {
                     version.add_release(release);
                 }
-                self.tombstones.retain(|other| other.removed_at.origin != timestamp.origin);
+                self.tombstones.retain(|other| other.get_slot() != tombstone.get_slot());
                 insert_sorted(&mut self.tombstones, tombstone.clone(), |other| other.removed_at);
                 if !observed.is_empty() {
                     self.attributes.update_ctime(stamp);
@@ -340,7 +371,28 @@ impl FileRecord {
         let has_raced = |version: &Version| {
             !version.is_released() && self.tombstones.iter().any(|tombstone| version.is_concurrent_with(tombstone))
         };
-        self.tombstones.last().filter(|_| self.links.is_empty() && self.versions.iter().any(has_raced))
+        self.find_last_unlink().filter(|_| self.links.is_empty() && self.versions.iter().any(has_raced))
+    }
+
+    /// The tombstone with the last name of a deleted file.
+    pub fn find_last_unlink(&self) -> Option<&Tombstone> {
+        self.tombstones.iter().rfind(|tombstone| tombstone.is_unlink())
+    }
+
+    /// What a write at `writer` has merged: the `removed_at` of each tombstone, and each rename that a replacement can follow.
+    /// A rename counts only if it cannot have raced the head version, whose content the write continues.
+    pub fn list_observed_unlinks(&self, writer: SiteId) -> Vec<Timestamp> {
+        let is_listed = |placement: &Timestamp| {
+            placement.origin != writer
+                && self.get_head_version().is_some_and(|head| {
+                    head.is_released()
+                        || head.timestamp.origin == placement.origin && head.timestamp != *placement
+                        || head.observed_unlinks.contains(placement)
+                })
+        };
+        let links = self.links.iter().chain(self.tombstones.iter().map(|tombstone| &tombstone.link));
+        let renames = list_newest_timestamps(links.map(|link| link.timestamp).filter(is_listed));
+        self.tombstones.iter().map(|tombstone| tombstone.removed_at).chain(renames).collect()
     }
 
     /// Whether the file has no name. The record remains until no concurrent operation can arrive.
@@ -358,15 +410,30 @@ impl FileRecord {
     }
 
     /// The visible placement of each link, sorted by link id, and then the links that replacements revive.
-    pub fn list_visible_links(&self) -> Vec<&Link> {
-        let mut links: Vec<&Link> = self.links.iter().rev().collect();
+    pub fn list_visible_links(&self) -> Vec<Link> {
+        let mut links: Vec<Link> = self.links.iter().rev().cloned().collect();
         links.sort_by_key(|link| link.link_id);
         links.dedup_by_key(|link| link.link_id);
-        for Tombstone { link, .. } in self.find_reviving_tombstone().into_iter().chain(self.list_raced_replacements()) {
+        for tombstone in self.find_reviving_tombstone().into_iter().chain(self.list_raced_replacements()) {
             probe!("crdt.file_revived");
-            links.extend((!links.contains(&link)).then_some(link));
+            let mut link = tombstone.link.clone();
+            if let Some(backup) = links.first()
+                && tombstone.follows_backup()
+                && backup.location.parent != link.location.parent
+            {
+                // With the lower sequence, the link loses the name to the backup.
+                (link.location, link.timestamp) =
+                    (backup.location.clone(), Timestamp { sequence: 0, ..backup.timestamp });
+            }
+            links.extend(links.iter().all(|other| other.link_id != link.link_id).then_some(link));
         }
         links
+    }
+
+    /// The first of [`Self::list_visible_links`], or else the last link of the deleted file.
+    pub fn find_first_link(&self) -> Option<&Link> {
+        let link = self.links.iter().rev().min_by_key(|link| link.link_id);
+        link.or_else(|| Some(&self.find_last_unlink()?.link))
     }
 
     pub fn get_link_count(&self) -> usize {
@@ -383,11 +450,12 @@ impl FileRecord {
             kind: self.kind,
             location: link.location.clone(),
             timestamp: link.timestamp,
-            is_revived: self.links.is_empty() || self.list_raced_replacements().any(|each| each.link == *link),
+            is_revived: self.links.is_empty()
+                || self.list_raced_replacements().any(|each| each.link.link_id == link.link_id),
             copy_of: None,
             handle: None,
         };
-        let mut claims: Vec<Claim> = self.list_visible_links().into_iter().map(create_claim).collect();
+        let mut claims: Vec<Claim> = self.list_visible_links().iter().map(create_claim).collect();
         for (copy_inode, version) in self.list_copies() {
             claims.push(Claim {
                 inode: copy_inode,
@@ -400,6 +468,15 @@ impl FileRecord {
         }
         claims
     }
+}
+
+/// The newest of `timestamps` of each site, sorted.
+pub(crate) fn list_newest_timestamps(timestamps: impl Iterator<Item = Timestamp>) -> Vec<Timestamp> {
+    let mut newest = Vec::from_iter(timestamps);
+    newest.sort_unstable_by_key(|each| (each.origin, Reverse(*each)));
+    newest.dedup_by_key(|each| each.origin);
+    newest.sort_unstable();
+    newest
 }
 
 pub(crate) fn insert_sorted<T, K: Ord>(items: &mut Vec<T>, item: T, get_key: impl Fn(&T) -> K) {

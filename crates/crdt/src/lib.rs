@@ -44,7 +44,7 @@ pub use names::{
 };
 pub use operation::{Change, CopySource, FileChange, Operation, PinTarget};
 pub use overflow::{LoadedRows, Overflow, RecordPart, VersionRows};
-pub use planner::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View, plan_call};
+pub use planner::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, VacatedName, View, plan_call};
 pub use topology::{
     MergeBatch, MergeEffects, PREFETCH_COUNT, PlacementChange, RecordSummary, RecordUpdate, StateChange, Topology,
     TopologyChanges, UndoneMove, UnionChange,

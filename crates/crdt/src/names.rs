@@ -27,13 +27,6 @@ pub struct NameGroup {
 }
 
 impl Location {
-    /// Whether a tool that saves the file `original` can keep its previous version here.
-    pub fn is_backup_of(&self, original: &Self) -> bool {
-        self.parent == original.parent
-            && self.name != original.name
-            && self.name.windows(original.name.len()).any(|window| window == original.name)
-    }
-
     pub fn get_group(&self) -> NameGroup {
         NameGroup { parent: self.parent, hash: hash_name(&self.name) }
     }

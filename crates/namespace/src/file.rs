@@ -206,9 +206,7 @@ impl File {
 
     /// One name of the file, or the last one if it is deleted.
     pub fn get_last_location(&self) -> &Location {
-        let visible_link = self.record.list_visible_links().first().copied();
-        let link = visible_link.or(self.record.tombstones.last().map(|each| &each.link));
-        &link.expect("a record has a link or a tombstone").location
+        &self.record.find_first_link().expect("a record has a link or a tombstone").location
     }
 
     /// The unlink is local if a call at `site` removed the last name that the file had there, even if another site removed

@@ -13,6 +13,7 @@ pub(crate) fn is_site_local(key: &[u8]) -> bool {
         Some(
             RowKey::SplitRequest(_)
                 | RowKey::TokenSecret
+                | RowKey::VacatedName(_)
                 | RowKey::RemoteUnlink(_)
                 | RowKey::Lineage(_)
                 | RowKey::DirectoryRevival(_)

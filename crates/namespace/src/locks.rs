@@ -3,7 +3,7 @@
 //! | Lock | Protects | Shared | Exclusive |
 //! |---|---|---|---|
 //! | file | the record of an inode, the rows of its links, versions and copies, and its file locks | | every change |
-//! | group | the `Entry`, `Conflict` and `Collision` rows of a name group | | every change |
+//! | group | the `Entry`, `Conflict`, `Collision` and `VacatedName` rows of a name group | | every change |
 //! | header | a partition's header and `Union` row | changes of its entries and times | changes of state, ownership and union, splits |
 //! | directory | a directory's record, placement and visibility | a change of another depends on them | they can change |
 //! | token | whether a directory has a keep token | it gains or loses a subdirectory | it can gain its first or lose its last |

@@ -174,7 +174,7 @@ pub(crate) fn record_local_overwrites(state: &NodeState, store: &Store, plan: &P
 
 fn find_removed_location(record: &FileRecord, change: &FileChange) -> Option<Location> {
     let link = match change {
-        FileChange::Unlink { tombstone, .. } => Some(&tombstone.link),
+        FileChange::Unlink { observed, tombstone, .. } if !observed.is_empty() => Some(&tombstone.link),
         FileChange::Link { observed, .. } => record.links.iter().rfind(|link| observed.contains(&link.timestamp)),
         _ => None,
     };

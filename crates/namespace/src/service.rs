@@ -127,9 +127,6 @@ impl NamespaceService {
                 let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
                 // The client renews a mark only after this reply.
                 body.call.get_mark_holder().into_iter().for_each(|holder| self.renew_lease(holder));
-                if let (Call::Rename(rename), Ok(response)) = (&body.call, &response) {
-                    self.watch_for_replacement(shard, rename, response);
-                }
                 response.inspect(|response| self.update_reservations(request_id.client, &body.call, response))
             }
             (None, _) => Err(StoreError::InvalidRequest),

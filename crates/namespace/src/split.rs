@@ -6,10 +6,11 @@
 
 use bytes::Bytes;
 use pandofs_crdt::{DirectoryRecord, DirectoryState, Entry, Inode, Union};
+use pandofs_protocol::NameHash;
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::probe;
 use pandofs_storage::{ScanLimit, TableSnapshot};
-use pandofs_store::{JobAborted, JobStep, LockMode, Write};
+use pandofs_store::{JobAborted, JobStep, LockMode, Row, Write};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,7 @@ struct Partition {
     header: Header,
     union: Option<Union>,
     entries: Vec<Entry>,
+    vacated_names: Vec<Row>,
 }
 
 /// Splits `directory` with all members of its union. Returns the messages for [`accept_partition`].
@@ -68,7 +70,12 @@ pub(crate) async fn distribute_entries(
     let mut header = Header::decode(directory, rows.get(&header_key).as_deref());
     let mut partitions = vec![None; usize::from(shards.get_data_shard_count()) + 1];
     for shard in shards.list_partition_shards(directory, true).skip(1) {
-        let partition = Partition { header: header.to_partition_copy(), union: union.cloned(), entries: Vec::new() };
+        let partition = Partition {
+            header: header.to_partition_copy(),
+            union: union.cloned(),
+            entries: Vec::new(),
+            vacated_names: Vec::new(),
+        };
         partitions[shard.to_index()] = Some(partition);
     }
     let (mut range, mut file_partitions) = (ranges::get_entry_range(directory, shards.get_partition_start(1)), 0);
@@ -83,6 +90,20 @@ pub(crate) async fn distribute_entries(
             file_partitions |= u32::from(!entry.claim.is_directory()) << index;
             let partition = &mut partitions[shards.get_shard_of_partition(directory, index).to_index()];
             partition.as_mut().expect("the entry is beyond partition 0").entries.push(entry);
+        }
+    }
+    let mut range = ranges::get_vacated_range(Some((directory, shards.get_partition_start(1))));
+    while let page = step.get_table().scan(&range, SCAN_PAGE)
+        && let Some((last_key, _)) = page.last()
+    {
+        range = range.start_after(last_key);
+        for (key, value) in page {
+            step.yield_if_due().await?;
+            let Some(RowKey::VacatedName(location)) = RowKey::decode(&key) else { continue };
+            let partition =
+                &mut partitions[shards.get_partition_shard(directory, NameHash::compute(&location.name)).to_index()];
+            step.write(Write::Delete { key: key.clone() });
+            partition.as_mut().expect("the name is beyond partition 0").vacated_names.push((key, value));
         }
     }
     probe!("namespace.directory_split");
@@ -114,11 +135,15 @@ pub(crate) async fn accept_partition(
         let record = DirectoryRecord { file_partitions, ..record.expect("a revived directory has a record") };
         write_directory(directory, &record, &mut |write| step.write(write));
     }
-    let Some(Partition { mut header, union, entries }) = partition else { return Ok(()) };
+    let Some(Partition { mut header, union, entries, vacated_names }) = partition else { return Ok(()) };
     step.lock(get_header_lock(directory), LockMode::Exclusive).await?;
     for entry in &entries {
         step.yield_if_due().await?;
         header.file_count += write_entry(None, Some(entry), &mut |write| step.write(write)).unsigned_abs();
+    }
+    for (key, value) in vacated_names {
+        step.yield_if_due().await?;
+        step.write(Write::Put { key, value });
     }
     step.write(Write::Put { key: RowKey::Header(directory).encode(), value: encode(&header) });
     if header.state != DirectoryState::Live {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pandofs_types::SiteId;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     AccessClass, AttributeUpdate, CollisionChange, Content, DirectoryRecord, DirectoryState, EntryChange, EntrySource,
@@ -75,14 +76,6 @@ pub enum Call {
     PinCopies {
         locations: Vec<Location>,
     },
-    /// Records that another file has taken `location`, from which `inode` was renamed as a backup. A concurrent write was meant
-    /// for that name, and revives a link there. The call has no visible effect at this site.
-    RecordReplacement {
-        inode: Inode,
-        location: Location,
-        /// The revived link gets this timestamp, and so loses the name to the newer file.
-        renamed_at: Timestamp,
-    },
     /// Makes the first link of `inode`, which must be `link_id`, its last, so that new conflict copies appear beside the next.
     /// The call has no visible effect at this site.
     DemoteLink {
@@ -125,6 +118,13 @@ pub enum TopologyLock {
     Write(Inode),
 }
 
+/// A name from which a call at this site has renamed the regular file `inode`. It matters until that rename is stable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VacatedName {
+    pub inode: Inode,
+    pub renamed_at: Timestamp,
+}
+
 /// The state of one site, as one transaction sees it. It stays unchanged while a call is planned.
 ///
 /// The planner returns the first error at once and leaves no state behind, so an error can request a rerun.
@@ -144,6 +144,9 @@ pub trait View: EntrySource {
 
     /// The file whose [`FileRecord::list_copies`] includes `inode`. Called only if `inode` has no record.
     fn read_copy_owner(&mut self, inode: Inode) -> Result<Option<Inode>, Self::Error>;
+
+    /// The newest [`Plan::vacated_name`] with that name, in any member of the union of its parent.
+    fn read_vacated_name(&mut self, location: &Location) -> Result<Option<VacatedName>, Self::Error>;
 
     /// The state of `location.parent`, which must not change until the transaction ends. The name selects a partition.
     fn read_parent_state(&mut self, location: &Location) -> Result<DirectoryState, Self::Error>;
@@ -182,6 +185,9 @@ pub struct Plan {
     pub unions: Vec<UnionChange>,
     /// A new directory changes from `Deleted` to `Live`.
     pub states: Vec<StateChange>,
+    pub vacated_name: Option<(Location, VacatedName)>,
+    /// A name that is no longer vacated, in any member of the union of its parent.
+    pub reused_name: Option<Location>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,10 +4,10 @@ use smallvec::SmallVec;
 
 use super::reader::{PlanResult, Reader};
 use super::small_map::SmallMap;
-use super::{CallContext, FileUpdate, Plan, TopologyLock, View};
+use super::{CallContext, FileUpdate, Plan, TopologyLock, VacatedName, View};
 use crate::{
-    Change, CollisionChange, DirectoryRecord, EntryChange, FileRecord, Inode, Operation, PlacementChange, RecordPart,
-    Stamp, StateChange, Timestamp, UnionChange, diff_claims, update_entries,
+    Change, CollisionChange, DirectoryRecord, EntryChange, FileRecord, Inode, Location, Operation, PlacementChange,
+    RecordPart, Stamp, StateChange, Timestamp, UnionChange, diff_claims, update_entries,
 };
 
 /// The directories whose mtime an operation sets.
@@ -20,6 +20,8 @@ pub(super) struct Draft<'a, 'v, V> {
     pub context: &'a CallContext<'a>,
     /// The directories that the draft has given a placement.
     pub placed: SmallVec<[Inode; 2]>,
+    pub vacated_name: Option<(Location, VacatedName)>,
+    pub reused_name: Option<Location>,
     operations: Vec<Operation>,
     files: SmallMap<Inode, FileRecord, 1>,
     directories: SmallMap<Inode, DirectoryRecord, 1>,
@@ -36,7 +38,16 @@ pub(super) struct Effects {
 impl<'a, 'v, V: View> Draft<'a, 'v, V> {
     pub fn new(reader: &'a mut Reader<'v, V>, context: &'a CallContext<'a>) -> Self {
         let (files, directories) = (SmallMap::default(), SmallMap::default());
-        Self { reader, context, placed: SmallVec::new(), operations: Vec::with_capacity(2), files, directories }
+        Self {
+            reader,
+            context,
+            placed: SmallVec::new(),
+            vacated_name: None,
+            reused_name: None,
+            operations: Vec::with_capacity(2),
+            files,
+            directories,
+        }
     }
 
     /// The timestamp of the next operation.
@@ -117,6 +128,8 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
             collisions,
             unions,
             states,
+            vacated_name: self.vacated_name,
+            reused_name: self.reused_name,
         }
     }
 }

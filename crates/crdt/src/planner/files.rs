@@ -2,10 +2,11 @@
 
 use super::draft::{Draft, NO_PARENTS, TouchedParents};
 use super::reader::PlanResult;
-use super::{PlanError, View};
+use super::{PlanError, VacatedName, View};
+use crate::file::list_newest_timestamps;
 use crate::{
-    AttributeUpdate, Change, Claim, Content, Entry, FileChange, FileRecord, FileTime, Inode, Link, LinkId, Location,
-    PinTarget, RecordPart, Release, Timestamp, Tombstone, Version,
+    AttributeUpdate, Change, Claim, Content, Entry, FileChange, FileKind, FileRecord, FileTime, Inode, Link, LinkId,
+    Location, PinTarget, RecordPart, Release, Timestamp, Tombstone, Version,
 };
 
 impl<V: View> Draft<'_, '_, V> {
@@ -17,7 +18,7 @@ impl<V: View> Draft<'_, '_, V> {
         mtime: FileTime,
         copy_inode: Inode,
     ) -> PlanResult<(), V> {
-        let stable_horizon = self.context.stable_horizon;
+        let (origin, stable_horizon) = (self.context.origin, self.context.stable_horizon);
         let record = &*self.load_file_part(inode, RecordPart::Overwrite(content))?;
         // Until then, a rename or link that has raced an unlink can arrive, and save a hidden version.
         let are_unlinks_stable = record.tombstones.iter().all(|each| each.removed_at.time < stable_horizon);
@@ -27,7 +28,7 @@ impl<V: View> Draft<'_, '_, V> {
             let is_obsolete = are_unlinks_stable && record.is_hidden(version) && !record.is_hidden(head);
             is_obsolete || version.copy_inode.is_none() || base.is_some_and(|base| base.content == version.content)
         });
-        let observed_unlinks = record.tombstones.iter().map(|tombstone| tombstone.removed_at).collect();
+        let observed_unlinks = record.list_observed_unlinks(origin);
         let change = FileChange::Write { observed, observed_unlinks, content: content.clone(), mtime, copy_inode };
         self.emit_operation(inode, NO_PARENTS, Change::File(change))
     }
@@ -66,14 +67,15 @@ impl<V: View> Draft<'_, '_, V> {
     pub fn link_file(&mut self, inode: Inode, target: &Location) -> PlanResult<(), V> {
         let link_id = LinkId::Derived { timestamp: self.get_next_timestamp(), inode };
         let change = FileChange::Link { observed: Vec::new(), link_id, location: target.clone() };
-        self.emit_placement(inode, [Some(target.parent), None], self.get_next_timestamp(), change)
+        self.emit_placement(inode, [Some(target.parent), None], self.get_next_timestamp(), change)?;
+        self.record_replacement(inode, target)
     }
 
     /// A rename over `replaced` takes a link id derived from it. The target name then survives a newer concurrent rename
     /// of the source, and the same rename at two sites still yields one link.
     pub fn move_file(
         &mut self,
-        claim: &Claim,
+        source @ Entry { claim, .. }: &Entry,
         target: &Location,
         replaced: Option<&Claim>,
         parents: TouchedParents,
@@ -91,24 +93,26 @@ impl<V: View> Draft<'_, '_, V> {
         };
         let change =
             FileChange::Link { observed: list_placements(record, claim.link_id), link_id, location: target.clone() };
-        self.emit_placement(claim.inode, parents, self.get_next_timestamp(), change)
+        let vacated = VacatedName { inode: claim.inode, renamed_at: self.get_next_timestamp() };
+        self.vacated_name = (claim.kind == FileKind::Regular).then(|| (source.get_location(), vacated));
+        self.emit_placement(claim.inode, parents, vacated.renamed_at, change)?;
+        self.record_replacement(claim.inode, target)
     }
 
-    /// If a rename `is_replacing` the link and the file keeps another as a backup, the tombstone is a replacement.
+    /// If a rename `is_replacing` the link and the file keeps another, which can be a backup, the tombstone is a replacement.
     pub fn unlink_file(&mut self, claim: &Claim, parents: TouchedParents, is_replacing: bool) -> PlanResult<(), V> {
         self.keep_versions_saved(claim)?;
         let removed_at = self.get_next_timestamp();
         self.load_file_part(claim.inode, RecordPart::Versions)?;
         let record = self.load_file_part(claim.inode, RecordPart::Link(claim.link_id))?;
         let link = record.links.iter().rfind(|link| link.link_id == claim.link_id);
-        let mut link = link.ok_or(PlanError::Inconsistent(claim.inode))?.clone();
-        let is_backup = |other: &Link| other.link_id != link.link_id && other.location.is_backup_of(&link.location);
-        if is_replacing && record.links.iter().any(is_backup) {
-            link.link_id = LinkId::Derived { timestamp: removed_at, inode: claim.inode };
-        }
-        let tombstone = Tombstone { removed_at, link, observed_versions: list_newest_versions(record) };
+        let link = link.ok_or(PlanError::Inconsistent(claim.inode))?.clone();
+        let mut tombstone = Tombstone { removed_at, link, observed_versions: list_newest_versions(record) };
         let observed = list_placements(record, claim.link_id);
         let release = if observed.len() == record.links.len() { Release::HiddenWithoutLink } else { Release::None };
+        if is_replacing && release == Release::None {
+            tombstone = tombstone.into_replacement(claim.inode, removed_at);
+        }
         self.emit_operation(claim.inode, parents, Change::File(FileChange::Unlink { observed, tombstone, release }))
     }
 
@@ -120,7 +124,7 @@ impl<V: View> Draft<'_, '_, V> {
         } else if is_revived {
             let record = &*self.load_file(inode)?;
             let replacement = record.list_raced_replacements().find(|each| each.link.link_id == link_id);
-            let tombstone = replacement.or(record.tombstones.last()).ok_or(PlanError::Inconsistent(inode))?;
+            let tombstone = replacement.or(record.find_last_unlink()).ok_or(PlanError::Inconsistent(inode))?;
             let placement = tombstone.removed_at;
             self.load_file_part(inode, RecordPart::Link(link_id))?;
             (placement, PinTarget::Revived)
@@ -162,25 +166,26 @@ impl<V: View> Draft<'_, '_, V> {
         self.emit_placement(claim.inode, NO_PARENTS, self.get_next_timestamp(), change)
     }
 
-    /// See [`Call::RecordReplacement`](super::Call::RecordReplacement).
-    pub fn record_replacement(
-        &mut self,
-        inode: Inode,
-        location: &Location,
-        renamed_at: Timestamp,
-    ) -> PlanResult<(), V> {
-        let timestamp = self.get_next_timestamp();
-        let record = self.load_file_part(inode, RecordPart::Versions)?;
-        if record.links.is_empty() {
-            return Err(PlanError::NotFound);
+    /// Follows the placement of `new_inode` at `location`. If this site has renamed another file from there, a write that has
+    /// raced the rename was meant for that name. It revives a link, so that the next save cannot replace it with the backup.
+    pub fn record_replacement(&mut self, new_inode: Inode, location: &Location) -> PlanResult<(), V> {
+        if self.load_file(new_inode)?.kind != FileKind::Regular {
+            return Ok(());
         }
-        let link = Link {
-            timestamp: renamed_at,
-            link_id: LinkId::Derived { timestamp, inode },
-            location: location.clone(),
-            pinned_at: None,
+        let Some(VacatedName { inode, renamed_at }) = self.reader.view.read_vacated_name(location)? else {
+            return Ok(());
         };
-        let tombstone = Tombstone { removed_at: timestamp, link, observed_versions: list_newest_versions(record) };
+        self.reused_name = Some(location.clone());
+        if inode == new_inode || self.reader.read_file(inode)?.is_none_or(|record| record.links.is_empty()) {
+            return Ok(());
+        }
+        let removed_at = self.get_next_timestamp();
+        let record = self.load_file_part(inode, RecordPart::Versions)?;
+        // The call can have replaced the last link.
+        let Some(link) = record.links.first().cloned() else { return Ok(()) };
+        let link = Link { location: location.clone(), ..link };
+        let tombstone = Tombstone { removed_at, link, observed_versions: list_newest_versions(record) }
+            .into_replacement(inode, renamed_at);
         let change = FileChange::Unlink { observed: Vec::new(), tombstone, release: Release::None };
         self.emit_operation(inode, NO_PARENTS, Change::File(change))
     }
@@ -219,12 +224,7 @@ fn list_placements(record: &FileRecord, link_id: LinkId) -> Vec<Timestamp> {
 
 /// The newest version of each site.
 fn list_newest_versions(record: &FileRecord) -> Vec<Timestamp> {
-    let mut newest: Vec<Timestamp> = Vec::new();
-    for version in &record.versions {
-        newest.retain(|older| older.origin != version.timestamp.origin);
-        newest.push(version.timestamp);
-    }
-    newest
+    list_newest_timestamps(record.versions.iter().map(|version| version.timestamp))
 }
 
 fn list_versions(record: &FileRecord, is_included: impl Fn(&Version) -> bool) -> Vec<Timestamp> {

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 
 use pandofs_runtime::{HashSet, codec};
 
-pub use self::call::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, View};
+pub use self::call::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, VacatedName, View};
 use self::draft::{Draft, Effects, NO_PARENTS, TouchedParents};
 use self::overlay::VisibleChanges;
 use self::reader::{PlanResult, Reader};
@@ -204,7 +204,7 @@ impl Intent {
                 intent.source = reader.find_unplaced_entry(*inode)?.filter(|entry| entry.claim.copy_of.is_some());
             }
             Call::SetDirectoryAttributes { .. } | Call::ChangeAccessClass { .. } | Call::PinDirectory { .. } => {}
-            Call::PinCopies { .. } | Call::RecordReplacement { .. } | Call::DemoteLink { .. } => {}
+            Call::PinCopies { .. } | Call::DemoteLink { .. } => {}
             Call::PinFile { inode } => intent.source = reader.find_unplaced_entry(*inode)?,
             Call::LinkFile { inode, target } => {
                 intent.source = reader.find_unplaced_entry(*inode)?;
@@ -294,7 +294,8 @@ impl<V: View> Draft<'_, '_, V> {
             &Call::CreateFile { inode, kind, device_number, ownership, ref content, .. } => {
                 let (parent, location, content) = (get_target()?.parent, get_target()?.clone(), content.clone());
                 let change = FileChange::Create { kind, device_number, ownership, location, content };
-                self.emit_operation(inode, [Some(parent), None], Change::File(change))
+                self.emit_operation(inode, [Some(parent), None], Change::File(change))?;
+                self.record_replacement(inode, get_target()?)
             }
             Call::WriteFile { inode, base, content, mtime, copy_inode, attributes } => {
                 self.write_file(*inode, *base, content, *mtime, *copy_inode)?;
@@ -309,9 +310,6 @@ impl<V: View> Draft<'_, '_, V> {
             }
             Call::ChangeAccessClass { inode, class } => self.change_access_class(*inode, *class),
             Call::PinDirectory { .. } | Call::PinFile { .. } | Call::PinCopies { .. } => Ok(()),
-            Call::RecordReplacement { inode, location, renamed_at } => {
-                self.record_replacement(*inode, location, *renamed_at)
-            }
             &Call::DemoteLink { inode, link_id } => self.demote_link(inode, link_id),
             Call::LinkFile { inode, .. } => self.link_file(*inode, get_target()?),
             Call::RemoveEntry { .. } => {
@@ -327,7 +325,7 @@ impl<V: View> Draft<'_, '_, V> {
                 if claim.is_directory() {
                     self.move_directory(claim, target, parents)
                 } else {
-                    self.move_file(claim, target, replaced, parents)
+                    self.move_file(intent.source.as_ref().ok_or(PlanError::NotFound)?, target, replaced, parents)
                 }
             }
         }

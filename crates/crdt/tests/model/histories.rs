@@ -31,7 +31,6 @@ enum Action {
     Remove,
     RenameFile,
     MoveDirectory,
-    RecordReplacement,
     DemoteLink,
 }
 
@@ -155,17 +154,10 @@ impl History<'_> {
                 Some(Call::ChangeAccessClass { inode, class: Ownership { mode, ..OWNERSHIP }.into() })
             }
             Action::Link => replaced.is_none().then_some(Call::LinkFile { inode: source?.claim.inode, target }),
-            Action::RecordReplacement | Action::DemoteLink => {
+            Action::DemoteLink => {
                 let inode = source?.claim.inode;
                 let link_id = site.files.get(&inode)?.get_first_link_id()?;
-                Some(match action {
-                    Action::DemoteLink => Call::DemoteLink { inode, link_id },
-                    _ => Call::RecordReplacement {
-                        inode,
-                        location: target,
-                        renamed_at: Timestamp { sequence: 1000 + step as u32, ..source?.claim.timestamp },
-                    },
-                })
+                Some(Call::DemoteLink { inode, link_id })
             }
             Action::Remove => Some(Call::RemoveEntry { location: source?.get_location() }),
             Action::RenameFile | Action::MoveDirectory => {
@@ -193,7 +185,6 @@ impl History<'_> {
             | Call::ChangeAccessClass { .. }
             | Call::PinDirectory { .. }
             | Call::PinCopies { .. }
-            | Call::RecordReplacement { .. }
             | Call::DemoteLink { .. }
             | Call::PinFile { .. } => None,
             Call::LinkFile { inode, target } => {
@@ -414,14 +405,13 @@ fn random_histories_match_the_oracle_and_converge() {
 fn histories_with_replacements_and_demoted_links_match_the_oracle_and_converge() {
     use Action::*;
     let profile = [
-        (Create, 1),
+        (Create, 3),
         (Write, 8),
         (StaleWrite, 2),
         (SetAttributes, 4),
         (Link, 2),
         (Remove, 6),
-        (RenameFile, 4),
-        (RecordReplacement, 4),
+        (RenameFile, 8),
         (DemoteLink, 2),
     ];
     for seed in select_seeds(0..150) {

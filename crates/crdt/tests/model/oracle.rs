@@ -142,6 +142,8 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     let (mut placements, mut versions, mut tombstones) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let (mut removed_placements, mut removed_versions, mut released) = (Vec::new(), Vec::new(), Vec::new());
     let mut hidden = Vec::new();
+    let is_replacement = |each: &Tombstone| each.link.pinned_at == Some(each.removed_at);
+    let is_unlink = |each: &Tombstone| !is_replacement(each) || each.link.timestamp == each.removed_at;
     let create_first_version = |content| AddedVersion { content, copy_inode: None, observed_unlinks: &[] };
     for (timestamp, change) in changes {
         match change {
@@ -156,7 +158,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
             FileChange::Unlink { observed, tombstone, release } => {
                 removed_placements.extend(observed);
                 released.extend((*release != Release::None).then_some(tombstone));
-                tombstones.insert(timestamp.origin, tombstone);
+                tombstones.insert((timestamp.origin, is_replacement(tombstone), is_unlink(tombstone)), tombstone);
             }
             FileChange::Write { observed, observed_unlinks, content, copy_inode, .. } => {
                 removed_versions.extend(observed);
@@ -197,13 +199,20 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
 
     let mut links: BTreeMap<_, _> =
         placements.iter().map(|(timestamp, (id, location))| (*id, (*timestamp, *location))).collect();
+    let is_observed = |each: &Tombstone, version: &AddedVersion| {
+        let rename = each.link.timestamp;
+        version.observed_unlinks.iter().any(|&observed| {
+            observed == each.removed_at
+                || is_replacement(each) && observed.origin == rename.origin && observed >= rename
+        })
+    };
     let has_raced = |tombstone: &&Tombstone| {
         let mut unobserved = versions.iter().filter(|(timestamp, _)| !has_observed(tombstone, timestamp));
-        unobserved.any(|(_, version)| !version.observed_unlinks.contains(&tombstone.removed_at))
+        unobserved.any(|(_, version)| !is_observed(tombstone, version))
     };
     let is_revived = links.is_empty() && has_unreleased_version && tombstones.values().any(has_raced);
     if is_revived {
-        let link = &tombstones.values().max_by_key(|tombstone| tombstone.removed_at).unwrap().link;
+        let link = &tombstones.values().max_by_key(|each| (is_unlink(each), each.removed_at)).unwrap().link;
         links.insert(link.link_id, (link.timestamp, &link.location));
     }
     let create_item = |(timestamp, location): (Timestamp, &Location)| {
@@ -218,19 +227,25 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
             members: Vec::new(),
         }
     };
-    let mut items: Vec<Item> = links.values().copied().map(create_item).collect();
+    let mut items = BTreeMap::from_iter(links.iter().map(|(&link_id, &link)| (link_id, create_item(link))));
     for tombstone @ Tombstone { link, .. } in replacements {
         let (head, version) = versions.last_key_value().unwrap();
-        let is_ordered = has_observed(tombstone, head) || version.observed_unlinks.contains(&tombstone.removed_at);
+        let is_ordered = has_observed(tombstone, head) || is_observed(tombstone, version);
         if !is_ordered && !is_released(head) && !links.contains_key(&link.link_id) {
-            items.push(Item { is_revived: true, ..create_item((link.timestamp, &link.location)) });
+            let backup = links.values().copied().next().filter(|(_, backup)| backup.parent != link.location.parent);
+            let backup = backup.map(|(timestamp, location)| (Timestamp { sequence: 0, ..timestamp }, location));
+            items.insert(
+                link.link_id,
+                Item { is_revived: true, ..create_item(backup.unwrap_or((link.timestamp, &link.location))) },
+            );
         }
     }
+    let mut items = Vec::from_iter(items.into_values());
     for (&timestamp, version) in versions.iter().rev() {
         if !items.is_empty() && items.iter().all(|item| item.content.as_ref() != Some(version.content)) {
             items.push(Item {
                 inode: version.copy_inode.expect("a first version lost"),
-                literal_location: items[0].literal_location.clone(),
+                literal_location: links.values().next().unwrap().1.clone(),
                 timestamp,
                 content: Some(version.content.clone()),
                 is_revived: false,

@@ -55,6 +55,7 @@ pub struct Site {
     entries: BTreeMap<(NameGroup, Name), Bytes>,
     /// The names that several members of a union have, as local calls maintain them.
     collisions: BTreeSet<Collision>,
+    vacated_names: BTreeMap<Location, VacatedName>,
     /// The accesses of the latest call.
     pub accesses: Vec<Access>,
     /// The index of the access that fails.
@@ -163,6 +164,8 @@ impl Site {
             }
         }
         plan.operations.iter().for_each(|operation| self.update_directory_attributes(operation));
+        plan.reused_name.iter().for_each(|location| _ = self.vacated_names.remove(location));
+        self.vacated_names.extend(plan.vacated_name.clone());
         self.store_states(&plan.states);
         self.store_entries(&plan.entries);
         assert_eq!(self.collisions, self.list_collisions());
@@ -384,6 +387,10 @@ impl View for Site {
     fn read_copy_owner(&mut self, inode: Inode) -> Result<Option<Inode>, Interrupt> {
         self.record_access(Access::CopyOwner)?;
         Ok(self.files.iter().find(|(_, record)| record.get_copy_version(inode).is_some()).map(|(owner, _)| *owner))
+    }
+
+    fn read_vacated_name(&mut self, location: &Location) -> Result<Option<VacatedName>, Interrupt> {
+        Ok(self.vacated_names.get(location).copied())
     }
 
     fn read_parent_state(&mut self, location: &Location) -> Result<DirectoryState, Interrupt> {

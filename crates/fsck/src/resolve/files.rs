@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pandofs_crdt::{FileRecord, Inode, Link, LinkId, Location, Release, Tombstone, Version};
+use pandofs_crdt::{FileRecord, Inode, Link, LinkId, Location, Release, Timestamp, Tombstone, Version};
 use pandofs_runtime::HashSet;
 
 use super::Claim;
@@ -42,8 +42,13 @@ pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<C
             && has_raced(head, tombstone)
     };
     let replacements = Vec::from_iter(record.tombstones.iter().filter(is_revived_replacement));
-    for Tombstone { link, .. } in &replacements {
-        claims.push(Claim::new((inode, link.link_id), kind, &link.location, link.timestamp, true, None));
+    for tombstone @ Tombstone { link, .. } in &replacements {
+        let is_moved = follows_backup(tombstone) && link.location.parent != first_link.location.parent;
+        let (location, timestamp) = match is_moved {
+            true => (&first_link.location, Timestamp { sequence: 0, ..first_link.timestamp }),
+            false => (&link.location, link.timestamp),
+        };
+        claims.push(Claim::new((inode, link.link_id), kind, location, timestamp, true, None));
     }
     let location = &first_link.location;
     let mut files =
@@ -63,11 +68,18 @@ pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<C
     files
 }
 
+fn follows_backup(tombstone: &Tombstone) -> bool {
+    tombstone.link.pinned_at == Some(tombstone.removed_at)
+}
+
 fn has_raced(version: &Version, tombstone: &Tombstone) -> bool {
+    let renamed_at = tombstone.link.timestamp;
+    let newest_observed = version.observed_unlinks.iter().filter(|each| each.origin == renamed_at.origin).max();
     let mut own_site = tombstone.observed_versions.iter().filter(|each| each.origin == version.timestamp.origin);
     version.release == Release::None
         && own_site.all(|observed| *observed < version.timestamp)
         && !version.observed_unlinks.contains(&tombstone.removed_at)
+        && (!follows_backup(tombstone) || newest_observed < Some(&renamed_at))
 }
 
 /// The newest unlink, if no link is left and some write and some unlink did not see each other.
@@ -76,6 +88,7 @@ fn find_reviving_tombstone(record: &FileRecord) -> Option<&Tombstone> {
     record
         .tombstones
         .iter()
+        .filter(|tombstone| !follows_backup(tombstone) || tombstone.link.timestamp == tombstone.removed_at)
         .max_by_key(|tombstone| tombstone.removed_at)
         .filter(|_| has_race && record.links.is_empty())
 }

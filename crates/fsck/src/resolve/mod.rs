@@ -19,6 +19,7 @@ use crate::tables::{Entry, hash_claim};
 pub struct Claim {
     /// Has the literal name until names are assigned.
     entry: Entry,
+    link_id: LinkId,
     timestamp: Timestamp,
     is_revived: bool,
     /// For a conflict copy, the file that holds its version.
@@ -37,6 +38,6 @@ impl Claim {
         let claim_hash = hash_claim(name, link_id, timestamp, is_revived, copy_of, None);
         let (parent, name) = (*parent, name[..].into());
         let entry = Entry { parent, name, inode, kind, claim_hash, is_contested: false, shard: ShardId::TOPOLOGY };
-        Self { entry, timestamp, is_revived, copy_of }
+        Self { entry, link_id, timestamp, is_revived, copy_of }
     }
 }

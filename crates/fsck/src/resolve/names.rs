@@ -35,7 +35,7 @@ fn compare_priorities(left: &Claim, right: &Claim) -> Ordering {
         (false, true) => Ordering::Greater,
         (false, false) => get_file_order(left).cmp(&get_file_order(right)),
     };
-    order.then(left.entry.inode.cmp(&right.entry.inode))
+    order.then((left.entry.inode, left.link_id).cmp(&(right.entry.inode, right.link_id)))
 }
 
 /// `claims` are those of one directory, sorted by name and then by priority. Returns whether any was renamed.

@@ -117,7 +117,7 @@ async fn purge_batch(
             // The handles of a predecessor continue in this file.
             if !is_locked || record.predecessors.iter().any(has_lease) {
                 probe!("namespace.purge_deferred");
-                let parent = record.tombstones.last().map(|tombstone| tombstone.link.location.parent);
+                let parent = record.find_last_unlink().map(|tombstone| tombstone.link.location.parent);
                 parents.extend(parent.filter(|&parent| parent != Inode::ROOT).map(|parent| (inode, parent)));
                 continue;
             }

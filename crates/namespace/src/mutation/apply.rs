@@ -49,6 +49,7 @@ impl Mutation<'_, '_> {
         for change in &plan.entries {
             self.apply_entry_change(change, &mut deltas)?;
         }
+        self.write_vacated_names(plan)?;
         for change in &plan.collisions {
             let (CollisionChange::Remove(Collision { location, .. })
             | CollisionChange::Set(Collision { location, .. })) = change;

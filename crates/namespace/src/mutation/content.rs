@@ -139,7 +139,7 @@ impl Mutation<'_, '_> {
         let replaced =
             file.record.versions.iter().filter(|version| version.timestamp == base || version.copy_inode.is_none());
         let observed = replaced.map(|version| version.timestamp).collect();
-        let observed_unlinks = file.record.tombstones.iter().map(|tombstone| tombstone.removed_at).collect();
+        let observed_unlinks = file.record.list_observed_unlinks(self.service.store.site);
         let update = attributes.unwrap_or_default().observe_ownership(&file.record.attributes.ownership);
         let mut plan = self.plan_deleted_file_update(file, update);
         let stamp = get_next_stamp(&plan);

@@ -6,7 +6,6 @@
 
 mod apply;
 mod attributes;
-mod backups;
 mod commit_group;
 mod content;
 mod copy_location;
@@ -17,6 +16,7 @@ mod internal_calls;
 mod revival;
 mod truncation;
 mod union_access;
+mod vacated_names;
 mod view;
 
 use std::cell::Cell;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use pandofs_crdt::{
     AccessRegister, DirectoryState, Entry, EntrySource, FileRecord, Inode, LoadedRows, Location, NameGroup, Ownership,
-    RecordPart, Topology, TopologyLock, Union, View,
+    RecordPart, Topology, TopologyLock, Union, VacatedName, View,
 };
 use pandofs_protocol::{Error, NameHash, Redirect, get_inode_origin};
 use pandofs_store::{Interrupt, LockMode};
@@ -239,6 +239,10 @@ impl View for Mutation<'_, '_> {
     fn read_copy_owner(&mut self, inode: Inode) -> CallResult<Option<Inode>> {
         let shard = self.state.shards.get_home_shard(inode);
         Ok(load_copy_owner(inode, &mut (&mut *self.transaction, shard))?)
+    }
+
+    fn read_vacated_name(&mut self, location: &Location) -> CallResult<Option<VacatedName>> {
+        Ok(self.find_vacated_name(location)?)
     }
 
     fn read_parent_state(&mut self, location: &Location) -> CallResult<DirectoryState> {

@@ -56,7 +56,7 @@ impl NamespaceService {
         let rows = self.state.get_table(shard).scan(&range, ScanLimit::UNLIMITED);
         let stored_links = rows.iter().filter_map(|(_, value)| decode_record_row::<Vec<Link>>(value).pop());
         let mut locations = Vec::new();
-        for Link { location, .. } in visible_links[1..].iter().copied().cloned().chain(stored_links) {
+        for Link { location, .. } in visible_links[1..].iter().cloned().chain(stored_links) {
             if user.is_root() || self.is_accessible(shard, user, location.parent, AccessMask::READ).await? {
                 locations.push(location);
             }

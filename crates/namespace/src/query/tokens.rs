@@ -183,7 +183,7 @@ impl NamespaceService {
     /// At most [`MAX_CHECKED_LINK_COUNT`]. For a conflict copy, the link beside which it is.
     pub(crate) async fn list_first_links(&self, shard: ShardId, file: &File) -> Result<Vec<Link>, StoreError> {
         let link_count = if file.is_copy { 1 } else { MAX_CHECKED_LINK_COUNT };
-        let mut links = Vec::from_iter(file.record.list_visible_links().into_iter().cloned());
+        let mut links = file.record.list_visible_links();
         if let Some(first) = links.first().filter(|_| !file.is_copy && file.record.overflow.unloaded_link_count > 0) {
             let rows = self.scan_rows(shard, ranges::get_link_range_after(file.inode, first.link_id)).await?.rows;
             links.extend(rows.iter().take(link_count).filter_map(|(_, value)| decode_stored::<Vec<Link>>(value).pop()));

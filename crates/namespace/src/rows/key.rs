@@ -38,7 +38,8 @@ const UNION_SCAN: u8 = 34;
 const UNION_ACCESS_RACE: u8 = 35;
 const SUCCESSOR: u8 = 36;
 const DISPLACED: u8 = 40;
-const LAST_TAG: u8 = DISPLACED;
+const VACATED_NAME: u8 = 41;
+const LAST_TAG: u8 = VACATED_NAME;
 
 const HEADER: u8 = 0;
 const ENTRY: u8 = 1;
@@ -85,6 +86,7 @@ pub enum RowKey {
     UnionScan(Inode),
     UnionAccessRace(Inode),
     Successor(Inode),
+    VacatedName(Location),
 }
 
 impl RowKey {
@@ -143,6 +145,7 @@ impl RowKey {
             Self::UnionAccessRace(inode) => encode_prefix(&[UNION_ACCESS_RACE], *inode, &[]),
             Self::Successor(inode) => encode_prefix(&[SUCCESSOR], *inode, &[]),
             Self::UnionScan(inode) => encode_prefix(&[UNION_SCAN], *inode, &[]),
+            Self::VacatedName(location) => encode_location(&[VACATED_NAME], location, &[]),
             Self::Counts => join_fields([&[COUNTS]]),
         }
     }
@@ -178,6 +181,7 @@ impl RowKey {
             (PARTITION, [ENTRY, rest @ ..]) => decode_location(rest).map(Self::Entry),
             (CONFLICT, rest) => Some(Self::Conflict { is_directory, location: decode_location(rest)? }),
             (COLLISION, rest) => Some(Self::Collision(Collision { is_directory, location: decode_location(rest)? })),
+            (VACATED_NAME, rest) => decode_location(rest).map(Self::VacatedName),
             (UNION, []) => Some(Self::Union(inode)),
             (UNION_ACCESS_RACE, []) => Some(Self::UnionAccessRace(inode)),
             (SUCCESSOR, []) => Some(Self::Successor(inode)),
@@ -304,6 +308,13 @@ pub(crate) mod ranges {
         KeyRange::with_prefix([UNION_ACCESS_RACE])
     }
 
+    /// The `VacatedName` rows of one directory from a hash on, which is below [`NameHash::END`], or with `None` all of them.
+    pub fn get_vacated_range(start: Option<(Inode, NameHash)>) -> KeyRange {
+        let Some((directory, hash)) = start else { return KeyRange::with_prefix([VACATED_NAME]) };
+        let encode = |hash: &[u8]| encode_prefix(&[VACATED_NAME], directory, hash).into_vec();
+        KeyRange { start: encode(&(hash.0 << HASH_SHIFT).to_be_bytes()).into(), ..KeyRange::with_prefix(encode(&[])) }
+    }
+
     pub fn get_union_range() -> KeyRange {
         KeyRange::with_prefix([UNION])
     }
@@ -405,6 +416,7 @@ mod tests {
             RowKey::UnionScan(inode),
             RowKey::UnionAccessRace(inode),
             RowKey::Successor(inode),
+            RowKey::VacatedName(location.clone()),
             RowKey::Entry(location),
             RowKey::Counts,
             RowKey::SplitRequest(inode),

@@ -36,6 +36,7 @@
 //! | `UnionScan` | `22` directory whose union or access has changed | the hash from which its `Collision` rows are outdated | each partition |
 //! | `UnionAccessRace` | `23` representative whose members give different access | [`AccessRace`] | its home |
 //! | `Successor` | `24` deleted member of a union that remained | a remaining member, and the timestamp of the deletion | each partition |
+//! | `VacatedName` | `29` parent hash name | [`VacatedName`](pandofs_crdt::VacatedName) | the partition of the name |
 //! | `Inactive` | `04` directory whose header is not live | empty | each partition of the directory |
 //!
 //! `File`, `Tombstone`, `Version`, `Link`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,

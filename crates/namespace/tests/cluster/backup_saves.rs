@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pandofs_protocol::Inode;
+use pandofs_transport::SiteId;
 
 use crate::tree::read_common_tree;
 use crate::unions::{list_names, run_test};
@@ -39,4 +40,59 @@ fn racing_write_keeps_a_name_only_if_the_file_was_replaced() {
             assert!(read_common_tree(cluster).await.values().any(|node| node.content.as_deref() == Some("racing")));
         });
     }
+}
+
+#[test]
+fn racing_write_survives_a_slow_save_with_a_backup_in_another_directory() {
+    for (split_threshold, is_linked) in [(4000, false), (4000, true), (9, false)] {
+        run_test(2, split_threshold, async |cluster, [p, q, _]| {
+            let (backups, names) = (p.make_directory(ROOT, "backups").await.unwrap(), ["a", "b", "c", "d", "e"]);
+            for name in names {
+                p.create_file(ROOT, name, "0").await.unwrap();
+            }
+            merge_sites(cluster).await;
+            isolate_sites(&cluster.simulation);
+            for name in names {
+                let file = p.look_up(ROOT, name).await.unwrap();
+                q.write_file(file, "racing").await.unwrap();
+                match is_linked {
+                    true => drop(p.link(file, backups, name).await.unwrap()),
+                    false => p.rename((ROOT, name), (backups, name)).await.unwrap(),
+                }
+            }
+            // With the low threshold, the directory is split while the names are free.
+            for index in 0..10 {
+                p.create_file(ROOT, &index.to_string(), "1").await.unwrap();
+            }
+            cluster.simulation.sleep(Duration::from_secs(30)).await;
+            for (index, name) in names.into_iter().enumerate() {
+                p.rename((ROOT, &index.to_string()), (ROOT, name)).await.unwrap();
+            }
+            merge_sites(cluster).await;
+            assert!(!p.list_conflicts().await.is_empty());
+            for name in names {
+                p.rename((ROOT, name), (backups, name)).await.unwrap();
+            }
+            merge_sites(cluster).await;
+            let tree = read_common_tree(cluster).await;
+            let holders = Vec::from_iter(tree.iter().filter(|(_, node)| node.content.as_deref() == Some("racing")));
+            assert_eq!(holders.len(), names.len());
+            assert!(holders.iter().all(|(path, _)| path.starts_with("backups/")));
+        });
+    }
+}
+
+#[test]
+fn write_after_a_rename_does_not_race_the_reuse_of_the_name() {
+    run_test(3, 4000, async |cluster, [p, q, _]| {
+        let file = p.create_file(ROOT, "tmp", "0").await.unwrap();
+        p.rename((ROOT, "tmp"), (ROOT, "f")).await.unwrap();
+        cluster.pull_operations(SiteId(1), &[SiteId(0)]).await;
+        for text in ["1", "2"] {
+            q.write_file(file, text).await.unwrap();
+        }
+        p.create_file(ROOT, "tmp", "3").await.unwrap();
+        merge_sites(cluster).await;
+        assert_eq!(list_names(&q, ROOT).await, ["f", "tmp"]);
+    });
 }
